@@ -4,16 +4,18 @@ use crate::{Controller, service_sessions::ServiceDatabase};
 use api::{ErrorCode, UndoMode, UndoResult};
 use catalog::{Authority, TenantRecord};
 use control_protocol::{
+    ClusterView,
     error::{Error, Result},
     logs,
 };
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use pg_diff::{
     Output, Session,
-    undo::{Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
+    undo::{Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
 use rpc::ingress::ServiceSetup;
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::history::WriteCounts;
@@ -23,8 +25,10 @@ use types::{BranchId, Lsn, RelationId, Timestamp};
 const STEP_COUNT_MAX: usize = 100;
 /// The engine reads one step after another, so older snapshot computes are stopped.
 const IDLE_SNAPSHOT_COUNT_MAX: usize = 4;
-/// The changes of an unselected table with this many commits in a period are counted, but not listed.
-const BUSY_COMMIT_COUNT: u64 = 1000;
+/// In a period that exceeds a limit, an unselected table with this many operations is only counted.
+const BUSY_OPERATION_COUNT: u64 = 1000;
+/// Exceeds the time in which the retention window advances before a query's start is checked.
+const WINDOW_MARGIN: Duration = Duration::from_millis(500);
 /// Belongs to the superuser, so it exists at every LSN.
 const MAINTENANCE_DATABASE: &str = "postgres";
 
@@ -35,6 +39,8 @@ pub struct Undo {
     pub authority: Authority,
     pub database: String,
     pub selection: CommitSelection,
+    /// The request has a `since` and no `until`.
+    pub is_open_ended: bool,
     pub options: Options,
     pub mode: UndoMode,
 }
@@ -42,11 +48,50 @@ pub struct Undo {
 /// Starts each snapshot compute at its first use.
 struct SnapshotComputes<'a> {
     undo: &'a Undo,
+    database_oid: u32,
+    /// The head at which the undo started.
+    head: Cut,
     databases: Mutex<Vec<(Lsn, Arc<OnceCell<ServiceDatabase>>)>>,
 }
 
+impl SnapshotComputes<'_> {
+    /// Opens the database with `database_oid`, which may have had another name at `lsn`.
+    async fn open_database(&self, lsn: Lsn) -> Result<(ServiceDatabase, Session)> {
+        let mut name = self.undo.database.clone();
+        loop {
+            let open = async {
+                let database = self.undo.open_snapshot(lsn, &name, "").await?;
+                let session = database.open_session().await?;
+                Result::Ok((database, session))
+            };
+            let (database, session) = match open.await {
+                Err(error)
+                    if error.0.code == ErrorCode::NotFound
+                        && name == self.undo.database
+                        && name != MAINTENANCE_DATABASE =>
+                {
+                    name = MAINTENANCE_DATABASE.to_owned();
+                    continue;
+                }
+                result => result?,
+            };
+            match session.list_databases().await?.remove(&self.database_oid) {
+                Some(actual) if actual == name => return Ok((database, session)),
+                Some(actual) if actual != self.undo.database => name = actual,
+                _ => {
+                    let message = format!(
+                        "undo cannot reverse: create database {}",
+                        self.undo.database
+                    );
+                    return Err(Error::new(ErrorCode::Irreversible, message));
+                }
+            }
+        }
+    }
+}
+
 impl Snapshots for SnapshotComputes<'_> {
-    async fn open_session(&self, lsn: Lsn) -> pg_diff::Result<Session> {
+    fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, pg_diff::Result<Session>> {
         let cell = {
             let mut databases = self.databases.lock();
             let entry = databases.extract_if(.., |entry| entry.0 == lsn).next();
@@ -55,58 +100,82 @@ impl Snapshots for SnapshotComputes<'_> {
             databases.truncate(IDLE_SNAPSHOT_COUNT_MAX);
             cell
         };
-        let start = || self.undo.open_snapshot(lsn, &self.undo.database, "");
-        let open = async { cell.get_or_try_init(start).await?.open_session().await };
-        open.await.map_err(|error| error.0)
+        let open = async move {
+            let mut first_session = None;
+            let start = async {
+                let (database, session) = self.open_database(lsn).await?;
+                first_session = Some(session);
+                Result::Ok(database)
+            };
+            let database = cell.get_or_try_init(|| start).await?;
+            match first_session {
+                Some(session) => Ok(session),
+                None => database.open_session().await,
+            }
+        };
+        open.map_err(|error| error.0).boxed()
     }
 
-    async fn list_commits(
-        &self,
-        since: Timestamp,
-        file: RelationId,
-    ) -> pg_diff::Result<Option<Vec<Commit>>> {
+    fn resolve_changes(&self, mut query: ChangeQuery) -> BoxFuture<'_, pg_diff::Result<ChangeSet>> {
         let Undo {
-            controller,
-            tenant,
-            branch,
-            ..
+            controller, tenant, ..
         } = self.undo;
-        let until = controller.start_request_clock().await.received_at;
-        let query = ChangeQuery {
-            selection: CommitSelection::Period { since, until },
-            relations: Some(vec![file]),
+        let resolve = async move {
+            if let CommitSelection::Period { since, .. } = &mut query.selection {
+                let now = controller.start_request_clock().await.received_at + WINDOW_MARGIN;
+                *since = controller
+                    .get_retention()
+                    .get_start(tenant, now)
+                    .max(*since);
+            }
+            self.undo.resolve_query(query).await
         };
-        let resolve = async {
-            controller
-                .resolve_changes(tenant, tenant.get_live_branch(*branch)?, query)
-                .await
-        };
-        match resolve.await {
-            Ok(changes) => Ok(Some(changes.commits)),
-            Err(error) if error.0.code == ErrorCode::LimitExceeded => Ok(None),
-            Err(error) => Err(error.0),
+        resolve.map_err(|error| error.0).boxed()
+    }
+
+    fn resolve_head(&self) -> BoxFuture<'_, pg_diff::Result<Cut>> {
+        if self.undo.mode != UndoMode::Apply {
+            return std::future::ready(Ok(self.head)).boxed();
         }
+        self.undo.resolve_head().map_err(|error| error.0).boxed()
     }
 }
 
 impl Undo {
-    pub async fn reverse_commits(&self, output: &mut Output) -> Result<UndoResult> {
+    pub async fn reverse_commits(mut self, output: &mut Output) -> Result<UndoResult> {
         output.report_progress("finding the commits", 0);
-        // This only counts the changes, if `select_changes` resolves them afterwards.
-        let changes = self.resolve_changes(self.may_omit_files().then(Vec::new));
-        let branch = self.tenant.get_live_branch(self.branch)?;
-        let (mut changes, target) =
-            tokio::try_join!(changes, async { Ok(self.open_target().await) })?;
-        let mut omitted_files = HashMap::new();
-        if let Ok((session, _)) = &target
-            && self.may_omit_files()
-        {
-            (changes, omitted_files) = self.select_changes(session, changes).await?;
+        let mut open_period = None;
+        let (changes, target) = match self.selection {
+            CommitSelection::Period { since, until } if self.is_open_ended => {
+                let target = self.open_target().await;
+                if let Ok((session, _)) = &target {
+                    let period =
+                        OpenPeriod::resolve_end(session, since, until, &self.options).await?;
+                    let until = open_period.insert(period).until;
+                    self.selection = CommitSelection::Period { since, until };
+                }
+                (self.resolve_changes(None).await, target)
+            }
+            _ => tokio::join!(self.resolve_changes(None), self.open_target()),
+        };
+        let (mut changes, omitted_files) = match (changes, &target) {
+            (Err(error), Ok((session, _)))
+                if error.0.code == ErrorCode::LimitExceeded && self.may_omit_files() =>
+            {
+                self.select_changes(session).await?
+            }
+            (changes, _) => (changes?, HashMap::new()),
+        };
+        if let Some(period) = &mut open_period {
+            // A commit that is stamped within the period can reach the log after its first undo.
+            changes.commits.retain(|it| it.after <= period.end_lsn);
+            period.end_lsn = changes.commits.last().map_or(Lsn::ZERO, |it| it.after);
         }
+        let branch = self.tenant.get_live_branch(self.branch)?;
         let first_time = changes.commits.iter().map(|commit| commit.time).min();
         let result = match target {
             Ok(target) => {
-                self.run_engine(changes.commits, omitted_files, target, output)
+                self.run_engine(changes.commits, omitted_files, open_period, target, output)
                     .await
             }
             Err(error) => Err(self.explain_missing_database(&changes.commits, error).await),
@@ -124,6 +193,10 @@ impl Undo {
             selection: self.selection.clone(),
             relations,
         };
+        self.resolve_query(query).await
+    }
+
+    async fn resolve_query(&self, query: ChangeQuery) -> Result<ChangeSet> {
         let branch = self.tenant.get_live_branch(self.branch)?;
         self.controller
             .resolve_changes(&self.tenant, branch, query)
@@ -134,17 +207,18 @@ impl Undo {
         matches!(self.selection, CommitSelection::Period { .. }) && !self.options.tables.is_empty()
     }
 
-    /// Resolves a period without the changes of busy tables that are not selected, which could exceed
-    /// the limits of a `ChangeSet`. Also returns their counts from `counted`, by file number.
+    /// Resolves a period without the changes of busy tables that are not selected, which exceed
+    /// the limits of a `ChangeSet`. Also returns their counts, by file number.
     async fn select_changes(
         &self,
         session: &Session,
-        counted: ChangeSet,
     ) -> Result<(ChangeSet, HashMap<u32, WriteCounts>)> {
         let unselected = list_unselected_files(session, &self.options.tables).await?;
         let (mut files, mut omitted_files) = (Vec::new(), HashMap::new());
-        for (file, counts) in counted.counts {
-            if unselected.contains(&file) && counts.commit_count >= BUSY_COMMIT_COUNT {
+        for (file, counts) in self.resolve_changes(Some(Vec::new())).await?.counts {
+            let operation_count =
+                counts.inserted_row_count + counts.updated_row_count + counts.deleted_row_count;
+            if unselected.contains(&file) && operation_count >= BUSY_OPERATION_COUNT {
                 omitted_files.insert(file.file_number, counts);
             } else {
                 files.push(file);
@@ -158,22 +232,29 @@ impl Undo {
         &self,
         commits: Vec<Commit>,
         omitted_files: HashMap<u32, WriteCounts>,
-        (target, head): (Session, Lsn),
+        open_period: Option<OpenPeriod>,
+        (target, head): (Session, Cut),
         output: &mut Output,
     ) -> Result<UndoResult> {
-        let commits = self.select_commits(commits, &target.list_databases().await?)?;
+        let databases = target.list_databases().await?;
+        let commits = self.select_commits(commits, &databases)?;
+        let database = databases.iter().find(|(_, name)| **name == self.database);
         let commit_count = commits.len() as u64;
         let snapshots = SnapshotComputes {
             undo: self,
+            database_oid: database.map_or(0, |(oid, _)| *oid),
+            head,
             databases: Mutex::default(),
         };
         let mut steps = group_into_steps(commits, !omitted_files.is_empty())?;
         if let Some(step) = steps.first_mut() {
             step.omitted_files = omitted_files;
         }
-        let plan = Plan::read(&snapshots, steps, head, self.options.clone(), output).await?;
-        drop(snapshots);
-        let mut result = plan.execute(target, self.mode, output).await?;
+        let mut plan =
+            Plan::read(&snapshots, steps, head.lsn, self.options.clone(), output).await?;
+        plan.set_open_period(open_period);
+        snapshots.databases.lock().clear();
+        let mut result = plan.execute(&snapshots, target, self.mode, output).await?;
         result.commit_count = commit_count;
         if let CommitSelection::Period { since, until } = self.selection {
             (result.since, result.until) = (Some(since.to_string()), Some(until.to_string()));
@@ -183,7 +264,7 @@ impl Undo {
 
     /// Opens the session of the undo's transaction. Unless that commits, it runs on a snapshot
     /// compute of the branch's head, so that it locks nothing on the branch. Also returns that head.
-    async fn open_target(&self) -> Result<(Session, Lsn)> {
+    async fn open_target(&self) -> Result<(Session, Cut)> {
         let (controller, tenant) = (&self.controller, &self.tenant);
         let mut live = None;
         // A script needs the set-up on the branch too.
@@ -195,17 +276,24 @@ impl Undo {
                     .await?,
             );
         }
-        let head = logs::resolve_head(
-            controller.as_ref(),
-            tenant,
-            tenant.get_live_branch(self.branch)?,
-        );
-        let head = head.await?.position.lsn;
+        let head = self.resolve_head().await?;
         let database = match live {
             Some(live) if self.mode == UndoMode::Apply => live,
-            _ => self.open_snapshot(head, &self.database, SETUP_SQL).await?,
+            _ => {
+                self.open_snapshot(head.lsn, &self.database, SETUP_SQL)
+                    .await?
+            }
         };
         Ok((database.open_session().await?, head))
+    }
+
+    async fn resolve_head(&self) -> Result<Cut> {
+        let branch = self.tenant.get_live_branch(self.branch)?;
+        let head = logs::resolve_head(self.controller.as_ref(), &self.tenant, branch).await?;
+        Ok(Cut {
+            lsn: head.position.lsn,
+            time: head.position.max_commit_time,
+        })
     }
 
     async fn open_snapshot(

@@ -49,11 +49,18 @@ pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String
         }
         [name] => Ok(name.clone()),
         [] => Err(report_missing_table(session, name)),
-        _ => Err(refuse_request(format!(
-            "table {name:?} is ambiguous; name one of {}",
-            names.join(", ")
-        ))),
+        _ => Err(report_ambiguous_table(name, names.iter())),
     }
+}
+
+pub(crate) fn report_ambiguous_table<'a>(
+    name: &str,
+    candidates: impl Iterator<Item = &'a String>,
+) -> api::ApiError {
+    refuse_request(format!(
+        "table {name:?} is ambiguous; name one of {}",
+        crate::sql::join_list(candidates)
+    ))
 }
 
 /// A statement on `name` also changes the rows of these tables. Partitions are not included.

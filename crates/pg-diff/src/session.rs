@@ -210,6 +210,10 @@ fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
             _ if error.code().code() == "42501" => {
                 (ErrorCode::Forbidden, error.message().to_owned())
             }
+            // `lock_timeout` has passed.
+            _ if error.code().code() == "55P03" => {
+                (ErrorCode::LimitExceeded, error.message().to_owned())
+            }
             "23" => (ErrorCode::Conflict, error.message().to_owned()),
             "28" => (ErrorCode::Forbidden, error.message().to_owned()),
             "3D" => (ErrorCode::NotFound, error.message().to_owned()),

@@ -145,7 +145,7 @@ async fn start_cluster() -> (TestCluster, Branch) {
 }
 
 /// Returns sorted lines, because a recreated column is its table's last.
-async fn dump_branch(branch: &Branch) -> Vec<String> {
+pub async fn dump_branch(branch: &Branch) -> Vec<String> {
     let client = branch.connect_client().await;
     let version = query_text(&client, "SHOW server_version_num").await[..2].parse();
     let installation = pg_installation::find_installation(&[], Some(version.unwrap())).unwrap();

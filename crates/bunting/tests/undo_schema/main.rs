@@ -2,6 +2,8 @@
 
 mod crashes;
 mod definitions;
+mod exactness;
+mod scenario;
 mod service_role;
 mod version_18;
 

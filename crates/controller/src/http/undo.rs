@@ -50,6 +50,7 @@ async fn undo_commits(
         tenant,
         database: database.to_owned(),
         selection,
+        is_open_ended: body.since.is_some() && body.until.is_none(),
         options: pg_diff::undo::Options {
             tables: body.tables,
             only: body.only,

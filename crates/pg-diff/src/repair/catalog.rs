@@ -24,8 +24,6 @@ pub(crate) struct Column {
     pub type_modifier: i32,
     /// The transaction that last changed its definition.
     pub version: String,
-    /// That transaction also made the last change of the table's definition or file.
-    pub is_altered_with_table: bool,
     pub has_missing_value: bool,
     pub type_name: String,
     /// The enum labels and composite fields that decide the text of a stored value.
@@ -171,6 +169,14 @@ pub(super) struct ForeignKey {
     pub child: ForeignKeySide,
     pub parent: ForeignKeySide,
     pub parts: Vec<ForeignKeyPart>,
+}
+
+impl ForeignKey {
+    pub fn covers_same_tables(&self, other: &Self) -> bool {
+        self.name == other.name
+            && self.child.table_oids == other.child.table_oids
+            && self.parent.table_oids == other.parent.table_oids
+    }
 }
 
 fn add_operators(query: &str) -> String {

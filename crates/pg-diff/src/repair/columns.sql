@@ -1,8 +1,7 @@
 -- The columns of the table with OID $1.
 SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        atttypid::int8 AS type_oid, atttypmod AS type_modifier, attnotnull AS is_required,
-       pg_attribute.xmin AS version, pg_attribute.xmin = (SELECT c.xmin FROM pg_class c WHERE c.oid = attrelid) AS is_altered_with_table,
-       atthasmissing AS has_missing_value, format_type(atttypid, atttypmod) AS type_name,
+       pg_attribute.xmin AS version, atthasmissing AS has_missing_value, format_type(atttypid, atttypmod) AS type_name,
        base_type, coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS collation_clause,
        attidentity = 'a' AS is_always_identity,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey))
@@ -10,7 +9,8 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END AS generation_expression,
        CASE WHEN atthasmissing THEN quote_nullable((attmissingval::text::text[])[1])
             WHEN attgenerated <> '' THEN 'NULL'
-            ELSE coalesce(pg_get_expr(adbin, adrelid), 'nextval(' || quote_literal(seqrelid::regclass) || ')', 'NULL')
+            ELSE coalesce(pg_get_expr(adbin, adrelid), 'nextval(' || quote_literal(seqrelid::regclass) || ')',
+                          (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid), 'NULL')
        END AS initial_value,
        ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = ANY (domains) AND contype = 'c'
              UNION ALL
@@ -22,6 +22,7 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
                      SELECT unnest(ARRAY[typbasetype, typelem]), NULL
                      UNION ALL SELECT rngsubtype, NULL FROM pg_range WHERE type IN (rngtypid, rngmultitypid)
                      UNION ALL SELECT 0, concat(e.oid, ':', enumlabel) FROM pg_enum e WHERE enumtypid = type
+                     UNION ALL SELECT 0, concat(typrelid, ':', relnatts) FROM pg_class c WHERE c.oid = typrelid
                      UNION ALL SELECT a.atttypid, concat(typrelid, ':', a.attnum, ':', a.atttypid)
                                FROM pg_attribute a WHERE a.attrelid = typrelid AND a.attnum > 0) inner_part)
              SELECT part FROM parts WHERE part IS NOT NULL) AS type_parts,

@@ -4,12 +4,16 @@
 //! was locked `FOR UPDATE` by an earlier statement, so no uncommitted row refers to it.
 
 use super::catalog::{ForeignKey, ForeignKeyPart, ForeignKeySide, Operator};
-use super::constraints::CONFLICTS;
+use super::constraints::{CONFLICTS, format_is_reversed};
 use super::plan::{CONFLICT, ID, KEEPS, TID};
+use super::replacements::{REPLACEMENTS, format_is_replacement};
 use super::target::Target;
+use super::transaction::Transaction;
+use crate::Result;
 use crate::sql::{
     continue_list, format_is_identical, format_literal, join_conditions, join_list, join_with,
 };
+use crate::undo::definitions::report_conflict;
 
 /// One side of a foreign key. Its queries name the key's columns `key_0`, `key_1` and so on.
 struct Side<'a> {
@@ -41,7 +45,9 @@ impl<'a> Side<'a> {
 
     fn select_current(&self) -> String {
         let (keys, table) = (self.format_keys("t"), &self.definition.source);
-        format!("(SELECT t.tableoid AS table_oid, t.ctid AS tid{keys} FROM {table} t)")
+        format!(
+            "(SELECT t.tableoid AS table_oid, t.ctid AS tid, t.xmin AS version{keys} FROM {table} t)"
+        )
     }
 
     /// Returns `None` if `select` does for each table.
@@ -55,7 +61,7 @@ impl<'a> Side<'a> {
     fn select_added(&self) -> Option<String> {
         self.unite_queries(|target| {
             let (keys, plan, table) = (self.format_keys("p"), &target.plan, &target.table.name);
-            let is_same_key = self.format_is_same_key();
+            let is_same_key = self.format_is_same_key(target);
             (target.has_deletes() || self.may_update_key(target)).then(|| {
                 format!(
                     "SELECT p.{ID} AS id{keys} FROM {plan} p WHERE p.{KEEPS} AND (p.{TID} IS NULL \
@@ -69,28 +75,39 @@ impl<'a> Side<'a> {
     /// depends on such a row even if another row has that key now: it does not belong to that one.
     fn select_restored(&self) -> Option<String> {
         let added = self.select_added()?;
-        let conflicts = self.unite_queries(|target| {
-            let columns = self
-                .definition
-                .columns
-                .iter()
-                .filter_map(|name| target.find_column(name));
-            let keys = continue_list(columns.clone().map(|column| format!("s.{}", column.old)));
-            let is_same_key = join_conditions(columns.map(|column| column.format_is_kept("s")));
-            let (staging, plan) = (&target.staging, &target.plan);
+        let conflicts = self.select_old_keys(&format!("p.{CONFLICT} IS NOT NULL"))?;
+        Some(format!("({added} UNION ALL {conflicts})"))
+    }
+
+    /// Selects the old keys of the changes `s` that removed one, if they and their plan `p` satisfy `condition`.
+    fn select_old_keys(&self, condition: &str) -> Option<String> {
+        self.unite_queries(|target| {
+            let names = self.definition.columns.iter();
+            let columns: Vec<_> = names
+                .map(|name| target.find_column(name))
+                .collect::<Option<_>>()?;
+            let keys = continue_list(
+                columns
+                    .iter()
+                    .enumerate()
+                    .map(|(number, column)| format!("s.{} AS key_{number}", column.old)),
+            );
+            let is_same_key =
+                join_conditions(columns.iter().map(|column| column.format_is_kept("s")));
+            let (staging, plan, is_replacement) =
+                (&target.staging, &target.plan, format_is_replacement(target));
             Some(format!(
                 "SELECT s.id{keys} FROM {staging} s JOIN {plan} p ON p.{ID} = s.id \
-                 WHERE p.{CONFLICT} IS NOT NULL AND NOT ({is_same_key})"
+                 WHERE {condition} AND (NOT ({is_same_key}) OR {is_replacement})"
             ))
-        })?;
-        Some(format!("({added} UNION ALL {conflicts})"))
+        })
     }
 
     /// Selects the current rows that are deleted or get another key.
     fn select_removed(&self) -> Option<String> {
         self.unite_queries(|target| {
             let (keys, plan, table) = (self.format_keys("t"), &target.plan, &target.table.name);
-            let is_same_key = self.format_is_same_key();
+            let is_same_key = self.format_is_same_key(target);
             (target.has_inserts() || self.may_update_key(target)).then(|| format!(
                 "SELECT p.{ID} AS id, t.* FROM {plan} p, LATERAL (SELECT t.tableoid AS table_oid, t.ctid AS tid{keys} \
                  FROM ONLY {table} t WHERE t.ctid = p.{TID} AND NOT (p.{KEEPS} AND {is_same_key}) OFFSET 0) t"
@@ -98,17 +115,18 @@ impl<'a> Side<'a> {
         })
     }
 
-    /// Compares the planned row `p` with its current version `t`.
-    fn format_is_same_key(&self) -> String {
+    /// Compares the planned row `p` with its current version `t`. A replacement removes a key and adds it.
+    fn format_is_same_key(&self, target: &Target) -> String {
         let key = self
             .definition
             .columns
             .iter()
             .filter_map(|name| self.targets[0].find_column(name));
-        join_conditions(key.map(|column| {
+        let is_equal = join_conditions(key.map(|column| {
             let planned_value = format!("p.{}", column.definition.quoted_name);
             format_is_identical(&planned_value, &column.format_current_value())
-        }))
+        }));
+        format!("{is_equal} AND NOT {}", format_is_replacement(target))
     }
 }
 
@@ -222,6 +240,71 @@ fn join_removed_children(removed: &str) -> String {
     format!(
         "\nLEFT JOIN {removed} removed ON (removed.table_oid, removed.tid) = (child.table_oid, child.tid)"
     )
+}
+
+/// Selects each replacement of a parent (`id`, `step_index`, `reason`) with the `version` of each current or
+/// restored child that has its key. `removal_id` is the action that removes that reference, and
+/// `restoration_id` the one that adds it.
+pub(super) fn select_replaced_references(key: &ForeignKey, targets: &[Target]) -> Option<String> {
+    let (child, parent) = (
+        Side::new(&key.child, targets),
+        Side::new(&key.parent, targets),
+    );
+    parent.targets.iter().find(|it| it.has_replacements())?;
+    let (parents, reason) = (parent.select_removed()?, format_parent_reason(key));
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
+    let select_children = |children: &str, values: &str, join: &str| {
+        format!(
+            "SELECT parent.id, r.step_index, {reason} AS reason, {values}
+FROM {parents} parent JOIN {REPLACEMENTS} r ON r.id = parent.id JOIN {children} child ON {is_reference}{join}"
+        )
+    };
+    let current = child.select_current();
+    let mut queries = vec![match child.select_removed() {
+        Some(removed) => select_children(
+            &current,
+            "child.version, removed.id AS removal_id, NULL::int8 AS restoration_id",
+            &join_removed_children(&removed),
+        ),
+        None => select_children(
+            &current,
+            "child.version, NULL::int8 AS removal_id, NULL::int8 AS restoration_id",
+            "",
+        ),
+    }];
+    let versions = child.unite_queries(|it| {
+        Some(format!(
+            "SELECT id, old_version FROM {} WHERE old_version IS NOT NULL",
+            it.staging
+        ))
+    });
+    if let Some((added, versions)) = child.select_added().zip(versions) {
+        let join = format!("\nJOIN {versions} s ON s.id = child.id");
+        queries.push(select_children(&added, "s.old_version, NULL, s.id", &join));
+    }
+    Some(join_with("\nUNION ALL ", queries))
+}
+
+/// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row
+/// has now. `key` was created after the rows, so `check_foreign_key` has not recorded that dependency.
+pub(super) async fn check_recreated_key(
+    transaction: &mut Transaction<'_>,
+    key: &ForeignKey,
+    targets: &[Target<'_>],
+) -> Result<()> {
+    let is_reversed = format_is_reversed("s.id");
+    let children = Side::new(&key.child, targets).select_old_keys(&is_reversed);
+    let parents = Side::new(&key.parent, targets).select_old_keys(&format!("NOT {is_reversed}"));
+    let Some((children, parents)) = children.zip(parents) else {
+        return Ok(());
+    };
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
+    let query = format!("SELECT FROM {parents} parent JOIN {children} child ON {is_reference}");
+    let error = report_conflict(format!(
+        "by foreign key {}, a restored row of {} refers to a row of {} that is a conflict",
+        key.name, key.child.name, key.parent.name
+    ));
+    transaction.refuse_rows(&query, error).await
 }
 
 /// Returns the statements that record the conflicts and dependencies of one foreign key.

@@ -8,7 +8,11 @@ use super::catalog::Column;
 use crate::Result;
 use crate::spool::{Extent, LineWriter, Spool};
 use crate::sql::NULL_FIELD;
+use crate::undo::references::LOSSY_VALUE_PREFIX;
+use crate::undo::{Cut, refuse_reversal};
+use std::ops::Range;
 use std::sync::Arc;
+use types::RelationId;
 
 /// The bits of a change ID above this one are the index of its step.
 pub(crate) const STEP_SHIFT: u32 = 53;
@@ -47,6 +51,42 @@ pub(crate) struct TableChanges {
     pub last_name: String,
     /// Newest step first.
     pub batches: Vec<Batch>,
+}
+
+/// Where in the log an undo has read a `Batch`.
+pub(crate) struct StepHistory {
+    pub cuts: Range<Cut>,
+    /// The table's file before and after the step.
+    pub files: [Option<RelationId>; 2],
+    /// The step dropped a column that the undo recreates.
+    pub is_refilled: bool,
+    pub has_only_refills: bool,
+}
+
+impl StepHistory {
+    /// Whether `batch` may have a delete and an insert for a row that a rewrite has copied.
+    pub fn may_copy_rows(&self, batch: &Batch) -> bool {
+        self.files[0] != self.files[1]
+            && batch.changes.delete_count > 0
+            && batch.changes.insert_count > 0
+    }
+}
+
+/// What an undo knows about a table besides its `TableChanges`.
+#[derive(Default)]
+pub(crate) struct TableHistory {
+    /// At the time of the steps.
+    pub oid: u32,
+    /// One for each batch.
+    pub steps: Vec<StepHistory>,
+    /// If the table is not selected, the IDs of its changes other than the moves that the batches have.
+    pub left_out_ids: Vec<u64>,
+}
+
+impl TableHistory {
+    pub fn is_refilled(&self) -> bool {
+        self.steps.iter().any(|step| step.is_refilled)
+    }
 }
 
 /// Spooled changes, and what a repair must know about them without reading them.
@@ -133,6 +173,16 @@ impl<'a> ChangeWriter<'a> {
             for (index, column) in self.columns.iter().enumerate() {
                 let fields = version.filter(|_| column.is_complete || !is_kept(index));
                 let field = fields.map_or(NULL_FIELD, |fields| fields[HEADER_FIELD_COUNT + index]);
+                if field.starts_with(LOSSY_VALUE_PREFIX.as_bytes()) {
+                    let Column {
+                        quoted_name,
+                        type_name,
+                        ..
+                    } = &column.definition;
+                    return Err(refuse_reversal(format!(
+                        "a value of column {quoted_name} (type {type_name}), which its text in UTF-8 does not represent exactly"
+                    )));
+                }
                 self.lines.write_field(field);
             }
         }

@@ -56,6 +56,11 @@ GROUP BY object_oid"
     }
 }
 
+/// Returns an array of the IDs of the changed objects that are no longer staged.
+pub(super) fn format_left_out_ids() -> String {
+    format!("ARRAY(SELECT -object_oid::int8 FROM {STATES} EXCEPT SELECT id FROM {STAGING})")
+}
+
 fn iter_oid_columns<'a>(
     targets: &'a [Target],
 ) -> impl Iterator<Item = (&'a String, &'a TargetColumn)> {

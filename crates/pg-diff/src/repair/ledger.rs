@@ -5,14 +5,21 @@
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use super::report::{format_kind, format_kind_literal};
+use super::selection::StagedSet;
 use super::transaction::Transaction;
-use crate::Result;
 use crate::sql::{format_literal, join_list};
-use api::RowChangeKind;
+use crate::undo::Options;
+use crate::{Result, Session};
+use api::ErrorCode;
+use serde::Deserialize;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
-use types::Lsn;
+use types::changes::Commit;
+use types::{Lsn, Timestamp};
 
 pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
+/// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
+pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -20,9 +27,105 @@ pub(crate) struct Ledger {
     pub commits: Vec<Range<Lsn>>,
     /// The entries of the undos that are among the named commits.
     pub named_entry_ids: Vec<String>,
+    /// The tables that the request selects, or `None` for all.
+    pub selected_oids: Option<HashSet<u32>>,
+    pub open_period: Option<OpenPeriod>,
+}
+
+/// A period for which the request has no `until`. Its first undo ends it, also for each repetition.
+pub struct OpenPeriod {
+    /// The expression for the `kind` of its entry, which identifies the request.
+    kind: String,
+    pub until: Timestamp,
+    /// The end of its last commit, or `Lsn::MAX` until the commits are resolved.
+    pub end_lsn: Lsn,
+    is_recorded: bool,
+}
+
+impl OpenPeriod {
+    /// The period ends at `now`, unless the ledger has an undo with the same `since`, tables and kind.
+    pub async fn resolve_end(
+        session: &Session,
+        since: Timestamp,
+        now: Timestamp,
+        options: &Options,
+    ) -> Result<Self> {
+        let tables = BTreeSet::from_iter(options.tables.iter().map(|name| name.trim()));
+        let request = serde_json::json!([since.0, tables, options.only]).to_string();
+        let kind = format!("'open period ' || md5({})", format_literal(&request));
+        let query = format!("SELECT unnest(skipped_ids) FROM {LEDGER} WHERE kind = {kind}");
+        let (until, end_lsn, is_recorded) = match session.query_values::<i64>(&query, &[]).await?[..]
+        {
+            [until, end_lsn, ..] => (Timestamp(until), Lsn(end_lsn as u64), true),
+            _ => (now, Lsn::MAX, false),
+        };
+        Ok(Self {
+            kind,
+            until,
+            end_lsn,
+            is_recorded,
+        })
+    }
+}
+
+/// One range of the commits that an undo has reversed.
+#[derive(Deserialize)]
+pub(crate) struct EarlierUndo {
+    xid: u32,
+    start_lsn: u64,
+    end_lsn: u64,
+}
+
+impl EarlierUndo {
+    /// Whether `commit` is in the range, or is the undo itself.
+    pub fn involves_commit(&self, commit: &Commit) -> bool {
+        (self.start_lsn..self.end_lsn).contains(&commit.before.0)
+            || commit.full_xid as u32 == self.xid
+    }
+}
+
+pub(super) async fn list_earlier_undos(
+    session: &Session,
+    table_oid: u32,
+) -> Result<Vec<EarlierUndo>> {
+    let query = format!(
+        "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn \
+         FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1"
+    );
+    session.query_records(&query, &[&table_oid]).await
 }
 
 impl Ledger {
+    /// Writes the entry of an open period. Fails if another request has reversed some of its commits in
+    /// the selected tables: this one may be meant as a repetition, but would reverse the commits since.
+    pub(super) async fn record_open_period(&self, transaction: &mut Transaction<'_>) -> Result<()> {
+        let Some(period) = self.open_period.as_ref().filter(|it| !it.is_recorded) else {
+            return Ok(());
+        };
+        let (commits, kind) = (self.format_commits(), &period.kind);
+        let (until, end_lsn) = (period.until.0, period.end_lsn.0);
+        let is_selected = self
+            .selected_oids
+            .as_ref()
+            .map_or("true".to_owned(), |oids| {
+                format!("table_oid = ANY ('{{{}}}')", join_list(oids))
+            });
+        let query = format!(
+            "SELECT FROM {LEDGER} WHERE commits && {commits} AND commits <> {commits} AND {is_selected}
+  OR kind = {kind} AND skipped_ids[2] <> {end_lsn}"
+        );
+        let error = ErrorCode::Conflict.with_message(
+            "nothing was changed, because the period has no end and an earlier undo has reversed some of its \
+             commits; this undo would also reverse every commit since, so pass --until",
+        );
+        transaction.refuse_rows(&query, error).await?;
+        let insert = format!(
+            "INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', 0, {kind}, false, '{{{until},{end_lsn}}}'
+WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
+        );
+        transaction.run_statement(insert).await
+    }
+
     fn format_commits(&self) -> String {
         let ranges = self
             .commits
@@ -68,7 +171,7 @@ impl Ledger {
         if is_new {
             let statements = format!(
                 "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = 'pg_class'::regclass AND NOT commits && {commits};
-INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, '{{}}')"
+INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENTRIES})"
             );
             transaction.run_statement(statements).await?;
         }
@@ -76,13 +179,19 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, '{{}}')"
     }
 
     /// Without a key, nothing else tells whether an undo of overlapping commits has restored a row.
-    pub(super) fn check_overlap(&self, staging: &str, table_oid: &str) -> String {
+    /// One that is among the named commits is exempt, unless `selects_kind` keeps its inserts.
+    pub(super) fn check_overlap(
+        &self,
+        staging: &str,
+        table_oid: &str,
+        selects_kind: bool,
+    ) -> String {
         let (commits, is_named) = (self.format_commits(), self.format_is_named());
         format!(
             "INSERT INTO {CONFLICTS} SELECT id, 'an earlier undo of some of these commits may have restored the row'
 FROM {staging} WHERE new_version IS NULL AND EXISTS (
   SELECT FROM {LEDGER} entry WHERE table_oid = {table_oid} AND has_restored_rows
-    AND commits && {commits} AND commits <> {commits} AND NOT {is_named})"
+    AND commits && {commits} AND commits <> {commits} AND ({selects_kind} OR NOT {is_named}))"
         )
     }
 
@@ -97,12 +206,14 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
     }
 
     /// Also deletes the entries of the undos that are reversed, unless their commits are reversed too.
-    pub(super) fn write_entry(
-        &self,
-        staging: &str,
-        table_oid: &str,
-        only: Option<RowChangeKind>,
-    ) -> String {
+    pub(super) fn write_entry(&self, set: &StagedSet) -> String {
+        let StagedSet {
+            staging,
+            table_oid,
+            only,
+            left_out_ids,
+            ..
+        } = set;
         let (commits, is_named) = (self.format_commits(), self.format_is_named());
         let kind = only.map_or("NULL", format_kind_literal);
         let reversed = format!(
@@ -115,7 +226,7 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
   AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging}));
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
   EXISTS ({reversed} AND new_version IS NULL),
-  ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) WHERE {has_effect}"
+  ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) || {left_out_ids} WHERE {has_effect}"
         )
     }
 }

@@ -13,26 +13,31 @@ pub(crate) mod large_objects;
 pub(crate) mod ledger;
 mod plan;
 mod privileges;
+pub(crate) mod recreated_columns;
 pub(crate) mod recreated_objects;
+mod replacements;
 pub(crate) mod report;
+pub(crate) mod roles;
 mod selection;
 mod stage;
 mod target;
+mod tracing;
 pub(crate) mod transaction;
 
 use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use crate::spool::Spool;
-use crate::undo::Options;
 use crate::undo::definitions::{SchemaExecution, SchemaReversal};
+use crate::undo::{Options, Snapshots, refuse_reversal};
 use crate::{Output, Result, Session};
 use api::{ErrorCode, UndoMode, UndoResult};
-use input::{Identity, TableChanges};
+use input::{Identity, TableChanges, TableHistory};
 use large_objects::LargeObjects;
 use ledger::{LEDGER, Ledger};
 use selection::StagedSet;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use target::Target;
+use tracing::Tracing;
 use transaction::Transaction;
 
 /// A deadlock, or a unique value that no check has found, ends an attempt.
@@ -62,6 +67,10 @@ pub(crate) struct Repair {
     /// Newest step first.
     pub schema_reversals: Vec<SchemaReversal>,
     pub tables: BTreeMap<Identity<u32>, TableChanges>,
+    /// For an undo, one for each of `tables`.
+    pub histories: BTreeMap<Identity<u32>, TableHistory>,
+    /// The roles that the statements of `schema_reversals` and `large_objects` name.
+    pub role_names: BTreeSet<roles::RoleName>,
     pub large_objects: Option<LargeObjects>,
     pub ledger: Option<Ledger>,
     pub reports_progress: bool,
@@ -76,6 +85,8 @@ impl Repair {
             options,
             schema_reversals: Vec::new(),
             tables: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            role_names: BTreeSet::new(),
             large_objects: None,
             ledger: None,
             reports_progress: false,
@@ -91,19 +102,33 @@ impl Repair {
         script_header: &str,
         output: &mut Output,
     ) -> Result<UndoResult> {
+        self.execute_with_log(None, session, mode, script_header, output)
+            .await
+    }
+
+    /// Without `snapshots`, rows are identified by their keys alone.
+    pub async fn execute_with_log(
+        &self,
+        snapshots: Option<&dyn Snapshots>,
+        session: &Session,
+        mode: UndoMode,
+        script_header: &str,
+        output: &mut Output,
+    ) -> Result<UndoResult> {
         session.run_statements(SET_TEMP_BUFFERS).await?;
         let mut attempt_count = 1;
         let (mut transaction, mut result) = loop {
-            let mut transaction = Transaction::new(session, &self.spool);
+            let mut transaction = Transaction::new(session, &self.spool, mode == UndoMode::Sql);
             // A script cannot be repeated after an error.
             let is_optimistic = attempt_count == 1 && mode != UndoMode::Sql;
-            let attempt = self.run_transaction(&mut transaction, is_optimistic, output);
+            let attempt = self.run_transaction(&mut transaction, snapshots, is_optimistic, output);
             let error = match attempt.await {
                 Ok(result) => break (transaction, result),
                 Err(error) => error,
             };
             let is_transient = matches!(error.code, ErrorCode::Conflict | ErrorCode::Unavailable);
             if !is_transient
+                || transaction.is_refused
                 || attempt_count == ATTEMPT_COUNT_MAX
                 || session.run_statements("ROLLBACK").await.is_err()
             {
@@ -132,6 +157,7 @@ impl Repair {
     async fn run_transaction(
         &self,
         transaction: &mut Transaction<'_>,
+        snapshots: Option<&dyn Snapshots>,
         is_optimistic: bool,
         output: &Output,
     ) -> Result<UndoResult> {
@@ -145,10 +171,11 @@ impl Repair {
             "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
         );
         transaction.begin_confined(&begin).await?;
-        if self.ledger.is_some() {
+        if let Some(ledger) = &self.ledger {
             transaction
                 .run_statement(format!("LOCK {LEDGER} IN EXCLUSIVE MODE"))
                 .await?;
+            ledger.record_open_period(transaction).await?;
         }
         let mut reversals = &self.schema_reversals[..];
         result.schema_changes = reversals
@@ -162,9 +189,18 @@ impl Repair {
         {
             (reversals, result.schema_changes) = (&[], Vec::new());
         }
+        let (session, changes_schema) = (transaction.session, !reversals.is_empty());
+        if changes_schema || self.large_objects.is_some() {
+            roles::check_names(transaction, &self.role_names).await?;
+        }
+        let mut tracing = match snapshots {
+            Some(snapshots) => Some(Tracing::read_log(self, snapshots, session).await?),
+            None => None,
+        };
         let schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
-        let mut targets = self.lock_tables(transaction, &mut result).await?;
-        let session = transaction.session;
+        let mut targets = self
+            .lock_tables(transaction, snapshots, changes_schema, &mut result)
+            .await?;
         let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
         let keys = catalog::list_foreign_keys(session, &table_oids).await?;
         // Any row may depend on a large object.
@@ -174,13 +210,19 @@ impl Repair {
         }
         let change_count = targets.iter().map(Target::count_changes).sum();
         report_progress("loading changes", change_count);
-        stage::stage_changes(transaction, &targets, self.options.merges_columns).await?;
+        let merges_columns = self.options.merges_columns;
+        stage::stage_changes(transaction, &targets, tracing.as_ref(), merges_columns).await?;
         if let Some(objects) = &self.large_objects {
             objects.stage_changes(transaction).await?;
         }
         let sets = self.list_staged_sets(&targets);
-        for set in &sets {
-            self.select_changes(transaction, set, &mut result).await?;
+        let is_refilled = |target: &Target| {
+            changes_schema && target.history.is_some_and(TableHistory::is_refilled)
+        };
+        for (index, set) in sets.iter().enumerate() {
+            let refilled_target = targets.get(index).filter(|target| is_refilled(target));
+            self.select_changes(transaction, set, refilled_target, &mut result)
+                .await?;
         }
         report_progress("locking and checking rows", change_count);
         table_oids.extend(
@@ -189,9 +231,24 @@ impl Repair {
         );
         let bypass = privileges::plan_row_security_bypass(session, &table_oids).await?;
         transaction.add_to_script(bypass.begin);
+        if let Some(tracing) = &mut tracing {
+            for target in &targets {
+                tracing
+                    .locate_rows(transaction, target, merges_columns)
+                    .await?;
+            }
+            transaction
+                .run_statements(stage::copy_added_values(&targets))
+                .await?;
+        }
         let is_optimistic = is_optimistic && result.conflict_count == 0;
-        self.find_conflicts(transaction, &targets, &keys, is_optimistic)
+        self.find_conflicts(transaction, snapshots, &targets, &keys, is_optimistic)
             .await?;
+        for target in &targets {
+            if is_refilled(target) {
+                tracing::check_refills(transaction, target).await?;
+            }
+        }
         let mut listed_ids = Vec::new();
         let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;
         for set in &sets {
@@ -229,6 +286,13 @@ impl Repair {
         schema.run_after_rows(transaction).await?;
         if self.ledger.is_some() {
             let restored_oids = Vec::from_iter(targets.iter().map(|target| target.table.oid));
+            if changes_schema {
+                for key in catalog::list_foreign_keys(session, &restored_oids).await? {
+                    if !keys.iter().any(|checked| checked.covers_same_tables(&key)) {
+                        foreign_keys::check_recreated_key(transaction, &key, &targets).await?;
+                    }
+                }
+            }
             let has_new_oids = reversals.iter().any(SchemaReversal::recreates_objects);
             let table_oids = (!has_new_oids).then_some(restored_oids);
             recreated_objects::update_references(transaction, table_oids).await?;
@@ -240,23 +304,53 @@ impl Repair {
     async fn lock_tables(
         &self,
         transaction: &mut Transaction<'_>,
+        snapshots: Option<&dyn Snapshots>,
+        changes_schema: bool,
         result: &mut UndoResult,
     ) -> Result<Vec<Target<'_>>> {
         let session = transaction.session;
         let mut targets = Vec::new();
         for (identity, changes) in &self.tables {
+            let (history, is_recreated) = (
+                self.histories.get(identity),
+                matches!(identity, Identity::Name(_)),
+            );
+            let mut identity = identity.clone();
+            // Another table may have the name of one that an earlier undo has recreated.
+            if let Some(history) = history.filter(|_| is_recreated && !changes_schema) {
+                identity =
+                    Identity::Number(recreated_objects::find_new_oid(session, history.oid).await?);
+            }
             let mut rejection = "the table was dropped".to_owned();
-            if let Some(table) = lock_table(transaction, identity).await? {
+            if let Some(table) = lock_table(transaction, &identity).await? {
                 let mut target =
-                    Target::load(session, table, &changes.batches, targets.len()).await?;
-                let Some(incompatibility) = target.incompatibility.take() else {
+                    Target::load(session, table, &changes.batches, history, targets.len()).await?;
+                target.is_traced = target.needs_tracing(self.options.merges_columns);
+                let converted = match snapshots {
+                    Some(snapshots) => {
+                        target
+                            .find_converted_column(snapshots, self.options.only.is_some())
+                            .await?
+                    }
+                    None => None,
+                };
+                let Some(column) = converted else {
                     transaction
                         .run_statements(constraints::exclude_writers(&target))
                         .await?;
                     targets.push(target);
                     continue;
                 };
-                rejection = incompatibility;
+                rejection = format!("the type of column {} has changed", column.quoted_name);
+                // Skipping the rows would leave a recreated table or column empty.
+                if changes_schema
+                    && (is_recreated || history.is_some_and(TableHistory::is_refilled))
+                {
+                    return Err(refuse_reversal(format!(
+                        "the rows of {}, because {rejection}",
+                        changes.last_name
+                    )));
+                }
             }
             report::reject_table(&self.spool, changes, self.options.only, &rejection, result)
                 .await?;
@@ -269,6 +363,7 @@ impl Repair {
     async fn find_conflicts(
         &self,
         transaction: &mut Transaction<'_>,
+        snapshots: Option<&dyn Snapshots>,
         targets: &[Target<'_>],
         keys: &[catalog::ForeignKey],
         is_optimistic: bool,
@@ -281,9 +376,13 @@ impl Repair {
         for target in targets {
             checks.extend(constraints::check_table(target));
             let ledger = self.ledger.as_ref().filter(|_| target.find_key().is_none());
-            checks.extend(
-                ledger.map(|ledger| ledger.check_overlap(&target.staging, &target.format_oid())),
-            );
+            checks.extend(ledger.map(|ledger| {
+                ledger.check_overlap(
+                    &target.staging,
+                    &target.format_oid(),
+                    self.options.only.is_some(),
+                )
+            }));
         }
         for key in keys {
             checks.extend(foreign_keys::check_foreign_key(key, targets));
@@ -292,6 +391,10 @@ impl Repair {
             checks.extend(large_objects::check_objects(targets));
         }
         transaction.run_statements(checks).await?;
+        if let Some((snapshots, ledger)) = snapshots.zip(self.ledger.as_ref()) {
+            replacements::check_children(transaction, snapshots, &ledger.commits, keys, targets)
+                .await?;
+        }
         if !is_optimistic || constraints::has_conflicts(transaction.session).await? {
             for target in targets {
                 let checks = constraints::check_indexes(target, catalog::Index::is_enforced);
@@ -314,10 +417,7 @@ impl Repair {
         if let Some(ledger) = &self.ledger {
             let table_oids = crate::sql::join_list(sets.iter().map(|set| &set.table_oid));
             statements.push(ledger.delete_other_entries(&table_oids));
-            statements.extend(
-                sets.iter()
-                    .map(|set| ledger.write_entry(set.staging, &set.table_oid, self.options.only)),
-            );
+            statements.extend(sets.iter().map(|set| ledger.write_entry(set)));
         }
         for target in targets {
             statements.extend(
@@ -329,6 +429,18 @@ impl Repair {
         }
         transaction.run_statements(statements).await
     }
+}
+
+/// Returns `statements`, which write the table `table_oid`, in a form that fires no trigger or rule.
+pub(crate) async fn suppress_triggers(
+    session: &Session,
+    table_oid: u32,
+    statements: Vec<String>,
+) -> Result<Vec<String>> {
+    Ok(match catalog::find_table(session, table_oid).await? {
+        Some(table) => apply::disable_replica_triggers(&table, statements),
+        None => statements,
+    })
 }
 
 /// Returns `None` if the table no longer exists.

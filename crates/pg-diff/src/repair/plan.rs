@@ -31,15 +31,6 @@ pub(super) async fn plan_actions(
     target: &Target<'_>,
     merges_columns: bool,
 ) -> Result<()> {
-    let filenode = Some(target.table.filenode);
-    let is_rewritten = target
-        .batches
-        .iter()
-        .any(|batch| batch.new_filenode != filenode);
-    if target.find_key().is_none() && is_rewritten && (target.has_inserts() || target.has_updates())
-    {
-        transaction.run_statement(relocate_versions(target)).await?;
-    }
     let changes = match &target.directly_updated {
         Some(updated) => update_intact_rows(transaction, target, updated, merges_columns).await?,
         None => target.staging.clone(),
@@ -62,28 +53,6 @@ pub(super) async fn plan_actions(
     transaction.run_statement(statement).await
 }
 
-/// `VACUUM FULL` and `CLUSTER` change the `ctid` of a version, but not its `xmin`. Versions that agree
-/// in that and in their values are interchangeable.
-fn relocate_versions(target: &Target) -> String {
-    let (staging, table) = (&target.staging, &target.table.name);
-    let staged_text = target.format_row_text(|column| column.new.clone());
-    let current_text = target.format_row_text(TargetColumn::format_current_value);
-    let number_rows = |query: String| {
-        format!(
-            "SELECT *, row_number() OVER (PARTITION BY content) AS occurrence FROM ({query}) versions (tid, content)"
-        )
-    };
-    let staged = number_rows(format!(
-        "SELECT ctid, new_version::text || {staged_text} FROM {staging}"
-    ));
-    let current = number_rows(format!(
-        "SELECT t.ctid, t.xmin::text || {current_text} FROM ONLY {table} t WHERE t.xmin IN (SELECT s.new_version FROM {staging} s)"
-    ));
-    format!(
-        "UPDATE {staging} s SET new_tid = c.tid\nFROM ({staged}) n\nJOIN ({current}) c USING (content, occurrence)\nWHERE s.ctid = n.tid"
-    )
-}
-
 /// The condition that `t` is the row of the change `s`.
 pub(super) fn format_is_same_row(target: &Target) -> String {
     let key_match = target
@@ -102,10 +71,18 @@ pub(super) fn format_is_same_row(target: &Target) -> String {
 
 /// The condition that no later write of the row `t` conflicts with the change `s`.
 pub(super) fn format_is_intact(target: &Target, merges_columns: bool) -> String {
-    let mut is_intact = format!("t.xmin = s.new_version OR s.id & {REFILL_BIT} <> 0");
-    if merges_columns {
-        is_intact += " OR ";
-        is_intact += &target.format_is_mergeable("s", TargetColumn::format_current_value);
+    let is_mergeable = target.format_is_mergeable("s", TargetColumn::format_current_value);
+    let is_refill = format!("s.id & {REFILL_BIT} <> 0");
+    // A comparison has no log, and identifies a row by its key alone.
+    let Some(history) = target.history else {
+        return format!("t.xmin = s.new_version OR {is_refill} OR {is_mergeable}");
+    };
+    let mut is_intact = "t.xmin = s.new_version".to_owned();
+    if history.is_refilled() {
+        is_intact += &format!(" AND (NOT {is_refill} OR {is_mergeable})");
+    }
+    if merges_columns && target.is_traced {
+        is_intact += &format!(" OR (t.xmin = s.traced_version) IS TRUE AND {is_mergeable}");
     }
     is_intact
 }
@@ -145,17 +122,9 @@ pub(super) fn select_resulting_rows(target: &Target, header: &str, from_clause: 
     )
 }
 
-fn select_actions(target: &Target, changes: &str, merges_columns: bool) -> String {
-    let table = &target.table.name;
-    let missing_reason = match target.find_key() {
-        // A row that was deleted since needs no value for a recreated column.
-        Some(_) => format!(
-            "CASE WHEN s.id & {REFILL_BIT} = 0 THEN 'the row was deleted, or its key was changed' END"
-        ),
-        None => "'the row was updated or deleted'".to_owned(),
-    };
-    let is_same_row = format_is_same_row(target);
-    let is_intact = format_is_intact(target, merges_columns);
+/// Selects and locks the row of the change `s`.
+pub(super) fn select_locked_row(target: &Target) -> String {
+    let (table, is_same_row) = (&target.table.name, format_is_same_row(target));
     // As in PostgreSQL, an update of no unique column lets others insert rows that refer to the row.
     let mut parts = target.indexes.iter().flat_map(|index| &index.parts);
     let removes_keys =
@@ -165,6 +134,23 @@ fn select_actions(target: &Target, changes: &str, merges_columns: bool) -> Strin
     } else {
         "NO KEY UPDATE"
     };
+    format!(
+        "SELECT t.ctid, t.xmin, t.* FROM ONLY {table} t WHERE s.new_version IS NOT NULL AND {is_same_row}
+    FOR {lock_strength}"
+    )
+}
+
+fn select_actions(target: &Target, changes: &str, merges_columns: bool) -> String {
+    let mut missing_reason = "'the row was updated or deleted'".to_owned();
+    if target.find_key().is_some() {
+        missing_reason = "'the row was deleted, or its key was changed'".to_owned();
+        // For a comparison, a row that was deleted since needs no value for a recreated column.
+        if target.history.is_none() {
+            missing_reason = format!("CASE WHEN s.id & {REFILL_BIT} = 0 THEN {missing_reason} END");
+        }
+    }
+    let locked_row = select_locked_row(target);
+    let is_intact = format_is_intact(target, merges_columns);
     let header = format!(
         "s.id AS {ID}, c.reason AS {CONFLICT}, CASE WHEN c.reason IS NULL THEN t.ctid END AS {TID},
     c.reason IS NULL AND s.old_version IS NOT NULL AND (s.new_version IS NULL OR t.ctid IS NOT NULL) AS {KEEPS}"
@@ -172,8 +158,7 @@ fn select_actions(target: &Target, changes: &str, merges_columns: bool) -> Strin
     let from_clause = format!(
         "FROM {changes} s
   LEFT JOIN LATERAL (
-    SELECT t.ctid, t.xmin, t.* FROM ONLY {table} t WHERE s.new_version IS NOT NULL AND {is_same_row}
-    FOR {lock_strength}) t ON true
+    {locked_row}) t ON true
   CROSS JOIN LATERAL (SELECT CASE WHEN s.new_version IS NULL THEN NULL WHEN t.ctid IS NULL THEN {missing_reason}
     WHEN NOT ({is_intact}) THEN {WRITTEN_AGAIN} END) c (reason)"
     );

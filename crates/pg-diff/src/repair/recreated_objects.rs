@@ -47,16 +47,28 @@ ORDER BY 1";
 /// run while they have the names that they have there.
 pub(crate) async fn plan_entries(before: &Session, oids: &[u32]) -> Result<Option<String>> {
     let rows: Vec<String> = before.query_values(FORMAT_LOOKUPS, &[&oids]).await?;
-    // `table_oid` is the old OID, and `skipped_ids` holds the new one. An object can be recreated twice.
+    // `table_oid` is the old OID, and `skipped_ids` holds the new one. An object can be recreated twice,
+    // and the rows that an undo has restored in a table are then in its successor.
     Ok((!rows.is_empty()).then(|| {
         format!(
             "WITH objects AS (SELECT * FROM (VALUES {}) objects (old_oid, new_oid) WHERE new_oid IS NOT NULL), earlier AS (
-  DELETE FROM {LEDGER} USING objects WHERE kind = {ENTRY_KIND} AND skipped_ids[1] = old_oid RETURNING table_oid, new_oid)
+  DELETE FROM {LEDGER} USING objects WHERE kind = {ENTRY_KIND} AND skipped_ids[1] = old_oid RETURNING table_oid, new_oid
+), copied AS (INSERT INTO {LEDGER} SELECT gen_random_uuid(), commits, new_oid, kind, has_restored_rows, skipped_ids
+  FROM {LEDGER} JOIN objects ON table_oid = old_oid WHERE NOT isempty(commits))
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {ENTRY_KIND}, false, ARRAY[new_oid::int8]
 FROM (TABLE earlier UNION SELECT old_oid::oid, new_oid FROM objects) entries",
             join_list(rows)
         )
     }))
+}
+
+/// Returns `old_oid` if no undo has recreated the object.
+pub(super) async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
+    let query = format!(
+        "SELECT skipped_ids[1]::oid FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY age(xmin)"
+    );
+    let oids = session.query_values(&query, &[&old_oid]).await?;
+    Ok(oids.first().copied().unwrap_or(old_oid))
 }
 
 /// Replaces the old OIDs in the tables `table_oids`, or in all.

@@ -1,11 +1,12 @@
 //! Selects the staged changes that a repair reverses.
 
+use super::input::REFILL_BIT;
 use super::target::Target;
 use super::transaction::Transaction;
-use super::{Repair, large_objects, report};
+use super::{Repair, large_objects, recreated_columns, report};
 use crate::Result;
 use crate::sql::{format_literal, join_list};
-use api::{UndoResult, UndoTable};
+use api::{RowChangeKind, UndoResult, UndoTable};
 
 /// The staged changes of a table, or those of the large objects.
 pub(super) struct StagedSet<'a> {
@@ -16,6 +17,9 @@ pub(super) struct StagedSet<'a> {
     pub planned_changes: String,
     /// The expression that identifies a change to the user.
     pub key: String,
+    /// Its ledger entry covers the changes of this kind, except those in the SQL array `left_out_ids`.
+    pub only: Option<RowChangeKind>,
+    pub left_out_ids: String,
     /// The condition under which the request does not select the change `s`.
     is_left_out: Option<String>,
 }
@@ -58,6 +62,11 @@ impl Repair {
                 staging: &target.staging,
                 planned_changes: report::select_planned_changes(target),
                 key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
+                only: self.options.only,
+                left_out_ids: format!(
+                    "'{{{}}}'::int8[]",
+                    join_list(target.history.iter().flat_map(|it| &it.left_out_ids))
+                ),
                 is_left_out: is_other_kind.clone(),
             });
         }
@@ -70,6 +79,8 @@ impl Repair {
                 staging: large_objects::STAGING,
                 planned_changes: large_objects::STAGING.to_owned(),
                 key: "json_build_object('loid', object_oid::text)".to_owned(),
+                only: None,
+                left_out_ids: large_objects::format_left_out_ids(),
                 is_left_out: is_unnamed
                     .or(is_other_kind)
                     .map(|condition| format!("{condition} AND {is_unreferenced}")),
@@ -79,14 +90,20 @@ impl Repair {
     }
 
     /// Removes the changes that an earlier undo has reversed, and those that the request leaves out.
+    /// `refilled_target` is the table of `set`, if this transaction has recreated some of its columns.
     pub(super) async fn select_changes(
         &self,
         transaction: &mut Transaction<'_>,
         set: &StagedSet<'_>,
+        refilled_target: Option<&Target<'_>>,
         result: &mut UndoResult,
     ) -> Result<()> {
         if let Some(ledger) = &self.ledger {
-            let was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
+            let mut was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
+            if let Some(target) = refilled_target {
+                was_reversed += &format!(" AND s.id & {REFILL_BIT} = 0");
+                recreated_columns::convert_to_refills(transaction, target, &was_reversed).await?;
+            }
             let counts = set.remove_changes(transaction, &was_reversed).await?;
             result.already_reversed_row_count += report::sum_counts(&counts);
         }

@@ -4,7 +4,10 @@
 //! is a delete and an insert with the same ID.
 
 use super::input::{REFILL_BIT, STEP_SHIFT};
+use super::plan::select_locked_row;
+use super::replacements::REPLACEMENTS;
 use super::target::{Target, TargetColumn};
+use super::tracing::{self, Tracing};
 use super::transaction::Transaction;
 use crate::Result;
 use crate::sql::{continue_list, join_conditions, join_list, join_with};
@@ -18,12 +21,17 @@ const LINKS: &str = "pg_temp.undo_links";
 pub(super) async fn stage_changes(
     transaction: &mut Transaction<'_>,
     targets: &[Target<'_>],
+    tracing: Option<&Tracing<'_>>,
     merges_columns: bool,
 ) -> Result<()> {
     let mut earlier_steps = BTreeSet::new();
     let mut partitions = Vec::new();
     for target in targets {
         load_changes(transaction, target).await?;
+        if let Some(tracing) = tracing {
+            tracing.link_steps(transaction, target).await?;
+        }
+        set_initial_values(transaction, target).await?;
         earlier_steps.extend(target.batches[1..].iter().map(|batch| batch.step_index));
         if target.table.is_partition && (target.has_deletes() || target.has_inserts()) {
             partitions.push(target);
@@ -57,6 +65,14 @@ pub(super) async fn stage_changes(
         }
     }
     transaction.create_table(MOVES, "id int8").await?;
+    if targets.iter().any(Target::has_replacements) {
+        transaction
+            .create_table(REPLACEMENTS, "id int8, step_index int8")
+            .await?;
+        transaction
+            .run_statement(format!("CREATE INDEX ON {REPLACEMENTS} (id)"))
+            .await?;
+    }
     if !partitions.is_empty() {
         let select_ids = |target: &&Target| {
             format!(
@@ -71,7 +87,7 @@ pub(super) async fn stage_changes(
         transaction.run_statement(statement).await?;
     }
     for target in targets {
-        let has_pairs = target.has_deletes() && target.has_inserts();
+        let has_pairs = target.has_replacements();
         if has_pairs {
             transaction
                 .run_statement(pair_deletes_with_inserts(target))
@@ -100,15 +116,17 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
         let type_name = format!("{}{}", definition.base_type, definition.collation_clause);
         definitions += &format!(",\n  {old} {type_name}, {new} {type_name}");
     }
+    if target.is_traced {
+        definitions += &format!(",\n  {}", tracing::COLUMNS);
+    }
     let mut dropped_columns = BTreeSet::new();
     let mut loads = Vec::new();
-    for batch in target.batches {
+    for (batch, numbers) in target.batches.iter().zip(&target.column_numbers) {
         let mut names = "id, old_tid, old_version, new_tid, new_version".to_owned();
         for side in ["old", "new"] {
-            for (index, source) in batch.columns.iter().enumerate() {
-                let mut definitions = target.columns.iter().map(|column| &column.definition);
-                if let Some(column) = definitions.find(|column| source.is_same_column(column)) {
-                    names += &format!(", {side}_{}", column.number);
+            for (index, number) in numbers.iter().enumerate() {
+                if let Some(number) = number {
+                    names += &format!(", {side}_{number}");
                 } else {
                     names += &format!(", dropped_{side}_{index}");
                     dropped_columns.insert(format!("dropped_{side}_{index} text"));
@@ -132,12 +150,22 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
         transaction
             .load_rows(load_target, &batch.changes.extents)
             .await?;
+    }
+    transaction
+        .run_statement(format!("ANALYZE {staging}"))
+        .await
+}
+
+/// Gives the deleted rows a value for each column that was added since.
+async fn set_initial_values(transaction: &mut Transaction<'_>, target: &Target<'_>) -> Result<()> {
+    let staging = &target.staging;
+    for (index, batch) in target.batches.iter().enumerate() {
         let mut assignments = Vec::new();
         for TargetColumn {
             definition, old, ..
         } in &target.columns
         {
-            let is_added = !batch.columns.iter().any(|it| it.is_same_column(definition));
+            let is_added = target.find_source(index, definition).is_none();
             if is_added && definition.initial_value != "NULL" {
                 assignments.push(format!("{old} = {}", definition.initial_value));
             }
@@ -157,22 +185,66 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
             transaction.run_statement(statement).await?;
         }
     }
-    transaction
-        .run_statement(format!("ANALYZE {staging}"))
-        .await
+    Ok(())
+}
+
+/// A row that returns to another partition keeps the values of the columns that were added since.
+pub(super) fn copy_added_values(targets: &[Target]) -> Vec<String> {
+    let mut statements = Vec::new();
+    for source in targets
+        .iter()
+        .filter(|it| it.table.is_partition && it.has_deletes())
+    {
+        let is_sibling = |it: &&Target| {
+            it.table.root_name == source.table.root_name && it.table.oid != source.table.oid
+        };
+        for destination in targets
+            .iter()
+            .filter(|it| is_sibling(it) && it.has_inserts())
+        {
+            let added = destination
+                .columns
+                .iter()
+                .filter(|it| destination.find_source(0, &it.definition).is_none());
+            let assignments = join_list(added.filter_map(|column| {
+                let own = source.find_column(&column.definition.quoted_name)?;
+                let has_old_value = source
+                    .column_numbers
+                    .concat()
+                    .contains(&Some(own.definition.number));
+                (!has_old_value).then(|| format!("{} = {}", own.old, column.format_current_value()))
+            }));
+            if !assignments.is_empty() {
+                statements.push(format!(
+                    "UPDATE {} d SET {assignments} FROM {} s, LATERAL ({}) t\nWHERE d.id = s.id AND d.new_version IS NULL",
+                    source.staging,
+                    destination.staging,
+                    select_locked_row(destination)
+                ));
+            }
+        }
+    }
+    statements
 }
 
 /// Joins each change `e` of one step to the same row's next change `l`, which includes all later steps.
 /// If another commit wrote the row between them, `e` stays, and is later found to be a conflict.
 fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String {
     let staging = &target.staging;
-    let is_same_row = target
-        .format_key_match(|column| [format!("l.{}", column.old), format!("e.{}", column.new)])
-        .unwrap_or("l.old_tid = e.new_tid AND l.old_version = e.new_version".to_owned());
-    let mut is_joined = format!("l.old_version = e.new_version OR e.id & {REFILL_BIT} <> 0");
-    if merges_columns {
-        is_joined += " OR ";
-        is_joined += &target.format_is_mergeable("e", |column| format!("l.{}", column.old));
+    let key_match = target
+        .format_key_match(|column| [format!("l.{}", column.old), format!("e.{}", column.new)]);
+    let mut is_joined = "l.old_version = e.new_version".to_owned();
+    let mut is_same_row = key_match
+        .clone()
+        .unwrap_or(format!("l.old_tid = e.new_tid AND {is_joined}"));
+    if target.is_traced {
+        is_same_row = format!("l.id | {REFILL_BIT} = e.successor_id | {REFILL_BIT}");
+        is_joined += &format!(" OR NOT e.is_written OR e.id & {REFILL_BIT} <> 0");
+        if let Some(has_same_key) = key_match.filter(|_| merges_columns) {
+            let is_mergeable =
+                target.format_is_mergeable("e", |column| format!("l.{}", column.old));
+            is_joined += &format!(" OR {has_same_key} AND {is_mergeable}");
+        }
     }
     let assignments = continue_list(target.columns.iter().map(|column| {
         let (old, is_kept) = (&column.old, column.format_is_kept("e"));
@@ -206,12 +278,7 @@ fn pair_deletes_with_inserts(target: &Target) -> String {
         Some((_, columns)) => join_list(columns.into_iter().map(format_value)),
         None => target.format_row_text(format_value),
     };
-    let assignments = continue_list(
-        target
-            .columns
-            .iter()
-            .map(|it| format!("{0} = i.{0}", it.new)),
-    );
+    let assignments = target.format_new_version("i");
     format!(
         "WITH ranked AS (
   SELECT ctid AS tid, id, new_version IS NULL AS is_delete, dense_rank() OVER (ORDER BY {identity}) AS identity,
@@ -221,9 +288,11 @@ fn pair_deletes_with_inserts(target: &Target) -> String {
   SELECT min(tid) FILTER (WHERE is_delete) AS delete_tid, min(tid) FILTER (WHERE NOT is_delete) AS insert_tid
   FROM ranked GROUP BY identity, occurrence
   HAVING min(id >> {STEP_SHIFT}) FILTER (WHERE is_delete) <= min(id >> {STEP_SHIFT}) FILTER (WHERE NOT is_delete)
-), inserts AS (DELETE FROM {staging} i USING pairs WHERE i.ctid = insert_tid RETURNING i.*, delete_tid)
-UPDATE {staging} d SET new_tid = i.new_tid, new_version = i.new_version{assignments}
-FROM inserts i WHERE d.ctid = delete_tid"
+), inserts AS (DELETE FROM {staging} i USING pairs WHERE i.ctid = insert_tid RETURNING i.*, delete_tid
+), updates AS (UPDATE {staging} d SET {assignments}
+  FROM inserts i WHERE d.ctid = delete_tid RETURNING d.id, i.id >> {STEP_SHIFT})
+INSERT INTO {REPLACEMENTS} TABLE updates;
+ANALYZE {REPLACEMENTS}"
     )
 }
 

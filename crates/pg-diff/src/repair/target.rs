@@ -1,9 +1,12 @@
 //! A table of the repaired database, matched with the changes to reverse in it.
 
-use super::catalog::{self, Column, Index, Table};
-use super::input::{Batch, Changes, Identity, SourceColumn};
+use super::catalog::{self, Column, Index, Sequence, Table};
+use super::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableHistory};
+use super::recreated_columns;
 use crate::sql::{format_is_identical, format_literal, join_conditions, join_list};
-use crate::{Result, Session, refuse_request};
+use crate::undo::Snapshots;
+use crate::undo::rewrites::list_rewrites;
+use crate::{Result, Session};
 
 pub(super) struct TargetColumn {
     pub definition: Column,
@@ -15,7 +18,7 @@ pub(super) struct TargetColumn {
     /// Every version of every batch has its value.
     pub is_complete: bool,
     pub is_in_every_batch: bool,
-    pub old_sequence_value: Option<i64>,
+    pub old_sequence: Option<Sequence>,
 }
 
 pub(super) struct Target<'a> {
@@ -23,36 +26,35 @@ pub(super) struct Target<'a> {
     pub columns: Vec<TargetColumn>,
     pub indexes: Vec<Index>,
     pub batches: &'a [Batch],
+    /// For each column of each batch: its `attnum` now, unless it was dropped.
+    pub column_numbers: Vec<Vec<Option<i16>>>,
+    /// `None` for a comparison.
+    pub history: Option<&'a TableHistory>,
+    /// `tracing.rs` finds its rows.
+    pub is_traced: bool,
     /// The temporary table of its changes.
     pub staging: String,
     /// The temporary table of its actions, which `plan.rs` describes.
     pub plan: String,
     /// The temporary table of the IDs that `direct_updates.rs` reverses, if that module applies.
     pub directly_updated: Option<String>,
-    /// Why no change of this table can be reversed.
-    pub incompatibility: Option<String>,
 }
 
 impl SourceColumn {
-    pub(super) fn is_same_column(&self, column: &Column) -> bool {
-        match &self.identity {
-            Identity::Number(number) => *number == column.number,
-            Identity::Name(name) => *name == column.name,
+    /// Whether each enum and composite type that both columns contain still gives a value the same text.
+    fn has_same_text(&self, column: &Column) -> bool {
+        let get_owner = |part: &String| part.split(':').next().map(str::to_owned);
+        let mut changed = self.definition.type_parts.difference(&column.type_parts);
+        match self.identity {
+            Identity::Number(number) if number == column.number => changed.next().is_none(),
+            // The type may have been recreated with the column.
+            _ => !changed.any(|old| {
+                column
+                    .type_parts
+                    .iter()
+                    .any(|new| get_owner(new) == get_owner(old))
+            }),
         }
-    }
-
-    /// Whether the old values are values of `column`. An `ALTER TYPE` that rewrites the table may have
-    /// had any `USING` expression, even for the same type, and one that does not changes no value.
-    fn is_compatible(&self, column: &Column, is_rewritten: bool) -> bool {
-        let source = &self.definition;
-        let has_same_type =
-            (source.type_oid, source.type_modifier) == (column.type_oid, column.type_modifier);
-        // Every rewrite alters a column that has a missing value.
-        let is_altered = column.is_altered_with_table
-            && source.version != column.version
-            && !source.has_missing_value;
-        source.type_parts.is_subset(&column.type_parts)
-            && (!is_rewritten || has_same_type && !is_altered)
     }
 }
 
@@ -62,43 +64,27 @@ impl<'a> Target<'a> {
         session: &Session,
         table: Table,
         batches: &'a [Batch],
+        history: Option<&'a TableHistory>,
         index: usize,
     ) -> Result<Self> {
         let (columns, indexes) = tokio::try_join!(
             catalog::list_columns(session, table.oid),
             catalog::list_indexes(session, table.oid)
         )?;
+        let column_numbers =
+            recreated_columns::match_columns(session, &table, &columns, batches, history).await?;
         let mut target = Self {
             table,
             columns: Vec::new(),
             indexes,
-
             batches,
+            column_numbers,
+            history,
+            is_traced: false,
             staging: format!("pg_temp.undo_changes_{index}"),
             plan: format!("pg_temp.undo_plan_{index}"),
             directly_updated: None,
-            incompatibility: None,
         };
-        for (batch, source) in batches
-            .iter()
-            .flat_map(|batch| std::iter::repeat(batch).zip(&batch.columns))
-        {
-            let is_rewritten = batch.new_filenode != Some(target.table.filenode);
-            let column = columns.iter().find(|column| source.is_same_column(column));
-            match (&source.identity, column) {
-                (Identity::Name(name), None) => {
-                    let table = &target.table.name;
-                    return Err(refuse_request(format!("{table} has no column {name:?}")));
-                }
-                (Identity::Number(_), Some(column))
-                    if !source.is_compatible(column, is_rewritten) =>
-                {
-                    let reason = format!("the type of column {} has changed", column.quoted_name);
-                    target.incompatibility.get_or_insert(reason);
-                }
-                _ => {}
-            }
-        }
         target.columns = columns
             .into_iter()
             .map(|it| target.match_column(it))
@@ -106,11 +92,133 @@ impl<'a> Target<'a> {
         Ok(target)
     }
 
+    /// Returns a column of which the old values may be no values now. An `ALTER TYPE` that rewrites the
+    /// table may have had any `USING` expression, even for the same type, and one that does not changes
+    /// no value. With `selects_kind`, the undo does not reverse one within a step either.
+    pub async fn find_converted_column(
+        &self,
+        snapshots: &dyn Snapshots,
+        selects_kind: bool,
+    ) -> Result<Option<&Column>> {
+        let Some(history) = self.history else {
+            return Ok(None);
+        };
+        for (index, (batch, step)) in self.batches.iter().zip(&history.steps).enumerate() {
+            let (mut start, mut file) = (step.cuts.end, step.files[1]);
+            if selects_kind && step.files[0].is_some() {
+                (start, file) = (step.cuts.start, step.files[0]);
+            }
+            let replaced_file = file.filter(|file| file.file_number != self.table.filenode);
+            let mut altered = Vec::new();
+            for TargetColumn {
+                definition: column, ..
+            } in &self.columns
+            {
+                let Some(position) = self.find_source(index, column) else {
+                    continue;
+                };
+                let source = &batch.columns[position];
+                let is_recreated = matches!(source.identity, Identity::Name(_));
+                if step.has_only_refills && !is_recreated {
+                    continue;
+                }
+                let (old, is_same_column) = (
+                    &source.definition,
+                    source.identity == Identity::Number(column.number),
+                );
+                let has_other_type =
+                    (old.type_oid, old.type_modifier) != (column.type_oid, column.type_modifier);
+                if !source.has_same_text(column)
+                    || is_same_column && has_other_type && replaced_file.is_some()
+                {
+                    return Ok(Some(column));
+                }
+                if source.definition.version != column.version && !step.has_only_refills {
+                    altered.push((source.definition.number, column));
+                }
+            }
+            let Some(file) = replaced_file.filter(|_| !altered.is_empty()) else {
+                continue;
+            };
+            let cuts = start..snapshots.resolve_head().await?;
+            for rewrite in list_rewrites(snapshots, history.oid, file, cuts).await? {
+                let numbers = rewrite.list_converted_columns(snapshots).await?;
+                for (old_number, column) in &altered {
+                    if numbers.contains(old_number)
+                        || history.oid == self.table.oid && numbers.contains(&column.number)
+                    {
+                        return Ok(Some(column));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether a key and an `xmin`, or a `ctid`, may not identify the row of a change.
+    pub fn needs_tracing(&self, merges_columns: bool) -> bool {
+        let Some(history) = self.history else {
+            return false;
+        };
+        let filenode = Some(self.table.filenode);
+        let is_rewritten = self
+            .batches
+            .iter()
+            .any(|batch| batch.new_filenode != filenode);
+        // The rewrite for an added column gives each row a new `xmin`.
+        let has_added_column = self.columns.iter().any(|column| !column.is_in_every_batch);
+        let has_other_versions = match self.find_key() {
+            Some(_) => merges_columns || is_rewritten && has_added_column,
+            None => is_rewritten,
+        };
+        let mut steps = history.steps.iter().zip(self.batches);
+        history.is_refilled()
+            || has_other_versions && (self.has_inserts() || self.has_updates())
+            || steps.any(|(step, batch)| step.may_copy_rows(batch))
+    }
+
+    pub fn get_traced_history(&self) -> Option<&'a TableHistory> {
+        self.history.filter(|_| self.is_traced)
+    }
+
+    /// Returns the index of `column` among those of a batch.
+    pub fn find_source(&self, batch_index: usize, column: &Column) -> Option<usize> {
+        let mut numbers = self.column_numbers[batch_index].iter();
+        numbers.position(|number| *number == Some(column.number))
+    }
+
+    /// Returns the assignments that give the staged delete `d` the new version of the change `source`.
+    pub fn format_new_version(&self, source: &str) -> String {
+        let mut names = vec!["new_tid", "new_version"];
+        if self.is_traced {
+            names.extend(["traced_tid", "is_written", "successor_id"]);
+        }
+        names.extend(self.columns.iter().map(|column| column.new.as_str()));
+        let mut assignments =
+            Vec::from_iter(names.iter().map(|name| format!("{name} = {source}.{name}")));
+        // Neither version has a value for a column that is newer than both, so the row keeps its own.
+        for TargetColumn {
+            definition, old, ..
+        } in &self.columns
+        {
+            let indexes = (0..self.batches.len()).rev();
+            let earlier =
+                indexes.take_while(|index| self.find_source(*index, definition).is_none());
+            assignments.extend(earlier.last().map(|index| {
+                let step_index = self.batches[index].step_index;
+                format!(
+                    "{old} = CASE WHEN {source}.id >> {STEP_SHIFT} > {step_index} THEN d.{old} END"
+                )
+            }));
+        }
+        join_list(assignments)
+    }
+
     fn match_column(&self, definition: Column) -> TargetColumn {
         let mut sources = Vec::new();
-        for batch in self.batches {
-            let mut columns = batch.columns.iter().zip(&batch.changes.is_updated);
-            sources.extend(columns.find(|(source, _)| source.is_same_column(&definition)));
+        for (index, batch) in self.batches.iter().enumerate() {
+            let position = self.find_source(index, &definition);
+            sources.extend(position.map(|it| (&batch.columns[it], &batch.changes.is_updated[it])));
         }
         let is_in_every_batch = sources.len() == self.batches.len();
         TargetColumn {
@@ -122,9 +230,9 @@ impl<'a> Target<'a> {
                 || definition.generation_expression.is_some(),
             is_complete: is_in_every_batch && sources.iter().all(|(source, _)| source.is_complete),
             is_in_every_batch,
-            old_sequence_value: sources
+            old_sequence: sources
                 .last()
-                .and_then(|(source, _)| source.definition.sequence.as_ref()?.last_value),
+                .and_then(|(source, _)| source.definition.sequence.clone()),
             definition,
         }
     }
@@ -145,6 +253,11 @@ impl<'a> Target<'a> {
 
     pub fn has_deletes(&self) -> bool {
         self.sum_counts(|changes| changes.delete_count) > 0
+    }
+
+    /// Whether a delete and an insert of the same key may have become one update.
+    pub fn has_replacements(&self) -> bool {
+        self.has_deletes() && self.has_inserts()
     }
 
     pub fn has_updates(&self) -> bool {

@@ -4,10 +4,11 @@
 //! the conflicts of that time.
 
 use super::privileges::Elevation;
-use crate::spool::{Extent, Spool};
+use crate::spool::{Extent, LineWriter, Spool};
 use crate::sql::{decode_field, format_literal, join_list, join_with};
 use crate::{Output, Result, Session};
-use futures::SinkExt;
+use api::ApiError;
+use futures::{SinkExt, TryStreamExt};
 use std::sync::Arc;
 use types::names::{CONFINEMENT_SETTING, TRUSTED_STATEMENT_PREFIX};
 
@@ -25,14 +26,19 @@ pub(crate) struct Transaction<'a> {
     pub session: &'a Session,
     spool: &'a Arc<Spool>,
     statements: Vec<Statement>,
+    writes_script: bool,
+    /// It has failed for a reason that another attempt would find too.
+    pub is_refused: bool,
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(session: &'a Session, spool: &'a Arc<Spool>) -> Self {
+    pub fn new(session: &'a Session, spool: &'a Arc<Spool>, writes_script: bool) -> Self {
         Self {
             session,
             spool,
             statements: Vec::new(),
+            writes_script,
+            is_refused: false,
         }
     }
 
@@ -112,6 +118,35 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
+    /// Fails with `error` if `query` returns a row, and so does a script.
+    pub async fn refuse_rows(&mut self, query: &str, error: ApiError) -> Result<()> {
+        let exists = format!("SELECT EXISTS ({query})");
+        if self.session.query_values(&exists, &[]).await?[0] {
+            self.is_refused = true;
+            return Err(error);
+        }
+        let message = format_literal(&error.message);
+        self.add_block_to_script(&format!(
+            "BEGIN IF EXISTS ({query}) THEN RAISE '%', {message}; END IF; END"
+        ));
+        Ok(())
+    }
+
+    pub fn get_script_length(&self) -> usize {
+        self.statements.len()
+    }
+
+    /// In a script, replaces the statements after `script_length` with the rows that they put in `table`.
+    pub async fn replace_with_rows(&mut self, script_length: usize, table: &str) -> Result<()> {
+        self.statements.truncate(script_length);
+        if self.writes_script {
+            let extents = spool_query(self.session, &format!("TABLE {table}"), self.spool).await?;
+            let target = table.to_owned();
+            self.statements.push(Statement::Load { target, extents });
+        }
+        Ok(())
+    }
+
     /// Adds a PL/pgSQL block that does in a script what the caller does itself.
     pub fn add_block_to_script(&mut self, block: &str) {
         let statement = format!("DO {}", format_literal(block));
@@ -150,6 +185,19 @@ impl<'a> Transaction<'a> {
         }
         output.send_sql("COMMIT;\n").await
     }
+}
+
+pub(crate) async fn spool_query(
+    session: &Session,
+    query: &str,
+    spool: &Arc<Spool>,
+) -> Result<Vec<Extent>> {
+    let (mut lines, mut writer) = (session.copy_lines(query).await?, LineWriter::new(spool));
+    while let Some(line) = session.check_result(lines.try_next().await).await? {
+        writer.write_field(line.strip_suffix(b"\n").unwrap_or(&line));
+        writer.end_line().await?;
+    }
+    writer.into_extents().await
 }
 
 fn format_confinement(mode: &str) -> String {

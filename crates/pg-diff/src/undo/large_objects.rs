@@ -3,10 +3,10 @@
 use super::net::NetChange;
 use super::versions::select_by_position;
 use crate::repair::large_objects::{LargeObjects, SELECT_VERSION};
-use crate::spool::{Extent, LineWriter, Spool};
+use crate::repair::transaction::spool_query;
+use crate::spool::Spool;
 use crate::sql::join_with;
 use crate::{Result, Session};
-use futures::TryStreamExt;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -74,13 +74,4 @@ pub(super) async fn read_objects(
         .contents
         .extend(spool_query(before, &query, spool).await?);
     Ok(())
-}
-
-async fn spool_query(session: &Session, query: &str, spool: &Arc<Spool>) -> Result<Vec<Extent>> {
-    let (mut lines, mut writer) = (session.copy_lines(query).await?, LineWriter::new(spool));
-    while let Some(line) = session.check_result(lines.try_next().await).await? {
-        writer.write_field(line.strip_suffix(b"\n").unwrap_or(&line));
-        writer.end_line().await?;
-    }
-    writer.into_extents().await
 }

@@ -5,22 +5,28 @@
 
 pub mod definitions;
 mod large_objects;
+pub(crate) mod lineage;
 mod net;
 pub(crate) mod references;
 mod refill;
-mod sessions;
+pub(crate) mod rewrites;
+pub(crate) mod sessions;
 mod step;
 mod versions;
 
+pub use crate::repair::ledger::OpenPeriod;
+pub use lineage::Cut;
+
 use crate::repair::Repair;
 use crate::{Output, Result, Session, names};
-use api::{ErrorCode, RowChangeKind, UndoMode, UndoResult};
+use api::{ApiError, ErrorCode, RowChangeKind, UndoMode, UndoResult};
+use futures::future::BoxFuture;
 use sessions::SessionPool;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use step::StepReader;
-use types::changes::Commit;
+use types::changes::{ChangeQuery, ChangeSet, Commit};
 use types::history::WriteCounts;
-use types::{Lsn, RelationId, Timestamp};
+use types::{Lsn, RelationId};
 
 /// A superuser must run this in a database before `Plan::execute` or a script runs there.
 pub const SETUP_SQL: &str = include_str!("setup.sql");
@@ -52,13 +58,11 @@ pub struct Step {
 /// The database at past positions of the log.
 pub trait Snapshots: Sync {
     /// May be called several times for one `lsn`, also concurrently.
-    fn open_session(&self, lsn: Lsn) -> impl Future<Output = Result<Session>> + Send;
-    /// Returns the commits stamped after `since` that changed `file`, or `None` if there are too many.
-    fn list_commits(
-        &self,
-        since: Timestamp,
-        file: RelationId,
-    ) -> impl Future<Output = Result<Option<Vec<Commit>>>> + Send;
+    fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, Result<Session>>;
+    /// Omits the part of a period that precedes the retention window.
+    fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>>;
+    /// Returns the end of the commits that the session of the undo's transaction can see.
+    fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
 }
 
 #[derive(Clone, Debug, Default)]
@@ -86,11 +90,7 @@ impl Plan {
             repair: Repair::new(options)?,
             output,
             selection: None,
-            head,
-            last_commit_time: steps
-                .last()
-                .and_then(|step| step.commits.last())
-                .map_or(Timestamp::ZERO, |commit| commit.time),
+            left_out_ids: HashMap::new(),
             step_count: steps.len(),
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
@@ -108,18 +108,36 @@ impl Plan {
             }
             reader.read_step(&pools, step, step_index as u64).await?;
         }
+        reader.record_left_out_changes()?;
+        let ledger = reader.repair.ledger.get_or_insert_default();
+        ledger.selected_oids = reader.selection;
         Ok(Self(reader.repair))
+    }
+
+    /// Makes the undo record where it has ended a period for which the request has no `until`.
+    pub fn set_open_period(&mut self, period: Option<OpenPeriod>) {
+        self.0.ledger.get_or_insert_default().open_period = period;
     }
 
     /// Only `UndoMode::Apply` commits. The other modes run the same transaction and roll it back.
     pub async fn execute(
         self,
+        snapshots: &dyn Snapshots,
         now: Session,
         mode: UndoMode,
         output: &mut Output,
     ) -> Result<UndoResult> {
-        self.0.execute(&now, mode, SCRIPT_HEADER, output).await
+        self.0
+            .execute_with_log(Some(snapshots), &now, mode, SCRIPT_HEADER, output)
+            .await
     }
+}
+
+/// Returns the error for a `subject` whose exact reversal is not known. `--skip-conflicts` has no effect on it.
+pub(crate) fn refuse_reversal(subject: String) -> ApiError {
+    ErrorCode::Irreversible.with_message(format!(
+        "undo cannot reverse: {subject}\nNothing was changed. --table limits an undo to the changes of some tables."
+    ))
 }
 
 /// Returns files whose changes an undo of the tables `names` does not need.
@@ -144,32 +162,48 @@ WHERE datname = current_database() AND relkind IN ('r', 't') AND c.oid >= 16384 
     })))
 }
 
-/// Returns the OIDs of the tables that each name has in the first pair of snapshots that knows it.
+/// Resolves each name to one qualified name, and returns the OIDs of the tables that have it in the first
+/// pair of snapshots that knows it. A table in `public` takes precedence, whichever snapshot has it.
 async fn select_tables<S: Snapshots>(
     pairs: [&[SessionPool<'_, S>; 2]; 2],
     names: &[String],
 ) -> Result<HashSet<u32>> {
+    let is_public = |name: &String| name.starts_with("public.");
     let mut selection = HashSet::new();
     for name in names {
-        let mut oids = Vec::new();
+        let mut candidates = BTreeMap::new();
         for [earlier, later] in pairs {
-            if oids.is_empty() {
-                let (earlier, later) =
-                    tokio::try_join!(find_tables(earlier, name), find_tables(later, name))?;
-                oids = [earlier, later].concat();
+            let (earlier, later) =
+                tokio::try_join!(find_tables(earlier, name), find_tables(later, name))?;
+            let mut found = BTreeMap::<String, Vec<u32>>::new();
+            for (qualified_name, oids) in earlier.into_iter().chain(later) {
+                found.entry(qualified_name).or_default().extend(oids);
+            }
+            found.append(&mut candidates);
+            candidates = found;
+            if candidates.keys().any(is_public) {
+                candidates.retain(|name, _| is_public(name));
+                break;
             }
         }
-        if oids.is_empty() {
+        if candidates.is_empty() {
             return Err(
                 ErrorCode::NotFound.with_message(format!("the database has no table {name:?}"))
             );
         }
-        selection.extend(oids);
+        if candidates.len() > 1 {
+            return Err(names::report_ambiguous_table(name, candidates.keys()));
+        }
+        selection.extend(candidates.into_values().flatten());
     }
     Ok(selection)
 }
 
-async fn find_tables(pool: &SessionPool<'_, impl Snapshots>, name: &str) -> Result<Vec<u32>> {
+/// Returns the qualified name of the table `name`, and the OIDs of that table and its descendants.
+async fn find_tables(
+    pool: &SessionPool<'_, impl Snapshots>,
+    name: &str,
+) -> Result<Option<(String, Vec<u32>)>> {
     let session = pool.acquire_session().await?;
     session.run_statements("SET search_path = public").await?;
     let resolved = names::resolve_name(&session, name).await;
@@ -177,8 +211,11 @@ async fn find_tables(pool: &SessionPool<'_, impl Snapshots>, name: &str) -> Resu
         .run_statements("SET search_path = pg_catalog")
         .await?;
     match resolved {
-        Ok(name) => session.query_values(LIST_DESCENDANTS, &[&name]).await,
-        Err(error) if error.code == ErrorCode::NotFound => Ok(Vec::new()),
+        Ok(name) => {
+            let oids = session.query_values(LIST_DESCENDANTS, &[&name]).await?;
+            Ok(Some((name, oids)))
+        }
+        Err(error) if error.code == ErrorCode::NotFound => Ok(None),
         Err(error) => Err(error),
     }
 }

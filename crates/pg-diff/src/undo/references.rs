@@ -1,20 +1,24 @@
-//! Reads `regclass` and similar values as OIDs, so that they refer to the same object after a rename.
+//! Reads `regclass` and similar values as OIDs, so that they refer to the same object after a rename,
+//! and marks the values that their text does not represent exactly.
 
 use crate::repair::catalog::Column;
-use crate::sql::join_list;
+use crate::sql::{format_is_identical, join_list, join_with};
 use crate::{Result, Session};
 use api::ErrorCode;
 use serde::Deserialize;
 use std::collections::HashMap;
 
 const FIRST_USER_OID: u32 = 16384;
+/// Starts the text that is read in place of a value which would be restored as another value.
+pub(crate) const LOSSY_VALUE_PREFIX: &str = "bunting-lossy-value-5f0c1d7e:";
 
 /// The types $1, and all types that their values contain.
 const LIST_TYPES: &str = "
 WITH RECURSIVE types AS NOT MATERIALIZED (
-  SELECT oid, CASE WHEN typtype = 'd' THEN 'domain' WHEN typtype = 'c' THEN 'composite'
+  SELECT oid, typname AS name, typsend <> 0 AS has_binary_form,
+    CASE WHEN typtype = 'd' THEN 'domain' WHEN typtype = 'c' THEN 'composite'
                    WHEN typtype IN ('r', 'm') THEN 'range' WHEN typinput = 'array_in'::regproc THEN 'array'
-                   WHEN oid < 16384 AND typname ^@ 'reg' THEN 'reference' ELSE 'scalar' END AS kind,
+                   WHEN oid < 16384 AND typname ^@ 'reg' THEN 'reference' WHEN typtype = 'e' THEN 'enum' ELSE 'scalar' END AS kind,
     ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
       || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))
       || array_remove(ARRAY[typbasetype, typelem], 0) AS part_oids,
@@ -24,12 +28,13 @@ WITH RECURSIVE types AS NOT MATERIALIZED (
 ), reached AS (
   SELECT * FROM types WHERE oid = ANY ($1)
   UNION SELECT t.* FROM reached r, LATERAL (SELECT * FROM types WHERE oid = ANY (r.part_oids) OFFSET 0) t)
-SELECT oid::int8, kind, part_oids::int8[], field_names FROM reached";
+SELECT oid::int8, name, has_binary_form, kind, part_oids::int8[], field_names FROM reached";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum TypeKind {
     Scalar,
+    Enum,
     Reference,
     Domain,
     Array,
@@ -40,19 +45,31 @@ enum TypeKind {
 #[derive(Deserialize)]
 struct Type {
     oid: u32,
+    name: String,
+    has_binary_form: bool,
     kind: TypeKind,
     /// The types of its fields, or else its base type, element type or subtype.
     part_oids: Vec<u32>,
     field_names: Vec<String>,
 }
 
-/// The types of a table's columns that may contain a reference, by OID.
+impl Type {
+    fn may_have_lossy_text(&self) -> bool {
+        matches!(self.kind, TypeKind::Scalar)
+            && (self.oid >= FIRST_USER_OID || matches!(&*self.name, "xml" | "tsquery"))
+    }
+}
+
+/// The types of a table's columns that may contain a reference or have a lossy text, by OID.
 pub(crate) struct ColumnTypes(HashMap<u32, Type>);
 
 impl ColumnTypes {
     pub async fn load_types(session: &Session, columns: &[Column]) -> Result<Self> {
         let candidates = columns.iter().filter(|column| {
-            column.type_oid >= FIRST_USER_OID || column.base_type.starts_with("reg")
+            column.type_oid >= FIRST_USER_OID
+                || ["reg", "xml", "tsquery"]
+                    .iter()
+                    .any(|prefix| column.base_type.starts_with(prefix))
         });
         let oids: Vec<u32> = candidates.map(|column| column.type_oid).collect();
         let mut types: Vec<Type> = Vec::new();
@@ -75,11 +92,66 @@ impl ColumnTypes {
             })
     }
 
-    fn has_reference(&self, type_oid: u32) -> bool {
+    /// As `format_column`. A value that changes on its way through text is read as `LOSSY_VALUE_PREFIX`
+    /// and a digest, so that it only matters if the undo must write or compare it.
+    pub fn format_checked_column(
+        &self,
+        column: &Column,
+        converts_encoding: bool,
+    ) -> Result<String> {
+        let (mut value, oid) = (self.format_column(column, None)?, column.type_oid);
+        let (mut checks, mut digest) = (Vec::new(), None);
+        if column.base_type == "xml" {
+            // Unlike the output function, the cast keeps the XML declaration.
+            value += "::text";
+        } else if self.has_part(oid, &Type::may_have_lossy_text) {
+            let original = format!("t.{}::{}", column.quoted_name, column.base_type);
+            let restored = format!("concat({value})::{}", column.base_type);
+            let mut check = format_is_identical(&original, &restored);
+            digest = Some("gen_random_uuid()".to_owned());
+            if let [Some(original), Some(restored)] =
+                [original, restored].map(|it| self.format_binary_form(&it, column))
+            {
+                check = format!("({check} OR {original} = {restored})");
+                digest = Some(format!("md5({original})"));
+            }
+            checks.push(check);
+        }
+        let text = format!("concat({value}) COLLATE \"C\"");
+        if converts_encoding && !column.is_number() {
+            checks.push(format!(
+                "convert_from(convert_to({text}, 'UTF8'), 'UTF8') = {text}"
+            ));
+        }
+        if checks.is_empty() {
+            return Ok(value);
+        }
+        Ok(format!(
+            "CASE WHEN num_nulls({value}) = 1 THEN NULL WHEN {} THEN {text} ELSE '{LOSSY_VALUE_PREFIX}' || {} END",
+            join_with(" AND ", checks),
+            digest.unwrap_or(format!("md5({text})"))
+        ))
+    }
+
+    /// Returns an expression with all the information in `value`, without the padding of its stored bytes.
+    fn format_binary_form(&self, value: &str, column: &Column) -> Option<String> {
+        if let Some((schema, "box2d" | "box3d")) = column.base_type.rsplit_once('.') {
+            return Some(format!("record_send(ROW({value}::{schema}.geometry))"));
+        }
+        let is_incomplete = |part: &Type| !part.has_binary_form || part.name == "xml";
+        (!self.has_part(column.type_oid, &is_incomplete))
+            .then(|| format!("record_send(ROW({value}))"))
+    }
+
+    /// Whether the type, or one that its values contain, satisfies `is_match`.
+    fn has_part(&self, type_oid: u32, is_match: &impl Fn(&Type) -> bool) -> bool {
         self.0.get(&type_oid).is_some_and(|it| {
-            matches!(it.kind, TypeKind::Reference)
-                || it.part_oids.iter().any(|oid| self.has_reference(*oid))
+            is_match(it) || it.part_oids.iter().any(|oid| self.has_part(*oid, is_match))
         })
+    }
+
+    fn has_reference(&self, type_oid: u32) -> bool {
+        self.has_part(type_oid, &|it| matches!(it.kind, TypeKind::Reference))
     }
 
     /// Returns `None` if a range contains a reference.
@@ -92,7 +164,7 @@ impl ColumnTypes {
             self.format_value(value, definition.part_oids[index], new_oids)
         };
         let text = match definition.kind {
-            TypeKind::Scalar | TypeKind::Range => return None,
+            TypeKind::Scalar | TypeKind::Enum | TypeKind::Range => return None,
             TypeKind::Domain => return format_part(value, 0),
             TypeKind::Reference => match new_oids {
                 Some(map) => format!("coalesce({map} ->> {value}::oid::text, {value}::oid::text)"),

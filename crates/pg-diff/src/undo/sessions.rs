@@ -11,6 +11,15 @@ use types::Lsn;
 const SCAN_SETTINGS: &str =
     "SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0";
 
+pub(crate) async fn open_session(snapshots: &dyn Snapshots, lsn: Lsn) -> Result<Session> {
+    let settings = format!("{FORMAT_SETTINGS}{SESSION_SETTINGS}{SCAN_SETTINGS}");
+    let session = snapshots.open_session(lsn).await?;
+    session
+        .run_statements(&settings.replace("SET LOCAL", "SET"))
+        .await?;
+    Ok(session)
+}
+
 pub(super) struct SessionPool<'a, S> {
     pub snapshots: &'a S,
     pub lsn: Lsn,
@@ -35,11 +44,7 @@ impl<'a, S: Snapshots> SessionPool<'a, S> {
     pub async fn acquire_session(&self) -> Result<PooledSession<'_>> {
         let mut session = self.idle_sessions.lock().pop();
         if session.is_none() {
-            let settings = format!("{FORMAT_SETTINGS}{SESSION_SETTINGS}{SCAN_SETTINGS}");
-            let opened = session.insert(self.snapshots.open_session(self.lsn).await?);
-            opened
-                .run_statements(&settings.replace("SET LOCAL", "SET"))
-                .await?;
+            session = Some(open_session(self.snapshots, self.lsn).await?);
         }
         Ok(PooledSession {
             session,

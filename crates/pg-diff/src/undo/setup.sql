@@ -20,3 +20,18 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 REVOKE ALL ON FUNCTION information_schema.bunting_lock_large_objects FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION information_schema.bunting_lock_large_objects TO owner, pg_database_owner;
+-- No command makes an existing column or constraint of a child table only inherited.
+CREATE OR REPLACE FUNCTION information_schema.bunting_mark_inherited(pg_catalog.regclass, pg_catalog.name[], pg_catalog.name[])
+RETURNS pg_catalog.void LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    WITH child AS (
+        -- The caller's transaction must have altered the table, which gives it this lock.
+        SELECT c.oid FROM pg_class c JOIN pg_roles r ON r.oid = relowner JOIN pg_locks ON relation = c.oid
+        WHERE c.oid = $1 AND NOT rolsuper AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock'
+    ), columns AS (
+        UPDATE pg_attribute SET attislocal = false
+        WHERE attrelid IN (TABLE child) AND attname = ANY ($2) AND attislocal AND attinhcount > 0)
+    UPDATE pg_constraint SET conislocal = false
+    WHERE conrelid IN (TABLE child) AND conname = ANY ($3) AND conislocal AND coninhcount > 0 AND contype IN ('c', 'n')
+$$;
+REVOKE ALL ON FUNCTION information_schema.bunting_mark_inherited FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION information_schema.bunting_mark_inherited TO owner, pg_database_owner;

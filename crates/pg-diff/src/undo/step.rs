@@ -3,20 +3,26 @@
 use super::definitions::{self, SchemaReversal};
 use super::large_objects::{self, CATALOGS};
 use super::net::{NetChange, list_net_changes};
+use super::rewrites::find_relation;
 use super::sessions::SessionPool;
-use super::versions::{Source, VersionReader, select_by_position};
-use super::{Snapshots, Step};
+use super::versions::{Source, VersionReader, format_tid, select_by_position};
+use super::{Cut, Snapshots, Step, refuse_reversal};
 use crate::repair::Repair;
 use crate::repair::catalog::{Column, list_columns};
-use crate::repair::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableChanges};
+use crate::repair::input::{
+    Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
+};
 use crate::repair::ledger::LEDGER;
 use crate::repair::report::add_counts;
+use crate::repair::roles;
 use crate::{Output, Result};
 use api::{ErrorCode, UndoTable};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
+use types::changes::{Commit, Operation};
 use types::history::WriteCounts;
-use types::{Lsn, Timestamp};
+use types::{RelationId, Timestamp};
 
 /// Each table has this many ranges of change IDs: one for a scan before the step, one for a scan after
 /// it, and one for the logged changes of the partition tree that it is the first table of.
@@ -26,7 +32,8 @@ const ID_RANGE_SHIFT: u32 = 32;
 /// The logged tables that users have created, and the catalogs with the OIDs $1.
 const LIST_TABLES: &str = "
 SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, format('%s.%I', relnamespace::regnamespace, relname) AS name,
-       root::oid::int8 AS root_oid, root::text AS root_name
+       root::oid::int8 AS root_oid, root::text AS root_name,
+       (SELECT oid::int8 FROM pg_database WHERE datname = current_database()) AS database_oid
 FROM pg_class c, coalesce(CASE WHEN relispartition THEN pg_partition_root(c.oid) END, c.oid::regclass) root
 WHERE relkind = 'r' AND relpersistence = 'p' AND (c.oid >= 16384 OR c.oid = ANY ($1))";
 
@@ -37,6 +44,7 @@ struct Table {
     name: String,
     root_oid: u32,
     root_name: String,
+    database_oid: u32,
 }
 
 /// Reads steps from the newest to the oldest.
@@ -46,8 +54,8 @@ pub(super) struct StepReader<'a> {
     /// The OIDs of the selected tables, or `None` for all.
     pub selection: Option<HashSet<u32>>,
     pub step_count: usize,
-    pub last_commit_time: Timestamp,
-    pub head: Lsn,
+    /// By the OID of a partition that is not selected: the IDs of the changes that are not read.
+    pub left_out_ids: HashMap<u32, Vec<u64>>,
     /// The names under which the steps read so far recreate a table or a column.
     pub recreated_tables: HashMap<u32, String>,
     pub recreated_columns: HashMap<(u32, i16), String>,
@@ -56,6 +64,7 @@ pub(super) struct StepReader<'a> {
 /// A table before and after a step. It exists in at least one of them.
 struct TableVersions<'a, S> {
     pools: &'a [SessionPool<'a, S>; 2],
+    cuts: Range<Cut>,
     tables: [Option<Table>; 2],
 }
 
@@ -75,6 +84,15 @@ impl<S: Snapshots> TableVersions<'_, S> {
             .each_ref()
             .map(|table| Some(table.as_ref()?.filenode));
         before != after
+    }
+
+    fn list_files(&self) -> [Option<RelationId>; 2] {
+        self.tables.each_ref().map(|table| {
+            table.as_ref().map(|table| RelationId {
+                database: table.database_oid,
+                file_number: table.filenode,
+            })
+        })
     }
 
     async fn list_columns(&self, side: usize) -> Result<Vec<Column>> {
@@ -104,7 +122,51 @@ async fn list_tables(pool: &SessionPool<'_, impl Snapshots>) -> Result<Vec<Table
         .await
 }
 
+/// Whether a commit moved a row and also wrote a file that neither end of the step has, as after two
+/// rewrites of a partition. The halves of such a move are not paired.
+fn has_unpaired_moves(commits: &[Commit]) -> bool {
+    let created: HashSet<_> = commits
+        .iter()
+        .flat_map(|it| &it.created_relations)
+        .collect();
+    let dropped = commits.iter().flat_map(|it| &it.dropped_relations);
+    let transient: HashSet<_> = dropped.filter(|file| created.contains(file)).collect();
+    commits.iter().any(|Commit { changes, .. }| {
+        changes.iter().any(|it| it.operation == Operation::MoveOut)
+            && changes.iter().any(|it| transient.contains(&it.relation))
+    })
+}
+
+fn refuse_moves(table: &str) -> api::ApiError {
+    refuse_reversal(format!(
+        "a part of the changes of {table}, because rows moved to or from a partition that the commits also \
+         rewrote or dropped; select the whole table, without --only"
+    ))
+}
+
 impl StepReader<'_> {
+    /// Tells the repair which changes of a partition it lacks, so that they do not count as reversed.
+    pub fn record_left_out_changes(&mut self) -> Result<()> {
+        for (identity, history) in &mut self.repair.histories {
+            history.left_out_ids = self.left_out_ids.remove(&history.oid).unwrap_or_default();
+            // Another undo could join such a change with a move, under the ID of only one of them.
+            let table = &self.repair.tables[identity];
+            let is_in_other_step = |id: &u64| {
+                table
+                    .batches
+                    .iter()
+                    .any(|it| it.step_index != id >> STEP_SHIFT)
+            };
+            if history.left_out_ids.iter().any(is_in_other_step) {
+                return Err(refuse_reversal(format!(
+                    "the rows that moved to or from {} without its other changes; select it too",
+                    table.last_name
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn is_selected(&self, table_oid: u32) -> bool {
         self.selection
             .as_ref()
@@ -120,6 +182,13 @@ impl StepReader<'_> {
     ) -> Result<()> {
         let (before_tables, after_tables) =
             tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
+        let times = || step.commits.iter().map(|commit| commit.time);
+        let [start, end] =
+            [(step.before, times().min()), (step.after, times().max())].map(|(lsn, time)| Cut {
+                lsn,
+                time: time.unwrap_or(Timestamp::ZERO),
+            });
+        let cuts = start..end;
         let acquire_sessions =
             || async { tokio::try_join!(pools[0].acquire_session(), pools[1].acquire_session()) };
         let (mut refilled_tables, mut dropped_tables) = (HashSet::new(), HashSet::new());
@@ -128,7 +197,15 @@ impl StepReader<'_> {
             // `--only` selects a kind of row change, and so no schema change.
             let no_tables = self.repair.options.only.map(|_| HashSet::new());
             let table_oids = no_tables.as_ref().or(self.selection.as_ref());
-            let reversal = definitions::plan_reversal(&before, &after, table_oids).await?;
+            let mut reversal = definitions::plan_reversal(&before, &after, table_oids).await?;
+            if step.commits.len() > 1 {
+                reversal
+                    .read_last_values(&before, pools[0].snapshots, cuts.clone())
+                    .await?;
+            }
+            self.repair
+                .role_names
+                .extend(roles::list_names(&before, &reversal.list_dropped_oids()).await?);
             dropped_tables.clone_from(&reversal.dropped_tables);
             refilled_tables.extend(
                 reversal
@@ -139,18 +216,27 @@ impl StepReader<'_> {
             self.add_schema_reversal(reversal);
         }
         let (mut all_versions, mut roots) = (BTreeMap::new(), HashMap::new());
-        let mut selected_files = HashSet::new();
+        let (mut selected_files, mut partly_selected_roots) = (HashSet::new(), HashSet::new());
         for (side, tables) in [before_tables, after_tables].into_iter().enumerate() {
             for table in tables {
                 roots.insert(table.filenode, table.root_oid);
                 selected_files.extend(self.is_selected(table.oid).then_some(table.filenode));
+                if table.root_oid != table.oid
+                    && (self.repair.options.only.is_some() || !self.is_selected(table.oid))
+                {
+                    partly_selected_roots.insert(table.root_oid);
+                }
                 let versions = all_versions.entry(table.oid).or_insert(TableVersions {
                     pools,
+                    cuts: cuts.clone(),
                     tables: [None, None],
                 });
                 versions.tables[side] = Some(table);
             }
         }
+        let selected_roots: HashSet<u32> = selected_files.iter().map(|file| roots[file]).collect();
+        partly_selected_roots.retain(|oid| selected_roots.contains(oid));
+        let has_unpaired_moves = has_unpaired_moves(&step.commits);
         let list_changes =
             move || list_net_changes(step.commits, |filenode| roots.get(&filenode).copied());
         let files = tokio::task::spawn_blocking(list_changes).await;
@@ -169,6 +255,19 @@ impl StepReader<'_> {
                 continue;
             }
             let mut changes = files.remove(&table.filenode).unwrap_or_default();
+            if versions.has_other_file() && partly_selected_roots.contains(&table.root_oid) {
+                let new_changes = versions.tables[1]
+                    .as_ref()
+                    .and_then(|it| files.get(&it.filenode));
+                let mut all_changes = changes.iter().chain(new_changes.into_iter().flatten());
+                // `read_table` pairs only the moves to a new partition.
+                let pairs_moves = versions.tables[0].is_none() && self.is_selected(*oid);
+                if has_unpaired_moves
+                    || !pairs_moves && all_changes.any(|it| it.other_filenode.is_some())
+                {
+                    return Err(refuse_moves(&table.root_name));
+                }
+            }
             let is_refilled = refilled_tables.contains(oid);
             if changes.is_empty() && !versions.has_other_file() && !is_refilled
                 || dropped_tables.contains(oid)
@@ -213,7 +312,7 @@ impl StepReader<'_> {
                     versions.tables[1].is_none() && !self.recreated_tables.contains_key(oid);
                 let is_selected = self.is_selected(*oid) && !stays_dropped;
                 if !is_selected {
-                    self.leave_out_changes(versions, &mut changes, &selected_files)
+                    self.leave_out_changes(versions, &mut changes, &selected_files, id_bases[2])
                         .await?;
                 }
                 if is_selected || !changes.is_empty() {
@@ -224,6 +323,10 @@ impl StepReader<'_> {
         }
         if !object_oids.is_empty() {
             let (before, after) = acquire_sessions().await?;
+            let oids = Vec::from_iter(object_oids.iter().copied());
+            self.repair
+                .role_names
+                .extend(roles::list_names(&before, &oids).await?);
             let objects = self.repair.large_objects.get_or_insert_default();
             large_objects::read_objects(
                 [&before, &after],
@@ -279,6 +382,7 @@ impl StepReader<'_> {
         versions: &TableVersions<'_, impl Snapshots>,
         changes: &mut Vec<NetChange>,
         selected_files: &HashSet<u32>,
+        id_base: u64,
     ) -> Result<()> {
         let mut counts = UndoTable {
             table: versions.get_first().root_name.clone(),
@@ -290,6 +394,8 @@ impl StepReader<'_> {
                 (before.saturating_sub(after), after.saturating_sub(before));
             changes.clear();
         }
+        let table = versions.get_first();
+        let left_out_ids = self.left_out_ids.entry(table.oid).or_default();
         changes.retain(|change| {
             match (change.old, change.new, change.other_filenode) {
                 (_, _, Some(filenode)) if selected_files.contains(&filenode) => return true,
@@ -298,6 +404,7 @@ impl StepReader<'_> {
                 (Some(_), None, None) => counts.inserted += 1,
                 (Some(_), _, _) => counts.updated += 1,
             }
+            left_out_ids.extend((table.root_oid != table.oid).then_some(id_base + change.id));
             false
         });
         add_counts(&mut self.repair.initial_result.left_out, counts);
@@ -355,27 +462,47 @@ impl StepReader<'_> {
         };
         let mut changes = Changes::default();
         if versions.has_other_file() {
+            let mut move_ids = HashMap::new();
+            if versions.tables[0].is_none() {
+                let before = versions.pools[0].acquire_session().await?;
+                if find_relation(&before, table.oid).await?.is_some() {
+                    let subject = format!(
+                        "the rows of {}, which was unlogged before the commits",
+                        table.name
+                    );
+                    return Err(refuse_reversal(subject));
+                }
+                let moves = net_changes.iter().filter(|it| it.other_filenode.is_some());
+                move_ids.extend(
+                    moves.filter_map(|it| Some((format_tid(it.new?).into(), id_bases[2] + it.id))),
+                );
+            }
             for side in [0, 1] {
                 if versions.tables[side].is_some() {
-                    changes.append_changes(reader.read_table(side == 0, id_bases[side]).await?);
+                    changes.append_changes(
+                        reader
+                            .read_table(side == 0, id_bases[side], &move_ids)
+                            .await?,
+                    );
                 }
             }
         } else {
             changes = reader.read_changes(net_changes, id_bases[2]).await?;
             if is_refilled {
-                // A later step's own changes are joined to these by the key.
-                let is_last_step = step_index + 1 == self.step_count as u64;
-                let later = is_last_step.then_some((self.last_commit_time, self.head));
-                changes.append_changes(
-                    reader
-                        .read_dropped_values(table.oid, net_changes, later, id_bases[0])
-                        .await?,
-                );
+                changes.append_changes(reader.read_dropped_values(net_changes, id_bases[0]).await?);
             }
         }
         if changes.count_rows() > 0 {
             let recreated_name = self.recreated_tables.get(&table.oid).cloned();
             let identity = recreated_name.map_or(Identity::Number(table.oid), Identity::Name);
+            let history = self.repair.histories.entry(identity.clone()).or_default();
+            history.oid = table.oid;
+            history.steps.push(StepHistory {
+                cuts: versions.cuts.clone(),
+                files: versions.list_files(),
+                is_refilled,
+                has_only_refills: net_changes.is_empty() && !versions.has_other_file(),
+            });
             let entry = self.repair.tables.entry(identity).or_insert(TableChanges {
                 last_name: table.name.clone(),
                 batches: Vec::new(),

@@ -1,9 +1,9 @@
 //! Reads the row versions of one table from the snapshots before and after a step, into a spool.
 
-use super::Snapshots;
 use super::net::NetChange;
 use super::references::ColumnTypes;
 use super::sessions::{PooledSession, SessionPool};
+use super::{Snapshots, refuse_reversal};
 use crate::repair::catalog::Column;
 use crate::repair::input::{ChangeWriter, Changes, SourceColumn};
 use crate::spool::Spool;
@@ -12,9 +12,10 @@ use crate::{Output, Result};
 use api::ErrorCode;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::Arc;
-use tokio_postgres::CopyOutStream;
+use tokio_postgres::{CopyOutStream, error::SqlState};
 use types::changes::Position;
 
 /// Converting rows to text takes a core per session.
@@ -44,13 +45,17 @@ impl<'a, S: Snapshots> Source<'a, S> {
         columns: &[SourceColumn],
         present_columns: &[Column],
     ) -> Result<Self> {
-        let types =
-            ColumnTypes::load_types(&*pool.acquire_session().await?, present_columns).await?;
+        let session = pool.acquire_session().await?;
+        let types = ColumnTypes::load_types(&session, present_columns).await?;
+        let query = "SELECT getdatabaseencoding() <> 'UTF8'";
+        let converts_encoding: bool = session.query_values(query, &[]).await?[0];
         let format_column = |column: &SourceColumn| {
             let present = present_columns
                 .iter()
                 .find(|it| it.number == column.definition.number);
-            present.map(|it| types.format_column(it, None)).transpose()
+            present
+                .map(|it| types.format_checked_column(it, converts_encoding))
+                .transpose()
         };
         Ok(Self {
             pool,
@@ -129,7 +134,20 @@ pub(super) fn split_line(line: &[u8]) -> Vec<&[u8]> {
 
 impl VersionStream<'_> {
     pub(super) async fn read_line(&mut self) -> Result<Option<Bytes>> {
-        self.session.check_result(self.lines.try_next().await).await
+        let line = self.lines.try_next().await;
+        if let Some(error) = line.as_ref().err().and_then(|error| error.as_db_error())
+            && [
+                SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+                SqlState::UNTRANSLATABLE_CHARACTER,
+            ]
+            .contains(error.code())
+        {
+            return Err(refuse_reversal(format!(
+                "a value that has no text in UTF-8 ({})",
+                error.message()
+            )));
+        }
+        self.session.check_result(line).await
     }
 }
 
@@ -205,8 +223,13 @@ impl<S: Snapshots> VersionReader<'_, S> {
     }
 
     /// Takes each row before the step as deleted, or else each row after it as inserted. Their IDs
-    /// count from `id_base`.
-    pub async fn read_table(&self, is_before: bool, id_base: u64) -> Result<Changes> {
+    /// count from `id_base`, except those that `move_ids` has by `ctid`.
+    pub async fn read_table(
+        &self,
+        is_before: bool,
+        id_base: u64,
+        move_ids: &HashMap<Vec<u8>, u64>,
+    ) -> Result<Changes> {
         let source = if is_before { &self.old } else { &self.new };
         let mut stream = source.open_stream(&source.select_versions()).await?;
         let mut writer = ChangeWriter::new(self.spool, self.columns);
@@ -214,7 +237,10 @@ impl<S: Snapshots> VersionReader<'_, S> {
         while let Some(line) = stream.read_line().await? {
             let fields = &split_line(&line)[..];
             let (old, new) = (is_before.then_some(fields), (!is_before).then_some(fields));
-            writer.write_change(id_base + row_count, old, new).await?;
+            let id = move_ids
+                .get(fields[0])
+                .map_or(id_base + row_count, |id| *id);
+            writer.write_change(id, old, new).await?;
             self.report_progress(row_count, row_count + 1);
             row_count += 1;
         }

@@ -111,10 +111,13 @@ async fn restores_a_row_without_a_key_once() {
     );
     assert_eq!(read_notes().await, "a b");
 
-    // The undo of an undo. Its period has no end, so a repetition covers its own commit too.
+    // The undo of an undo. Its period has no end, so the first request ends it.
     let undos = Mistake(start.0[..3].to_vec());
     assert_eq!(undos.apply_undo(&cluster, &[]).await, "t+0~0-1");
-    assert_eq!(undos.apply_undo(&cluster, &[]).await, "");
+    assert_eq!(
+        undos.apply_undo(&cluster, &[]).await,
+        "already_reversed_row_count=1"
+    );
     assert_eq!(read_notes().await, "b");
     assert_eq!(
         mistake.apply_undo(&cluster, &[]).await,

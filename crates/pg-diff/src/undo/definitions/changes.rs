@@ -132,13 +132,21 @@ fn list_rebuilt_indexes(changes: &[Change]) -> HashSet<u32> {
         .filter(|entry| matches!(entry.id.catalog.as_str(), "pg_attribute" | "pg_constraint"))
         .map(|entry| entry.table_oid)
         .collect();
-    let mut oids: HashMap<&str, Vec<u32>> = HashMap::new();
+    // The options and the comment of an index are other entries with its OID.
+    let mut definitions: HashMap<u32, Vec<&str>> = HashMap::new();
+    for entry in changes.iter().map(Change::get_entry) {
+        definitions
+            .entry(entry.id.address.oid)
+            .or_default()
+            .push(&entry.definition);
+    }
+    let mut oids: HashMap<&[&str], Vec<u32>> = HashMap::new();
     for change in changes {
         if let Change::Drop(entry) | Change::Create(entry) = change
             && entry.id.catalog == "pg_index"
             && !altered_tables.contains(&entry.table_oid)
         {
-            oids.entry(&entry.definition)
+            oids.entry(&definitions[&entry.id.address.oid])
                 .or_default()
                 .push(entry.id.address.oid);
         }

@@ -19,6 +19,8 @@ pub(super) enum StatementKind {
     Property,
     /// The text is a JSON array of a table and a column, whose NULLs get the default.
     Default,
+    /// Makes columns and constraints of a child table only inherited.
+    Inheritance,
     /// The text ends with a list of roles.
     Revocation,
     /// The text is a JSON array of the command, the object's schema and the new owner.

@@ -14,7 +14,10 @@ SELECT 'pg_class', tableoid, oid, 0, '',
          relnatts, relchecks, relhasrules, relhastriggers, relhassubclass, relispartition, relpartbound,
          relrewrite, relfrozenxid, relminmxid}'::text[]
          || jsonb_build_object('toast_options', (SELECT reloptions FROM pg_class WHERE oid = c.reltoastrelid),
-                               'contents', CASE relkind WHEN 'm' THEN relfilenode END),
+                               'contents', CASE relkind WHEN 'm' THEN relfilenode END,
+                               'statistics_targets', CASE WHEN relkind IN ('i', 'I') THEN ARRAY(
+                                 SELECT (attnum, attstattarget)::text FROM pg_attribute
+                                 WHERE attrelid = c.oid AND attstattarget >= 0 ORDER BY attnum) END),
        concat(reloftype::regtype, ' ', (SELECT amname FROM pg_am WHERE oid = relam))
 FROM pg_class c WHERE oid >= 16384 AND relkind NOT IN ('c', 't')
 UNION ALL
@@ -53,7 +56,8 @@ SELECT 'pg_partitioned_table', 'pg_class'::regclass::oid, partrelid, 0, '', part
 FROM pg_partitioned_table p
 UNION ALL
 SELECT 'pg_sequence', 'pg_class'::regclass::oid, seqrelid, 0, '', refobjid, s.xmin,
-       to_jsonb(s) || jsonb_build_object('owned_by', ARRAY[refobjid, refobjsubid], 'ownership', deptype),
+       to_jsonb(s) || jsonb_build_object('owned_by', ARRAY[refobjid, refobjsubid], 'ownership', deptype,
+         'attidentity', (SELECT attidentity FROM pg_attribute WHERE (attrelid, attnum, deptype) = (refobjid, refobjsubid, 'i'))),
        concat(seqtypid::regtype, ' ', pg_describe_object(refclassid, refobjid, refobjsubid))
 FROM pg_sequence s LEFT JOIN sequence_owners ON objid = seqrelid
 UNION ALL

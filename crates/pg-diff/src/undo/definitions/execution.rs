@@ -9,6 +9,7 @@ use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
 use super::{SchemaReversal, refuse_changes};
 use crate::Result;
+use crate::repair::suppress_triggers;
 use crate::repair::transaction::Transaction;
 use crate::sql::format_literal;
 use api::{ApiError, ErrorCode};
@@ -41,9 +42,10 @@ WHERE c.oid = ($1::text::json ->> 0)::regclass AND attname = $1::text::json ->> 
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
 
-/// The tables $1 and their partitions.
-const LIST_PARTITIONS: &str =
-    "SELECT unnest($1::oid[]) UNION SELECT relid FROM unnest($1) root, pg_partition_tree(root)";
+/// The tables $1, their partitions and their inheritance children.
+const LIST_PARTITIONS: &str = "
+WITH RECURSIVE tables (oid) AS (SELECT unnest($1::oid[]) UNION SELECT inhrelid FROM tables JOIN pg_inherits ON inhparent = oid)
+TABLE tables";
 
 pub(crate) struct SchemaExecution<'a> {
     /// Newest step first.
@@ -87,6 +89,9 @@ impl<'a> SchemaExecution<'a> {
             }
             let creation = &reversal.creation;
             run_creation(transaction, &creation.statements[..creation.early_count]).await?;
+            transaction
+                .run_statements(Vec::from_iter(reversal.column_entries.clone()))
+                .await?;
         }
         let restore_path = format!(
             "{TRUSTED_STATEMENT_PREFIX}SELECT FROM set_config('search_path', {}, true)",
@@ -226,6 +231,11 @@ impl SchemaReversal {
                 entry.description
             )));
         }
+        if !rewritten.is_empty() {
+            let cause =
+                "a later commit has written a table of an extension that the undo would drop";
+            return Err(report_conflict(cause.to_owned()));
+        }
         Ok(())
     }
 
@@ -324,10 +334,14 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
             }
             if statement.kind == StatementKind::Default {
                 let session = transaction.session;
-                command = session
-                    .query_values::<String>(FORMAT_DEFAULT_UPDATE, &[&command])
+                let find_oid = "SELECT ($1::text::json ->> 0)::regclass::oid";
+                let table_oid = session.query_values(find_oid, &[&command]).await?[0];
+                let updates = session
+                    .query_values(FORMAT_DEFAULT_UPDATE, &[&command])
+                    .await?;
+                command = suppress_triggers(session, table_oid, updates)
                     .await?
-                    .concat();
+                    .join(";\n");
             }
             run_command(transaction, &command).await?;
             continue;
@@ -367,7 +381,7 @@ async fn run_command(transaction: &mut Transaction<'_>, command: &str) -> Result
     })
 }
 
-fn report_conflict(cause: String) -> ApiError {
+pub(crate) fn report_conflict(cause: String) -> ApiError {
     ErrorCode::Conflict.with_message(format!(
         "nothing was changed, because of a schema conflict, which --skip-conflicts does not skip: {cause}"
     ))

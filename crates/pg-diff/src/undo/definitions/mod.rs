@@ -8,19 +8,35 @@ mod creation;
 mod entries;
 mod execution;
 mod objects;
+mod sequences;
 
-pub(crate) use execution::SchemaExecution;
+pub(crate) use execution::{SchemaExecution, report_conflict};
 
-use crate::repair::recreated_objects;
+use super::refuse_reversal;
+use crate::repair::{recreated_columns, recreated_objects};
 use crate::{Result, Session};
-use api::{ApiError, ErrorCode};
+use api::ApiError;
 use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};
-use creation::{Creation, plan_creation};
+use creation::{Creation, StatementKind, plan_creation};
 use entries::{Address, Entry, list_entries};
 use objects::Names;
 use std::collections::{HashMap, HashSet};
 
 const REFUSALS_LISTED_MAX: usize = 20;
+
+/// The tables that belong to the extensions among the objects $1.
+const LIST_EXTENSION_TABLES: &str = "
+SELECT classid::int8 AS class, objid::int8 AS oid, 0 AS sub FROM pg_depend JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
+WHERE deptype = 'e' AND refobjid = ANY ($1) AND relkind = 'r'";
+
+/// The columns that store values of the row types of the tables $1, also inside another type.
+const LIST_ROW_TYPE_COLUMNS: &str = "
+WITH RECURSIVE types (oid) AS (
+  SELECT reltype FROM pg_class WHERE oid = ANY ($1)
+  UNION SELECT CASE classid WHEN refclassid THEN objid ELSE (SELECT reltype FROM pg_class c WHERE (c.tableoid, c.oid) = (classid, objid)) END
+  FROM types JOIN pg_depend ON (refclassid, refobjid) = ('pg_type'::regclass, types.oid))
+SELECT pg_describe_object(c.tableoid, c.oid, attnum) FROM types JOIN pg_attribute ON atttypid = types.oid JOIN pg_class c ON c.oid = attrelid
+WHERE relkind IN ('r', 'm') AND NOT attisdropped";
 
 /// The statements that surround the reversal of one step's rows.
 #[derive(Default)]
@@ -33,7 +49,10 @@ pub struct SchemaReversal {
     recreated_oids: Vec<u32>,
     /// The statement that writes their new OIDs to the ledger.
     oid_entries: Option<String>,
-    /// The OIDs of the tables that the step created. They are dropped before the rows.
+    /// The statement that writes the new numbers of `recreated_columns` to the ledger.
+    column_entries: Option<String>,
+    /// The OIDs of the tables that the step created, which are dropped before the rows, and of those that
+    /// a recreated extension fills.
     pub dropped_tables: HashSet<u32>,
     pub descriptions: Vec<String>,
     /// The step's changes outside the selected tables, and its maintenance commands.
@@ -88,6 +107,23 @@ pub async fn plan_reversal(
     named.extend(reversal.list_renamed());
     reversal.oid_entries =
         recreated_objects::plan_entries(before, &reversal.recreated_oids).await?;
+    reversal.column_entries = recreated_columns::plan_entries(&reversal.recreated_columns);
+    let table_oids = Vec::from_iter(reversal.recreated_columns.iter().map(|it| it.table_oid));
+    if let Some(column) = before
+        .query_values::<String>(LIST_ROW_TYPE_COLUMNS, &[&table_oids])
+        .await?
+        .pop()
+    {
+        return Err(refuse_reversal(format!(
+            "the drop of a column that is also a field of the values in {column}"
+        )));
+    }
+    let tables: Vec<Address> = before
+        .query_records(LIST_EXTENSION_TABLES, &[&reversal.recreated_oids])
+        .await?;
+    reversal
+        .dropped_tables
+        .extend(tables.iter().map(|it| it.oid));
     reversal.names = objects::list_names(before, &named).await?;
     Ok(reversal)
 }
@@ -117,7 +153,13 @@ pub async fn plan_restoration(
             || columns.contains(&(oid, sub as i16))
     };
     let changes = extract_changes(old, &mut missing, is_selected).await?;
-    plan_changes(old, new, changes).await
+    let mut reversal = plan_changes(old, new, changes).await?;
+    // They call a function that only the set-up of an undo creates.
+    reversal
+        .creation
+        .statements
+        .retain(|it| it.kind != StatementKind::Inheritance);
+    Ok(reversal)
 }
 
 async fn plan_changes(
@@ -161,11 +203,17 @@ async fn plan_changes(
     let is_outermost = |address: &&Address| {
         address.sub == 0 || !created_addresses.contains(&address.get_whole_object())
     };
-    let outermost: Vec<_> = created_addresses
+    let mut outermost: Vec<_> = created_addresses
         .iter()
         .filter(is_outermost)
         .copied()
         .collect();
+    let created_oids = Vec::from_iter(reversal.removal.statements.iter().map(|it| it.address.oid));
+    outermost.extend(
+        after
+            .query_records::<Address>(LIST_EXTENSION_TABLES, &[&created_oids])
+            .await?,
+    );
     for object in objects::list_objects(after, &outermost).await? {
         if let Some(digest) = object.compute_digest(after).await? {
             let Address { oid, sub, .. } = object.address;
@@ -180,6 +228,14 @@ async fn plan_changes(
 impl SchemaReversal {
     pub(crate) fn recreates_objects(&self) -> bool {
         self.oid_entries.is_some()
+    }
+
+    pub(super) fn list_dropped_oids(&self) -> Vec<u32> {
+        let drops = self
+            .changes
+            .iter()
+            .filter(|it| matches!(it, Change::Drop(_)));
+        drops.map(|change| change.get_address().oid).collect()
     }
 
     fn list_renamed(&self) -> Vec<Address> {
@@ -232,8 +288,5 @@ fn refuse_changes(changes: Vec<&Change>) -> ApiError {
         let omitted_count = descriptions.split_off(REFUSALS_LISTED_MAX).len();
         descriptions.push(format!("and {omitted_count} more"));
     }
-    ErrorCode::Irreversible.with_message(format!(
-        "undo cannot reverse: {}\nNothing was changed. --table limits an undo to the changes of some tables.",
-        descriptions.join("; ")
-    ))
+    refuse_reversal(descriptions.join("; "))
 }

@@ -10,7 +10,17 @@
            (SELECT format('GENERATED ALWAYS AS (%s) %s', pg_get_expr(adbin, adrelid),
                           CASE attgenerated WHEN 's' THEN 'STORED' ELSE 'VIRTUAL' END)
             FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')) AS definition,
-         format('ALTER TABLE ONLY %s ALTER %I', attrelid::regclass, attname) AS alter_column
+         format('ALTER TABLE ONLY %s ALTER %I', attrelid::regclass, attname) AS alter_column,
+         -- A domain's default and constraints would apply to the empty column, so it is filled as the base type.
+         CASE WHEN typtype = 'd' AND attgenerated = '' THEN (
+           WITH RECURSIVE chain (type, modifier, depth) AS (
+             SELECT t.typbasetype, t.typtypmod, 0
+             UNION ALL SELECT d.typbasetype, d.typtypmod, depth + 1 FROM chain JOIN pg_type d ON d.oid = chain.type AND d.typtype = 'd')
+           SELECT format_type(chain.type, modifier) FROM chain ORDER BY depth DESC LIMIT 1) END AS base_type,
+         ' COLLATE ' || nullif(attcollation, 0)::regcollation AS collation_clause,
+         CASE WHEN typnotnull OR attnotnull AND NOT atthasdef THEN coalesce(
+           (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+           pg_get_expr(typdefaultbin, 0)) END AS required_default
   FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE attnum > 0
 )
 SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL (
@@ -20,10 +30,10 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
                                   extowner::regrole, extname, extnamespace::regnamespace, extversion)
   FROM pg_extension x WHERE catalog = 'pg_extension' AND x.oid = e.oid
   UNION ALL
-  -- The rows that a tenant has added to a configuration table, such as spatial_ref_sys.
-  SELECT 16, 'query', format('SELECT format(%L, %L, %2$L, array_agg(t)) FROM (SELECT %3$I AS t FROM %2$s %4$s) rows',
-      'INSERT INTO %s SELECT * FROM unnest(%3$L::%2$s[])', c.oid::regclass, relname, condition)
-  FROM pg_extension x, unnest(extconfig, extcondition) configuration (table_oid, condition) JOIN pg_class c ON c.oid = table_oid
+  -- A tenant may have changed any row of a configuration table, such as spatial_ref_sys.
+  SELECT 16, 'query', format('SELECT format(%L, %L, %2$L, array_agg(t.*)) FROM %2$s t',
+      'DELETE FROM %1$s;' || chr(10) || 'INSERT INTO %1$s SELECT * FROM unnest(%3$L::%2$s[])', c.oid::regclass)
+  FROM pg_extension x JOIN pg_class c ON c.oid = ANY (extconfig)
   WHERE catalog = 'pg_extension' AND x.oid = e.oid AND relkind = 'r'
   UNION ALL
   SELECT 92, 'definition', concat(format('ALTER PUBLICATION %I ADD TABLE ONLY %s', pubname, prrelid::regclass),
@@ -81,10 +91,16 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   UNION ALL
   SELECT v.rank, v.kind, v.text FROM columns JOIN pg_class c ON c.oid = attrelid,
     LATERAL (SELECT attrelid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class') AS has_table) t,
+    -- ALTER TYPE resets these options.
+    LATERAL (SELECT CASE WHEN has_table AND (base_type IS NOT NULL OR attgenerated <> '') THEN 52 ELSE 46 END) r (storage_rank),
     LATERAL (VALUES
-      ('pg_attribute', CASE attgenerated WHEN '' THEN 45 ELSE 50 END, 'definition',
+      ('pg_attribute', CASE attgenerated WHEN '' THEN 45 ELSE 51 END, 'definition',
        CASE WHEN has_table AND attinhcount = 0 AND relkind IN ('r', 'p') THEN
-         format('ALTER TABLE %s ADD COLUMN %s', attrelid::regclass, definition) END),
+         format('ALTER TABLE %s ADD COLUMN %s', attrelid::regclass,
+                coalesce(quote_ident(attname) || ' ' || base_type || coalesce(collation_clause, ''), definition)) END),
+      ('pg_attribute', 50, 'property', CASE WHEN has_table AND attinhcount = 0 AND relkind IN ('r', 'p') AND base_type IS NOT NULL THEN
+         format('ALTER TABLE %s ALTER %I TYPE %s%s%s', attrelid::regclass, attname, format_type(atttypid, atttypmod), collation_clause,
+                format(' USING coalesce(%I, (', attname) || required_default || ')::' || base_type || ')') END),
       -- Rows that were inserted without the column.
       ('pg_attribute', 56, 'default', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' AND NOT EXISTS (
          SELECT FROM pg_constraint WHERE (conrelid, contype, conkey[1]) = (attrelid, 'n', attnum) AND NOT convalidated) THEN
@@ -93,9 +109,9 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
          format('ALTER TABLE %s%s ALTER %I SET NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
       ('attnotnull', CASE relkind WHEN 'p' THEN 45 ELSE 46 END, 'property', CASE WHEN NOT attnotnull THEN
          format('ALTER TABLE %s%s ALTER %I DROP NOT NULL', CASE relkind WHEN 'r' THEN 'ONLY ' END, attrelid::regclass, attname) END),
-      ('pg_attribute', 46, 'property', alter_column || ' SET STORAGE ' || CASE nullif(attstorage, typstorage)
+      ('pg_attribute', storage_rank, 'property', alter_column || ' SET STORAGE ' || CASE nullif(attstorage, typstorage)
          WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END),
-      ('pg_attribute', 46, 'property',
+      ('pg_attribute', storage_rank, 'property',
        alter_column || ' SET COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END),
       ('pg_attribute', 90, 'property', alter_column || ' SET STATISTICS ' || nullif(attstattarget, -1)),
       ('pg_attribute', 90, 'property', alter_column || ' SET ('
@@ -106,6 +122,15 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   SELECT 55, 'definition', format('%s SET DEFAULT %s', alter_column, pg_get_expr(adbin, adrelid))
   FROM pg_attrdef d JOIN columns ON attrelid = adrelid AND attnum = adnum
   WHERE catalog = 'pg_attrdef' AND d.oid = e.oid AND attgenerated = ''
+  UNION ALL
+  SELECT 90, 'property', format('ALTER INDEX %s ALTER %s SET STATISTICS %s', identity, attnum, attstattarget)
+  FROM pg_attribute WHERE catalog = 'pg_index' AND attrelid = e.oid AND attstattarget >= 0
+  UNION ALL
+  SELECT 76, 'inheritance', format('SELECT FROM information_schema.bunting_mark_inherited(%L, %L, %L)', c.oid::regclass,
+      ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attislocal AND NOT attisdropped),
+      ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND NOT conislocal))
+  FROM pg_class c WHERE c.oid = CASE catalog WHEN 'pg_inherits' THEN e.oid
+    WHEN 'pg_constraint' THEN (SELECT conrelid FROM pg_constraint WHERE oid = e.oid AND NOT conislocal AND contype IN ('c', 'n')) END
   UNION ALL
   -- A partition's indexes and constraints come first. Those of its parent then adopt them.
   SELECT v.* FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (VALUES
@@ -124,7 +149,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
               WHEN contype = 'n' THEN 57
               WHEN contype <> 'f' THEN 69 - (SELECT count(*)::int FROM pg_partition_ancestors(conrelid))
               -- The row engine then reports each row whose referenced row was deleted since.
-              WHEN relkind = 'r' AND conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
+              WHEN relkind = 'r' AND convalidated AND conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
                 AND conindid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
                 AND pg_partition_root(confrelid) IS NULL THEN 47
               ELSE 75 END,
@@ -136,7 +161,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
     -- An existing child gets a not-null constraint from its parent, with the parent's name.
     WHEN 'n' THEN conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class') OR NOT EXISTS (
       SELECT FROM pg_inherits JOIN pg_constraint p ON p.conrelid = inhparent WHERE inhrelid = k.conrelid AND p.conname = k.conname)
-    ELSE relispartition END)
+    ELSE relispartition OR conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class') END)
   UNION ALL
   SELECT 70, 'attachment',
          coalesce(format('ALTER TABLE %s ATTACH PARTITION %s ', inhparent::regclass, identity) || pg_get_expr(relpartbound, c.oid),

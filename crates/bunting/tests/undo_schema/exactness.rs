@@ -1,0 +1,421 @@
+//! An undo that succeeds is exact. Where its result cannot be known, it is refused.
+
+use crate::scenario::{Action, Action::*, check_scenarios};
+
+const USERS: Action = Commit(
+    "CREATE TABLE t (id int PRIMARY KEY, name text, iban text); INSERT INTO t VALUES (1, 'ann', 'A'), (2, 'bob', 'B'), (3, 'cy', 'C')",
+);
+const KEYLESS: Action = Commit("ALTER TABLE t DROP CONSTRAINT t_pkey");
+const PARTITIONS: Action = Commit(
+    "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10)
+     CREATE TABLE high PARTITION OF t FOR VALUES FROM (10) TO (20); INSERT INTO t VALUES (1, 1), (2, 2), (13, 3)",
+);
+const ORDERS: Action = Commit(
+    "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON DELETE CASCADE); INSERT INTO orders VALUES (7, 1)",
+);
+const DROP_IBAN: Action = Mistake("ALTER TABLE t DROP iban");
+const REUSE_KEYS: &str =
+    "UPDATE t SET id = 4 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')";
+const ORIGINAL_USERS: Action = Expect("TABLE t", "1|ann|A 2|bob|B 3|cy|C");
+const FOLLOWED_USERS: Action = Expect("SELECT id, name, iban FROM t", "2|new|NULL 3|cy|C 4|ann|A");
+
+#[tokio::test]
+async fn a_repetition_without_until_keeps_later_commits() {
+    check_scenarios(&[
+        (
+            "same-request",
+            &[
+                USERS,
+                Mistake("DELETE FROM t"),
+                Undo("0.. --table t"),
+                Commit("INSERT INTO t VALUES (4)"),
+                Undo("0.. --table t"),
+                Expect("SELECT id FROM t", "1 2 3 4"),
+                Refuse("0..", "conflict", "pass --until"),
+            ],
+        ),
+        (
+            "empty-period",
+            &[
+                USERS,
+                Mistake(""),
+                Undo("0.."),
+                Commit("DELETE FROM t"),
+                Undo("0.."),
+                Expect("TABLE t", ""),
+            ],
+        ),
+        (
+            "updated-since",
+            &[
+                USERS,
+                KEYLESS,
+                Mistake("DELETE FROM t"),
+                Undo("0.. --only delete"),
+                Mistake("UPDATE t SET name = '' WHERE id = 1"),
+                Undo("0.. --only delete"),
+                Undo("0..1 --only delete --skip-conflicts"),
+                Expect("SELECT id FROM t", "1 2 3"),
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_selection_reverses_no_other_change() {
+    check_scenarios(&[
+        ("other-schema", &[
+            USERS, Commit("CREATE SCHEMA eu; CREATE TABLE eu.t (id int)"), Mistake("DROP TABLE t\nINSERT INTO eu.t VALUES (1)"),
+            Undo("0 --table t"), ORIGINAL_USERS, Expect("TABLE eu.t", "1"),
+        ]),
+        ("new-partition", &[
+            PARTITIONS, Mistake("INSERT INTO t VALUES (9)\nCREATE TABLE rest PARTITION OF t DEFAULT\nUPDATE t SET id = 21 WHERE id = 1"),
+            Undo("0 --only insert"), Expect("SELECT id FROM t", "13 2 21"), Undo("0 --only update"), Expect("SELECT id FROM t", "1 13 2"),
+        ]),
+        ("rewritten-partition", &[
+            PARTITIONS, Mistake("UPDATE t SET id = 11 WHERE id = 1\nVACUUM FULL high"),
+            Refuse("0 --only delete", "irreversible", "rows moved"), Refuse("0 --table low", "irreversible", "rows moved"),
+            Undo("0"), Expect("SELECT id FROM t", "1 13 2"),
+        ]),
+        ("rewritten-table", &[
+            USERS, KEYLESS, Mistake("INSERT INTO t VALUES (9); UPDATE t SET id = 4 WHERE id = 1\nVACUUM FULL t"),
+            Undo("0 --only insert"), Expect("SELECT id FROM t", "2 3 4"), Undo("0"), ORIGINAL_USERS,
+        ]),
+        ("volatile-column", &[
+            USERS, Mistake("UPDATE t SET name = '' WHERE id = 1\nALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()"),
+            Commit("CREATE TABLE links AS SELECT token FROM t"), Undo("0 --only update"),
+            Expect("SELECT name FROM t JOIN links USING (token)", "ann bob cy"),
+        ]),
+        ("set-logged", &[
+            USERS, Commit("ALTER TABLE t SET UNLOGGED"), Mistake("ALTER TABLE t SET LOGGED"),
+            Refuse("0 --only insert", "irreversible", "was unlogged"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_column_that_was_added_since_keeps_its_values() {
+    check_scenarios(&[
+        (
+            "replaced-rows",
+            &[
+                USERS,
+                Mistake("DELETE FROM t; INSERT INTO t VALUES (1), (2)"),
+                Commit(
+                    "ALTER TABLE t ADD days int DEFAULT 30; UPDATE t SET days = NULL WHERE id = 1",
+                ),
+                Undo("0 --merge-columns"),
+                Expect("SELECT name, days FROM t", "ann|NULL bob|30 cy|30"),
+            ],
+        ),
+        (
+            "moved-row",
+            &[
+                PARTITIONS,
+                Mistake("UPDATE t SET id = 11 WHERE id = 1"),
+                Commit("ALTER TABLE t ADD days int, ALTER days SET DEFAULT 30"),
+                Undo("0"),
+                Expect("SELECT days FROM t WHERE id = 1", "NULL"),
+            ],
+        ),
+        (
+            "copied-rows",
+            &[
+                USERS,
+                Mistake("UPDATE t SET name = ''"),
+                Commit("UPDATE t SET name = '' WHERE id = 1\nALTER TABLE t ADD number serial"),
+                Undo("0 --skip-conflicts"),
+                Expect("SELECT number, name FROM t", "1|bob 2|cy 3|"),
+            ],
+        ),
+        (
+            "later-child",
+            &[
+                USERS,
+                Mistake("ALTER TABLE t ADD note text"),
+                Commit(
+                    "CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (5, '', '', 'x')",
+                ),
+                Refuse("0", "conflict", "also drop column note"),
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn dropped_values_return_to_their_own_rows() {
+    check_scenarios(&[
+        ("earlier-step", &[
+            USERS, Mistake("UPDATE t SET name = '' WHERE id = 3; ALTER TABLE t DROP iban"), Commit(REUSE_KEYS), Mistake("DELETE FROM t WHERE id = 4; UPDATE t SET name = ''"), Undo("0,1"), FOLLOWED_USERS,
+        ]),
+        ("concurrent", &[USERS, DROP_IBAN, UndoDuring("0", REUSE_KEYS), FOLLOWED_USERS]),
+        ("script", &[USERS, DROP_IBAN, RefuseScript("0 --skip-conflicts", REUSE_KEYS, "rows were written")]),
+        ("rewrites", &[
+            USERS, DROP_IBAN, Commit("VACUUM FULL t"), Commit(REUSE_KEYS),
+            Commit("ALTER TABLE t ADD number serial\nALTER TABLE t ALTER id TYPE int8"), Undo("0"), FOLLOWED_USERS,
+        ]),
+        ("truncation", &[USERS, DROP_IBAN, Commit("TRUNCATE t; INSERT INTO t VALUES (1, 'ann')"), Undo("0"), Expect("TABLE t", "1|ann|NULL")]),
+        ("converted-key", &[
+            USERS, DROP_IBAN, Commit("ALTER TABLE t ALTER id TYPE int USING id + 1; GRANT SELECT ON t TO PUBLIC"),
+            Refuse("0", "irreversible", "cannot be followed"),
+        ]),
+        ("key-column", &[
+            USERS, Mistake("ALTER TABLE t DROP id"), Commit("CREATE INDEX names ON t (name DESC); CLUSTER t USING names"),
+            Undo("0"), Expect("SELECT id, name FROM t", "1|ann 2|bob 3|cy"),
+        ]),
+        ("replaced-key", &[
+            USERS, Mistake("UPDATE t SET iban = ''"),
+            Commit("DELETE FROM t WHERE id = 1; ALTER TABLE t DROP id, ADD PRIMARY KEY (name)\nVACUUM FULL t"),
+            Undo("0 --skip-conflicts"), Expect("TABLE t", "bob|B cy|C"),
+        ]),
+        ("domains", &[
+            Commit("CREATE DOMAIN rate AS int DEFAULT 19; CREATE DOMAIN code AS text NOT NULL DEFAULT 'x'
+                CREATE TABLE t (id int, rate rate, code code); INSERT INTO t VALUES (1, 7, 'a'), (2, NULL, 'b')"),
+            Mistake("ALTER TABLE t DROP rate, DROP code"), Commit("INSERT INTO t VALUES (3)"),
+            Undo("0"), Expect("TABLE t", "1|7|a 2|NULL|b 3|NULL|x"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn several_undos_add_up() {
+    check_scenarios(&[
+        ("recreated-column", &[USERS, Mistake("DELETE FROM t WHERE id = 1"), DROP_IBAN, Undo("1"), Undo("0"), ORIGINAL_USERS]),
+        ("restored-row", &[USERS, DROP_IBAN, Mistake("DELETE FROM t WHERE id = 1"), Undo("1"), Refuse("0", "irreversible", "cannot be followed")]),
+        ("large-objects", &[
+            Commit("CREATE TABLE a AS SELECT lo_create(101) AS body; CREATE TABLE b AS SELECT lo_create(102) AS body"),
+            Mistake("DELETE FROM a RETURNING lo_unlink(body); DELETE FROM b RETURNING lo_unlink(body)"),
+            Undo("0 --table a"), Undo("0"), Undo("0"), Expect("SELECT oid FROM pg_largeobject_metadata", "101 102"),
+        ]),
+        ("updates-first", &[
+            USERS, Mistake("UPDATE t SET name = '' WHERE id = 1; ALTER TABLE t DROP iban"), Undo("0 --only update"), Undo("0"), Undo("0"), ORIGINAL_USERS,
+        ]),
+        ("deletes-first", &[
+            USERS, Mistake("DELETE FROM t WHERE id = 1; ALTER TABLE t DROP iban"), Mistake(""), Undo("0 --only delete"),
+            Refuse("0", "irreversible", "reverse that undo"), Undo("1.."), Undo("0"), ORIGINAL_USERS,
+        ]),
+        ("one-partition", &[
+            PARTITIONS, Mistake("UPDATE t SET id = 10 + id % 10, n = 0"), Undo("0 --table low"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2"),
+        ]),
+        ("renamed-table", &[
+            USERS, Mistake("DROP TABLE t"), Undo("0"), Commit("ALTER TABLE t RENAME TO done; CREATE TABLE t (LIKE done)"), Undo("0"), Expect("TABLE t", ""),
+        ]),
+        ("recreated-twice", &[
+            USERS, KEYLESS, Mistake("DROP TABLE t"), Undo("0"), Mistake("DROP TABLE t"), Undo("1"), Undo("0"), ORIGINAL_USERS,
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn rows_return_to_their_own_database_and_unit() {
+    const PRICES: Action = Commit(
+        "CREATE TABLE t (id int, a int); ALTER TABLE t ADD b int DEFAULT 5; INSERT INTO t VALUES (1, 5), (2, 5)",
+    );
+    const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
+    check_scenarios(&[
+        (
+            "later-grant",
+            &[
+                PRICES,
+                DELETE,
+                Commit("ALTER TABLE t ALTER a TYPE int USING a * 100\nGRANT SELECT ON t TO PUBLIC"),
+                Undo("0 --skip-conflicts"),
+                Expect("TABLE t", "2|500|5"),
+            ],
+        ),
+        (
+            "missing-value",
+            &[
+                PRICES,
+                DELETE,
+                Commit("ALTER TABLE t ALTER b TYPE int USING b * 100"),
+                Undo("0 --skip-conflicts"),
+                Expect("TABLE t", "2|5|500"),
+            ],
+        ),
+        (
+            "no-conversion",
+            &[
+                PRICES,
+                DELETE,
+                Commit("VACUUM FULL t"),
+                Undo("0"),
+                Expect("TABLE t", "1|5|5 2|5|5"),
+            ],
+        ),
+        (
+            "same-commit",
+            &[
+                PRICES,
+                Mistake(
+                    "DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER a TYPE numeric USING a * 100",
+                ),
+                Undo("0 --only delete --skip-conflicts"),
+                Expect("TABLE t", "2|500|5"),
+            ],
+        ),
+        (
+            "exchanged-databases",
+            &[
+                Commit("CREATE DATABASE a\nCREATE DATABASE b"),
+                UseDatabase("a"),
+                USERS,
+                DELETE,
+                Mistake("DELETE FROM t"),
+                UseDatabase("app"),
+                Commit("ALTER DATABASE a RENAME TO c"),
+                Undo("1 --database c"),
+                Commit("ALTER DATABASE b RENAME TO a; ALTER DATABASE c RENAME TO b"),
+                Undo("0 --database b"),
+                UseDatabase("b"),
+                ORIGINAL_USERS,
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_row_that_reuses_a_key_is_another_row() {
+    const REPLACE: Action = Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')");
+    const LATER_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 1)");
+    const OWNERS: &str = "SELECT o.id, name FROM orders o JOIN t ON t.id = user_id";
+    check_scenarios(&[
+        ("merged-columns", &[
+            USERS, Mistake("UPDATE t SET name = 'new'"), UndoDuring("0 --merge-columns --skip-conflicts",
+            "UPDATE t SET iban = 'D' WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')"),
+            Expect("TABLE t", "1|ann|D 2|new|NULL 3|cy|C"),
+        ]),
+        ("later-child", &[USERS, ORDERS, REPLACE, LATER_ORDER, Undo("0 --skip-conflicts"), Expect(OWNERS, "8|new")]),
+        ("restored-child", &[
+            USERS, ORDERS, REPLACE, LATER_ORDER, Mistake("DELETE FROM orders"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "8|new"),
+        ]),
+        ("reloaded-child", &[
+            USERS, ORDERS, Mistake("TRUNCATE t, orders; INSERT INTO t VALUES (1, 'new'); INSERT INTO orders VALUES (7, 1)"),
+            Undo("0"), Expect(OWNERS, "7|ann"),
+        ]),
+        ("dropped-foreign-key", &[
+            USERS, ORDERS, Mistake("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey; TRUNCATE t, orders"),
+            Commit("INSERT INTO t VALUES (1, 'new')"), Refuse("0", "conflict", "orders_user_id_fkey"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn values_survive_their_text_or_are_refused() {
+    check_scenarios(&[
+        ("xml", &[
+            Commit(r#"CREATE TABLE t AS SELECT xml '<?xml version="1.0"?><a/>' AS document"#), Mistake("DELETE FROM t"), Undo("0"),
+            Expect("SELECT document::text FROM t", r#"<?xml version="1.0"?><a/>"#),
+        ]),
+        ("tsquery", &[
+            USERS, Commit("ALTER TABLE t ADD query tsquery DEFAULT 'a'::tsquery && ('b'::tsquery && 'c'); UPDATE t SET query = plainto_tsquery('the a1 b1') WHERE id = 1"),
+            Mistake("UPDATE t SET name = ''; DELETE FROM t WHERE id = 1"), Undo("0"), Expect("SELECT name FROM t", "ann bob cy"),
+            Mistake("DELETE FROM t"), Refuse("1", "irreversible", "column query"),
+        ]),
+        ("euc-jp", &[
+            Commit("CREATE DATABASE a ENCODING EUC_JP LOCALE 'C' TEMPLATE template0"), UseDatabase("a"), USERS,
+            Mistake("DELETE FROM t"), Undo("0 --database a"), ORIGINAL_USERS,
+            Commit(r"UPDATE t SET name = convert_from('\x8ff3fd', 'EUC_JP')"), Mistake("DELETE FROM t"),
+            Refuse("1 --database a", "irreversible", "column name"),
+        ]),
+        ("sql-ascii", &[
+            Commit("CREATE DATABASE a ENCODING SQL_ASCII LOCALE 'C' TEMPLATE template0"), UseDatabase("a"), USERS,
+            Commit(r"UPDATE t SET name = convert_from('\xe9', 'SQL_ASCII')"), Mistake("DELETE FROM t"),
+            Refuse("0 --database a", "irreversible", "no text in UTF-8"),
+        ]),
+        ("row-type", &[
+            USERS, Commit("CREATE TABLE versions AS SELECT ARRAY[t] AS rows FROM t"), DROP_IBAN, Refuse("0", "irreversible", "column rows"),
+        ]),
+        ("exchanged-labels", &[
+            Commit("CREATE TYPE size AS ENUM ('a', 'b'); CREATE TABLE t AS SELECT size 'a'"), Mistake("DROP TABLE t"),
+            Commit("ALTER TYPE size RENAME VALUE 'a' TO 'c'; ALTER TYPE size RENAME VALUE 'b' TO 'a'"), Refuse("0", "irreversible", "column size"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn definitions_return_whole_or_are_refused() {
+    const INDEX: Action = Commit(
+        "CREATE INDEX names ON t (lower(name)); COMMENT ON INDEX names IS 'x'; ALTER INDEX names ALTER 1 SET STATISTICS 5",
+    );
+    check_scenarios(&[
+        ("renamed-grantee", &[
+            USERS, Commit("CREATE ROLE staff; GRANT SELECT ON t TO staff"), Mistake("DROP TABLE t"),
+            Commit("ALTER ROLE staff RENAME TO payroll; CREATE ROLE staff"), Refuse("0", "conflict", "another role"),
+        ]),
+        ("identity-kind", &[
+            Commit("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY)"), Mistake("ALTER TABLE t ALTER id SET GENERATED BY DEFAULT"),
+            Refuse("0", "irreversible", "attidentity"),
+        ]),
+        ("index-options", &[
+            USERS, INDEX, Mistake("DROP INDEX names; CREATE INDEX names ON t (lower(name))"), Undo("0"),
+            Expect("SELECT obj_description(attrelid), attstattarget FROM pg_attribute WHERE attrelid = 'names'::regclass", "x|5"),
+        ]),
+        ("always-trigger", &[
+            USERS, Commit("ALTER TABLE t ALTER iban SET NOT NULL, ALTER iban SET DEFAULT 'none'
+                CREATE FUNCTION clear_name() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name = NULL; RETURN NEW; END'
+                CREATE TRIGGER clear BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION clear_name(); ALTER TABLE t ENABLE ALWAYS TRIGGER clear"),
+            DROP_IBAN, Commit("INSERT INTO t VALUES (4, 'new')"), Undo("0"), Expect("SELECT * FROM t WHERE id = 4", "4|new|none"),
+        ]),
+        ("inherited-columns", &[
+            USERS, Commit("ALTER TABLE t ADD CHECK (id > 0); CREATE TABLE child (name text) INHERITS (t); INSERT INTO child VALUES (5, 'e', 'E')"),
+            Mistake("DROP TABLE child"), Undo("0"),
+            Commit("ALTER TABLE t DROP name, DROP iban, DROP CONSTRAINT t_id_check; UPDATE child SET id = 0"), Expect("TABLE child", "0|e"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_sequence_repeats_no_value() {
+    const FILL: &str = "INSERT INTO t SELECT FROM generate_series(1, 200)";
+    const SERIAL: Action = Commit("CREATE TABLE t (id serial PRIMARY KEY)");
+    const IS_ADVANCED: Action = Expect("SELECT nextval('t_id_seq') BETWEEN 201 AND 300", "t");
+    check_scenarios(&[
+        (
+            "used-in-period",
+            &[
+                SERIAL,
+                Mistake(FILL),
+                Mistake("DROP TABLE t"),
+                Undo("0..1"),
+                IS_ADVANCED,
+            ],
+        ),
+        (
+            "setval",
+            &[
+                SERIAL,
+                Commit(FILL),
+                Mistake("DELETE FROM t; SELECT setval('t_id_seq', 1, false)"),
+                Undo("0"),
+                IS_ADVANCED,
+            ],
+        ),
+        (
+            "earlier-restart",
+            &[
+                SERIAL,
+                Commit(FILL),
+                Commit("ALTER SEQUENCE t_id_seq RESTART; SELECT nextval('t_id_seq')"),
+                Mistake("DELETE FROM t"),
+                Undo("0"),
+                IS_ADVANCED,
+            ],
+        ),
+        (
+            "distant-value",
+            &[
+                SERIAL,
+                Commit(FILL),
+                Commit("INSERT INTO t VALUES (1000000)"),
+                Mistake("DELETE FROM t"),
+                Undo("0"),
+                IS_ADVANCED,
+            ],
+        ),
+    ])
+    .await;
+}

@@ -1,0 +1,130 @@
+//! Matches the columns of old row versions with those that undos have recreated under a new `attnum`.
+//!
+//! The ledger has an entry for each such column, whose `skipped_ids` are its old and its new number.
+
+use super::catalog::{Column, Table};
+use super::input::{Batch, Identity, REFILL_BIT, SourceColumn, TableHistory};
+use super::ledger::{HAS_COLUMN_ENTRIES, LEDGER};
+use super::target::Target;
+use super::transaction::Transaction;
+use crate::sql::{continue_list, format_literal, join_conditions, join_list};
+use crate::undo::definitions::RecreatedColumn;
+use crate::undo::refuse_reversal;
+use crate::{Result, Session, refuse_request};
+use serde::Deserialize;
+
+const ENTRY_KIND: &str = "'recreated column'";
+
+/// Returns the statement that records the new numbers of `columns`, which must have their old names.
+pub(crate) fn plan_entries(columns: &[RecreatedColumn]) -> Option<String> {
+    let rows = join_list(columns.iter().map(|column| {
+        let name = format_literal(&column.name);
+        format!("({}::oid, {}, {name})", column.table_oid, column.number)
+    }));
+    (!rows.is_empty()).then(|| format!(
+        "INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', attrelid, {ENTRY_KIND}, false, ARRAY[old_number, attnum]
+FROM (VALUES {rows}) columns (attrelid, old_number, attname) JOIN pg_attribute USING (attrelid, attname)"
+    ))
+}
+
+/// What the ledger says about the columns of one table.
+#[derive(Default, Deserialize)]
+struct Recreations {
+    /// Pairs of an old and a greater new number, in ascending order.
+    numbers: Vec<[i16; 2]>,
+    /// An undo of later schema changes wrote no such entries.
+    is_incomplete: bool,
+}
+
+impl Recreations {
+    fn find_column(&self, number: i16, columns: &[Column]) -> Option<i16> {
+        let mut numbers = vec![number];
+        for [old, new] in &self.numbers {
+            numbers.extend(numbers.contains(old).then_some(new));
+        }
+        let mut current = columns.iter().map(|column| column.number);
+        current.find(|number| numbers.contains(number))
+    }
+}
+
+/// Returns `Target::column_numbers`. `columns` are those of `table`.
+pub(super) async fn match_columns(
+    session: &Session,
+    table: &Table,
+    columns: &[Column],
+    batches: &[Batch],
+    history: Option<&TableHistory>,
+) -> Result<Vec<Vec<Option<i16>>>> {
+    let mut recreations = Recreations::default();
+    let history = history.filter(|history| history.oid == table.oid);
+    if let Some(step) = history.map(|history| &history.steps[0]) {
+        let query = format!(
+            "SELECT ARRAY(SELECT skipped_ids FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY 1) AS numbers,
+  EXISTS (SELECT FROM {LEDGER} WHERE table_oid = 'pg_class'::regclass AND skipped_ids <> {HAS_COLUMN_ENTRIES}
+          AND upper(commits) > {} AND NOT commits @> {}::numeric) AS is_incomplete",
+            step.cuts.end.lsn.0, step.cuts.start.lsn.0
+        );
+        recreations = session
+            .query_records(&query, &[&table.oid])
+            .await?
+            .remove(0);
+    }
+    let match_column = |batch: &Batch, source: &SourceColumn| {
+        let (old, table) = (&source.definition, &table.name);
+        if let Some(number) = history.and_then(|_| recreations.find_column(old.number, columns)) {
+            return Ok(Some(number));
+        }
+        if let Identity::Name(name) = &source.identity {
+            return match columns.iter().find(|column| column.name == *name) {
+                Some(column) => Ok(Some(column.number)),
+                None => Err(refuse_request(format!("{table} has no column {name:?}"))),
+            };
+        }
+        let may_be_recreation = |column: &Column| {
+            let mut sources = batch.columns.iter();
+            sources.all(|it| it.definition.number < column.number)
+                && (column.name == old.name || column.type_oid == old.type_oid)
+        };
+        if recreations.is_incomplete && columns.iter().any(may_be_recreation) {
+            return Err(refuse_reversal(format!(
+                "the rows of {table}, because an undo of an earlier Bunting version may have recreated its column {}",
+                old.quoted_name
+            )));
+        }
+        Ok(None)
+    };
+    let match_batch = |batch: &Batch| {
+        let sources = batch.columns.iter();
+        sources.map(|source| match_column(batch, source)).collect()
+    };
+    batches.iter().map(match_batch).collect()
+}
+
+/// An undo with `--only` reverses a change without the columns that the same commits dropped. This makes
+/// a refill of each change `s` that satisfies `was_reversed` and has a value for one of them.
+pub(super) async fn convert_to_refills(
+    transaction: &mut Transaction<'_>,
+    target: &Target<'_>,
+    was_reversed: &str,
+) -> Result<()> {
+    let (recreated, others): (Vec<_>, Vec<_>) = target.columns.iter().partition(|column| {
+        target.batches.iter().enumerate().any(|(index, batch)| {
+            let position = target.find_source(index, &column.definition);
+            position.is_some_and(|it| matches!(batch.columns[it].identity, Identity::Name(_)))
+        })
+    });
+    let is_empty = join_conditions(recreated.iter().map(|it| it.format_is_kept("s")));
+    let staging = &target.staging;
+    let lacks_values = format!("{was_reversed} AND s.old_version IS NOT NULL AND NOT ({is_empty})");
+    let query = format!("SELECT FROM {staging} s WHERE {lacks_values} AND s.new_version IS NULL");
+    let error = refuse_reversal(format!(
+        "the dropped columns of {}, because an undo with --only has restored rows without them; \
+         reverse that undo first",
+        target.table.name
+    ));
+    transaction.refuse_rows(&query, error).await?;
+    let assignments = continue_list(others.iter().map(|it| format!("{} = {}", it.old, it.new)));
+    let update =
+        format!("UPDATE {staging} s SET id = id | {REFILL_BIT}{assignments}\nWHERE {lacks_values}");
+    transaction.run_statement(update).await
+}

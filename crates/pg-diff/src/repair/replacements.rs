@@ -1,0 +1,73 @@
+//! Keeps the children of a row that replaced another with the same key from passing to that other row.
+//!
+//! Such a delete and insert are reversed as one update, which violates no foreign key. But a child that
+//! was written after the replacement belongs to the inserted row.
+
+use super::catalog::ForeignKey;
+use super::constraints::CONFLICTS;
+use super::foreign_keys::select_replaced_references;
+use super::plan::ID;
+use super::target::Target;
+use super::transaction::Transaction;
+use crate::Result;
+use crate::sql::{join_list, join_with};
+use crate::undo::Snapshots;
+use crate::undo::sessions::open_session;
+use std::ops::Range;
+use types::Lsn;
+
+/// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
+pub(super) const REPLACEMENTS: &str = "pg_temp.undo_replacements";
+const REFERENCES: &str = "pg_temp.undo_replaced_references";
+
+/// Those of the 32-bit transaction IDs $1 that had committed when a snapshot compute started. That compute
+/// assigns the later IDs again. A transaction whose status is no longer stored has committed.
+const LIST_COMMITTED: &str = "
+SELECT xid FROM unnest($1::int8[]) xid, CAST(string_to_array((pg_control_checkpoint()).next_xid, ':') AS int8[]) parts,
+  int8or(parts[1] << 32, parts[2]) next_xid, int8and(next_xid - xid, 4294967295) age
+WHERE CASE WHEN age BETWEEN 1 AND least(next_xid, 2147483647)
+  THEN coalesce(pg_xact_status((next_xid - age)::text::xid8) = 'committed', true) END";
+
+/// The condition that the planned action `p` reverses a replacement.
+pub(super) fn format_is_replacement(target: &Target) -> String {
+    if !target.has_replacements() {
+        return "false".to_owned();
+    }
+    format!("EXISTS (SELECT FROM {REPLACEMENTS} replacement WHERE replacement.id = p.{ID})")
+}
+
+/// Records a conflict for each replacement with a later child, or a dependency on that child's removal.
+pub(super) async fn check_children(
+    transaction: &mut Transaction<'_>,
+    snapshots: &dyn Snapshots,
+    steps: &[Range<Lsn>],
+    keys: &[ForeignKey],
+    targets: &[Target<'_>],
+) -> Result<()> {
+    let queries = keys
+        .iter()
+        .filter_map(|key| select_replaced_references(key, targets));
+    let query = join_with("\nUNION ALL ", queries);
+    if query.is_empty() {
+        return Ok(());
+    }
+    transaction.create_table_as(REFERENCES, &query).await?;
+    for (index, step) in steps.iter().enumerate() {
+        let references = format!("FROM {REFERENCES} WHERE step_index = {index}");
+        let query = format!("SELECT DISTINCT version::text::int8 {references}");
+        let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
+        if xids.is_empty() {
+            continue;
+        }
+        let after = open_session(snapshots, step.end).await?;
+        let earlier = join_list(after.query_values::<i64>(LIST_COMMITTED, &[&xids]).await?);
+        let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
+        transaction.run_statement(delete).await?;
+    }
+    // A later child that is restored does not depend on the deleted row.
+    let statements = format!(
+        "DELETE FROM {CONFLICTS} c USING {REFERENCES} r WHERE (c.id, c.required_id) = (r.restoration_id, r.id);
+INSERT INTO {CONFLICTS} SELECT id, CASE WHEN removal_id IS NULL THEN reason END, removal_id FROM {REFERENCES}"
+    );
+    transaction.run_statement(statements).await
+}

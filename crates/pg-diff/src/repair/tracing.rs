@@ -1,0 +1,305 @@
+//! Finds the rows of staged changes by their lineage, where a key and an `xmin` do not identify them.
+//!
+//! The staging table of a traced target also has these columns:
+//!
+//! | Column | Meaning |
+//! |---|---|
+//! | `traced_tid` | The row's `ctid` or `Absence` after the commits that were passed, or NULL if they left it alone |
+//! | `is_written` | One of those commits wrote the row. False if they only copied it in a rewrite |
+//! | `successor_id` | The change that a later step made to the row. The row is not followed past it |
+//! | `traced_version` | The `xmin` of the row's current version, if that has the key of the new version |
+
+use super::catalog::find_table;
+use super::input::{REFILL_BIT, STEP_SHIFT, TableHistory};
+use super::plan::{CONFLICT, ID};
+use super::target::Target;
+use super::transaction::Transaction;
+use super::{Repair, ledger, plan};
+use crate::spool::Spool;
+use crate::sql::continue_list;
+use crate::undo::lineage::{Absence, Cut, PositionMap, RowTracer};
+use crate::undo::{Snapshots, refuse_reversal};
+use crate::{Result, Session};
+use std::collections::HashMap;
+use std::sync::Arc;
+use types::RelationId;
+
+pub(super) const COLUMNS: &str =
+    "traced_tid tid, is_written bool, successor_id int8, traced_version xid";
+const POSITIONS: &str = "pg_temp.undo_positions";
+const IS_FOLLOWED: &str = "s.new_version IS NOT NULL AND s.successor_id IS NULL";
+
+pub(super) struct Tracing<'a> {
+    snapshots: &'a dyn Snapshots,
+    spool: &'a Arc<Spool>,
+    selects_kind: bool,
+    /// By table OID. Each has started after the table's last step.
+    tracers: HashMap<u32, RowTracer<'a>>,
+}
+
+impl<'a> Tracing<'a> {
+    /// Reads most of the log that the repair needs, before that locks any table.
+    pub async fn read_log(
+        repair: &'a Repair,
+        snapshots: &'a dyn Snapshots,
+        session: &Session,
+    ) -> Result<Self> {
+        let mut tracing = Self {
+            snapshots,
+            spool: &repair.spool,
+            selects_kind: repair.options.only.is_some(),
+            tracers: HashMap::new(),
+        };
+        for history in repair.histories.values() {
+            if history.is_refilled() || repair.options.merges_columns {
+                tracing.advance_to_head(session, history).await?;
+            }
+        }
+        Ok(tracing)
+    }
+
+    async fn start_tracer(
+        &self,
+        session: &Session,
+        table_oid: u32,
+        cut: Cut,
+        file: Option<RelationId>,
+    ) -> Result<RowTracer<'a>> {
+        Ok(RowTracer {
+            snapshots: self.snapshots,
+            spool: self.spool,
+            table_oid,
+            cut,
+            file,
+            earlier_undos: ledger::list_earlier_undos(session, table_oid).await?,
+            maps: Vec::new(),
+        })
+    }
+
+    /// Returns the maps of the commits after the table's last step.
+    async fn advance_to_head(
+        &mut self,
+        session: &Session,
+        history: &TableHistory,
+    ) -> Result<&[PositionMap]> {
+        let (oid, step) = (history.oid, &history.steps[0]);
+        let mut tracer = match self.tracers.remove(&oid) {
+            Some(tracer) => tracer,
+            None => {
+                self.start_tracer(session, oid, step.cuts.end, step.files[1])
+                    .await?
+            }
+        };
+        let head = self.snapshots.resolve_head().await?;
+        if let Some(table) = find_table(session, oid).await? {
+            tracer.advance_to(head, table.filenode).await?;
+        }
+        Ok(&self.tracers.entry(oid).or_insert(tracer).maps)
+    }
+
+    /// Makes one update of each row that a step's rewrite copied, and sets `successor_id`.
+    pub async fn link_steps(
+        &self,
+        transaction: &mut Transaction<'_>,
+        target: &Target<'_>,
+    ) -> Result<()> {
+        let Some(history) = target.get_traced_history() else {
+            return Ok(());
+        };
+        let (staging, session) = (&target.staging, transaction.session);
+        let mut previous = None;
+        for (batch, step) in target.batches.iter().zip(&history.steps).rev() {
+            let index = batch.step_index;
+            if let Some((cut, file)) = previous.replace((step.cuts.end, step.files[1])) {
+                let mut tracer = self.start_tracer(session, history.oid, cut, file).await?;
+                let filenode = step.files[0].map_or(0, |file| file.file_number);
+                tracer.advance_to(step.cuts.start, filenode).await?;
+                let is_earlier = format!("s.id >> {STEP_SHIFT} < {index} AND {IS_FOLLOWED}");
+                apply_maps(transaction, staging, &tracer.maps, &is_earlier).await?;
+                let link = format!(
+                    "UPDATE {staging} s SET successor_id = l.id FROM {staging} l
+WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s.traced_tid, s.new_tid)"
+                );
+                transaction.run_statement(link).await?;
+            }
+            if step.may_copy_rows(batch) {
+                let tracer =
+                    self.start_tracer(session, history.oid, step.cuts.start, step.files[0]);
+                let mut tracer = tracer.await?;
+                tracer.earlier_undos.clear();
+                let filenode = batch.new_filenode.unwrap_or_default();
+                tracer.advance_to(step.cuts.end, filenode).await?;
+                self.pair_copies(transaction, target, index, &tracer.maps)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `maps` are those of the step, which counts as a delete and an insert of every row.
+    async fn pair_copies(
+        &self,
+        transaction: &mut Transaction<'_>,
+        target: &Target<'_>,
+        step_index: u64,
+        maps: &[PositionMap],
+    ) -> Result<()> {
+        let staging = &target.staging;
+        let is_delete = format!("s.id >> {STEP_SHIFT} = {step_index} AND s.new_version IS NULL");
+        apply_maps(transaction, staging, maps, &is_delete).await?;
+        if self.selects_kind {
+            let error = refuse_reversal(format!(
+                "one kind of change in {}, because a commit both rewrote the table and changed its rows; omit --only",
+                target.table.name
+            ));
+            let query = select_untraceable(staging, &is_delete);
+            transaction.refuse_rows(&query, error).await?;
+        }
+        let assignments = target.format_new_version("i");
+        let statements = format!(
+            "WITH copies AS (DELETE FROM {staging} i USING {staging} s
+  WHERE {is_delete} AND i.id >> {STEP_SHIFT} = {step_index} AND i.new_tid = s.traced_tid RETURNING i.*, s.ctid AS delete_tid)
+UPDATE {staging} d SET {assignments}
+FROM copies i WHERE d.ctid = delete_tid;
+UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
+        );
+        transaction.run_statement(statements).await
+    }
+
+    /// Follows the selected changes to the current versions of their rows. A script gets the result as
+    /// constants, so for it a row that is written later is no longer identified.
+    pub async fn locate_rows(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        target: &Target<'_>,
+        merges_columns: bool,
+    ) -> Result<()> {
+        let Some(history) = target.get_traced_history() else {
+            return Ok(());
+        };
+        let (staging, table) = (&target.staging, &target.table.name);
+        let versions = format!("{staging}_versions");
+        let columns = target.list_identifying_columns();
+        let definitions = columns.iter().map(|it| {
+            format!(
+                "{} {}{}",
+                it.new, it.definition.base_type, it.definition.collation_clause
+            )
+        });
+        let definitions = format!(
+            "id int8, tid tid, is_written bool, version xid{}",
+            continue_list(definitions)
+        );
+        transaction.create_table(&versions, &definitions).await?;
+        let script_length = transaction.get_script_length();
+        if merges_columns {
+            // The log that is read afterwards then has the last write of each of these rows.
+            let lock = format!(
+                "SELECT count(*) FROM {staging} s, LATERAL ({}) t",
+                plan::select_locked_row(target)
+            );
+            transaction.run_statement(lock).await?;
+        }
+        let maps = self.advance_to_head(transaction.session, history).await?;
+        apply_maps(transaction, staging, maps, IS_FOLLOWED).await?;
+        let values = continue_list(columns.iter().map(|it| it.format_current_value()));
+        let insert = format!(
+            "INSERT INTO {versions} SELECT s.id, s.traced_tid, s.is_written, t.xmin{values} FROM {staging} s
+LEFT JOIN LATERAL (SELECT t.xmin, t.* FROM ONLY {table} t WHERE t.ctid = s.traced_tid AND s.traced_tid < '{}' OFFSET 0) t ON true
+WHERE {IS_FOLLOWED} AND s.traced_tid IS NOT NULL",
+            Absence::Untraceable.format_tid()
+        );
+        transaction.run_statement(insert).await?;
+        transaction
+            .replace_with_rows(script_length, &versions)
+            .await?;
+        transaction
+            .run_statement(replace_versions(target, &versions))
+            .await
+    }
+}
+
+/// Sets `traced_tid` of the changes `s` that satisfy `condition`.
+async fn apply_maps(
+    transaction: &mut Transaction<'_>,
+    staging: &str,
+    maps: &[PositionMap],
+    condition: &str,
+) -> Result<()> {
+    let tid = "coalesce(s.traced_tid, s.new_tid, s.old_tid)";
+    for map in maps {
+        let statement = match map {
+            PositionMap::AllRows(absence) => format!(
+                "UPDATE {staging} s SET traced_tid = '{}', is_written = true WHERE {condition} AND {tid} < '{}'",
+                absence.format_tid(),
+                Absence::Untraceable.format_tid()
+            ),
+            PositionMap::Rows(extents) => {
+                let columns = "tid tid, next_tid tid, is_written bool";
+                transaction.create_table(POSITIONS, columns).await?;
+                transaction.load_rows(POSITIONS.to_owned(), extents).await?;
+                format!(
+                    "ANALYZE {POSITIONS};
+UPDATE {staging} s SET traced_tid = p.next_tid, is_written = p.is_written OR s.is_written IS TRUE
+FROM {POSITIONS} p WHERE {condition} AND p.tid = {tid};
+DROP TABLE {POSITIONS}"
+                )
+            }
+        };
+        transaction.run_statement(statement).await?;
+    }
+    Ok(())
+}
+
+/// A refill continues with its row's current version, whatever was written since. Any other change does
+/// so only if the row was merely copied. A row that was deleted needs no refill.
+fn replace_versions(target: &Target, versions: &str) -> String {
+    let (staging, deleted) = (&target.staging, Absence::Deleted.format_tid());
+    let is_refill = format!("s.id & {REFILL_BIT} <> 0");
+    let has_same_key = target
+        .format_key_match(|column| ["v", "s"].map(|row| format!("{row}.{}", column.new)))
+        .unwrap_or("false".to_owned());
+    let columns = target.list_identifying_columns().into_iter();
+    let assignments = continue_list(columns.flat_map(|column| {
+        let is_replaced = format!("{is_refill} AND {}", column.format_is_kept("s"));
+        [&column.old, &column.new].map(|value| {
+            let current = &column.new;
+            format!("\n  {value} = CASE WHEN {is_replaced} THEN v.{current} ELSE s.{value} END")
+        })
+    }));
+    format!(
+        "UPDATE {staging} s SET traced_tid = v.tid, new_tid = v.tid, traced_version = CASE WHEN {has_same_key} THEN v.version END,
+  new_version = CASE WHEN {is_refill} OR NOT v.is_written THEN coalesce(v.version, '0') ELSE s.new_version END{assignments}
+FROM {versions} v WHERE v.id = s.id AND {IS_FOLLOWED};
+DELETE FROM {staging} s WHERE {is_refill} AND traced_tid = '{deleted}'"
+    )
+}
+
+fn select_untraceable(staging: &str, condition: &str) -> String {
+    let tid = Absence::Untraceable.format_tid();
+    format!("SELECT FROM {staging} s WHERE {condition} AND s.traced_tid = '{tid}'")
+}
+
+/// Fails unless each planned refill has found its row, or that row is known to have moved.
+pub(super) async fn check_refills(
+    transaction: &mut Transaction<'_>,
+    target: &Target<'_>,
+) -> Result<()> {
+    let (staging, plan, moved) = (&target.staging, &target.plan, Absence::Moved.format_tid());
+    let table = &target.table.name;
+    let error = refuse_reversal(format!(
+        "the dropped columns of {table}, because some rows cannot be followed through a later rewrite of the \
+         table or a later undo; `bunting diff --sql` fills missing columns by key"
+    ));
+    let query = select_untraceable(staging, &format!("s.id & {REFILL_BIT} <> 0"));
+    transaction.refuse_rows(&query, error).await?;
+    let query = format!(
+        "SELECT FROM {plan} p JOIN {staging} s ON s.id = p.{ID}
+WHERE p.{CONFLICT} IS NOT NULL AND s.id & {REFILL_BIT} <> 0 AND s.new_tid <> '{moved}'"
+    );
+    let error = refuse_reversal(format!(
+        "the dropped columns of {table}, because rows were written after the log was read; \
+         only --apply follows the writes up to its own transaction"
+    ));
+    transaction.refuse_rows(&query, error).await
+}

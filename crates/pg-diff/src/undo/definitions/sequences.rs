@@ -1,0 +1,73 @@
+//! The value from which a recreated sequence continues.
+
+use super::SchemaReversal;
+use super::changes::Change;
+use super::creation::StatementKind;
+use crate::sql::format_literal;
+use crate::undo::rewrites::{find_relation, list_rewrites};
+use crate::undo::sessions::open_session;
+use crate::undo::{Cut, Snapshots};
+use crate::{Result, Session};
+use serde::Deserialize;
+use std::ops::Range;
+use types::names::TRUSTED_STATEMENT_PREFIX;
+
+/// Ordered by how far the sequence has advanced.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+struct SequenceState {
+    /// `last_value`, or its bitwise complement for a descending sequence.
+    progress: i64,
+    is_called: bool,
+    last_value: i64,
+}
+
+async fn read_state(session: &Session, oid: u32) -> Result<Option<SequenceState>> {
+    let Some(sequence) = find_relation(session, oid).await? else {
+        return Ok(None);
+    };
+    let query = format!(
+        "SELECT CASE WHEN seqincrement > 0 THEN last_value ELSE ~last_value END AS progress, is_called, last_value \
+         FROM {}, pg_sequence WHERE seqrelid = $1",
+        sequence.name
+    );
+    Ok(session.query_records(&query, &[&oid]).await?.pop())
+}
+
+impl SchemaReversal {
+    /// Makes each recreated sequence also continue after the values that it issued within the step `cuts`.
+    pub async fn read_last_values(
+        &mut self,
+        before: &Session,
+        snapshots: &dyn Snapshots,
+        cuts: Range<Cut>,
+    ) -> Result<()> {
+        for change in &self.changes {
+            let oid = change.get_address().oid;
+            if !matches!(change, Change::Drop(entry) if entry.id.catalog == "pg_sequence") {
+                continue;
+            }
+            let Some(sequence) = find_relation(before, oid).await? else {
+                continue;
+            };
+            let mut state = read_state(before, oid).await?;
+            for rewrite in list_rewrites(snapshots, oid, sequence.file, cuts.clone()).await? {
+                if rewrite.commit.before != cuts.start.lsn {
+                    let session = open_session(snapshots, rewrite.commit.before).await?;
+                    state = state.max(read_state(&session, oid).await?);
+                }
+            }
+            let mut statements = self.creation.statements.iter_mut();
+            let setval =
+                statements.find(|it| it.address.oid == oid && it.kind == StatementKind::Query);
+            if let Some((statement, state)) = setval.zip(state) {
+                statement.text = format!(
+                    "{TRUSTED_STATEMENT_PREFIX}SELECT FROM setval({}, {}, {})",
+                    format_literal(&sequence.name),
+                    state.last_value,
+                    state.is_called
+                );
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! The commits that replaced a relation's file. The log does not say what became of its rows, so
+//! this compares the snapshots directly before and after such a commit.
+
+use super::Snapshots;
+use super::lineage::{Absence, CommitPages, Cut, PositionMap, write_successor};
+use super::sessions::open_session;
+use super::versions::split_line;
+use crate::repair::catalog::{Column, list_columns};
+use crate::spool::{LineWriter, Spool};
+use crate::sql::join_list;
+use crate::{Result, Session};
+use futures::TryStreamExt;
+use serde::Deserialize;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use types::RelationId;
+use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, Position};
+
+pub(crate) struct Rewrite {
+    relation_oid: u32,
+    /// Without its changes.
+    pub commit: Commit,
+    old_file: RelationId,
+    /// `None` if the commit dropped the relation.
+    pub new_file: Option<RelationId>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Relation {
+    pub name: String,
+    pub file: RelationId,
+    is_logged: bool,
+}
+
+pub(super) async fn find_relation(session: &Session, oid: u32) -> Result<Option<Relation>> {
+    let query = "
+SELECT c.oid::regclass AS name, ARRAY[d.oid, pg_relation_filenode(c.oid)]::int8[] AS file, relpersistence = 'p' AS is_logged
+FROM pg_class c, pg_database d WHERE c.oid = $1 AND datname = current_database()";
+    Ok(session.query_records(query, &[&oid]).await?.pop())
+}
+
+/// `file` is that of the relation at `cuts.start`.
+pub(crate) async fn list_rewrites(
+    snapshots: &dyn Snapshots,
+    relation_oid: u32,
+    mut file: RelationId,
+    cuts: Range<Cut>,
+) -> Result<Vec<Rewrite>> {
+    let (mut pages, mut rewrites) = (CommitPages::new(snapshots, cuts, None), Vec::new());
+    while let Some(commits) = pages.read_page().await? {
+        for commit in commits {
+            if !commit.dropped_relations.contains(&file) {
+                continue;
+            }
+            let session = open_session(snapshots, commit.after).await?;
+            let relation = find_relation(&session, relation_oid).await?;
+            let new_file = relation.map(|relation| relation.file);
+            rewrites.push(Rewrite {
+                relation_oid,
+                commit,
+                old_file: file,
+                new_file,
+            });
+            match new_file {
+                Some(new_file) => file = new_file,
+                None => return Ok(rewrites),
+            }
+        }
+    }
+    Ok(rewrites)
+}
+
+impl Rewrite {
+    /// Returns the commit with the changes of `file`, and the counts of all files.
+    async fn resolve_commit(
+        &self,
+        snapshots: &dyn Snapshots,
+        file: Option<RelationId>,
+    ) -> Result<ChangeSet> {
+        let query = ChangeQuery {
+            selection: CommitSelection::Commits(vec![self.commit.after]),
+            relations: Some(Vec::from_iter(file)),
+        };
+        snapshots.resolve_changes(query).await
+    }
+
+    /// Returns the `attnum` of each column to which the commit may have applied `ALTER TYPE ... USING`.
+    /// That can leave the definition equal, but always updates the column's row of `pg_attribute`.
+    /// Every rewrite also updates that row once if the column has a missing value.
+    pub async fn list_converted_columns(&self, snapshots: &dyn Snapshots) -> Result<Vec<i16>> {
+        const PG_ATTRIBUTE_OID: u32 = 1249;
+        #[derive(Deserialize)]
+        struct Attribute {
+            number: i16,
+            position: Position,
+            has_missing_value: bool,
+        }
+        let session = open_session(snapshots, self.commit.before).await?;
+        let query = "
+SELECT attnum AS number, translate(ctid::text, '()', '{}')::int8[] AS position, atthasmissing AS has_missing_value
+FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
+        let mut attributes: Vec<Attribute> =
+            session.query_records(query, &[&self.relation_oid]).await?;
+        let catalog = find_relation(&session, PG_ATTRIBUTE_OID).await?;
+        let changes = self.resolve_commit(snapshots, catalog.map(|catalog| catalog.file));
+        let commits = changes.await?.commits;
+        let successors: HashMap<Position, Position> = commits
+            .iter()
+            .flat_map(|commit| &commit.changes)
+            .flat_map(|change| change.iter_rows())
+            .filter_map(|row| Some((row.old?.1, row.new?.1)))
+            .collect();
+        attributes.retain(|attribute| {
+            let successor = successors.get(&attribute.position);
+            successor.is_some_and(|it| !attribute.has_missing_value || successors.contains_key(it))
+        });
+        Ok(attributes.iter().map(|it| it.number).collect())
+    }
+
+    /// Links each row with its copy. The rows of a truncated or dropped table get `deletion`.
+    pub(super) async fn match_rows(
+        &self,
+        snapshots: &dyn Snapshots,
+        spool: &Arc<Spool>,
+        deletion: Absence,
+    ) -> Result<PositionMap> {
+        let (before, after) = tokio::try_join!(
+            open_session(snapshots, self.commit.before),
+            open_session(snapshots, self.commit.after)
+        )?;
+        let oid = self.relation_oid;
+        let (old, new, old_columns, new_columns, changes) = tokio::try_join!(
+            find_relation(&before, oid),
+            find_relation(&after, oid),
+            list_columns(&before, oid),
+            list_columns(&after, oid),
+            self.resolve_commit(snapshots, None)
+        )?;
+        let Some((old, new)) = old.zip(new) else {
+            return Ok(PositionMap::AllRows(deletion));
+        };
+        if !old.is_logged || !new.is_logged {
+            return Ok(PositionMap::AllRows(Absence::Untraceable));
+        }
+        let (mut has_other_writes, mut inserted_row_count) = (false, 0);
+        for (file, counts) in changes.counts {
+            if file == self.old_file || self.commit.created_relations.contains(&file) {
+                has_other_writes |= counts.updated_row_count + counts.deleted_row_count > 0;
+            }
+            if file == new.file {
+                inserted_row_count =
+                    counts.inserted_row_count as i64 - counts.deleted_row_count as i64;
+            }
+        }
+        let list_versions = |columns: &[Column]| {
+            Vec::from_iter(columns.iter().map(|it| (it.number, it.version.clone())))
+        };
+        let is_altered = list_versions(&old_columns) != list_versions(&new_columns);
+        let query = format!("SELECT count(*) FROM ONLY {}", new.name);
+        let row_count: i64 = after.query_values(&query, &[]).await?[0];
+        // `ALTER TABLE` logs its copies as inserts. `VACUUM FULL` and `CLUSTER` do not, and keep `xmin`.
+        if row_count == 0 || !is_altered && row_count == inserted_row_count {
+            return Ok(PositionMap::AllRows(deletion));
+        }
+        let mut converted = Vec::new();
+        if is_altered {
+            converted = self.list_converted_columns(snapshots).await?;
+        }
+        let [old_names, new_names] = list_copied_columns(&old_columns, &new_columns, &converted);
+        // Rows that agree in all these values are interchangeable.
+        let select_digests = |relation: &Relation, names: &[String]| {
+            format!(
+                "SELECT ctid, md5(ROW({})::text) COLLATE \"C\" FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
+                join_list(names),
+                relation.name
+            )
+        };
+        let queries = [
+            select_digests(&old, &old_names),
+            select_digests(&new, &new_names),
+        ];
+        let (mut old_lines, mut new_lines) = tokio::try_join!(
+            before.copy_lines(&queries[0]),
+            after.copy_lines(&queries[1])
+        )?;
+        let mut writer = LineWriter::new(spool);
+        let mut new_line = after.check_result(new_lines.try_next().await).await?;
+        while let Some(line) = before.check_result(old_lines.try_next().await).await? {
+            let (fields, mut new_tid) = (split_line(&line), None);
+            while let Some(copy) = new_line.as_deref().map(split_line)
+                && copy[1] <= fields[1]
+                && new_tid.is_none()
+            {
+                new_tid = (copy[1] == fields[1]).then(|| copy[0].to_vec());
+                new_line = after.check_result(new_lines.try_next().await).await?;
+            }
+            let new_tid = new_tid.unwrap_or_else(|| Absence::Untraceable.format_tid().into());
+            write_successor(&mut writer, [fields[0], &new_tid], has_other_writes).await?;
+        }
+        Ok(PositionMap::Rows(writer.into_extents().await?))
+    }
+}
+
+/// Returns the names, before and after a rewrite, of the columns in which a row must equal its copy.
+/// The `converted` ones are exempt only if the primary key identifies a row without them.
+fn list_copied_columns(old: &[Column], new: &[Column], converted: &[i16]) -> [Vec<String>; 2] {
+    let find_copy = |column: &Column| new.iter().find(|it| it.number == column.number);
+    let mut key = old.iter().filter(|it| it.is_in_primary_key).peekable();
+    let has_key = key.peek().is_some() && key.all(|column| find_copy(column).is_some());
+    let copied = old.iter().filter(|column| {
+        column.is_in_primary_key
+            || column.generation_expression.is_none()
+                && !(has_key && converted.contains(&column.number))
+    });
+    let (old_names, new_names) = copied
+        .filter_map(|it| Some((it.quoted_name.clone(), find_copy(it)?.quoted_name.clone())))
+        .unzip();
+    [old_names, new_names]
+}
