@@ -1,11 +1,11 @@
 //! The file operations of a PostgreSQL process.
 
 use crate::{
-    Barrier, BlockCache, BlockKey, FileHandle, FileName, LockTimeout, MESSAGE_BYTES_MAX, Page, Pin,
-    Priority, Readahead, ToHost, Wait, WriteKind, encode_message,
+    Barrier, BlockCache, BlockKey, FileDirectory, FileHandle, FileName, LockTimeout,
+    MESSAGE_BYTES_MAX, Page, Pin, Priority, Readahead, ToHost, Wait, WriteKind, encode_message,
     lock::wait_for_change,
     memory::Slot,
-    page::{get_logged_version, get_lsn},
+    page::{can_hold_sequence, get_logged_version, get_lsn},
     slots::{FAILED, HAS_WAITER, LockedBlock, VALID, WRITTEN, ZEROS},
 };
 use rustix::{
@@ -274,9 +274,11 @@ impl Backend {
             return Ok(());
         };
         if number < self.cache.get_block_count(file) {
-            // Only the saved state outlives the cache.
+            // Only the saved state outlives the cache. Whether it can hold a block does not depend on
+            // the page's content, so it never gets a version that a discarded write has replaced.
             if kind == WriteKind::Shutdown
-                && Pin::for_write(name, page, kind, 0) != Pin::Permanent
+                && !can_hold_sequence(name, number)
+                && Pin::for_write(name, number, page, kind, 0) != Pin::Permanent
                 && !self.retry_on_timeout(|| self.cache.is_unlogged(name))
             {
                 return Ok(());
@@ -309,7 +311,8 @@ impl Backend {
         let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
         let header = self.cache.get_header();
         // The page was changed before the period is read, so that period's barrier covers the change.
-        let mut pin = Pin::for_write(name, page, kind, header.period.load(SeqCst));
+        let period = header.period.load(SeqCst);
+        let mut pin = Pin::for_write(name, key.get_block(), page, kind, period);
         // Keeping the pin when only hints changed lets a long scan of old data evict as it goes.
         if matches!(pin, Pin::Until { barrier, .. } if barrier == Barrier::Transactions)
             && slot.has_flag(VALID)
@@ -346,19 +349,14 @@ impl Backend {
         }
     }
 
-    /// Yields the file number and block number of each visibility map page of `database`'s logged tables.
-    pub fn iter_visibility_map_blocks(&self, database: u32) -> impl Iterator<Item = (u32, u32)> {
-        let maps = self.cache.iter_files().filter_map(move |(file, name)| {
-            let FileId::Relation(relation, Fork::VisibilityMap) = name.file else {
-                return None;
-            };
-            let is_selected = relation.database == database
+    /// Yields each segment of `database`'s logged relations, with its block count.
+    pub fn iter_logged_segments(&self, database: u32) -> impl Iterator<Item = (FileName, u32)> {
+        self.cache.iter_files().filter_map(move |(file, name)| {
+            let is_selected = name.get_directory() == FileDirectory::Database(database)
                 && name.transient_id.is_none()
                 && !self.retry_on_timeout(|| self.cache.is_unlogged(name));
-            let locate_block = move |index| (relation.file_number, name.get_first_block() + index);
-            is_selected.then(|| (0..self.cache.get_block_count(file)).map(locate_block))
-        });
-        maps.flatten()
+            is_selected.then(|| (name, self.cache.get_block_count(file)))
+        })
     }
 
     fn log_pinned_page(&self, key: BlockKey, log_page: impl Fn(&Page)) {

@@ -40,7 +40,9 @@ pub use message::{
 };
 pub use misses::Wait;
 pub use name::{FileDirectory, FileName};
-pub use page::{Barrier, Page, Pin, WriteKind, mark_page_unlogged};
+pub use page::{
+    Barrier, Page, Pin, WriteKind, can_hold_sequence, find_brin_range_map, mark_page_unlogged,
+};
 pub use patch::PagePatch;
 pub use preload::PageDigest;
 pub use readahead::Readahead;

@@ -1,7 +1,9 @@
 //! What a written page holds that WAL does not, and so how long the compute must keep it.
 
 use crate::FileName;
+use pg_abi::metapage_offset_of;
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use types::{FileId, Fork, PAGE_BYTES};
 
 pub type Page = [u8; PAGE_BYTES];
@@ -12,7 +14,7 @@ const BUILD_LSN: u32 = pg_abi::GistBuildLSN;
 const FLAGS_OFFSET: usize = pg_abi::offsets::PAGE_FLAGS;
 const SPECIAL_OFFSET: usize = pg_abi::offsets::PAGE_SPECIAL;
 const FLAG_ALL_VISIBLE: u16 = pg_abi::PD_ALL_VISIBLE as u16;
-const SEQUENCE_MAGIC: u16 = pg_abi::SEQ_MAGIC as u16;
+const SEQUENCE_MAGIC: [u8; 4] = pg_abi::SEQ_MAGIC.to_le_bytes();
 /// Hash and GiST pages have a larger constant where a B-tree page has its vacuum cycle ID.
 const BTREE_CYCLE_ID_MAX: u16 = pg_abi::MAX_BT_CYCLE_ID as u16;
 
@@ -57,10 +59,19 @@ impl Pin {
         period: 0,
     };
 
-    pub(crate) fn for_write(name: FileName, page: &Page, kind: WriteKind, period: u32) -> Self {
+    /// `block` counts from the start of the segment `name`.
+    pub(crate) fn for_write(
+        name: FileName,
+        block: u32,
+        page: &Page,
+        kind: WriteKind,
+        period: u32,
+    ) -> Self {
         let is_logged_fork = matches!(name.file, FileId::Relation(_, Fork::Main));
         let special_bytes = get_special_bytes(page);
-        let is_sequence = special_bytes == 8 && read_u16(page, PAGE_BYTES - 8) == SEQUENCE_MAGIC;
+        let is_sequence = can_hold_sequence(name, block)
+            && special_bytes == 8
+            && page[PAGE_BYTES - 8..].starts_with(&SEQUENCE_MAGIC);
         if !is_logged_fork || name.transient_id.is_some() || is_sequence {
             return Self::Permanent;
         }
@@ -76,6 +87,12 @@ impl Pin {
     }
 }
 
+/// A sequence is block 0 of its relation. Its content does not identify it: a GIN or pgvector page has
+/// a block number where a sequence has its magic number.
+pub fn can_hold_sequence(name: FileName, block: u32) -> bool {
+    name.segment_number == 0 && block == 0
+}
+
 pub(crate) fn read_u16(bytes: &[u8], offset: usize) -> u16 {
     u16::from_le_bytes([bytes[offset], bytes[offset + 1]])
 }
@@ -86,6 +103,15 @@ pub(crate) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
 
 pub(crate) fn get_special_bytes(page: &Page) -> usize {
     PAGE_BYTES.saturating_sub(read_u16(page, SPECIAL_OFFSET).into())
+}
+
+/// Returns the blocks of the range map, if `page` is the metapage of a BRIN index.
+pub fn find_brin_range_map(page: &Page) -> Option<RangeInclusive<u32>> {
+    let read_field = |offset: usize| read_u32(page, offset);
+    let is_metapage = get_special_bytes(page) == 8
+        && u32::from(read_u16(page, PAGE_BYTES - 2)) == pg_abi::BRIN_PAGETYPE_META
+        && read_field(metapage_offset_of!(BrinMetaPageData, brinMagic)) == pg_abi::BRIN_META_MAGIC;
+    is_metapage.then(|| 1..=read_field(metapage_offset_of!(BrinMetaPageData, lastRevmapPage)))
 }
 
 pub(crate) fn get_lsn(page: &Page) -> u64 {

@@ -20,6 +20,7 @@ use types::PAGE_BYTES;
 
 const GIST_PAGE_ID: u16 = pg_abi::GIST_PAGE_ID as u16;
 const BRIN_REGULAR_PAGE_TYPE: u16 = pg_abi::BRIN_PAGETYPE_REGULAR as u16;
+const BRIN_RANGE_MAP_PAGE_TYPE: u16 = pg_abi::BRIN_PAGETYPE_REVMAP as u16;
 const LINE_POINTER_BYTES: usize = 4;
 const TUPLE_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
 const SPECULATIVE_TOKEN_ITEM: u16 = pg_abi::SpecTokenOffsetNumber as u16;
@@ -139,10 +140,15 @@ impl PagePatch {
     /// Whether redo and a patch reproduce `page`, which is pinned by `Barrier::Transactions`.
     ///
     /// Unlogged GiST pages have LSNs that look logged, and their init fork may not exist yet. So do
-    /// some unlogged BRIN pages before PostgreSQL 15.16.
+    /// some unlogged BRIN pages before PostgreSQL 15.16. The content of a BRIN range map that
+    /// `CREATE DATABASE` copies is logged only at the end of that command.
     pub fn can_reproduce(page: &Page) -> bool {
         let page_type = read_u16(page, PAGE_BYTES - 2);
-        get_special_bytes(page) == 0 || !matches!(page_type, GIST_PAGE_ID | BRIN_REGULAR_PAGE_TYPE)
+        get_special_bytes(page) == 0
+            || !matches!(
+                page_type,
+                GIST_PAGE_ID | BRIN_REGULAR_PAGE_TYPE | BRIN_RANGE_MAP_PAGE_TYPE
+            )
     }
 
     /// Returns `None` if no running transaction needs a field that WAL omits. `running` must have

@@ -74,7 +74,11 @@ impl BootRequest {
         created?;
         let state = state.context("cannot get the boot state")?;
         let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
-        let saved = self.load_saved_state(&pages, &state).await?;
+        let unlogged_relations = pg_boot::list_unlogged_relations(&state);
+        let mut saved = self.load_saved_state(&pages, &state).await?;
+        if let Some(saved) = &mut saved {
+            saved.remove_index_pages(|relation| unlogged_relations.contains(&relation));
+        }
         let must_commit = has_unlogged_relations(&state) && ends_with_checkpoint(&state)?;
 
         let counters = checkpoint.control_file.get_checkpoint();

@@ -1,5 +1,5 @@
 //! What WAL omits and a clean stop keeps: unlogged relations, exact sequence values,
-//! cumulative statistics, and the last changes of free-space maps.
+//! cumulative statistics, file sizes, and the last changes of free-space maps.
 
 use crate::{
     compute::{ComputeFiles, retry_on_timeout},
@@ -7,7 +7,9 @@ use crate::{
     staging::StateWriter,
 };
 use anyhow::{Context, ensure};
-use block_cache::{BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus};
+use block_cache::{
+    BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus, can_hold_sequence,
+};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::OptionFuture};
 use pg_boot::{ControlFile, DataDirectory};
@@ -22,7 +24,7 @@ use std::{
     path::Path,
     sync::Arc,
 };
-use types::{FileId, Fork, Lsn, PAGE_BYTES};
+use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId};
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const DATA_FILE_BYTES_MAX: u64 = 256 << 20;
@@ -60,6 +62,17 @@ pub enum SavedPage {
 }
 
 impl SavedState {
+    /// Removes the pages of logged main forks that are not sequences. Earlier releases saved
+    /// some index pages as sequences, and not always their last version.
+    pub fn remove_index_pages(&mut self, is_unlogged: impl Fn(RelationId) -> bool) {
+        for SavedSegment { name, pages, .. } in &mut self.segments {
+            if matches!(name.file, FileId::Relation(relation, Fork::Main) if !is_unlogged(relation))
+            {
+                pages.retain(|block, _| can_hold_sequence(*name, *block));
+            }
+        }
+    }
+
     pub fn iter_file_sizes(&self) -> impl Iterator<Item = (FileName, u32)> {
         self.segments
             .iter()
@@ -81,6 +94,9 @@ impl SavedState {
             .map(|key| compute.overlay.objects.refer_to_object(key, false))
             .collect();
         for SavedSegment { name, pages, .. } in self.segments {
+            if pages.is_empty() {
+                continue;
+            }
             let file = retry_on_timeout(|| compute.cache.find_file(name)).await;
             let file = file.context("a saved segment is not in the file table")?;
             for (block, page) in pages {
@@ -221,17 +237,14 @@ impl<'a> StateBuilder<'a> {
             let pages = pages_by_file.entry(key.get_file()).or_default();
             pages.insert(key.get_block(), page);
         }
+        // WAL omits trailing empty pages, and the file of a failed index build on an unlogged table.
         let segments = self
             .files
             .into_iter()
-            .filter_map(|(file, (name, content))| {
-                let pages = pages_by_file.remove(&file).unwrap_or_default();
-                let block_count = self.compute.cache.get_block_count(file);
-                (content != Content::Logged || !pages.is_empty()).then_some(SavedSegment {
-                    name,
-                    block_count,
-                    pages,
-                })
+            .map(|(file, (name, _))| SavedSegment {
+                name,
+                block_count: self.compute.cache.get_block_count(file),
+                pages: pages_by_file.remove(&file).unwrap_or_default(),
             });
         let mut object_keys: Vec<_> = self.object_indexes.into_iter().collect();
         object_keys.sort_unstable_by_key(|(_, index)| *index);

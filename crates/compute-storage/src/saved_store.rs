@@ -290,6 +290,21 @@ mod tests {
     }
 
     #[test]
+    fn index_pages_of_an_earlier_release_are_not_loaded() {
+        for (path, is_unlogged, expected_blocks) in [
+            ("base/5/16400", false, &[0][..]),
+            ("base/5/16400.1", false, &[]),
+            ("base/5/16400", true, &[0, 2]),
+            ("base/5/16400_fsm", false, &[0, 2]),
+        ] {
+            let mut state = build_fixture_state();
+            state.segments[0].name = FileName::parse(path).unwrap();
+            state.remove_index_pages(|_| is_unlogged);
+            assert!(state.segments[0].pages.keys().eq(expected_blocks), "{path}");
+        }
+    }
+
+    #[test]
     fn damage_never_yields_another_state() {
         let expected = build_fixture_state();
         for bit_index in 0..FIXTURE.len() * 8 {

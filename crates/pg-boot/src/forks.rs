@@ -2,18 +2,25 @@
 
 use pg_wal::CheckPoint;
 use std::collections::HashSet;
-use types::boot::BootState;
-use types::{BlockRange, FileId, Fork, Slru};
+use types::boot::{BootState, ForkSize};
+use types::{BlockRange, FileId, Fork, RelationId, Slru};
+
+fn iter_forks(state: &BootState) -> impl Iterator<Item = &ForkSize> {
+    state.databases.iter().flat_map(|files| &files.forks)
+}
+
+pub fn list_unlogged_relations(state: &BootState) -> HashSet<RelationId> {
+    let init_forks = iter_forks(state).filter(|size| size.fork == Fork::Init);
+    init_forks.map(|size| size.relation).collect()
+}
 
 /// Lists the files as crash recovery would leave them. The main fork of an unlogged relation has
 /// the size of its init fork.
 /// Each range begins at the start of a segment, and the ranges of one file may overlap.
 pub fn list_file_extents(state: &BootState, checkpoint: &CheckPoint) -> Vec<BlockRange> {
-    let forks = || state.databases.iter().flat_map(|files| &files.forks);
-    let init_forks = forks().filter(|size| size.fork == Fork::Init);
-    let unlogged_relations: HashSet<_> = init_forks.map(|size| size.relation).collect();
+    let unlogged_relations = list_unlogged_relations(state);
     let mut extents = Vec::new();
-    for size in forks() {
+    for size in iter_forks(state) {
         let kept_forks: &[Fork] = match size.fork {
             Fork::Init => &[Fork::Init, Fork::Main],
             _ if unlogged_relations.contains(&size.relation) => &[],

@@ -9,4 +9,4 @@ mod forks;
 pub use checkpoint::{BootCheckpoint, ends_with_checkpoint};
 pub use control::ControlFile;
 pub use directory::{DataDirectory, Owner};
-pub use forks::{list_current_slru_blocks, list_file_extents};
+pub use forks::{list_current_slru_blocks, list_file_extents, list_unlogged_relations};

@@ -8,6 +8,9 @@
 //!   keeps it in both cases and its later records depend on it.
 //! - It is discarded at a shutdown checkpoint, the first record of every new writer.
 //!
+//! VACUUM ignores an invalid database when it truncates `pg_xact` and `pg_multixact`. So while a mark
+//! is held back, ingest skips those truncations, and the oldest IDs do not advance.
+//!
 //! All of this is one small value that is rewritten on each of these rare changes.
 
 use crate::{Error, Result};
@@ -138,6 +141,12 @@ impl Databases {
                 .iter()
                 .any(|pending| pending.effect == creation)
         })
+    }
+
+    /// Whether a database is invalid for the running server, but valid in a copy at this position.
+    pub fn has_pending_invalid_mark(&self) -> bool {
+        let is_mark = |pending: &PendingEffect| matches!(pending.effect, Effect::MarkInvalid(_));
+        self.pending.iter().any(is_mark)
     }
 
     pub fn defer_effect(&mut self, xid: u32, effect: Effect) {

@@ -31,7 +31,11 @@ unsafe extern "C" fn process_utility(
         let adds_members = service_role::check_command((*statement).utilityStmt, context);
         let copies_sequence = sequences::may_copy_sequence((*statement).utilityStmt);
         let runs_scripts = crate::extensions::begin_statement((*statement).utilityStmt);
+        let copies_database = crate::files::begin_database_copy((*statement).utilityStmt);
+        let is_top_level_set = context == crate::abi::PROCESS_UTILITY_TOPLEVEL
+            && service_role::get_command_name((*statement).utilityStmt) == c"SET";
 
+        // A command that ends a transaction, such as CALL, may free `statement` and `text`.
         standard_ProcessUtility(
             statement,
             text,
@@ -42,10 +46,7 @@ unsafe extern "C" fn process_utility(
             destination,
             completion,
         );
-        if context == crate::abi::PROCESS_UTILITY_TOPLEVEL
-            && !service_role::is_service_session()
-            && service_role::get_command_name((*statement).utilityStmt) == c"SET"
-        {
+        if is_top_level_set && !service_role::is_service_session() {
             confined_transactions::update_mode();
         }
         if runs_scripts {
@@ -54,7 +55,9 @@ unsafe extern "C" fn process_utility(
         if adds_members {
             service_role::check_members();
         }
-        crate::files::log_copied_visibility_maps((*statement).utilityStmt);
+        if copies_database {
+            crate::files::finish_database_copy((*statement).utilityStmt);
+        }
         if copies_sequence {
             sequences::force_sequence_logging();
         }

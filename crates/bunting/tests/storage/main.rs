@@ -2,13 +2,16 @@
 
 mod builds;
 mod cursors;
+mod database_copies;
 mod eviction;
 mod failed_saves;
 mod failures;
 mod hint_bits;
+mod hooks;
 mod pins;
 mod saved_state;
 mod sequences;
+mod shutdown_writes;
 mod spill;
 mod suites;
 mod working_set;
@@ -55,6 +58,10 @@ async fn create_tenant(cluster: &TestCluster) -> (Branch, Client) {
     let client = main.connect_client().await;
     execute_sql(&client, PAYLOAD_FUNCTION).await;
     (main, client)
+}
+
+async fn connect_to_database(branch: &Branch, database: &str) -> Client {
+    test_cluster::connect_client(&branch.url.replace("/app", &format!("/{database}"))).await
 }
 
 /// Creates `table` with `row_count` rows. `kind` is empty, `UNLOGGED` or `TEMPORARY`.

@@ -1,8 +1,10 @@
 //! What needs PostgreSQL 18 or both versions, whatever `BUNTING_TEST_POSTGRES_VERSION` is.
 
+mod access_methods;
 mod extension_privileges;
 mod extension_types;
 mod placement;
+mod procedures;
 mod upgrade;
 
 use test_cluster::{Client, query_rows};

@@ -571,6 +571,7 @@ pub const BRIN_META_MAGIC: u32 = 2819661050;
 pub const REVMAP_PAGE_MAXITEMS: u32 = 1360;
 pub const FrozenTransactionId: u32 = 2;
 pub const FirstNormalTransactionId: u32 = 3;
+pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const XLR_INFO_MASK: u32 = 15;
 pub const XLR_RMGR_INFO_MASK: u32 = 240;
@@ -736,6 +737,7 @@ pub const XACT_XINFO_HAS_AE_LOCKS: u32 = 64;
 pub const XACT_XINFO_HAS_GID: u32 = 128;
 pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
 pub const ACL_SELECT: u32 = 2;
+pub const ACL_EXECUTE: u32 = 128;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const RelationRelationId: u32 = 1259;
@@ -888,6 +890,7 @@ pub const XLR_NORMAL_MAX_BLOCK_ID: u32 = 4;
 pub const XLR_NORMAL_RDATAS: u32 = 20;
 pub const AuthIdRelationId: u32 = 1260;
 pub const BOOTSTRAP_SUPERUSERID: u32 = 10;
+pub const ROLE_PG_READ_ALL_SETTINGS: u32 = 3374;
 pub const PG_CONTROL_VERSION: u32 = 1300;
 pub const XLOG_CHECKPOINT_SHUTDOWN: u32 = 0;
 pub const XLOG_CHECKPOINT_ONLINE: u32 = 16;
@@ -955,6 +958,7 @@ pub const XLOG_STANDBY_LOCK: u32 = 0;
 pub const XLOG_RUNNING_XACTS: u32 = 16;
 pub const XLOG_INVALIDATIONS: u32 = 32;
 pub const F_NEXTVAL: u32 = 1574;
+pub const F_SET_CONFIG: u32 = 2078;
 pub const F_PG_EXTENSION_CONFIG_DUMP: u32 = 3086;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
@@ -4832,6 +4836,10 @@ pub struct ParseNamespaceColumn {
 pub const ACLMASK_ALL: AclMaskHow = 0;
 pub const ACLMASK_ANY: AclMaskHow = 1;
 pub type AclMaskHow = ffi::c_uint;
+pub const ACLCHECK_OK: AclResult = 0;
+pub const ACLCHECK_NO_PRIV: AclResult = 1;
+pub const ACLCHECK_NOT_OWNER: AclResult = 2;
+pub type AclResult = ffi::c_uint;
 #[repr(C)]
 pub struct FormData_pg_proc {
     pub oid: Oid,
@@ -4854,6 +4862,53 @@ pub struct FormData_pg_proc {
     pub pronargdefaults: int16,
     pub prorettype: Oid,
     pub proargtypes: oidvector,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ParamExternData {
+    pub value: Datum,
+    pub isnull: bool,
+    pub pflags: uint16,
+    pub ptype: Oid,
+}
+pub type ParamListInfo = *mut ParamListInfoData;
+pub type ParamFetchHook = ::std::option::Option<
+    unsafe extern "C" fn(
+        params: ParamListInfo,
+        paramid: ffi::c_int,
+        speculative: bool,
+        workspace: *mut ParamExternData,
+    ) -> *mut ParamExternData,
+>;
+pub type ParamCompileHook = ::std::option::Option<
+    unsafe extern "C" fn(
+        params: ParamListInfo,
+        param: *mut Param,
+        state: *mut ExprState,
+        resv: *mut Datum,
+        resnull: *mut bool,
+    ),
+>;
+pub type ParserSetupHook =
+    ::std::option::Option<unsafe extern "C" fn(pstate: *mut ParseState, arg: *mut ffi::c_void)>;
+#[repr(C)]
+pub struct ParamListInfoData {
+    pub paramFetch: ParamFetchHook,
+    pub paramFetchArg: *mut ffi::c_void,
+    pub paramCompile: ParamCompileHook,
+    pub paramCompileArg: *mut ffi::c_void,
+    pub parserSetup: ParserSetupHook,
+    pub parserSetupArg: *mut ffi::c_void,
+    pub paramValuesStr: *mut ffi::c_char,
+    pub numParams: ffi::c_int,
+    pub params: __IncompleteArrayField<ParamExternData>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ParamExecData {
+    pub execPlan: *mut ffi::c_void,
+    pub value: Datum,
+    pub isnull: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -4931,53 +4986,6 @@ pub struct Instrumentation {
 pub struct WorkerInstrumentation {
     pub num_workers: ffi::c_int,
     pub instrument: __IncompleteArrayField<Instrumentation>,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct ParamExternData {
-    pub value: Datum,
-    pub isnull: bool,
-    pub pflags: uint16,
-    pub ptype: Oid,
-}
-pub type ParamListInfo = *mut ParamListInfoData;
-pub type ParamFetchHook = ::std::option::Option<
-    unsafe extern "C" fn(
-        params: ParamListInfo,
-        paramid: ffi::c_int,
-        speculative: bool,
-        workspace: *mut ParamExternData,
-    ) -> *mut ParamExternData,
->;
-pub type ParamCompileHook = ::std::option::Option<
-    unsafe extern "C" fn(
-        params: ParamListInfo,
-        param: *mut Param,
-        state: *mut ExprState,
-        resv: *mut Datum,
-        resnull: *mut bool,
-    ),
->;
-pub type ParserSetupHook =
-    ::std::option::Option<unsafe extern "C" fn(pstate: *mut ParseState, arg: *mut ffi::c_void)>;
-#[repr(C)]
-pub struct ParamListInfoData {
-    pub paramFetch: ParamFetchHook,
-    pub paramFetchArg: *mut ffi::c_void,
-    pub paramCompile: ParamCompileHook,
-    pub paramCompileArg: *mut ffi::c_void,
-    pub parserSetup: ParserSetupHook,
-    pub parserSetupArg: *mut ffi::c_void,
-    pub paramValuesStr: *mut ffi::c_char,
-    pub numParams: ffi::c_int,
-    pub params: __IncompleteArrayField<ParamExternData>,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct ParamExecData {
-    pub execPlan: *mut ffi::c_void,
-    pub value: Datum,
-    pub isnull: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6417,6 +6425,10 @@ pub struct config_generic {
     pub sourcefile: *mut ffi::c_char,
     pub sourceline: ffi::c_int,
 }
+pub const RLS_NONE: CheckEnableRlsResult = 0;
+pub const RLS_NONE_ENV: CheckEnableRlsResult = 1;
+pub const RLS_ENABLED: CheckEnableRlsResult = 2;
+pub type CheckEnableRlsResult = ffi::c_uint;
 pub const AGGFNOID: SysCacheIdentifier = 0;
 pub const AMNAME: SysCacheIdentifier = 1;
 pub const AMOID: SysCacheIdentifier = 2;
@@ -6562,6 +6574,7 @@ pub struct HashAggSpill {
     pub _address: u8,
 }
 unsafe extern "C" {
+    pub fn rmtree(path: *const ffi::c_char, rmtopdir: bool) -> bool;
     pub fn pqsignal(signo: ffi::c_int, func: pqsigfunc) -> pqsigfunc;
     pub fn errstart(elevel: ffi::c_int, domain: *const ffi::c_char) -> bool;
     pub fn errfinish(
@@ -6590,6 +6603,7 @@ unsafe extern "C" {
     pub static mut ShmemVariableCache: VariableCache;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
     pub fn GetNewObjectId() -> Oid;
+    pub fn GetDatabasePath(dbNode: Oid, spcNode: Oid) -> *mut ffi::c_char;
     pub static mut MyBackendId: BackendId;
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut XLogRecPtr) -> XidStatus;
     pub static mut XactLastRecEnd: XLogRecPtr;
@@ -6634,7 +6648,9 @@ unsafe extern "C" {
     pub fn UnlockReleaseBuffer(buffer: Buffer);
     pub fn MarkBufferDirty(buffer: Buffer);
     pub fn FlushOneBuffer(buffer: Buffer);
+    pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
+    pub fn AbortBufferIO();
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
         RelcacheInitFileInval: *mut bool,
@@ -6681,6 +6697,7 @@ unsafe extern "C" {
         missing_ok: bool,
         restrict_privileged: bool,
     ) -> *const ffi::c_char;
+    pub fn GetConfigOptionResetString(name: *const ffi::c_char) -> *const ffi::c_char;
     pub fn NewGUCNestLevel() -> ffi::c_int;
     pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ffi::c_int);
     pub fn set_config_option(
@@ -6734,10 +6751,15 @@ unsafe extern "C" {
         num_fk_del_set_cols: *mut ffi::c_int,
         fk_del_set_cols: *mut AttrNumber,
     );
+    pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
+    pub fn is_admin_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
         -> AclMode;
+    pub fn pg_proc_aclcheck(proc_oid: Oid, roleid: Oid, mode: AclMode) -> AclResult;
+    pub fn has_createrole_privilege(roleid: Oid) -> bool;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn defGetString(def: *mut DefElem) -> *mut ffi::c_char;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;
     pub static mut pgWalUsage: WalUsage;
@@ -6836,6 +6858,7 @@ unsafe extern "C" {
     pub fn BufTableLookup(tagPtr: *mut BufferTag, hashcode: uint32) -> ffi::c_int;
     pub fn proc_exit(code: ffi::c_int) -> !;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
+    pub fn ForgetDatabaseSyncRequests(dbid: Oid);
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
     pub fn GetCurrentVirtualXIDs(
@@ -6874,8 +6897,10 @@ unsafe extern "C" {
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn get_guc_variables() -> *mut *mut config_generic;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
+    pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
+    pub fn check_enable_rls(relid: Oid, checkAsUser: Oid, noError: bool) -> ffi::c_int;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
     pub fn SysCacheGetAttr(

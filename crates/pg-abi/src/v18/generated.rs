@@ -562,6 +562,7 @@ pub const SK_SEARCHARRAY: u32 = 32;
 pub const FirstNormalUnloggedLSN: u32 = 1000;
 pub const FrozenTransactionId: u32 = 2;
 pub const FirstNormalTransactionId: u32 = 3;
+pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const AttributeRelationId: u32 = 1249;
 pub const BOOLOID: u32 = 16;
@@ -813,6 +814,7 @@ pub const IndexRelationId: u32 = 2610;
 pub const INDOPTION_DESC: u32 = 1;
 pub const INDOPTION_NULLS_FIRST: u32 = 2;
 pub const ACL_SELECT: u32 = 2;
+pub const ACL_EXECUTE: u32 = 128;
 pub const FirstMultiXactId: u32 = 1;
 pub const XLOG_MULTIXACT_ZERO_OFF_PAGE: u32 = 0;
 pub const XLOG_MULTIXACT_ZERO_MEM_PAGE: u32 = 16;
@@ -899,6 +901,7 @@ pub const XLR_NORMAL_MAX_BLOCK_ID: u32 = 4;
 pub const XLR_NORMAL_RDATAS: u32 = 20;
 pub const AuthIdRelationId: u32 = 1260;
 pub const BOOTSTRAP_SUPERUSERID: u32 = 10;
+pub const ROLE_PG_READ_ALL_SETTINGS: u32 = 3374;
 pub const PG_CONTROL_VERSION: u32 = 1800;
 pub const XLOG_CHECKPOINT_SHUTDOWN: u32 = 0;
 pub const XLOG_CHECKPOINT_ONLINE: u32 = 16;
@@ -968,6 +971,7 @@ pub const XLOG_STANDBY_LOCK: u32 = 0;
 pub const XLOG_RUNNING_XACTS: u32 = 16;
 pub const XLOG_INVALIDATIONS: u32 = 32;
 pub const F_NEXTVAL: u32 = 1574;
+pub const F_SET_CONFIG: u32 = 2078;
 pub const F_PG_EXTENSION_CONFIG_DUMP: u32 = 3086;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL: u32 = 3577;
@@ -5083,6 +5087,10 @@ pub struct ParseNamespaceColumn {
 pub const ACLMASK_ALL: AclMaskHow = 0;
 pub const ACLMASK_ANY: AclMaskHow = 1;
 pub type AclMaskHow = ffi::c_uint;
+pub const ACLCHECK_OK: AclResult = 0;
+pub const ACLCHECK_NO_PRIV: AclResult = 1;
+pub const ACLCHECK_NOT_OWNER: AclResult = 2;
+pub type AclResult = ffi::c_uint;
 #[repr(C)]
 pub struct FormData_pg_proc {
     pub oid: Oid,
@@ -5105,6 +5113,53 @@ pub struct FormData_pg_proc {
     pub pronargdefaults: int16,
     pub prorettype: Oid,
     pub proargtypes: oidvector,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ParamExternData {
+    pub value: Datum,
+    pub isnull: bool,
+    pub pflags: uint16,
+    pub ptype: Oid,
+}
+pub type ParamListInfo = *mut ParamListInfoData;
+pub type ParamFetchHook = ::std::option::Option<
+    unsafe extern "C" fn(
+        params: ParamListInfo,
+        paramid: ffi::c_int,
+        speculative: bool,
+        workspace: *mut ParamExternData,
+    ) -> *mut ParamExternData,
+>;
+pub type ParamCompileHook = ::std::option::Option<
+    unsafe extern "C" fn(
+        params: ParamListInfo,
+        param: *mut Param,
+        state: *mut ExprState,
+        resv: *mut Datum,
+        resnull: *mut bool,
+    ),
+>;
+pub type ParserSetupHook =
+    ::std::option::Option<unsafe extern "C" fn(pstate: *mut ParseState, arg: *mut ffi::c_void)>;
+#[repr(C)]
+pub struct ParamListInfoData {
+    pub paramFetch: ParamFetchHook,
+    pub paramFetchArg: *mut ffi::c_void,
+    pub paramCompile: ParamCompileHook,
+    pub paramCompileArg: *mut ffi::c_void,
+    pub parserSetup: ParserSetupHook,
+    pub parserSetupArg: *mut ffi::c_void,
+    pub paramValuesStr: *mut ffi::c_char,
+    pub numParams: ffi::c_int,
+    pub params: __IncompleteArrayField<ParamExternData>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ParamExecData {
+    pub execPlan: *mut ffi::c_void,
+    pub value: Datum,
+    pub isnull: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5197,53 +5252,6 @@ pub struct ErrorSaveContext {
     pub error_occurred: bool,
     pub details_wanted: bool,
     pub error_data: *mut ErrorData,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct ParamExternData {
-    pub value: Datum,
-    pub isnull: bool,
-    pub pflags: uint16,
-    pub ptype: Oid,
-}
-pub type ParamListInfo = *mut ParamListInfoData;
-pub type ParamFetchHook = ::std::option::Option<
-    unsafe extern "C" fn(
-        params: ParamListInfo,
-        paramid: ffi::c_int,
-        speculative: bool,
-        workspace: *mut ParamExternData,
-    ) -> *mut ParamExternData,
->;
-pub type ParamCompileHook = ::std::option::Option<
-    unsafe extern "C" fn(
-        params: ParamListInfo,
-        param: *mut Param,
-        state: *mut ExprState,
-        resv: *mut Datum,
-        resnull: *mut bool,
-    ),
->;
-pub type ParserSetupHook =
-    ::std::option::Option<unsafe extern "C" fn(pstate: *mut ParseState, arg: *mut ffi::c_void)>;
-#[repr(C)]
-pub struct ParamListInfoData {
-    pub paramFetch: ParamFetchHook,
-    pub paramFetchArg: *mut ffi::c_void,
-    pub paramCompile: ParamCompileHook,
-    pub paramCompileArg: *mut ffi::c_void,
-    pub parserSetup: ParserSetupHook,
-    pub parserSetupArg: *mut ffi::c_void,
-    pub paramValuesStr: *mut ffi::c_char,
-    pub numParams: ffi::c_int,
-    pub params: __IncompleteArrayField<ParamExternData>,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct ParamExecData {
-    pub execPlan: *mut ffi::c_void,
-    pub value: Datum,
-    pub isnull: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6792,6 +6800,10 @@ pub struct config_generic {
     pub sourcefile: *mut ffi::c_char,
     pub sourceline: ffi::c_int,
 }
+pub const RLS_NONE: CheckEnableRlsResult = 0;
+pub const RLS_NONE_ENV: CheckEnableRlsResult = 1;
+pub const RLS_ENABLED: CheckEnableRlsResult = 2;
+pub type CheckEnableRlsResult = ffi::c_uint;
 pub const AGGFNOID: SysCacheIdentifier = 0;
 pub const AMNAME: SysCacheIdentifier = 1;
 pub const AMOID: SysCacheIdentifier = 2;
@@ -6934,6 +6946,7 @@ pub struct HashAggSpill {
     pub _address: u8,
 }
 unsafe extern "C" {
+    pub fn rmtree(path: *const ffi::c_char, rmtopdir: bool) -> bool;
     pub fn pqsignal_be(signo: ffi::c_int, func: pqsigfunc);
     pub fn errstart(elevel: ffi::c_int, domain: *const ffi::c_char) -> bool;
     pub fn errfinish(
@@ -6973,6 +6986,7 @@ unsafe extern "C" {
     ) -> TBMIterator;
     pub fn tbm_end_iterate(iterator: *mut TBMIterator);
     pub fn tbm_iterate(iterator: *mut TBMIterator, tbmres: *mut TBMIterateResult) -> bool;
+    pub fn GetDatabasePath(dbOid: Oid, spcOid: Oid) -> *mut ffi::c_char;
     pub fn bms_is_member(x: ffi::c_int, a: *const Bitmapset) -> bool;
     pub fn RelationIdGetRelation(relationId: Oid) -> Relation;
     pub fn RelationClose(relation: Relation);
@@ -7021,6 +7035,7 @@ unsafe extern "C" {
     pub fn UnlockReleaseBuffer(buffer: Buffer);
     pub fn MarkBufferDirty(buffer: Buffer);
     pub fn FlushOneBuffer(buffer: Buffer);
+    pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
@@ -7108,6 +7123,7 @@ unsafe extern "C" {
         missing_ok: bool,
         restrict_privileged: bool,
     ) -> *const ffi::c_char;
+    pub fn GetConfigOptionResetString(name: *const ffi::c_char) -> *const ffi::c_char;
     pub fn NewGUCNestLevel() -> ffi::c_int;
     pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ffi::c_int);
     pub fn set_config_option(
@@ -7120,10 +7136,15 @@ unsafe extern "C" {
         elevel: ffi::c_int,
         is_reload: bool,
     ) -> ffi::c_int;
+    pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
+    pub fn is_admin_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
         -> AclMode;
+    pub fn object_aclcheck(classid: Oid, objectid: Oid, roleid: Oid, mode: AclMode) -> AclResult;
+    pub fn has_createrole_privilege(roleid: Oid) -> bool;
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn defGetString(def: *mut DefElem) -> *mut ffi::c_char;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;
     pub static mut pgWalUsage: WalUsage;
@@ -7218,6 +7239,7 @@ unsafe extern "C" {
     pub fn BufTableLookup(tagPtr: *mut BufferTag, hashcode: uint32) -> ffi::c_int;
     pub fn proc_exit(code: ffi::c_int);
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
+    pub fn ForgetDatabaseSyncRequests(dbid: Oid);
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
     pub fn GetCurrentVirtualXIDs(
@@ -7257,8 +7279,10 @@ unsafe extern "C" {
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub fn get_guc_variables(num_vars: *mut ffi::c_int) -> *mut *mut config_generic;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
+    pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
+    pub fn check_enable_rls(relid: Oid, checkAsUser: Oid, noError: bool) -> ffi::c_int;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
     pub fn SysCacheGetAttr(

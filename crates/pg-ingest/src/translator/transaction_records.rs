@@ -18,21 +18,35 @@ const MULTIXACT_CREATE: u8 = pg_abi::XLOG_MULTIXACT_CREATE_ID as u8;
 const MULTIXACT_TRUNCATE: u8 = pg_abi::XLOG_MULTIXACT_TRUNCATE_ID as u8;
 
 impl Translator {
+    /// While an invalid mark is pending, the result has the current oldest IDs: see `crate::databases`.
+    fn decode_checkpoint(&self, record: &Record) -> Result<CheckPoint> {
+        let mut checkpoint = CheckPoint::decode(record.main_data)?;
+        if self.databases.has_pending_invalid_mark() {
+            let counters = &self.cursor.counters;
+            checkpoint.oldest_xid = counters.oldest_xid;
+            checkpoint.oldest_xid_database = counters.oldest_xid_database;
+            checkpoint.oldest_multixact = counters.oldest_multixact;
+            checkpoint.oldest_multixact_database = counters.oldest_multixact_database;
+        }
+        Ok(checkpoint)
+    }
+
     pub(super) fn translate_checkpoint(
         &mut self,
         record: &Record,
         batch: &mut Batch,
     ) -> Result<()> {
-        let counters = &mut self.cursor.counters;
         match record.info {
             xlog_info::NEXT_OID => {
-                counters.next_oid = FieldReader::new(record.main_data).read_u32()?
+                self.cursor.counters.next_oid = FieldReader::new(record.main_data).read_u32()?
             }
             xlog_info::CHECKPOINT_ONLINE => {
-                counters.apply_online_checkpoint(&CheckPoint::decode(record.main_data)?);
+                let checkpoint = self.decode_checkpoint(record)?;
+                self.cursor.counters.apply_online_checkpoint(&checkpoint);
             }
             xlog_info::CHECKPOINT_SHUTDOWN => {
-                counters.apply_shutdown_checkpoint(&CheckPoint::decode(record.main_data)?);
+                let checkpoint = self.decode_checkpoint(record)?;
+                self.cursor.counters.apply_shutdown_checkpoint(&checkpoint);
                 self.discard_effects(batch);
                 if let Some(history) = &mut self.history {
                     history.discard_open_transactions();
@@ -91,6 +105,7 @@ impl Translator {
             STATUS_ZERO_PAGE => {
                 self.write_slru(batch, |writer| writer.zero_page(slru, page_number))
             }
+            STATUS_TRUNCATE if self.databases.has_pending_invalid_mark() => return Ok(()),
             STATUS_TRUNCATE => {
                 let counters = &mut self.cursor.counters;
                 let old_oldest = counters.oldest_xid;
@@ -128,6 +143,7 @@ impl Translator {
                 }
                 self.write_slru(batch, |writer| writer.create_multixact(&creation));
             }
+            MULTIXACT_TRUNCATE if self.databases.has_pending_invalid_mark() => return Ok(()),
             MULTIXACT_TRUNCATE => {
                 let truncation = MultixactTruncation::parse(&mut fields)?;
                 counters.advance_oldest_multixact(

@@ -4,7 +4,7 @@ use crate::harness::{Recording, Storage, SyntheticLog, TestBranch};
 use bytes::{BufMut, Bytes};
 use pg_wal::{NewRecord, ResourceManager, xlog_info};
 use stock_postgres::StockPostgres;
-use types::{FileId, Fork, LogPoint, Lsn, RelationId, Timestamp};
+use types::{FileId, Fork, LogPoint, Lsn, MajorVersion, RelationId, Slru, Timestamp};
 
 const PG_DATABASE: FileId = FileId::Relation(
     RelationId {
@@ -170,5 +170,79 @@ async fn separates_concurrent_map_updates_and_keeps_an_aborted_one() {
     ] {
         let map = &read_state(&branch, point.lsn).await.maps[0].1;
         assert_eq!([map[12], map[20]], expected);
+    }
+}
+
+/// VACUUM ignores a database from its invalid mark on, and a cut before the commit revives it.
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_the_transaction_status_of_a_database_until_its_drop_commits() {
+    let recording = Recording::new(StockPostgres::initialize(""), |server| {
+        server.run_sql("CREATE DATABASE d; DROP DATABASE d");
+    });
+    let storage = Storage::new(&recording.template);
+    let root = storage.open_root(recording.start, 1);
+    root.ingest_wal(recording.wal.clone()).await;
+    let points = recording.list_points();
+    let commit = root
+        .get_reader()
+        .find_cut(Timestamp::MAX, points.last().unwrap().lsn);
+    let commit_lsn = commit.await.unwrap().lsn;
+    let cut = *points.iter().rfind(|point| point.lsn < commit_lsn).unwrap();
+    let (branch, mut log) = (storage.open_child(&root, cut), SyntheticLog::new(cut));
+    let read_oldest = async |lsn| {
+        let state = branch.get_reader().read_boot_state(lsn).await.unwrap();
+        let checkpoint = pg_wal::CheckPoint::decode(&state.checkpoint).unwrap();
+        let page = branch
+            .read_page(FileId::Slru(Slru::TransactionStatus), 0, lsn)
+            .await;
+        (
+            (checkpoint.oldest_xid, checkpoint.oldest_multixact, page),
+            checkpoint,
+        )
+    };
+    let (expected, mut checkpoint) = read_oldest(cut.lsn).await;
+
+    let (xid, multixact, page_number) = (3_000_000, 100_000, 91);
+    (checkpoint.oldest_xid, checkpoint.next_full_xid) = (xid, xid.into());
+    (checkpoint.oldest_multixact, checkpoint.next_multixact) = (multixact, multixact);
+    let encode_words =
+        |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
+    let truncation = match stock_postgres::get_version() {
+        MajorVersion::V15 => encode_words(&[page_number, xid, 1]),
+        MajorVersion::V18 => encode_words(&[page_number, 0, xid, 1]),
+    };
+    for (resource_manager, info, main_data) in [
+        (
+            ResourceManager::Clog,
+            pg_abi::CLOG_TRUNCATE as u8,
+            truncation,
+        ),
+        (
+            ResourceManager::Multixact,
+            pg_abi::XLOG_MULTIXACT_TRUNCATE_ID as u8,
+            encode_words(&[1, 1, multixact, 0, 0]),
+        ),
+        (
+            ResourceManager::Xlog,
+            xlog_info::CHECKPOINT_ONLINE,
+            checkpoint.encode().to_vec(),
+        ),
+        (
+            ResourceManager::Xlog,
+            xlog_info::CHECKPOINT_SHUTDOWN,
+            checkpoint.encode().to_vec(),
+        ),
+    ] {
+        let point = log.append_record(&NewRecord {
+            resource_manager,
+            info,
+            main_data: &main_data,
+            ..NewRecord::default()
+        });
+        branch.ingest_wal(log.take_wal()).await;
+        assert!(
+            read_oldest(point.lsn).await.0 == expected,
+            "after {resource_manager:?} {info}"
+        );
     }
 }

@@ -54,6 +54,13 @@ impl Transfer {
     /// Converts `result` to libc's convention. PostgreSQL reports `ECANCELED` as an I/O error, which
     /// [`raise_cancellation`] then replaces.
     pub fn report_result(self, result: Result<usize, Errno>) -> ssize_t {
+        // PostgreSQL 15 tracks one buffer with I/O in progress. The error handler of CREATE DATABASE
+        // reads another before the abort, which would leave this one in that state.
+        #[cfg(not(feature = "v18"))]
+        if result.is_err() && !matches!(self, Self::Slru) {
+            // SAFETY: the caller raises an error, whose abort would make the same call.
+            unsafe { AbortBufferIO() };
+        }
         if result == Err(Errno::CANCELED) {
             // SAFETY: the process has one thread. The error that follows removes the callback.
             unsafe {

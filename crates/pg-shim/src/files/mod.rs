@@ -6,6 +6,7 @@
 //! because a data directory never outlives its compute.
 
 mod barrier;
+mod database_copy;
 mod descriptors;
 mod directories;
 mod free_space;
@@ -15,14 +16,13 @@ mod paths;
 mod running;
 mod segments;
 mod status;
-mod visibility_maps;
 
 use crate::symbols::{set_errno, take_inherited_descriptor};
 use block_cache::{Backend, BlockCache, CacheFiles, MEMORY_VARIABLE, SOCKET_VARIABLE};
 use rustix::io::Errno;
 use std::sync::OnceLock;
 
-pub use visibility_maps::log_copied_visibility_maps;
+pub use database_copy::{begin_database_copy, finish_database_copy};
 
 /// PostgreSQL's exit status for a crash, which makes the postmaster stop every process.
 const CRASH_EXIT_STATUS: i32 = 2;
@@ -47,6 +47,7 @@ pub fn initialize_storage() {
 pub fn install_hooks() {
     if BACKEND.get().is_some() {
         barrier::register_worker();
+        database_copy::install_hooks();
     }
 }
 

@@ -69,6 +69,7 @@ fn open_segment(name: FileName, flags: c_int) -> Result<(c_int, Descriptor), Err
     let backend = get_backend();
     let file = match backend.find_file(name) {
         Ok(_) if flags & libc::O_EXCL != 0 => Err(Errno::EXIST),
+        Err(_) if super::database_copy::is_required_by_copy(name) => Ok(None),
         result if flags & libc::O_CREAT == 0 => result.map(Some),
         result => Ok(result.ok()),
     }?;

@@ -5,13 +5,16 @@ use super::{
     get_backend,
     interrupts::Transfer,
 };
-use crate::abi::{B_CHECKPOINTER, ExitOnAnyError, MyBackendType, ShutdownRequestPending};
+use crate::abi::{
+    B_CHECKPOINTER, ExitOnAnyError, GetConfigOptionResetString, MyBackendType,
+    ShutdownRequestPending,
+};
 use crate::prefetch;
 use block_cache::{BlockKey, FileName, Page, WriteKind};
 use libc::{iovec, off_t, size_t, ssize_t};
 use rustix::io::Errno;
 use std::{
-    ffi::{c_int, c_void},
+    ffi::{CStr, c_int, c_void},
     slice,
 };
 use types::PAGE_BYTES;
@@ -21,12 +24,15 @@ use types::PAGE_BYTES;
 const VISIBILITY_GROUP_BLOCK_COUNT: u32 = 128;
 
 /// The postmaster asks the checkpointer to shut down only after every backend and worker has exited.
-/// The checkpointer then sets `ExitOnAnyError`.
+/// The checkpointer then sets `ExitOnAnyError`. That variable also holds the setting `exit_on_error`,
+/// so it indicates a shutdown only while the setting's configured value is off.
 pub fn get_page_write_kind() -> WriteKind {
-    // SAFETY: the variables are PostgreSQL's, and a signal handler writes the last.
+    // SAFETY: the variables are PostgreSQL's, and a signal handler writes the last. The setting exists.
     let is_shutdown = unsafe {
+        let get_setting = || CStr::from_ptr(GetConfigOptionResetString(c"exit_on_error".as_ptr()));
         MyBackendType == B_CHECKPOINTER
-            && (ExitOnAnyError || (&raw const ShutdownRequestPending).read_volatile() != 0)
+            && (ExitOnAnyError && get_setting() == c"off"
+                || (&raw const ShutdownRequestPending).read_volatile() != 0)
     };
     if is_shutdown {
         WriteKind::Shutdown

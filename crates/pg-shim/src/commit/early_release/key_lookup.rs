@@ -166,9 +166,7 @@ pub unsafe fn find_unique_scan(query: *const QueryDesc) -> Option<*mut PlanState
 unsafe extern "C" fn fetch_row(node: *mut PlanState) -> *mut TupleTableSlot {
     // SAFETY: `node` is an index scan. While it returns a row, its scan slot holds the heap tuple.
     unsafe {
-        let row = (*node)
-            .ExecProcNodeReal
-            .expect("ExecProcNodeReal must be set")(node);
+        let row = crate::prefetch::run_node(node);
         if !row.is_null() && u32::from((*row).tts_flags) & TTS_FLAG_EMPTY == 0 {
             let slot = (*node.cast::<ScanState>()).ss_ScanTupleSlot;
             let header = (*ExecFetchSlotHeapTuple(slot, false, ptr::null_mut())).t_data;
