@@ -6,7 +6,7 @@
 
 use crate::{Environment, calls, error::Result, fences, logs, placement::Topology};
 use catalog::{BranchRecord, TenantRecord};
-use log_client::CatalogLog;
+use log_client::{CatalogLog, MemberState};
 use std::collections::BTreeSet;
 use types::{DiskId, LogMember};
 
@@ -90,18 +90,24 @@ pub async fn record_removed_members(
     environment: &impl Environment,
     tenant: &TenantRecord,
 ) -> Result<()> {
-    let members: BTreeSet<&LogMember> = tenant
-        .iter_branches()
-        .flat_map(|branch| branch.log_configuration.iter_members())
-        .collect();
-    let mut members = Vec::from_iter(members);
-    members.retain(|member| !is_recorded(environment, member.disk));
-    let nodes: Vec<_> = members.iter().map(|member| &member.node).collect();
-    let topology = calls::get_topology_with(environment, &nodes).await?;
-    members.retain(|member| topology.find_node(&member.node.name).is_none());
-    if members.is_empty() {
-        return Ok(());
+    let mut visited_members = BTreeSet::new();
+    for branch in tenant.iter_branches() {
+        for member in branch.log_configuration.iter_members() {
+            if !visited_members.insert(member) || is_recorded(environment, member.disk) {
+                continue;
+            }
+            let topology = calls::get_topology_with(environment, &[&member.node]).await?;
+            if topology.find_node(&member.node.name).is_some() {
+                continue;
+            }
+            // A running node can lack its record, as in an incomplete copy of the bucket.
+            let state = environment
+                .probe_member(&tenant.build_log_spec(branch), member)
+                .await;
+            if matches!(state, MemberState::Absent | MemberState::Unreachable) {
+                environment.record_destroyed_disks(&[member.disk]).await?;
+            }
+        }
     }
-    let disks: Vec<_> = members.iter().map(|member| member.disk).collect();
-    environment.record_destroyed_disks(&disks).await
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! A node that a controller cannot list is not taken for a removed one.
+//! How a controller judges nodes that are new, have a damaged record, or keep restarting.
 
 use rpc::controller::BranchSelector;
 use test_cluster::query_i64;
@@ -60,4 +60,23 @@ async fn damaged_node_record_hides_no_other_node() {
         .connect_client()
         .await;
     assert!(cluster.read_log("controller-1").contains("nodes/proxy-2"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_node_in_a_crash_loop_is_replaced() {
+    let cluster = configure_cluster("")
+        .with_environment("BUNTING_LOG_REPAIR_DELAY", "4s")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let spare = cluster.add_node("log-node").await;
+    test_cluster::wait_until("the spare is a member", async || {
+        cluster.restart_node("log-1").await;
+        // Each process answers a few pings.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        cluster.show_branch(&main).await["log_nodes"]
+            .to_string()
+            .contains(&spare)
+    })
+    .await;
 }

@@ -155,6 +155,49 @@ async fn lost_disk_stays_lost_after_its_node_is_removed() {
         .await;
 }
 
+async fn remove_nodes_and_recover(cluster: &TestCluster, main: &Branch) {
+    for _ in LOST_NODES {
+        cluster.add_node("log-node").await;
+    }
+    for name in LOST_NODES {
+        remove_node(cluster, name).await;
+    }
+    recover_main(cluster, main).await;
+    check_rows(main).await;
+}
+
+/// The removed nodes never restart, and no controller runs after their return.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
+async fn removed_log_nodes_that_resume_are_fenced_without_a_controller() {
+    let cluster = TestCluster::start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+    let branch = tenant.find_live_branch("main").unwrap();
+    let log = log_client::CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
+    for name in LOST_NODES {
+        cluster.pause_node(name);
+    }
+    remove_nodes_and_recover(&cluster, &main).await;
+    cluster.kill_node("controller-1");
+
+    let client = log_client::LogClient::new(crate::internal_api::create_client(&cluster));
+    let is_fenced = async || {
+        let head = client.resolve_head(&log).await.unwrap();
+        head.term.get_writer_generation() > log.writer_generation
+    };
+    cluster.resume_node("log-1");
+    assert!(is_fenced().await, "log-3 was not fenced");
+    cluster.kill_node("log-3");
+    cluster.resume_node("log-2");
+    assert!(
+        is_fenced().await,
+        "known issue: two removed log nodes form an unfenced quorum"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
@@ -165,14 +208,7 @@ async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() 
     for name in LOST_NODES {
         cluster.kill_node(name);
     }
-    for _ in LOST_NODES {
-        cluster.add_node("log-node").await;
-    }
-    for name in LOST_NODES {
-        remove_node(&cluster, name).await;
-    }
-    recover_main(&cluster, &main).await;
-    check_rows(&main).await;
+    remove_nodes_and_recover(&cluster, &main).await;
 
     for name in LOST_NODES {
         cluster.start_node(name).await;
