@@ -13,6 +13,7 @@ mod options;
 mod read;
 mod request;
 mod write;
+mod write_durations;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -64,6 +65,7 @@ pub struct ObjectClient {
     shared: Arc<Shared>,
     timeout: Duration,
     is_bulk: bool,
+    is_extensible: bool,
     is_hedged: bool,
     gate: Option<watch::Receiver<bool>>,
 }
@@ -78,6 +80,7 @@ struct Shared {
     read_permits: Semaphore,
     write_permits: Semaphore,
     hedge_permits: Semaphore,
+    write_durations: write_durations::WriteDurations,
 }
 
 impl ObjectClient {
@@ -116,11 +119,13 @@ impl ObjectClient {
             read_permits: Semaphore::new(READ_REQUESTS_MAX),
             write_permits: Semaphore::new(WRITE_REQUESTS_MAX),
             hedge_permits: Semaphore::new(HEDGED_REQUESTS_MAX),
+            write_durations: Default::default(),
         };
         Self {
             shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
             is_bulk: false,
+            is_extensible: false,
             is_hedged: true,
             gate: None,
         }
@@ -132,6 +137,7 @@ impl ObjectClient {
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout,
+            is_extensible: false,
             ..self.clone()
         }
     }
@@ -142,6 +148,16 @@ impl ObjectClient {
     pub fn with_bulk_timeout(&self, timeout: Duration) -> Self {
         Self {
             is_bulk: true,
+            ..self.with_timeout(timeout)
+        }
+    }
+
+    /// A clone for background uploads, which must complete however slow the store is. A call fails
+    /// at the first error after `timeout`, but a slow attempt is repeated with twice the time.
+    #[must_use]
+    pub fn with_extensible_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            is_extensible: true,
             ..self.with_timeout(timeout)
         }
     }

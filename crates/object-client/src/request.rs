@@ -13,6 +13,8 @@ const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// The first attempt's timeout, before the allowance for its size. It doubles after each timeout.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that slow attempts may add to a call with an extensible timeout.
+const EXTENSION_MAX: Duration = Duration::from_secs(1800);
 const EXPECTED_BYTES_PER_SECOND: f64 = 100e6;
 const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 /// Larger transfers are bound by bandwidth, which a second request would only consume.
@@ -70,17 +72,20 @@ impl Request<'_> {
     {
         let started_at = Instant::now();
         let mut last_error = "no response".to_owned();
-        let result = timeout_at(self.deadline, self.retry_attempt(&attempt, &mut last_error)).await;
+        let deadline = self.deadline + EXTENSION_MAX * u32::from(self.client.is_extensible);
+        let result = timeout_at(deadline, self.retry_attempt(&attempt, &mut last_error)).await;
         metrics::histogram!("bunting_object_store_request_seconds", &self.get_labels())
             .record(started_at.elapsed());
-        result.unwrap_or_else(|_| {
-            Err(Error::Unavailable {
-                method: self.method.get_name(),
-                key: self.path.to_string(),
-                timeout: self.client.timeout,
-                last_error,
-            })
-        })
+        result.unwrap_or_else(|_| Err(self.build_unavailable_error(last_error)))
+    }
+
+    fn build_unavailable_error(&self, last_error: String) -> Error {
+        Error::Unavailable {
+            method: self.method.get_name(),
+            key: self.path.to_string(),
+            timeout: self.client.timeout,
+            last_error,
+        }
     }
 
     async fn retry_attempt<T, F>(
@@ -96,9 +101,10 @@ impl Request<'_> {
         {
             let reason = "the store is not yet verified to be this cluster's";
             let initial_error = std::mem::replace(last_error, reason.to_owned());
-            if gate.clone().wait_for(|is_open| *is_open).await.is_err() {
-                return Err(Error::Configuration(reason.to_owned()));
-            }
+            timeout_at(self.deadline, gate.clone().wait_for(|is_open| *is_open))
+                .await
+                .map_err(|_| self.build_unavailable_error(reason.to_owned()))?
+                .map_err(|_| Error::Configuration(reason.to_owned()))?;
             *last_error = initial_error;
         }
         let permits = match self.method {
@@ -111,15 +117,29 @@ impl Request<'_> {
         if self.client.is_bulk {
             attempt_timeout = self.client.timeout;
         }
+        let is_adaptive = self.client.is_extensible && self.method == Method::Put;
+        let durations = &self.client.shared.write_durations;
+        if is_adaptive {
+            attempt_timeout = attempt_timeout.max(durations.get_duration(self.byte_count) * 3);
+        }
         loop {
             let permit = permits.acquire().await;
+            let started_at = Instant::now();
             *last_error = match timeout(attempt_timeout, self.hedge_attempt(attempt)).await {
-                Ok(Ok(value)) => return Ok(value),
+                Ok(Ok(value)) => {
+                    if is_adaptive {
+                        durations.record_duration(self.byte_count, started_at.elapsed());
+                    }
+                    return Ok(value);
+                }
                 Ok(Err(error)) if is_permanent(&error) => {
                     return Err(Error::Rejected {
                         key: self.path.to_string(),
                         message: error.to_string(),
                     });
+                }
+                Ok(Err(error)) if Instant::now() >= self.deadline => {
+                    return Err(self.build_unavailable_error(error.to_string()));
                 }
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => {

@@ -57,6 +57,12 @@ impl ObjectClient {
         }
     }
 
+    /// Like [`Self::put_immutable`], under [`Self::with_extensible_timeout`].
+    pub async fn upload_immutable(&self, key: &str, bytes: Bytes) -> Result<()> {
+        let client = self.with_extensible_timeout(self.timeout);
+        client.put_immutable(key, bytes).await
+    }
+
     /// Replaces the object if its version is `expected`, or creates it if `expected` is `None`.
     ///
     /// After a lost response, finding `bytes` in the store counts as `Written`. Where two writers

@@ -101,7 +101,7 @@ impl BranchCore {
                 let objects = self.store.cache.objects.clone();
                 let key = id.get_object_key(self.key, object_count);
                 object_count += 1;
-                uploads.spawn(async move { objects.put_immutable(&key, bytes).await });
+                uploads.spawn(async move { objects.upload_immutable(&key, bytes).await });
             }
             while (description.is_some() || uploads.len() >= PARALLEL_UPLOADS_MAX)
                 && let Some(result) = uploads.join_next().await

@@ -233,7 +233,7 @@ impl BranchCore {
                     .pool
                     .spawn_task(move || cache.insert_output(branch, &run, offset, &bytes))
             });
-            let result = cache.objects.put_immutable(&key, bytes).await;
+            let result = cache.objects.upload_immutable(&key, bytes).await;
             if let Some(caching) = caching {
                 caching.await?;
             }

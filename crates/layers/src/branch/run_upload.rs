@@ -190,7 +190,7 @@ impl Attempt<'_> {
                     .output
                     .get_object_key(self.branch.key, self.object_count);
                 self.object_count += 1;
-                uploads.spawn(async move { objects.put_immutable(&key, bytes).await });
+                uploads.spawn(async move { objects.upload_immutable(&key, bytes).await });
             }
             if !output.is_finished()
                 && let Some(key) = self.get_key_if_checkpoint_is_due()
@@ -251,7 +251,7 @@ impl Attempt<'_> {
         store
             .cache
             .objects
-            .put_immutable(&object_key, bytes)
+            .upload_immutable(&object_key, bytes)
             .await?;
         self.may_have_checkpoint = true;
         branch

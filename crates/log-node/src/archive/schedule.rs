@@ -42,6 +42,8 @@ pub struct LogArchiver {
     deadline: Instant,
     rank: usize,
     is_uploader: bool,
+    /// Whether an upload of this member has advanced the archived position since it took over.
+    has_advanced: bool,
     /// When this member takes over, unless the archived position advances first.
     takeover_time: Option<Instant>,
 }
@@ -60,6 +62,7 @@ impl LogArchiver {
             expedited_lsn: Lsn::ZERO,
             rank: 0,
             is_uploader: false,
+            has_advanced: false,
             takeover_time: None,
         }
     }
@@ -132,7 +135,7 @@ impl LogArchiver {
             .take()
             .is_some_and(|rank| rank < self.rank)
         {
-            self.is_uploader = false;
+            (self.is_uploader, self.has_advanced) = (false, false);
         }
         drop(store);
         if progress.archived != self.archived_lsn {
@@ -180,7 +183,13 @@ impl LogArchiver {
     }
 
     fn start_background_uploads(&mut self, progress: &Progress, now: Instant) {
-        while self.is_due(progress, now) && self.uploads.len() < BACKGROUND_UPLOADS_MAX {
+        // The first member may only be slow, and duplicates would then take its bandwidth.
+        let upload_count_max = if self.rank == 0 || self.has_advanced {
+            BACKGROUND_UPLOADS_MAX
+        } else {
+            1
+        };
+        while self.is_due(progress, now) && self.uploads.len() < upload_count_max {
             let (start_lsn, length) = (
                 self.scheduled_lsn,
                 self.shared.settings.memory.get_object_wal_bytes(),
@@ -245,6 +254,7 @@ impl LogArchiver {
         self.confirmed
             .retain(|range| range.end.lsn > self.archived_lsn);
         if let Some(archived) = archived {
+            self.has_advanced = true;
             self.takeover_time = None;
             self.shared
                 .update_store(|store| store.advance_archived(self.key, archived));

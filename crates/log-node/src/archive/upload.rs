@@ -17,7 +17,7 @@ use types::{BranchKey, Lsn};
 
 /// Covers a compressor or a connection, and so limits the number of small uploads.
 const UPLOAD_BYTES_MIN: usize = 1 << 20;
-/// Covers the object client's retries. Memory then goes to the next upload in the queue.
+/// Covers the object client's retries after errors. Memory then goes to the next upload in the queue.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A restore waits for the first of this many identical requests.
@@ -114,7 +114,10 @@ impl Upload {
         let Some(end) = end.filter(|end| end.lsn == end_lsn) else {
             anyhow::bail!("this node no longer has all frames from {start_lsn} to {end_lsn}");
         };
-        let archive = Archive::new(self.shared.objects.with_timeout(ATTEMPT_TIMEOUT), key);
+        let archive = Archive::new(
+            self.shared.objects.with_extensible_timeout(ATTEMPT_TIMEOUT),
+            key,
+        );
         let encoded = archive.encode_frames(frames).await?;
         let retained_bytes = encoded.get_length().max(UPLOAD_BYTES_MIN);
         drop(permit.split(permit.num_permits().saturating_sub(retained_bytes)));

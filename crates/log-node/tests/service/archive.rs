@@ -245,3 +245,18 @@ async fn member_that_missed_a_deletion_uploads_nothing() {
     .await;
     assert_eq!(cluster.objects.list_objects("log").await.unwrap(), []);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn uploads_that_take_longer_than_every_initial_timeout_are_confirmed() {
+    let cluster = LogCluster::start(|_| {}).await;
+    let rule = FaultRule {
+        method: Some(Method::Put),
+        latency_ms: Some(11_000),
+        ..FaultRule::default()
+    };
+    cluster.store_admin.inject_faults(&rule).await.unwrap();
+    let mut log = TestLog::start(&cluster, 0).await;
+    log.commit_frames(3, 800).await;
+    log.wait_until_archived(&cluster, 0).await;
+    log.check_archive(&cluster).await;
+}
