@@ -8,6 +8,8 @@ use crate::{
     journal::Writer,
     restart_record::RestartRecord,
     shared::{Failure, Shared},
+    space::{Consumer, allocate_space},
+    store::get_frame_bytes,
 };
 use bytes::BytesMut;
 use log_protocol::{Answer, Command, Rejection, Reply, Request};
@@ -257,14 +259,39 @@ impl AppendLoop {
         }
     }
 
+    /// Allocates the space for this round's frames, as far as the budget can admit them.
+    fn allocate_round_space(&self) -> Result<(), Failure> {
+        let requests = self.requests.iter();
+        let frame_bytes: u64 = requests.map(|(_, request)| get_frame_bytes(request)).sum();
+        let store = self.shared.store.lock();
+        let journal_bytes = store.appender.get_journal_bytes();
+        let headroom = store
+            .budget
+            .get_usable_bytes()
+            .saturating_sub(journal_bytes);
+        drop(store);
+        let consumer = match frame_bytes {
+            0 => Consumer::StateChange,
+            _ => Consumer::Frames,
+        };
+        allocate_space(&self.shared, consumer, frame_bytes.min(headroom))
+            .map_err(|error| Failure::Fatal(format!("cannot add a journal segment: {error}")))
+    }
+
     async fn run_round(&mut self, mut writer: Writer) -> Result<Writer, Failure> {
         self.metrics.requests.increment(self.requests.len() as u64);
+        self.allocate_round_space()?;
         let (batch, confirmations, notifications) = {
             let mut store = self.shared.store.lock();
+            store.allocated_end_sector = self.shared.segments.get_end_sector();
             // A lease counts from a time after its request arrived.
             let now = self.shared.get_now();
             let (mut writers, round_time) = (self.shared.recent_writers.lock(), Instant::now());
             for (origin, request) in self.requests.drain(..) {
+                // The sender treats it as a lost message.
+                if !store.can_accept_request(&request) {
+                    continue;
+                }
                 if matches!(request.command, Command::Append { .. }) {
                     writers.record_request(request.key.tenant, round_time);
                 }

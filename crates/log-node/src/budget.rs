@@ -6,6 +6,8 @@ use std::time::Duration;
 use types::Lsn;
 
 pub const BUDGET_BYTES_MIN: u64 = 32 << 20;
+/// The only segment is never reclaimed, so the usable half of the budget must hold two.
+pub const BUDGET_SEGMENTS_MIN: u64 = 4;
 /// Segments that are preallocated past the one being written.
 pub const SPARE_SEGMENTS_MAX: u64 = 4;
 /// The spares, two partly used segments, and room for state records and relocated frames.
@@ -50,12 +52,16 @@ impl Budget {
         }
     }
 
+    pub fn get_segment_sectors(&self) -> u64 {
+        self.segment_bytes / SECTOR_BYTES as u64
+    }
+
     fn is_index_full(&self) -> bool {
         self.index_bytes > self.index_bytes_max
     }
 
     /// Returns the journal size at which no log may append frames.
-    fn get_usable_bytes(&self) -> u64 {
+    pub fn get_usable_bytes(&self) -> u64 {
         let configured = self
             .configured_bytes
             .saturating_sub(RESERVED_SEGMENTS * self.segment_bytes)

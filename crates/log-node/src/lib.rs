@@ -19,6 +19,7 @@ mod scrub;
 mod service;
 mod shard_reads;
 mod shared;
+mod space;
 mod store;
 mod waiters;
 

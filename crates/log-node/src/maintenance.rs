@@ -1,6 +1,6 @@
 //! Periodic work: preallocation of segments, flushing of hints, idle logs and gauges.
 
-use crate::{budget::SPARE_SEGMENTS_MAX, shared::Shared};
+use crate::{budget::SPARE_SEGMENTS_MAX, journal::is_device_full, shared::Shared};
 use metrics::gauge;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -25,8 +25,11 @@ pub async fn preallocate_segments(shared: Arc<Shared>) -> anyhow::Result<()> {
         let segment_sectors = segments.get_segment_sectors();
         // A node that has written little preallocates little.
         let open_segment = open_sector / segment_sectors;
-        let spare_count = (open_sector * 4 / segment_sectors).clamp(1, SPARE_SEGMENTS_MAX);
+        let spare_count = (open_sector * 4)
+            .div_ceil(segment_sectors)
+            .clamp(1, SPARE_SEGMENTS_MAX);
         if segments.get_end_sector() > (open_segment + spare_count) * segment_sectors {
+            shared.store.lock().budget.device_limit_bytes = None;
             sleep(PREALLOCATION_INTERVAL).await;
             continue;
         }
@@ -51,13 +54,6 @@ pub async fn preallocate_segments(shared: Arc<Shared>) -> anyhow::Result<()> {
             sleep(DEVICE_FULL_RETRY_DELAY).await;
         }
     }
-}
-
-fn is_device_full(error: &io::Error) -> bool {
-    matches!(
-        error.kind(),
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-    )
 }
 
 /// Writes commit and archive positions that no group commit has carried to the disk.

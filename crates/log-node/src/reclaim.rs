@@ -10,6 +10,7 @@ use crate::{
     journal::ControlFile,
     reads::{ExtentRead, fetch_extents},
     shared::Shared,
+    space::{Consumer, allocate_space},
     store::{ActiveLog, Store, encode_state},
 };
 use std::{sync::Arc, time::Duration};
@@ -70,7 +71,11 @@ fn iter_old_extents(
 }
 
 /// Returns once no unarchived frame of `logs` is stored below `end_sector`.
-async fn evacuate_frames(shared: &Shared, logs: &SegmentLogs, end_sector: u64) -> rpc::Result<()> {
+async fn evacuate_frames(
+    shared: &Arc<Shared>,
+    logs: &SegmentLogs,
+    end_sector: u64,
+) -> anyhow::Result<()> {
     let mut logs = logs.to_vec();
     logs.retain(|&(_, end_lsn)| end_lsn > Lsn::ZERO);
     loop {
@@ -106,7 +111,24 @@ async fn evacuate_frames(shared: &Shared, logs: &SegmentLogs, end_sector: u64) -
 }
 
 /// Copies the extents to the end of the journal, merging neighbours. Skips any that have changed.
-async fn relocate_extents(shared: &Shared, reads: &[ExtentRead]) -> rpc::Result<()> {
+/// A part of them would free no segment, so it copies only while there is space for all the rest.
+async fn relocate_extents(shared: &Arc<Shared>, reads: &[ExtentRead]) -> anyhow::Result<()> {
+    let count_bytes = |reads: &[ExtentRead]| -> u64 {
+        let lengths = reads.iter().map(|read| read.extent.location.length);
+        lengths.map(u64::from).sum()
+    };
+    let (mut remaining_bytes, allocator) = (count_bytes(reads), shared.clone());
+    shared
+        .change_files(move || allocate_space(&allocator, Consumer::Relocation, remaining_bytes))
+        .await?;
+    if !shared
+        .store
+        .lock()
+        .has_space(Consumer::Relocation, remaining_bytes)
+    {
+        sleep(POLL_INTERVAL).await;
+        return Ok(());
+    }
     let fetched = fetch_extents(shared, reads).await;
     let Ok(Some(frames)) =
         fetched.inspect_err(|error| tracing::warn!(%error, "cannot relocate frames"))
@@ -124,9 +146,17 @@ async fn relocate_extents(shared: &Shared, reads: &[ExtentRead]) -> rpc::Result<
     for group in reads.chunk_by(is_mergeable) {
         let frames: Vec<Frame> = frames.by_ref().take(group.len()).flatten().collect();
         let open_length = shared.update_store(|store| {
-            relocate_group(store, group, &frames);
-            store.appender.tail.get_open_length()
+            store
+                .has_space(Consumer::Relocation, remaining_bytes)
+                .then(|| {
+                    relocate_group(store, group, &frames);
+                    store.appender.tail.get_open_length()
+                })
         });
+        let Some(open_length) = open_length else {
+            break;
+        };
+        remaining_bytes -= count_bytes(group);
         if open_length >= RELOCATED_BYTES_PER_WRITE {
             shared.flush_journal().await?;
         }

@@ -3,13 +3,13 @@
 use crate::{
     Settings,
     appender::{Appender, SegmentUsage},
-    budget::{Budget, select_segment_sectors},
+    budget::{BUDGET_SEGMENTS_MIN, Budget, select_segment_sectors},
     index::{Extent, FrameIndex},
     journal::{
-        Control, ControlFile, Entry, Error, Location, Result, Segments, Tail, decode_entries,
-        scan_journal, sync_directory,
+        Control, ControlFile, Entry, Error, Location, Result, SECTOR_BYTES, Segments, Tail,
+        decode_entries, is_device_full, scan_journal, sync_directory,
     },
-    restart_record::{IncarnationState, JournalEnd, RestartRecord},
+    restart_record::{IncarnationState, JournalEnd, RUN_FILE, RestartRecord},
     store::{ActiveLog, Store},
 };
 use log_protocol::{Acceptor, AcceptorState, Confirmation};
@@ -32,6 +32,7 @@ pub fn open_disk(settings: &Settings) -> Result<Disk> {
     if directory.try_exists()? {
         match recover_journal(&directory, settings, Incarnation::generate()) {
             Err(error @ Error::Damaged(_)) => {
+                require_journal_files(&directory)?;
                 tracing::error!("{error}; continuing with a new disk identity");
                 retire_journal(&settings.data_directory)?;
             }
@@ -40,6 +41,22 @@ pub fn open_disk(settings: &Settings) -> Result<Disk> {
     }
     create_journal(&directory, settings)?;
     recover_journal(&directory, settings, Incarnation::FIRST)
+}
+
+/// Fails if `directory` is another program's, which looks like a journal without its control file.
+fn require_journal_files(directory: &Path) -> io::Result<()> {
+    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<io::Result<Vec<_>>>()?;
+    let is_journal_file =
+        |name: &str| name == "control" || name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
+    let mut texts = names.iter().filter_map(|name| name.to_str());
+    if names.iter().all(|name| name == RUN_FILE) || texts.any(is_journal_file) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "no log node created {}; correct --data-dir",
+        directory.display()
+    )))
 }
 
 /// Ends the disk's identity: the next start finds no journal.
@@ -101,6 +118,14 @@ fn recover_journal(
         ))));
     }
     let (start_sector, segment_sectors) = (control.start_sector, control.segment_sectors);
+    let budget_bytes_min = BUDGET_SEGMENTS_MIN * segment_sectors * SECTOR_BYTES as u64;
+    if settings.disk_budget_bytes < budget_bytes_min {
+        return Err(Error::Io(io::Error::other(format!(
+            "--log-disk-budget is {} bytes, and the segments of {} need at least {budget_bytes_min}",
+            settings.disk_budget_bytes,
+            directory.display()
+        ))));
+    }
     let segments = Segments::open(directory, segment_sectors, start_sector)?;
     let mut replay = Replay::new(segment_sectors);
     let replay_batch = |first_sector, payload: &[u8]| replay.apply_batch(first_sector, payload);
@@ -110,6 +135,13 @@ fn recover_journal(
         control.durable_sector,
         replay_batch,
     )?;
+    match segments.allocate_unwritten(start_sector..end_sector) {
+        // The node can still serve its frames, and the next write may find space.
+        Err(error) if is_device_full(&error) => {
+            tracing::warn!(%error, "cannot allocate the open journal segment");
+        }
+        result => result?,
+    }
     let appender = Appender {
         tail: Tail::new(end_sector, settings.memory.cache_bytes),
         usage: replay.usage,

@@ -23,7 +23,7 @@ const DIRECTORY_PREFIX: &str = "bunting-log-";
 const RECORD_FILE: &str = "record-v1";
 const JOURNAL_LINK: &str = "journal";
 /// Lies in the journal's directory, and holds `Header::run_id`.
-const RUN_FILE: &str = "run";
+pub const RUN_FILE: &str = "run";
 /// Divides the page size, so a kill cannot tear a slot.
 const SLOT_BYTES: usize = 128;
 

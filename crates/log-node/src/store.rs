@@ -4,6 +4,7 @@ use crate::{
     appender::Appender,
     budget::{Budget, LogUsage},
     index::FrameIndex,
+    space::Consumer,
     waiters::{Progress, Threshold, Waiters},
 };
 use log_protocol::{
@@ -104,6 +105,8 @@ pub struct Store {
     pub idle: BTreeMap<BranchKey, IdleLog>,
     pub appender: Appender,
     pub budget: Budget,
+    /// The end of the segment files, as last read. It only grows.
+    pub allocated_end_sector: u64,
     pub waiters: Waiters,
     pub notifications: Notifications,
     /// The changes of the current round, which the restart record needs before its replies.
@@ -119,6 +122,7 @@ impl Store {
             idle: BTreeMap::new(),
             appender,
             budget,
+            allocated_end_sector: 0,
             waiters: Waiters::default(),
             notifications: Notifications::default(),
             changed_confirmations: Vec::new(),
@@ -133,13 +137,13 @@ impl Store {
 
     /// The reply must not be sent until the journal has written all that it requires.
     pub fn handle_request(&mut self, request: Request, now: Now) -> Reply {
-        let key = request.key;
+        let (key, frame_bytes) = (request.key, get_frame_bytes(&request));
         let mut context = Context {
             disk: self.disk,
             incarnation: self.incarnation,
             started_at: Duration::ZERO,
             now,
-            has_space: true,
+            has_space: self.has_space(Consumer::Frames, frame_bytes),
         };
         self.activate_log(key);
         let mut previous_confirmation = Confirmation::new(self.incarnation);
@@ -160,10 +164,8 @@ impl Store {
             archived_lsn: before.archived,
         };
         let journal_bytes = self.appender.get_journal_bytes();
-        let pause = self
-            .budget
-            .admit_frames(journal_bytes, &usage, get_frame_bytes(&request));
-        context.has_space = pause.is_some() && now.monotonic >= log.paused_until;
+        let pause = self.budget.admit_frames(journal_bytes, &usage, frame_bytes);
+        context.has_space &= pause.is_some() && now.monotonic >= log.paused_until;
         let outcome = log.acceptor.handle_request(request, &context);
         for record in outcome.records {
             if let Record::Frames(_) = record {
@@ -309,7 +311,7 @@ impl Store {
     }
 }
 
-fn get_frame_bytes(request: &Request) -> u64 {
+pub fn get_frame_bytes(request: &Request) -> u64 {
     match &request.command {
         Command::Append { frames, .. } => frames
             .iter()

@@ -22,7 +22,7 @@ const FORMAT: Format = Format {
     magic: *b"BJRN",
     version: 2,
 };
-const FILE_NAME: &str = "control";
+pub(super) const FILE_NAME: &str = "control";
 const COPY_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

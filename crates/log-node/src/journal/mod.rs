@@ -13,13 +13,14 @@ mod segments;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 mod writer;
 
 pub use control::{Control, ControlFile};
 pub use entry::{Entry, Location, decode_entries};
 pub use scan::scan_journal;
-pub use sector::SECTOR_BYTES;
-pub use segments::Segments;
+pub use sector::{SECTOR_BYTES, get_batch_sector_count};
+pub use segments::{Segments, is_device_full};
 pub use tail::{Batch, Tail};
 pub use writer::Writer;
 

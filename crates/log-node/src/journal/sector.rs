@@ -11,7 +11,7 @@ pub const SECTOR_BYTES: usize = 512;
 pub const SECTOR_PAYLOAD_BYTES: usize = SECTOR_BYTES - 16;
 /// Batches are whole blocks, so a write never shares a physical sector with acknowledged data.
 pub const BLOCK_SECTORS: u64 = 8;
-const BLOCK_BYTES: usize = BLOCK_SECTORS as usize * SECTOR_BYTES;
+pub const BLOCK_BYTES: usize = BLOCK_SECTORS as usize * SECTOR_BYTES;
 const CHECKSUM_OFFSET: usize = SECTOR_BYTES - 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,21 +2,26 @@
 //! used, so a synchronous write to it changes no file system metadata.
 
 use super::{
-    Error, Location, Result,
+    Error, Location, Result, control,
     sector::{
         AlignedBuffer, BLOCK_SECTORS, SECTOR_BYTES, SECTOR_PAYLOAD_BYTES, SectorState,
         classify_sector,
     },
     sync_directory,
+    unreadable::read_blocks,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::{Errno, retry_on_intr},
+};
 use std::{
     collections::BTreeSet,
     fs::{self, File, OpenOptions},
     io,
     ops::Range,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
 };
@@ -28,6 +33,8 @@ const READ_GAP_SECTORS_MAX: u64 = 128;
 const READ_SECTORS_TARGET: u64 = 2048;
 /// Unused segments beyond this number are deleted.
 const FREE_SEGMENTS_MAX: usize = 16;
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
 
 pub struct Segments {
     directory: PathBuf,
@@ -102,12 +109,9 @@ impl Segments {
 
     /// Adds a segment at the end, recycling one that lies below `start_sector` if there is one.
     pub fn add_segment(&self, start_sector: u64) -> io::Result<()> {
-        let mut numbers = self.numbers.lock();
-        if let Some(&free) = numbers.range(..start_sector / self.segment_sectors).next() {
-            numbers.remove(&free);
-            return self.link_segment(&mut numbers, &self.get_path(free));
+        if self.recycle_segment(&mut self.numbers.lock(), start_sector)? {
+            return Ok(());
         }
-        drop(numbers);
         let path = self.directory.join("zero-filled.tmp");
         let file = self.create_file(&path)?;
         let result = self.write_zeros(0..self.segment_sectors, |_| file.try_clone());
@@ -127,17 +131,56 @@ impl Segments {
             .try_for_each(|number| fs::remove_file(self.get_path(number)))
     }
 
-    /// If preallocation has fallen behind, creates a sparse segment, which is slower to write.
-    pub(super) fn open_for_append(&self, number: u64) -> io::Result<File> {
-        if number >= self.end_number.load(Ordering::Acquire) {
-            let mut numbers = self.numbers.lock();
-            if !numbers.contains(&number) {
-                metrics::counter!("bunting_log_node_sparse_segments_total").increment(1);
+    /// Adds segments until they reach `end_sector`, for when preallocation has fallen behind. A new
+    /// one is allocated but not filled, so it is slower to write.
+    pub fn extend_segments(&self, start_sector: u64, end_sector: u64) -> io::Result<()> {
+        if self.get_end_sector() >= end_sector {
+            return Ok(());
+        }
+        let mut numbers = self.numbers.lock();
+        while self.get_end_sector() < end_sector {
+            if !self.recycle_segment(&mut numbers, start_sector)? {
                 let path = self.directory.join("sparse.tmp");
-                self.create_file(&path)?;
+                let result = self.allocate_blocks(&self.create_file(&path)?);
+                result.inspect_err(|_| drop(fs::remove_file(&path)))?;
+                metrics::counter!("bunting_log_node_sparse_segments_total").increment(1);
                 self.link_segment(&mut numbers, &path)?;
             }
         }
+        Ok(())
+    }
+
+    /// Allocates the segments that follow the `used` sectors, which an earlier release may have left
+    /// sparse. On a full file system, it deletes unused segments to get the space.
+    pub fn allocate_unwritten(&self, used: Range<u64>) -> io::Result<()> {
+        let mut numbers = self.numbers.lock();
+        let open_number = used.end / self.segment_sectors;
+        let mut number = open_number;
+        while numbers.contains(&number) {
+            let error = match self.allocate_blocks(&self.open_segment(number)?) {
+                Err(error) if is_device_full(&error) => error,
+                result => {
+                    result?;
+                    number += 1;
+                    continue;
+                }
+            };
+            let free = numbers.range(..used.start / self.segment_sectors).next();
+            let unused = *free
+                .or(numbers.range(open_number + 1..).next_back())
+                .ok_or(error)?;
+            fs::remove_file(self.get_path(unused))?;
+            sync_directory(&self.directory)?;
+            numbers.remove(&unused);
+            if unused > open_number {
+                self.end_number.store(unused, Ordering::Release);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn open_for_append(&self, number: u64) -> io::Result<File> {
+        self.extend_segments(0, (number + 1) * self.segment_sectors)?;
         self.open_segment(number)
     }
 
@@ -168,15 +211,22 @@ impl Segments {
         let mut buffer = AlignedBuffer::new(READ_SECTORS_TARGET.min(sectors.end - sectors.start));
         for piece in self.split_sectors(sectors, READ_SECTORS_TARGET) {
             let buffer = &mut buffer[..piece.get_length()];
-            let result = self
-                .open_segment(piece.segment)
-                .and_then(|file| file.read_exact_at(buffer, piece.offset));
+            let result = self.open_segment(piece.segment).and_then(|file| {
+                let read = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
+                read_blocks(buffer, piece.offset, read, || self.probe_device())
+            });
             result.map_err(|error| classify_read_error(piece.segment, error))?;
             for (number, sector) in piece.sectors.zip(buffer.chunks_exact(SECTOR_BYTES)) {
                 visit(number, sector)?;
             }
         }
         Ok(())
+    }
+
+    /// Reads the control file past the page cache.
+    fn probe_device(&self) -> io::Result<()> {
+        open_synchronous(&self.directory.join(control::FILE_NAME))?
+            .read_exact_at(&mut AlignedBuffer::new(BLOCK_SECTORS), 0)
     }
 
     /// `sectors` must be durable, with bounds that are multiples of `BLOCK_SECTORS`.
@@ -255,6 +305,27 @@ impl Segments {
             })
     }
 
+    /// Returns false if no segment lies below `start_sector`.
+    fn recycle_segment(&self, numbers: &mut BTreeSet<u64>, start_sector: u64) -> io::Result<bool> {
+        let Some(&free) = numbers.range(..start_sector / self.segment_sectors).next() else {
+            return Ok(false);
+        };
+        self.link_segment(numbers, &self.get_path(free))?;
+        Ok(numbers.remove(&free))
+    }
+
+    fn allocate_blocks(&self, file: &File) -> io::Result<()> {
+        let length = self.segment_sectors * SECTOR_BYTES as u64;
+        // A full XFS refuses the call even for a range that is allocated.
+        if file.metadata()?.blocks() * STAT_BLOCK_BYTES >= length {
+            return Ok(());
+        }
+        match retry_on_intr(|| fallocate(file, FallocateFlags::empty(), 0, length)) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => file.sync_all(),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     fn link_segment(&self, numbers: &mut BTreeSet<u64>, path: &Path) -> io::Result<()> {
         let number = self.end_number.load(Ordering::Acquire);
         fs::rename(path, self.get_path(number))?;
@@ -278,6 +349,13 @@ impl Segments {
     fn get_path(&self, number: u64) -> PathBuf {
         self.directory.join(format!("{number:016x}"))
     }
+}
+
+pub fn is_device_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
 }
 
 fn require_current(number: u64, sector: &[u8]) -> Result<()> {

@@ -103,12 +103,16 @@ impl LogCluster {
         cluster
     }
 
-    pub async fn start_node(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
-        fs::create_dir_all(&node.settings.data_directory).unwrap();
+    pub async fn open_service(&self, index: usize) -> anyhow::Result<LogService> {
+        let settings = self.nodes[index].settings.clone();
+        fs::create_dir_all(&settings.data_directory).unwrap();
         let client = rpc::Client::new(build_credentials());
-        let service = LogService::start(node.settings.clone(), client, self.objects.clone());
-        let service = service.await.unwrap();
+        LogService::start(settings, client, self.objects.clone()).await
+    }
+
+    pub async fn start_node(&mut self, index: usize) {
+        let service = self.open_service(index).await.unwrap();
+        let node = &mut self.nodes[index];
         let listener = tokio::net::TcpListener::from_std(node.listener.try_clone().unwrap());
         let server = service
             .build_router()

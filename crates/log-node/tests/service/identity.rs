@@ -347,3 +347,19 @@ async fn disk_of_another_node_is_refused_and_kept() {
     cluster.start_node(0).await;
     assert_eq!(cluster.nodes[0].disk, disk);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn start_refuses_a_foreign_journal_and_a_budget_below_its_segments() {
+    let mut cluster = LogCluster::start(|settings| settings.disk_budget_bytes = 1 << 30).await;
+    cluster.stop_node(0).await;
+    cluster.nodes[0].settings.disk_budget_bytes = 32 << 20;
+    let error = cluster.open_service(0).await.err().unwrap();
+    assert!(error.to_string().contains("--log-disk-budget"), "{error}");
+
+    let directory = cluster.get_journal_directory(0);
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::create_dir_all(directory.join("notes")).unwrap();
+    let error = cluster.open_service(0).await.err().unwrap();
+    assert!(error.to_string().contains("--data-dir"), "{error}");
+    assert!(directory.join("notes").exists());
+}

@@ -18,7 +18,7 @@ fn assert_within_budget(cluster: &LogCluster) {
 }
 
 /// Its WAL compresses by only a sixteenth, so it fills the journal at about its own length.
-async fn start_random_log(cluster: &LogCluster, branch_number: u64) -> TestLog {
+pub async fn start_random_log(cluster: &LogCluster, branch_number: u64) -> TestLog {
     let mut log = TestLog::start(cluster, branch_number).await;
     log.constant_lsn_bits = 0b1111 << 6;
     log

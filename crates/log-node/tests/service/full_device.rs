@@ -1,0 +1,95 @@
+//! File systems that fill before the disk budget does. Each node gets a small tmpfs.
+
+use crate::{harness::LogCluster, reclaim::start_random_log};
+use std::{fs, path::Path, process::Command, time::Duration};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+const NAMESPACE_VARIABLE: &str = "BUNTING_TEST_IS_IN_NAMESPACE";
+
+/// Returns true inside a private mount namespace. Outside, runs the calling test again in one.
+fn enter_mount_namespace() -> bool {
+    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
+        return true;
+    }
+    let directory = TempDir::new().unwrap();
+    let build_command = || {
+        let mut command = Command::new("unshare");
+        command.arg("--mount");
+        command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+        command
+    };
+    let mut probe = build_command();
+    probe
+        .args(["mount", "-t", "tmpfs", "tmpfs"])
+        .arg(directory.path());
+    if !probe.status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user cannot mount a tmpfs in a private namespace");
+        return false;
+    }
+    let status = build_command()
+        .arg(std::env::current_exe().unwrap())
+        .args([
+            std::thread::current().name().unwrap(),
+            "--exact",
+            "--nocapture",
+        ])
+        .env(NAMESPACE_VARIABLE, "1")
+        .env("TMPDIR", directory.path())
+        .status();
+    assert!(status.unwrap().success());
+    false
+}
+
+fn mount_tmpfs(directory: &Path) {
+    fs::create_dir_all(directory).unwrap();
+    let mut command = Command::new("mount");
+    command.args(["-t", "tmpfs", "-o", "size=24800k", "tmpfs"]);
+    assert!(command.arg(directory).status().unwrap().success());
+}
+
+/// Leaves what an earlier release did: sparse segments at the end, and no free space.
+fn add_sparse_segments(directory: &Path) {
+    let numbers = fs::read_dir(directory)
+        .unwrap()
+        .filter_map(|file| u64::from_str_radix(file.unwrap().file_name().to_str()?, 16).ok());
+    let last_number = numbers.max().unwrap();
+    for number in last_number + 1..last_number + 4 {
+        let file = fs::File::create(directory.join(format!("{number:016x}")));
+        file.unwrap().set_len(1 << 20).unwrap();
+    }
+    fs::write(directory.with_file_name("filler"), vec![1; 32 << 20]).unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn full_file_system_stalls_the_writer_until_uploads_resume() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let mut cluster = LogCluster::start(|settings| mount_tmpfs(&settings.data_directory)).await;
+    let mut log = start_random_log(&cluster, 0).await;
+    cluster.start_outage(None).await;
+    log.commit_frames(56, 256 << 10).await;
+    // Small commits are mostly padding, which makes relocation due.
+    while timeout(Duration::from_secs(3), log.commit_frames(1, 80))
+        .await
+        .is_ok()
+    {}
+    for index in 0..3 {
+        cluster.restart_node(index).await;
+    }
+    cluster.store_admin.clear_faults().await.unwrap();
+    log.commit_frames(30, 1 << 20).await;
+
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+        add_sparse_segments(&cluster.get_journal_directory(index));
+        cluster.start_node(index).await;
+    }
+    log.commit_frames(30, 1 << 20).await;
+    log.wait_until_archived(&cluster, 0).await;
+    log.check_archive(&cluster).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+}
