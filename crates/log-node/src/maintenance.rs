@@ -2,7 +2,7 @@
 
 use crate::{budget::SPARE_SEGMENTS_MAX, journal::is_device_full, shared::Shared};
 use metrics::gauge;
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const PREALLOCATION_INTERVAL: Duration = Duration::from_millis(25);
