@@ -66,20 +66,25 @@ impl BranchCore {
         Ok(())
     }
 
+    pub(super) async fn list_live_ids(&self, manifest: &Manifest) -> Result<HashSet<RunId>> {
+        let mut live: HashSet<RunId> = self.list_segment_runs(&manifest.segments).await?;
+        live.extend(manifest.iter_runs().map(|run| run.id));
+        live.extend(
+            manifest
+                .job_checkpoints
+                .iter()
+                .flat_map(|it| [it.output, it.progress]),
+        );
+        Ok(live)
+    }
+
     async fn remove_live(
         &self,
         candidates: &mut Vec<(RunId, String)>,
         manifest: &Manifest,
     ) -> Result<()> {
         if !candidates.is_empty() {
-            let mut live: HashSet<RunId> = self.list_segment_runs(&manifest.segments).await?;
-            live.extend(manifest.iter_runs().map(|run| run.id));
-            live.extend(
-                manifest
-                    .job_checkpoints
-                    .iter()
-                    .flat_map(|it| [it.output, it.progress]),
-            );
+            let live = self.list_live_ids(manifest).await?;
             candidates.retain(|(id, _)| !live.contains(id));
         }
         Ok(())

@@ -101,6 +101,14 @@ impl BranchCore {
         Ok(())
     }
 
+    /// A shard that had no manifest at its split was not fenced, and may have written one since.
+    fn start_parent_fence(self: &Arc<Self>) {
+        if self.shard.count > 1 {
+            let core = self.clone();
+            self.spawn_task(async move { core.adopt_parent_shard().await.map(drop) });
+        }
+    }
+
     /// Fences the shards that this one was split from, and returns the nearest one's final state.
     async fn adopt_parent_shard(&self) -> Result<Option<Manifest>> {
         let shards: Vec<ShardId> = list_parent_shards(self.shard).collect();
@@ -189,6 +197,9 @@ impl BranchCore {
                 return Err(self.get_close_reason());
             };
             let is_written = stored.writer_id == self.writer_id;
+            if is_written && stored.version.is_power_of_two() {
+                self.start_parent_fence();
+            }
             self.save_local_manifest(&stored, &version).await;
             *stored_version = Some(version);
             self.install_manifest(stored);

@@ -96,6 +96,7 @@ impl Branch {
             runs.insert(order, run.clone());
         };
         manifest.iter_runs().for_each(&mut add_run);
+        let mut failures = Vec::new();
         for reference in &manifest.segments {
             report.object_count += 1;
             match core.load_segment(reference, Access::Uncached).await {
@@ -104,7 +105,8 @@ impl Branch {
                     .iter()
                     .flat_map(Epoch::iter_runs)
                     .for_each(&mut add_run),
-                Err(error) => report.record_problem(error)?,
+                Err(error @ Error::Invalid(_)) => failures.push((reference.id, error)),
+                Err(error) => return Err(error),
             }
         }
         let mut checks = Vec::new();
@@ -119,7 +121,14 @@ impl Branch {
             .buffered(PARALLEL_VERIFICATIONS_MAX)
             .boxed();
         while let Some(result) = results.next().await {
-            result.or_else(|error| report.record_problem(error))?;
+            match result {
+                Err(error @ Error::Damaged { run, .. }) => failures.push((run, error)),
+                result => result.or_else(|error| report.record_problem(error))?,
+            }
+        }
+        core.remove_released_objects(&mut failures).await;
+        for (_, error) in failures {
+            report.record_problem(error)?;
         }
         if !report.problems.is_empty() {
             core.check_ownership().await?;
@@ -226,6 +235,16 @@ impl Rebuild {
 }
 
 impl BranchCore {
+    /// A reader's manifest protects only this shard's objects. A sibling deletes one from before a
+    /// split once no stored manifest names it, and that is no damage.
+    async fn remove_released_objects(&self, failures: &mut Vec<(RunId, Error)>) {
+        if failures.iter().any(|(id, _)| id.shard != self.shard)
+            && let Ok(live) = self.list_live_ids(&self.get_manifest()).await
+        {
+            failures.retain(|(id, _)| id.shard == self.shard || live.contains(id));
+        }
+    }
+
     fn report_irreplaceable(&self, id: RunId) -> Error {
         Error::Invalid(format!(
             "layer layers/{}/{id} cannot be rebuilt: it holds versions from before the retention window",

@@ -215,8 +215,12 @@ impl Log {
     ) {
         let keys: Vec<Key> = keys.into_iter().map(Key).collect();
         let values = branch.read_values(&keys, lsn).await.unwrap();
+        self.check_values(&keys, lsn, values);
+    }
+
+    pub fn check_values(&self, keys: &[Key], lsn: Lsn, values: Vec<Option<Bytes>>) {
         assert_eq!(values.len(), keys.len());
-        for (key, value) in keys.into_iter().zip(values) {
+        for (&key, value) in keys.iter().zip(values) {
             assert_eq!(value, self.get_value(key, lsn), "{key:?} at {lsn}");
         }
     }

@@ -16,6 +16,8 @@ use crate::harness::*;
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// An inherited summary ends one LSN above an ancestor's branch point.
 const ADJACENT_BRANCH_POINTS_SEED: u64 = 93304;
+/// Some schedules read through a fenced parent, or from a shared run that a sibling deletes.
+const OUTDATED_MANIFEST_SEEDS: [u64; 3] = [27, 129, 4098];
 const STEP_COUNT: usize = 250;
 const BRANCH_COUNT_MAX: usize = 12;
 
@@ -185,44 +187,77 @@ impl Model {
     }
 
     async fn check_read(&self, index: usize, keys: Range<u128>, lsn: Lsn) {
-        for (shard_index, handle) in (0..).zip(&self.owner.handles[index]) {
+        for shard_index in 0..self.shard_count {
             let shard = ShardId {
                 index: shard_index,
                 count: self.shard_count,
             };
-            let keys = keys.clone().filter(|&key| is_in_shard(Key(key), shard));
-            let log = &self.branches[index].log;
-            log.check_read(handle, keys.clone(), lsn).await;
-            // Scattered keys take another path, which stores and uses materialized values.
-            self.owner.node.store.update_coverage();
-            log.check_read(handle, keys.clone().filter(|key| key % 3 == 0), lsn)
-                .await;
-            let after = Lsn(lsn.0 - (lsn.0 - START_LSN.0) / (1 + lsn.0 % 16));
-            let changed = handle.list_changed_keys(Key(0)..=Key(1000), after, lsn);
-            let changed = changed.await.unwrap();
-            let retained_start = self.find_retained_start(index);
-            if retained_start < lsn {
-                check_past_values(
-                    log,
-                    handle,
-                    keys.clone().step_by(7),
-                    after.max(retained_start),
-                    lsn,
-                )
-                .await;
-            }
-            let scattered = Vec::from_iter(keys.clone().step_by(3).map(Key));
-            let flags = handle.find_unchanged_keys(&scattered, after, lsn).await;
-            for (&key, is_unchanged) in scattered.iter().zip(flags.unwrap()) {
-                let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
-                assert!(!is_unchanged || is_equal, "{key:?} from {after} to {lsn}");
-            }
-            for key in keys.map(Key) {
-                let is_listed = changed.iter().any(|keys| keys.contains(&key));
-                let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
-                assert!(is_listed || is_equal, "{key:?} from {after} to {lsn}");
+            let mut released_runs = Vec::new();
+            while let Err(error) = self.check_shard_read(index, shard, keys.clone(), lsn).await {
+                // Only the grace period keeps a sibling from deleting a shared run that a read still
+                // uses. A page node then repeats the read, which must not meet that run again.
+                let Error::Damaged { run, .. } = error else {
+                    panic!("{error}");
+                };
+                let is_shared = !run.to_string().starts_with(&format!("{shard}-"));
+                assert!(is_shared && !released_runs.contains(&run), "{error}");
+                released_runs.push(run);
+                let lineage =
+                    std::iter::successors(Some(index), |&it| self.branches[it].parent_index);
+                for index in lineage {
+                    let handle = &self.owner.handles[index][usize::from(shard_index)];
+                    assert_eq!(handle.verify_runs().await.unwrap().problems, [""; 0]);
+                }
             }
         }
+    }
+
+    async fn check_shard_read(
+        &self,
+        index: usize,
+        shard: ShardId,
+        keys: Range<u128>,
+        lsn: Lsn,
+    ) -> Result<(), Error> {
+        let handle = &self.owner.handles[index][usize::from(shard.index)];
+        let keys = keys.filter(|&key| is_in_shard(Key(key), shard));
+        let log = &self.branches[index].log;
+        let all_keys = Vec::from_iter(keys.clone().map(Key));
+        log.check_values(&all_keys, lsn, handle.read_values(&all_keys, lsn).await?);
+        // Scattered keys take another path, which stores and uses materialized values.
+        self.owner.node.store.update_coverage();
+        let sparse_keys = Vec::from_iter(keys.clone().filter(|key| key % 3 == 0).map(Key));
+        log.check_values(
+            &sparse_keys,
+            lsn,
+            handle.read_values(&sparse_keys, lsn).await?,
+        );
+        let after = Lsn(lsn.0 - (lsn.0 - START_LSN.0) / (1 + lsn.0 % 16));
+        let changed = handle.list_changed_keys(Key(0)..=Key(1000), after, lsn);
+        let changed = changed.await?;
+        let retained_start = self.find_retained_start(index);
+        if retained_start < lsn {
+            check_past_values(
+                log,
+                handle,
+                keys.clone().step_by(7),
+                after.max(retained_start),
+                lsn,
+            )
+            .await?;
+        }
+        let scattered = Vec::from_iter(keys.clone().step_by(3).map(Key));
+        let flags = handle.find_unchanged_keys(&scattered, after, lsn).await;
+        for (&key, is_unchanged) in scattered.iter().zip(flags?) {
+            let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
+            assert!(!is_unchanged || is_equal, "{key:?} from {after} to {lsn}");
+        }
+        for key in keys.map(Key) {
+            let is_listed = changed.iter().any(|keys| keys.contains(&key));
+            let is_equal = log.get_value(key, after) == log.get_value(key, lsn);
+            assert!(is_listed || is_equal, "{key:?} from {after} to {lsn}");
+        }
+        Ok(())
     }
 
     /// Cleanup may lag, so a read below the horizon is either refused or right.
@@ -298,6 +333,7 @@ impl Model {
         flushes: bool,
     ) {
         let log = &self.branches[index].log;
+        let mut is_reopened = false;
         loop {
             let handle = self.owner.handles[index][usize::from(shard_index)].clone();
             let ingest_and_flush = async {
@@ -309,12 +345,24 @@ impl Model {
                 Ok::<_, Error>(())
             };
             let Err(error) = ingest_and_flush.await else {
-                return;
+                break;
             };
             assert!(matches!(error, Error::Fenced { .. }), "{error}");
             let reopened = self.open_shard(index, shard_index);
             assert!(reopened.get_checkpoint().await.unwrap().lsn > handle.get_durable_lsn());
             self.owner.handles[index][usize::from(shard_index)] = reopened;
+            is_reopened = true;
+        }
+        // A page node closes the children of a fenced handle too, because they read through it.
+        for child_index in index + 1..self.owner.handles.len() {
+            if is_reopened && self.branches[child_index].parent_index == Some(index) {
+                self.owner.handles[child_index][usize::from(shard_index)]
+                    .close()
+                    .await;
+                self.owner.handles[child_index][usize::from(shard_index)] =
+                    self.open_shard(child_index, shard_index);
+                Box::pin(self.ingest_shard(child_index, shard_index, record_count, true)).await;
+            }
         }
     }
 
@@ -382,7 +430,7 @@ async fn check_past_values(
     keys: impl Iterator<Item = u128>,
     after: Lsn,
     lsn: Lsn,
-) {
+) -> Result<(), Error> {
     let ranges = Vec::from_iter(keys.take(2).map(|key| Key(key)..=Key(key)));
     let mut values = std::collections::BTreeMap::new();
     let mut visit = |key: Key, lsn: Lsn, value: &[u8]| {
@@ -397,8 +445,7 @@ async fn check_past_values(
     };
     handle
         .visit_past_values(&ranges, after, lsn, &mut visit)
-        .await
-        .unwrap();
+        .await?;
     for key in ranges.iter().map(|range| *range.start()) {
         let mut previous = log.get_value(key, after);
         for lsn in (after.0 + 1..=lsn.0).map(Lsn) {
@@ -409,6 +456,7 @@ async fn check_past_values(
             previous = expected;
         }
     }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -429,5 +477,6 @@ async fn reads_match_the_oracle_through_crashes_takeovers_splits_and_store_fault
         run.await.unwrap_or_else(|_| panic!("seed {seed} failed"));
     };
     let seeds = (first.parse().unwrap()..end.parse().unwrap()).chain([ADJACENT_BRANCH_POINTS_SEED]);
+    let seeds = seeds.chain(OUTDATED_MANIFEST_SEEDS);
     stream::iter(seeds).for_each_concurrent(12, run_seed).await;
 }

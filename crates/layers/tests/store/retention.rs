@@ -215,3 +215,47 @@ async fn split_shards_share_layers_until_neither_needs_them() {
     }
     wait_until_garbage_is_deleted(&bucket, &[&even, &odd]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verification_ignores_shared_runs_that_a_sibling_deletes_during_it() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let nodes = [1, 1].map(|generation| bucket.start_node(generation, create_small_options()));
+    write_updates(&[&nodes[0].open_root()], &mut log, 3000).await;
+    let [even, odd] = [0, 1].map(|index| {
+        nodes[usize::from(index)].open_shard(0, ShardId { index, count: 2 }, START_LSN, None)
+    });
+    write_updates(&[&even, &odd], &mut log, 10_000).await;
+    let connection = &nodes[0].connection;
+    connection.faults.lock().paused_prefix = Some("GET manifests/");
+    let mut verification = Box::pin(even.verify_runs());
+    // The pass has taken its manifest, and continues only when it is polled again.
+    assert!(futures::poll!(&mut verification).is_pending());
+    connection.faults.lock().paused_prefix = None;
+    for shard in [&even, &odd] {
+        shard.collect_garbage(log.get_end_lsn(), &[]).await.unwrap();
+    }
+    wait_until("the runs of the unsplit shard are deleted", async || {
+        let layers = bucket.create_client().list_objects("layers").await.unwrap();
+        !layers.iter().any(|object| object.key.contains("/0of1-"))
+    })
+    .await;
+    assert_eq!(verification.await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_that_first_flushes_after_its_split_is_fenced() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let unsplit = node.open_root();
+    let even = node.open_shard(0, ShardId { index: 0, count: 2 }, START_LSN, None);
+    even.get_checkpoint().await.unwrap();
+    write_updates(&[&unsplit, &even], &mut log, 100).await;
+    let mut random = StdRng::seed_from_u64(0);
+    wait_until("the unsplit shard is fenced", async || {
+        log.push_deltas(&mut random, [0]);
+        let ingest_result = log.ingest_records(&unsplit, 20).await;
+        let result = ingest_result.and(unsplit.flush_memtables().await);
+        matches!(result, Err(Error::Fenced { .. }))
+    })
+    .await;
+}
