@@ -20,9 +20,11 @@ mod saved_state;
 mod saved_store;
 mod spill;
 mod staging;
+mod state_verification;
 mod warmup;
 mod working_set;
 
+pub use state_verification::verify_saved_state;
 pub use working_set::PreloadMode;
 
 use bytes::Bytes;

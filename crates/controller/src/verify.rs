@@ -46,8 +46,8 @@ pub async fn verify_by_name(
             verify_unless_purged(controller, &tenant, branch).await?,
         ))
     });
-    for result in results.await {
-        let (branch, report) = result?;
+    let results: Vec<Result<_>> = results.await;
+    for (branch, report) in results.iter().flatten() {
         verification.branch_count += 1;
         verification.object_count += report.object_count;
         verification.byte_count += report.byte_count;
@@ -55,6 +55,14 @@ pub async fn verify_by_name(
         verification
             .problems
             .extend(problems.map(|problem| format!("branch {}: {problem}", branch.name)));
+    }
+    // An error must not hide the problems, of which it may be the effect.
+    match results.into_iter().find_map(Result::err) {
+        Some(error) if verification.problems.is_empty() => return Err(error),
+        Some(error) => verification
+            .problems
+            .push(format!("the check is incomplete: {error}")),
+        None => {}
     }
     metrics::counter!("bunting_controller_verification_problems_total")
         .increment(verification.problems.len() as u64);
@@ -105,14 +113,17 @@ async fn verify_branch(
     tenant: &Arc<TenantRecord>,
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
-    let (mut report, shard_reports) = futures::try_join!(
+    let saved_state =
+        compute_storage::verify_saved_state(&controller.node.objects, tenant.get_key(branch));
+    let (mut report, state_report, shard_reports) = futures::try_join!(
         verify_archive(controller, tenant, branch),
+        async { Ok(saved_state.await?) },
         verify_shards(controller, tenant.clone(), branch.id)
     )?;
-    for layers in shard_reports.into_values() {
-        report.object_count += layers.object_count;
-        report.byte_count += layers.byte_count;
-        report.problems.extend(layers.problems);
+    for part in shard_reports.into_values().chain([state_report]) {
+        report.object_count += part.object_count;
+        report.byte_count += part.byte_count;
+        report.problems.extend(part.problems);
     }
     Ok(report)
 }
@@ -177,31 +188,30 @@ async fn verify_remaining_shards(
     outcome
 }
 
-/// Cleanup may delete objects during the check, so a problem counts only if the horizon stood still.
+/// Cleanup may delete objects during the check, so a problem counts only above the new horizon.
 async fn verify_archive(
     controller: &Controller,
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
     let archive = Archive::new(controller.node.objects.clone(), tenant.get_key(branch));
-    let end = logs::get_archived_position(controller, tenant, branch)
-        .await?
-        .lsn;
-    let mut start = branch.horizon.cut.lsn;
-    loop {
-        let report = archive.verify_range(start..end.max(start)).await?;
-        if !report.problems.is_empty() {
-            let current = controller.get_current_tenant(&tenant.name).await?;
-            let horizon = current.get_branch(branch.id)?.horizon.cut.lsn;
-            if horizon > start {
-                start = horizon;
-                continue;
-            }
-        }
-        return Ok(VerifyReport {
-            object_count: report.object_count,
-            byte_count: report.byte_count,
-            problems: report.problems,
-        });
+    let start = branch.horizon.cut.lsn;
+    // Without a quorum, the archived position is by definition the first gap.
+    let end = if logs::is_quorum_destroyed(controller, branch) {
+        archive.find_last_end(start).await?
+    } else {
+        let archived = logs::get_archived_position(controller, tenant, branch).await?;
+        archived.lsn.max(start)
+    };
+    let mut report = archive.verify_range(start..end).await?;
+    if !report.problems.is_empty() {
+        let current = controller.get_current_tenant(&tenant.name).await?;
+        report.problems =
+            report.list_problems_above(current.get_branch(branch.id)?.horizon.cut.lsn);
     }
+    Ok(VerifyReport {
+        object_count: report.object_count,
+        byte_count: report.byte_count,
+        problems: report.problems,
+    })
 }

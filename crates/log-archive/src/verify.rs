@@ -19,9 +19,31 @@ pub struct VerifyReport {
     pub byte_count: u64,
     /// Each entry names a gap or a damaged object.
     pub problems: Vec<String>,
+    /// Where each entry of `problems` ends.
+    problem_end_lsns: Vec<Lsn>,
+}
+
+impl VerifyReport {
+    /// Omits the problems that end at or below `horizon`, which cleanup may have caused.
+    pub fn list_problems_above(&self, horizon: Lsn) -> Vec<String> {
+        let problems = self.problems.iter().zip(&self.problem_end_lsns);
+        let retained = problems.filter(|(_, end_lsn)| **end_lsn > horizon);
+        retained.map(|(problem, _)| problem.clone()).collect()
+    }
+
+    fn add_problem(&mut self, end_lsn: Lsn, problem: String) {
+        self.problems.push(problem);
+        self.problem_end_lsns.push(end_lsn);
+    }
 }
 
 impl Archive {
+    /// Returns the highest end of an object, also past gaps, or `lsn` if that is higher.
+    pub async fn find_last_end(&self, lsn: Lsn) -> Result<Lsn> {
+        let take_end = |_, object: ArchivedObject| ready(Ok(object.end_lsn));
+        self.list_objects(lsn).try_fold(lsn, take_end).await
+    }
+
     /// Reads and checks every object that overlaps `range`. `Err` means that the store failed.
     pub async fn verify_range(&self, range: Range<Lsn>) -> Result<VerifyReport> {
         let is_within_range =
@@ -48,17 +70,18 @@ impl Archive {
                     coverage.add_object(object);
                 }
                 Err(error @ Error::Store(_)) => return Err(error),
-                Err(error @ Error::Corrupt { .. }) => report.problems.push(error.to_string()),
+                Err(error @ Error::Corrupt { .. }) => {
+                    report.add_problem(object.end_lsn, error.to_string())
+                }
                 Err(Error::Missing { .. }) => {}
             }
         }
-        let describe_gap = |gap: Range<Lsn>| {
+        for gap in coverage.into_gaps(range.end) {
             let (key, start, end) = (self.key, gap.start, gap.end);
-            format!("the log archive of branch {key} has a gap from {start} to {end}")
-        };
-        report
-            .problems
-            .extend(coverage.into_gaps(range.end).map(describe_gap));
+            let problem =
+                format!("the log archive of branch {key} has a gap from {start} to {end}");
+            report.add_problem(end, problem);
+        }
         Ok(report)
     }
 }

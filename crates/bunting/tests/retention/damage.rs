@@ -7,7 +7,7 @@ use test_cluster::{TestCluster, get_current_time, try_connect, wait_until};
 
 use crate::support::*;
 
-fn flip_bit(cluster: &TestCluster, key: &str) {
+pub fn flip_bit(cluster: &TestCluster, key: &str) {
     let path = cluster.get_object_path(key);
     let mut bytes = std::fs::read(&path).unwrap();
     let index = bytes.len() / 2;
@@ -16,7 +16,7 @@ fn flip_bit(cluster: &TestCluster, key: &str) {
 }
 
 /// Returns everything that `bunting verify` printed.
-async fn expect_problems(cluster: &TestCluster) -> String {
+pub async fn expect_problems(cluster: &TestCluster) -> String {
     let failure = cluster.expect_failure(&["verify", "ledger"]).await;
     assert_eq!(failure.exit_code, Some(1));
     format!("{}{}", failure.error, failure.stderr)
