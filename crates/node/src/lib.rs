@@ -8,7 +8,10 @@ mod reachability;
 mod recent_tenants;
 mod record;
 mod resident_memory;
+mod store_claim;
+mod store_clock;
 mod store_identity;
+mod store_probe;
 mod telemetry;
 mod threads;
 mod tls;
@@ -67,6 +70,8 @@ pub struct Node {
     /// Cancelled on SIGTERM or SIGINT.
     pub shutdown: CancellationToken,
     store_id: tokio::sync::watch::Receiver<Option<StoreId>>,
+    store_location: String,
+    store_clock: store_clock::StoreClock,
     load: Arc<AtomicU64>,
     condition: Arc<Mutex<Condition>>,
     /// By name, the `Condition::recent_tenants` of the nodes that `watch_reachability` pings.
@@ -93,14 +98,22 @@ impl Node {
             None => listener.local_addr()?.to_string(),
         };
         let client = rpc::Client::new(credentials.clone());
+        let store_location = store_identity::format_location(&options.object_store);
+        let prober = store_probe::StoreProber {
+            objects: ObjectClient::new(&options.object_store)?,
+            location: store_location.clone(),
+            client: client.clone(),
+            own_address: address.clone(),
+        };
+        let claim = store_claim::StoreClaim::from_secret(options.cluster_secret.expose_value());
         let (objects, store_id) =
-            store_identity::connect_store(&options.object_store, role, &data_directory)?;
+            store_identity::connect_store(prober, claim, role, &data_directory)?;
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let condition = Condition {
             machine: options.machine.unwrap_or_else(|| host.to_owned()),
             ..Condition::default()
         };
-        Ok(Self {
+        let node = Self {
             role,
             address: NodeAddress {
                 name: options.name,
@@ -115,13 +128,19 @@ impl Node {
             objects,
             shutdown: watch_signals()?,
             store_id,
+            store_location,
+            store_clock: Arc::default(),
             load: Arc::default(),
             peer_tenants: Arc::default(),
             condition: Arc::new(Mutex::new(condition)),
             listener: Arc::new(Mutex::new(Some(listener))),
             telemetry: telemetry::Telemetry::start(role, options.metrics_listen)?,
             _lock_file: Arc::new(lock_file),
-        })
+        };
+        if role == Role::Controller {
+            tasks::spawn_critical_loop("the store's clock", node.clone().watch_store_clock());
+        }
+        Ok(node)
     }
 
     /// Returns `None` until the object store is verified.
@@ -183,6 +202,7 @@ impl Node {
             self.telemetry.clone(),
             |telemetry, _: ReadMetrics| async move { Ok(telemetry.render_metrics()) },
         );
+        let router = store_probe::add_probe_routes(router, self);
         tasks::spawn_critical_loop(
             "the RPC listener",
             router.serve_connections(listener, self.credentials.clone()),

@@ -2,10 +2,15 @@
 //!
 //! A log node with a mistyped bucket or endpoint would archive there, and then trim its journal.
 //! The first controller therefore writes a random ID to every partition. A node remembers that ID
-//! with the flags that reached it, and under other flags sends no request until it has found it again.
+//! with the flags that reached it, and under other flags sends no request until it has found it again,
+//! and a peer has confirmed that the store is no copy. A node without an ID relies on the claims.
 
-use crate::Role;
-use anyhow::{Context, ensure};
+use crate::{
+    Role,
+    store_claim::StoreClaim,
+    store_probe::{Evidence, StoreProber},
+};
+use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use object_client::{ObjectClient, ObjectStoreOptions};
 use serde::{Deserialize, Serialize};
@@ -13,7 +18,10 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use types::envelope::Format;
 
 const PREFIX: &str = "identity";
@@ -29,6 +37,7 @@ const FILE_FORMAT: Format = Format {
     version: 1,
 };
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const BACKGROUND_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,22 +50,15 @@ struct VerifiedStore {
 }
 
 struct Verification {
-    objects: ObjectClient,
+    prober: StoreProber,
+    claim: StoreClaim,
     role: Role,
     expected: Option<StoreId>,
-    location: String,
     path: PathBuf,
 }
 
-/// Returns a client whose requests wait until the store is verified, and the store's ID from then
-/// on. The process exits if the store is another cluster's.
-pub fn connect_store(
-    options: &ObjectStoreOptions,
-    role: Role,
-    data_directory: &Path,
-) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>)> {
-    let objects = ObjectClient::new(options)?;
-    let location = format!(
+pub fn format_location(options: &ObjectStoreOptions) -> String {
+    format!(
         "bucket {:?} at {}{}",
         options.bucket,
         options.endpoints.join(","),
@@ -65,7 +67,17 @@ pub fn connect_store(
         } else {
             ""
         }
-    );
+    )
+}
+
+/// Returns a client whose requests wait until the store is verified, and the store's ID from then
+/// on. The process exits if the store is another cluster's, or a copy that its peers do not use.
+pub fn connect_store(
+    prober: StoreProber,
+    claim: StoreClaim,
+    role: Role,
+    data_directory: &Path,
+) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>)> {
     let path = data_directory.join(FILE_NAME);
     let stored: Option<VerifiedStore> = match std::fs::read(&path) {
         // A crash can tear the file. The node then verifies the store as at its first start.
@@ -74,62 +86,113 @@ pub fn connect_store(
         Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
     };
     let expected = stored.as_ref().map(|stored| stored.id);
-    if stored.is_some_and(|stored| stored.location == location) {
+    let objects = prober.objects.clone();
+    if stored.is_some_and(|stored| stored.location == prober.location) {
+        tasks::spawn_critical_task("the store claim", async move {
+            while claim.write_claim(&prober.objects).await.is_err() {
+                sleep(BACKGROUND_RETRY_DELAY).await;
+            }
+        });
         return Ok((objects, watch::channel(expected).1));
     }
     let (gated_objects, gate) = objects.with_gate();
     let (id_sender, id_receiver) = watch::channel(None);
     let verification = Verification {
-        objects,
+        prober,
+        claim,
         role,
         expected,
-        location,
         path,
     };
     tasks::spawn_critical_task("store verification", async move {
-        match verification.wait_for_identity().await {
-            Ok(id) => {
-                id_sender.send_replace(Some(id));
-                gate.send_replace(true);
-            }
-            Err(error) => {
-                tracing::error!(
-                    "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
-                    verification.location,
-                    verification.path.display()
-                );
-                std::process::exit(1);
-            }
+        let open_gate = |id| {
+            id_sender.send_replace(Some(id));
+            gate.send_replace(true);
+        };
+        if let Err(error) = verification.verify_store(open_gate).await {
+            tracing::error!(
+                "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
+                verification.prober.location,
+                verification.path.display()
+            );
+            std::process::exit(1);
         }
     });
     Ok((gated_objects, id_receiver))
 }
 
+enum Decision {
+    Wait(&'static str),
+    Accept { id: StoreId, is_confirmed: bool },
+}
+
 impl Verification {
-    async fn wait_for_identity(&self) -> anyhow::Result<StoreId> {
+    async fn verify_store(&self, open_gate: impl FnOnce(StoreId)) -> anyhow::Result<()> {
         let mut warned_at = Instant::now();
-        let id = loop {
-            let reason =
-                match read_identity(&self.objects, self.expected, self.role == Role::Controller)
-                    .await
-                {
-                    Ok(Some(id)) => break id,
-                    Ok(None) => "no controller has started on it".to_owned(),
-                    Err(error) if error.is::<object_client::Error>() => error.to_string(),
-                    Err(error) => return Err(error),
-                };
+        let (id, mut is_confirmed) = loop {
+            let reason = match self.examine_store().await {
+                Ok(Decision::Accept { id, is_confirmed }) => break (id, is_confirmed),
+                Ok(Decision::Wait(reason)) => reason.to_owned(),
+                Err(error) if error.is::<object_client::Error>() => error.to_string(),
+                Err(error) => return Err(error),
+            };
             if warned_at.elapsed() > WARNING_INTERVAL {
                 warned_at = Instant::now();
-                tracing::warn!("waiting for {}: {reason}", self.location);
+                tracing::warn!("waiting for {}: {reason}", self.prober.location);
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            sleep(RETRY_DELAY).await;
         };
-        let location = self.location.clone();
+        // A restart repeats the comparison for a new location that no peer has confirmed.
+        if is_confirmed || self.expected.is_none() {
+            self.remember_store(id).await;
+        }
+        open_gate(id);
+        while !is_confirmed {
+            sleep(BACKGROUND_RETRY_DELAY).await;
+            is_confirmed = self.compare_with_peers().await? == Evidence::SameStore;
+            if is_confirmed && self.expected.is_some() {
+                self.remember_store(id).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn examine_store(&self) -> anyhow::Result<Decision> {
+        let (objects, is_controller) = (&self.prober.objects, self.role == Role::Controller);
+        // After a change of the secret, a node that remembers the ID adds the new claim.
+        if self.expected.is_none() && self.claim.is_store_foreign(objects).await? {
+            return Ok(Decision::Wait(
+                "it belongs to a cluster with another secret. If that cluster no longer exists, \
+                 delete the objects under claims/",
+            ));
+        }
+        let Some(id) = read_identity(objects, self.expected, is_controller).await? else {
+            return Ok(Decision::Wait("no controller has started on it"));
+        };
+        let is_confirmed = match self.compare_with_peers().await? {
+            Evidence::SameStore => true,
+            Evidence::Unsupported => false,
+            // Some node must be the first in a new cluster, and in one that moves to a copy.
+            Evidence::NoPeer if is_controller || self.expected.is_none() => false,
+            _ => return Ok(Decision::Wait("no other node confirms that it uses it")),
+        };
+        self.claim.write_claim(objects).await?;
+        Ok(Decision::Accept { id, is_confirmed })
+    }
+
+    async fn compare_with_peers(&self) -> anyhow::Result<Evidence> {
+        match self.prober.compare_with_peers().await {
+            Evidence::OtherStore(peer) => bail!("{peer}, and one is a copy of the other"),
+            evidence => Ok(evidence),
+        }
+    }
+
+    async fn remember_store(&self, id: StoreId) {
+        let location = self.prober.location.clone();
         let bytes = FILE_FORMAT.encode(&VerifiedStore { id, location });
         if let Err(error) = tokio::fs::write(&self.path, bytes).await {
             tracing::warn!(%error, "cannot write {}", self.path.display());
         }
-        Ok(id)
     }
 }
 

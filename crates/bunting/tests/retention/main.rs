@@ -16,3 +16,5 @@ mod races;
 mod settings;
 mod space;
 mod support;
+mod verification;
+mod wrong_store;

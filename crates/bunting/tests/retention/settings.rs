@@ -11,7 +11,7 @@ use tokio::{
 use crate::support::configure_cleanup;
 
 /// Returns the command of a node of `cluster` that the launcher does not start.
-fn build_node_command(cluster: &TestCluster, role: &str, name: &str) -> Command {
+pub fn build_node_command(cluster: &TestCluster, role: &str, name: &str) -> Command {
     let text = std::fs::read(cluster.get_data_directory().join("cluster.json")).unwrap();
     let configuration: serde_json::Value = serde_json::from_slice(&text).unwrap();
     let store = &configuration["object_store"];
@@ -39,7 +39,7 @@ fn build_node_command(cluster: &TestCluster, role: &str, name: &str) -> Command 
     command
 }
 
-async fn expect_exit(command: &mut Command, expected: &str) {
+pub async fn expect_exit(command: &mut Command, expected: &str) {
     let output = timeout(WAIT_TIMEOUT, command.output())
         .await
         .unwrap()
@@ -52,7 +52,7 @@ async fn expect_exit(command: &mut Command, expected: &str) {
 }
 
 /// Returns an instant at which the table `items` had one row. It is dropped afterwards.
-async fn write_history(branch: &Branch) -> jiff::Timestamp {
+pub async fn write_history(branch: &Branch) -> jiff::Timestamp {
     let client = branch.wait_for_connection().await;
     client
         .batch_execute("CREATE TABLE items AS SELECT 1")
@@ -247,4 +247,23 @@ async fn node_refuses_another_store_and_another_programs_directory() {
         expect_exit(&mut command, "that no node created").await;
     }
     assert!(directory.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_cluster_record_pauses_cleanup_until_the_window_is_set() {
+    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    cluster.run_command(&["retention", "set", "30d"]).await;
+    cluster.create_tenant("shop").await;
+    cluster.kill_node("controller-1");
+    let objects = cluster.connect_object_store();
+    objects.delete_object("catalog/cluster").await.unwrap();
+    cluster.start_all_nodes().await;
+    let get_kept_window = async || {
+        let record = catalog::Catalog::new(&objects).get_cluster().await.unwrap();
+        let in_two_days = types::Timestamp::now() + Duration::from_secs(48 * 3600);
+        record.retention.get_kept_window(in_two_days)
+    };
+    assert_eq!(get_kept_window().await, Duration::MAX);
+    cluster.run_command(&["retention", "set", "30d"]).await;
+    assert_eq!(get_kept_window().await, Duration::from_secs(30 * 24 * 3600));
 }
