@@ -66,7 +66,11 @@ impl Catalog {
 
     async fn read_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {
         let Some(object) = self.objects.get_object(KEY).await? else {
-            return Ok(Default::default());
+            let mut record = ClusterRecord::default();
+            if !self.list_stored_tenants().await?.is_empty() {
+                record.retention = RetentionRecord::LOST;
+            }
+            return Ok((record, None));
         };
         let record = FORMAT
             .decode_or_migrate::<version_1::ClusterRecord, _>(&object.bytes)

@@ -52,6 +52,16 @@ impl RetentionRecord {
         grace: None,
     };
 
+    /// Replaces a missing record. A request may have set the window, so no flag makes it known. The
+    /// expired grace period tells it from `UNKNOWN` in the stored format.
+    pub const LOST: Self = Self {
+        grace: Some(Grace {
+            window: Duration::ZERO,
+            ends_at: Timestamp(0),
+        }),
+        ..Self::UNKNOWN
+    };
+
     pub fn is_known(&self) -> bool {
         self.source != Source::Unknown
     }
@@ -59,7 +69,8 @@ impl RetentionRecord {
     /// Applies the `--retention` of a starting controller. `is_unchanged` attests that the cluster
     /// has never run with another value.
     pub fn apply_flag(&mut self, flag: Option<Duration>, is_unchanged: bool) {
-        if self.source == Source::None || (!self.is_known() && is_unchanged) {
+        let is_lost = self.grace == Self::LOST.grace;
+        if self.source == Source::None || (!self.is_known() && is_unchanged && !is_lost) {
             self.window = flag.unwrap_or(DEFAULT_WINDOW);
             self.source = Source::Flag;
         } else if self.source != Source::Request {
