@@ -91,6 +91,7 @@ pub async fn set_draining(
     controller: &Controller,
     name: &str,
     is_draining: bool,
+    cluster_version: Option<u64>,
 ) -> Result<api::Node> {
     let check = |topology: Topology| {
         let node = find_node(&topology, name)?;
@@ -101,7 +102,7 @@ pub async fn set_draining(
         }
     };
     check_topology(controller, check).await?;
-    store_draining(controller, name, is_draining).await?;
+    store_draining(controller, name, is_draining, cluster_version).await?;
     let topology = controller.get_topology();
     Ok(describe_node(
         controller,
@@ -162,7 +163,11 @@ pub async fn check_topology<T>(
 
 /// Forgets a stopped node and declares its disk destroyed. Whatever it still held is repaired
 /// from the other nodes, which are then trusted even if they have restarted.
-pub async fn remove_node(controller: &Controller, name: &str) -> Result<api::Node> {
+pub async fn remove_node(
+    controller: &Controller,
+    name: &str,
+    cluster_version: Option<u64>,
+) -> Result<api::Node> {
     let topology = controller.get_topology();
     let node = find_node(&topology, name)?;
     // A node with a wrong clock or a stalled disk is down, but still runs.
@@ -172,23 +177,31 @@ pub async fn remove_node(controller: &Controller, name: &str) -> Result<api::Nod
         )));
     }
     check_remaining_nodes(&topology, node)?;
-    if let Some(disk) = node.record.disk {
-        controller
-            .update_cluster(|cluster| cluster.destroyed_disks.extend([disk]))
-            .await?;
-    }
+    let update = controller.update_expected_cluster(cluster_version, |cluster| {
+        cluster.destroyed_disks.extend(node.record.disk);
+        cluster.version += 1;
+    });
+    let is_draining = update.await?.draining_nodes.contains(name);
     controller.node.directory.remove_record(name).await?;
-    store_draining(controller, name, false).await?;
+    if is_draining {
+        store_draining(controller, name, false, None).await?;
+    }
     Ok(describe_node(controller, &topology, node))
 }
 
-async fn store_draining(controller: &Controller, name: &str, is_draining: bool) -> Result<()> {
+async fn store_draining(
+    controller: &Controller,
+    name: &str,
+    is_draining: bool,
+    cluster_version: Option<u64>,
+) -> Result<()> {
     let (topology, outcome) = (controller.get_topology(), parking_lot::Mutex::new(Ok(())));
-    let update = controller.update_cluster(|cluster| {
+    let update = controller.update_expected_cluster(cluster_version, |cluster| {
         if is_draining {
             *outcome.lock() = add_draining_node(cluster, topology.clone(), name);
         } else {
             cluster.draining_nodes.remove(name);
+            cluster.version += 1;
         }
     });
     update.await?;

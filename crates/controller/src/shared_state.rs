@@ -74,24 +74,29 @@ impl Controller {
         }
     }
 
-    /// Refuses to change a record whose version is not `expected_version`. Otherwise the version
-    /// advances even if `change` does nothing, so that no earlier request can still be applied.
+    /// Refuses to change a record whose version is not `expected_version`. `change` can advance the
+    /// version, so that it overrides a delayed request even if the record has its value already.
     pub async fn update_expected_cluster(
         &self,
         expected_version: Option<u64>,
         change: impl Fn(&mut ClusterRecord),
     ) -> Result<ClusterRecord> {
-        let is_outdated = AtomicBool::new(false);
+        let (was_expected, is_outdated) = (AtomicBool::new(false), AtomicBool::new(false));
         let update = self.catalog.update_cluster(|cluster| {
             let mut changed = cluster.clone();
             change(&mut changed);
-            let (is_unchanged, version) = (changed == *cluster, cluster.version);
+            let version = cluster.version;
+            let is_unchanged = *cluster
+                == ClusterRecord {
+                    version,
+                    ..changed.clone()
+                };
             let is_expected = expected_version.is_none_or(|expected| expected == version);
             // An unconfirmed write of this call may have advanced the version.
-            is_outdated.store(!is_expected && !is_unchanged, Ordering::Relaxed);
+            let is_applied = was_expected.fetch_or(is_expected, Ordering::Relaxed) && is_unchanged;
+            is_outdated.store(!is_expected && !is_applied, Ordering::Relaxed);
             if is_expected {
                 *cluster = changed;
-                cluster.version += u64::from(is_unchanged);
             }
         });
         let cluster = update.await?;

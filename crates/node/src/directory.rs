@@ -107,6 +107,18 @@ impl NodeDirectory {
         *refreshed_at = Some(Instant::now());
     }
 
+    /// Stores `record` unless a node of its name is registered.
+    pub async fn create_record(&self, record: &NodeRecord) -> object_client::Result<()> {
+        let (key, bytes) = (
+            format!("{PREFIX}{}", record.node.name),
+            FORMAT.encode(record),
+        );
+        self.objects
+            .compare_and_swap(&key, None, bytes.into())
+            .await
+            .map(drop)
+    }
+
     /// Removes the record of a node that is gone for good.
     pub async fn remove_record(&self, name: &str) -> object_client::Result<()> {
         let key = format!("{PREFIX}{name}");

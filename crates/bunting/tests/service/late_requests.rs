@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::Value;
-use test_cluster::{TestCluster, query_i64};
+use test_cluster::{TestCluster, query_i64, wait_until};
 
 use crate::api_proxy::ApiProxy;
 
@@ -81,4 +81,37 @@ async fn relative_time_counts_from_the_start_of_the_command() {
     );
     let copy = test_cluster::Branch::from(copy).connect_client().await;
     assert_eq!(query_i64(&copy, "SELECT count(*) FROM orders").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_drain_or_removal_leaves_a_running_node_in_service() {
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
+    let cluster = builder.start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let undrain = cluster.run_command(&["node", "undrain", "compute-2"]);
+    proxy
+        .run_with_late_attempt(&cluster, "node drain compute-2", undrain)
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    cluster
+        .run_command(&["compute", "move", "shop", "main", "--to", "compute-2"])
+        .await;
+    let sql = "CREATE UNLOGGED TABLE carts AS SELECT 1";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+
+    // This is the last step of the removal of a previous node of that name.
+    let (objects, key) = (cluster.connect_object_store(), "nodes/compute-2");
+    objects.delete_object(key).await.unwrap();
+    let is_registered = async || objects.get_object(key).await.unwrap().is_some();
+    wait_until("the node's record is restored", is_registered).await;
+    let state = cluster
+        .run_command(&["compute", "restart", "shop", "main"])
+        .await;
+    assert_eq!(state["compute"]["host"], "compute-2");
+    let client = main.connect_client().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM carts").await, 1);
 }

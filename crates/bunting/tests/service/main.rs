@@ -1,6 +1,7 @@
 //! The service as customers and operators use it: the cut rule, refusals, the API and access.
 
 mod access;
+mod access_limits;
 mod api_proxy;
 mod branch_access;
 mod certificates;

@@ -1,6 +1,7 @@
 //! Failure detection by pings, and a clock that no single wrong clock can advance.
 
 mod diagnosis;
+mod lost_records;
 
 use crate::{Controller, cleanup_clock::CleanupClock};
 use control_protocol::{
@@ -121,6 +122,7 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
     loop {
         controller.node.directory.refresh_records().await;
         update_observations(&controller);
+        lost_records::restore_lost_records(&controller).await;
         controller.health.get_trusted_time();
         let metrics = controller.get_topology().format_metrics();
         controller.node.set_transient_metrics(metrics);
@@ -130,9 +132,16 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
 
 /// Makes the topology match the last listing of the nodes.
 pub fn update_observations(controller: &Arc<Controller>) {
+    let cluster = controller.cluster.lock().clone();
     let nodes = &mut controller.health.nodes.lock().0;
     let records = controller.node.directory.get_known_nodes();
-    nodes.retain(|_, node| records.iter().any(|record| record.node == node.record.node));
+    nodes.retain(|_, node| {
+        if lost_records::is_unlisted(&records, &node.record) {
+            return node.answered_ping_count > 0
+                && !lost_records::has_destroyed_disk(&cluster, &node.record);
+        }
+        records.iter().any(|record| record.node == node.record.node)
+    });
     for record in records {
         nodes.entry(record.node.name.clone()).or_insert_with(|| {
             tasks::spawn_critical_task(

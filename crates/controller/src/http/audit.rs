@@ -33,11 +33,14 @@ const READ_ONLY_ROUTES: [&str; 2] = ["/{tenant}/diff", "/{tenant}/verify"];
 /// These run beside the upload of their record. Their only change is a catalog update, which calls
 /// [`wait_for_audit_record`].
 const OVERLAPPED_ROUTES: [&str; 2] = ["/{tenant}/restores", "/{tenant}/branches"];
-/// These must work during an outage of the object store, so they do not wait for their record.
+/// These must work during an outage of the object store, so they wait only briefly for their
+/// record, which is then stored once the outage ends.
 const UNBLOCKED_ROUTES: [&str; 2] = [
     "/{tenant}/branches/{branch}/compute/restart",
     "/{tenant}/branches/{branch}/compute/suspend",
 ];
+const UNBLOCKED_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+const OUTCOME_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 type UploadResult = std::result::Result<(), catalog::Error>;
 
@@ -135,7 +138,10 @@ pub async fn run_audited(
     };
     let upload = store_record(&record).boxed().shared();
     tokio::spawn(upload.clone());
-    if !OVERLAPPED_ROUTES.contains(&route) && !UNBLOCKED_ROUTES.contains(&route) {
+    let is_unblocked = UNBLOCKED_ROUTES.contains(&route);
+    if is_unblocked {
+        let _ = tokio::time::timeout(UNBLOCKED_WAIT_TIMEOUT, upload.clone()).await;
+    } else if !OVERLAPPED_ROUTES.contains(&route) {
         upload.clone().await?;
     }
     let response = UPLOAD
@@ -145,10 +151,15 @@ pub async fn run_audited(
         )
         .await;
     record.status = Some(response.status().as_u16());
-    let store_outcome = store_record(&record);
+    let is_retried = is_unblocked && !response.status().is_client_error();
     tokio::spawn(async move {
-        if let Err(error) = upload.then(|_| store_outcome).await {
+        let is_missing = upload.await.is_err();
+        while let Err(error) = store_record(&record).await {
             tracing::info!(record.request, record.token_id, record.status, %error, "cannot store a request's outcome");
+            if !(is_missing && is_retried) {
+                break;
+            }
+            tokio::time::sleep(OUTCOME_RETRY_DELAY).await;
         }
     });
     Ok(response)

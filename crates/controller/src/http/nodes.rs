@@ -3,6 +3,7 @@
 use super::{
     Routes, State,
     extract::{NodePath, Operator},
+    preconditions::PreconditionHeaders,
 };
 use crate::{nodes, repair, repair_status};
 use axum::Json;
@@ -35,25 +36,39 @@ async fn get_node_metrics(controller: State, path: NodePath) -> Result<Json<api:
 }
 
 /// Start moving all work off a node
-#[utoipa::path(put, path = "/v1/nodes/{node}/drain", params(NodePath), responses((status = OK, body = api::Node)))]
-async fn drain_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
-    nodes::set_draining(&controller, &path.node, true)
+#[utoipa::path(put, path = "/v1/nodes/{node}/drain", params(NodePath, api::Preconditions), responses((status = OK, body = api::Node)))]
+async fn drain_node(
+    controller: State,
+    path: NodePath,
+    headers: PreconditionHeaders,
+) -> Result<Json<api::Node>> {
+    nodes::set_draining(&controller, &path.node, true, headers.cluster_version)
         .await
         .map(Json)
 }
 
 /// Let a drained node take work again
-#[utoipa::path(delete, path = "/v1/nodes/{node}/drain", params(NodePath), responses((status = OK, body = api::Node)))]
-async fn undrain_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
-    nodes::set_draining(&controller, &path.node, false)
+#[utoipa::path(delete, path = "/v1/nodes/{node}/drain", params(NodePath, api::Preconditions), responses((status = OK, body = api::Node)))]
+async fn undrain_node(
+    controller: State,
+    path: NodePath,
+    headers: PreconditionHeaders,
+) -> Result<Json<api::Node>> {
+    nodes::set_draining(&controller, &path.node, false, headers.cluster_version)
         .await
         .map(Json)
 }
 
 /// Forget a stopped node, and declare its disk destroyed
-#[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath), responses((status = OK, body = api::Node)))]
-async fn remove_node(controller: State, path: NodePath) -> Result<Json<api::Node>> {
-    nodes::remove_node(&controller, &path.node).await.map(Json)
+#[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath, api::Preconditions), responses((status = OK, body = api::Node)))]
+async fn remove_node(
+    controller: State,
+    path: NodePath,
+    headers: PreconditionHeaders,
+) -> Result<Json<api::Node>> {
+    nodes::remove_node(&controller, &path.node, headers.cluster_version)
+        .await
+        .map(Json)
 }
 
 /// Spread logs, page shards and suspended computes evenly over the nodes

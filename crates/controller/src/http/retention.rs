@@ -49,6 +49,7 @@ async fn set_retention(
     let update = controller.update_expected_cluster(preconditions.cluster_version, |cluster| {
         let now = clock.get_current_time(controller.as_ref());
         cluster.retention.set_window(requested.0, body.confirm, now);
+        cluster.version += 1;
     });
     let record = update.await?.retention;
     if record.window != requested.0 {

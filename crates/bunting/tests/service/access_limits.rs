@@ -1,0 +1,77 @@
+//! Audit records and tokens during an outage of the object store, and secrets in copies.
+
+use test_cluster::{TestCluster, query_i64, wait_until};
+
+use crate::{access::build_request, rest_api::send_request};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_during_an_outage_is_audited_after_it() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    cluster
+        .inject_faults(&["--outage", "--prefix", "audit/"])
+        .await;
+    cluster
+        .run_command(&["compute", "restart", "shop", "main"])
+        .await;
+    let is_failure = |line: &str| line.contains("cannot store") && line.contains("compute/restart");
+    wait_until("the record's uploads have failed", async || {
+        cluster.read_log("controller-1").lines().any(is_failure)
+    })
+    .await;
+    cluster.clear_faults().await;
+    wait_until("the audit log has the restart", async || {
+        let log = cluster.run_command(&["tenant", "audit", "shop"]).await;
+        log.to_string().contains("compute/restart")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a tenant's token needs the catalog")]
+async fn tenant_token_reads_a_url_during_an_outage() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    let token = cluster
+        .run_command(&["tenant", "create-token", "shop"])
+        .await;
+    cluster.inject_faults(&["--outage"]).await;
+    // A cached record confirms a token for one second.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let path = "/v1/tenants/shop/branches/main/url";
+    let (status, _) = send_request(build_request(
+        &cluster,
+        "GET",
+        path,
+        token["token"].as_str(),
+    ))
+    .await;
+    assert_eq!(
+        status, 200,
+        "known issue: a tenant's token needs the catalog"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a copy reveals the verifiers of its source's roles")]
+async fn owner_of_a_copy_reads_no_verifier_of_its_source() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE ROLE clerk LOGIN PASSWORD 'secret'";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let client = cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
+    let sql = "GRANT pg_read_all_data TO owner; SELECT count(rolpassword) FROM pg_authid";
+    assert_eq!(
+        query_i64(&client, sql).await,
+        0,
+        "known issue: a copy reveals the verifiers of its source's roles"
+    );
+}
