@@ -4,7 +4,6 @@ use crate::{Controller, service_sessions::ServiceDatabase};
 use api::{ErrorCode, UndoMode, UndoResult};
 use catalog::{Authority, TenantRecord};
 use control_protocol::{
-    ClusterView,
     error::{Error, Result},
     logs,
 };
@@ -15,7 +14,7 @@ use pg_diff::{
     undo::{Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
 use rpc::ingress::ServiceSetup;
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::history::WriteCounts;
@@ -27,8 +26,6 @@ const STEP_COUNT_MAX: usize = 100;
 const IDLE_SNAPSHOT_COUNT_MAX: usize = 4;
 /// In a period that exceeds a limit, an unselected table with this many operations is only counted.
 const BUSY_OPERATION_COUNT: u64 = 1000;
-/// Exceeds the time in which the retention window advances before a query's start is checked.
-const WINDOW_MARGIN: Duration = Duration::from_millis(500);
 /// Belongs to the superuser, so it exists at every LSN.
 const MAINTENANCE_DATABASE: &str = "postgres";
 
@@ -116,21 +113,11 @@ impl Snapshots for SnapshotComputes<'_> {
         open.map_err(|error| error.0).boxed()
     }
 
-    fn resolve_changes(&self, mut query: ChangeQuery) -> BoxFuture<'_, pg_diff::Result<ChangeSet>> {
-        let Undo {
-            controller, tenant, ..
-        } = self.undo;
-        let resolve = async move {
-            if let CommitSelection::Period { since, .. } = &mut query.selection {
-                let now = controller.start_request_clock().await.received_at + WINDOW_MARGIN;
-                *since = controller
-                    .get_retention()
-                    .get_start(tenant, now)
-                    .max(*since);
-            }
-            self.undo.resolve_query(query).await
-        };
-        resolve.map_err(|error| error.0).boxed()
+    fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, pg_diff::Result<ChangeSet>> {
+        self.undo
+            .resolve_query(query)
+            .map_err(|error| error.0)
+            .boxed()
     }
 
     fn resolve_head(&self) -> BoxFuture<'_, pg_diff::Result<Cut>> {

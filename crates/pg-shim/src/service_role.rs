@@ -18,6 +18,9 @@ use std::{
 
 pub const SERVICE_ROLE: &CStr = c"pg_bunting_service";
 
+/// The role may use the connections beyond the tenant's limit, except for this many.
+const SUPERUSER_CONNECTION_COUNT: &CStr = c"3";
+
 /// The utility commands that a function may run in a service session.
 const NESTED_COMMANDS: [&CStr; 2] = [c"SHOW", c"LOCK TABLE"];
 /// The commands that can add a member to a reserved role.
@@ -47,6 +50,17 @@ pub unsafe fn begin_session() {
     IS_SERVICE_SESSION.store(true, Relaxed);
     // SAFETY: as for this function.
     unsafe {
+        // PostgreSQL compares the free connections with this backend's value after the hook.
+        crate::abi::set_config_option(
+            c"superuser_reserved_connections".as_ptr(),
+            SUPERUSER_CONNECTION_COUNT.as_ptr(),
+            crate::abi::PGC_POSTMASTER,
+            crate::abi::PGC_S_CLIENT,
+            crate::abi::GUC_ACTION_SET,
+            true,
+            0,
+            false,
+        );
         crate::settings::ignore_database_settings();
         crate::service_functions::install_hooks();
     }

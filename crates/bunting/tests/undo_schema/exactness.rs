@@ -181,7 +181,14 @@ async fn dropped_values_return_to_their_own_rows() {
 
 #[tokio::test]
 async fn several_undos_add_up() {
+    // Earlier versions wrote no entries for columns, and no marker in the entry for `pg_class`.
+    const USE_EARLIER_FORMAT: Action = Commit(
+        "WITH entries AS (DELETE FROM information_schema.bunting_undo RETURNING *) INSERT INTO information_schema.bunting_undo \
+         SELECT id, commits, table_oid, kind, has_restored_rows, '{}' FROM entries WHERE NOT isempty(commits)",
+    );
     check_scenarios(&[
+        ("earlier-format", &[USERS, KEYLESS, Mistake("DELETE FROM t WHERE id = 1"), Mistake("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"), Undo("1"), USE_EARLIER_FORMAT,
+            Undo("1"), Refuse("0", "irreversible", "earlier Bunting version"), Expect("TABLE t", "2|bob|B 3|cy|C")]),
         ("recreated-column", &[USERS, Mistake("DELETE FROM t WHERE id = 1"), DROP_IBAN, Undo("1"), Undo("0"), ORIGINAL_USERS]),
         ("restored-row", &[USERS, DROP_IBAN, Mistake("DELETE FROM t WHERE id = 1"), Undo("1"), Refuse("0", "irreversible", "cannot be followed")]),
         ("large-objects", &[
@@ -364,6 +371,46 @@ async fn definitions_return_whole_or_are_refused() {
             USERS, Commit("ALTER TABLE t ADD CHECK (id > 0); CREATE TABLE child (name text) INHERITS (t); INSERT INTO child VALUES (5, 'e', 'E')"),
             Mistake("DROP TABLE child"), Undo("0"),
             Commit("ALTER TABLE t DROP name, DROP iban, DROP CONSTRAINT t_id_check; UPDATE child SET id = 0"), Expect("TABLE child", "0|e"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn later_definitions_are_no_conflict() {
+    check_scenarios(&[
+        ("unqualified-function", &[
+            USERS, Commit("CREATE FUNCTION get_minimum() RETURNS int RETURN 0
+                CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 > get_minimum()'; ALTER TABLE t ADD CHECK (is_valid(id))"),
+            Mistake("DROP TABLE t"), Undo("0"), ORIGINAL_USERS,
+        ]),
+        ("orphan", &[
+            USERS, Commit("CREATE TABLE posts AS SELECT 9 AS id; ALTER TABLE posts ADD FOREIGN KEY (id) REFERENCES t NOT VALID"),
+            Mistake("DROP TABLE posts"), Undo("0"), Expect("TABLE posts", "9"),
+        ]),
+        ("referenced-partition", &[
+            PARTITIONS, ORDERS, Mistake("DELETE FROM orders; ALTER TABLE t DETACH PARTITION low; DROP TABLE low"), Undo("0"), Expect("TABLE orders", "7|1"),
+        ]),
+        ("extended-parent", &[
+            PARTITIONS, Mistake("DROP TABLE low"), Commit("ALTER TABLE t ADD days int NOT NULL DEFAULT 30 CHECK (days > 0)\nALTER TABLE t ALTER days SET DEFAULT 7"),
+            Undo("0"), Commit("INSERT INTO low VALUES (3)"), Expect("SELECT id, days FROM low", "1|30 2|30 3|7"),
+        ]),
+        ("later-partition", &[
+            PARTITIONS, Commit("ALTER TABLE t ALTER n SET NOT NULL, ALTER n SET DEFAULT 5"), Mistake("ALTER TABLE t DROP n"),
+            Commit("CREATE TABLE rest PARTITION OF t DEFAULT; INSERT INTO t VALUES (21)"), Undo("0"), Expect("SELECT n FROM t", "1 2 3 5"),
+        ]),
+        ("identity-column", &[
+            USERS, Commit("ALTER TABLE t ADD number int GENERATED ALWAYS AS IDENTITY UNIQUE"), Mistake("ALTER TABLE t DROP number"),
+            Commit("INSERT INTO t VALUES (4), (5)"), Undo("0"), Expect("SELECT id, least(number, 4) FROM t", "1|1 2|2 3|3 4|4 5|4"),
+        ]),
+        ("backfill", &[
+            USERS, Mistake("ALTER TABLE t ADD login text; CREATE TABLE logins (name text); UPDATE t SET iban = '' WHERE id = 1"),
+            Commit("CREATE TABLE other ()"), Mistake("UPDATE t SET login = name, name = NULL; INSERT INTO logins VALUES ('a')"),
+            Undo("0,1"), ORIGINAL_USERS,
+        ]),
+        ("write-before-backfill", &[
+            USERS, Mistake("ALTER TABLE t ADD login text; UPDATE t SET iban = '' WHERE id = 1"),
+            Commit("UPDATE t SET login = 'own' WHERE id = 2"), Mistake("UPDATE t SET login = name WHERE id = 3"),
+            Refuse("0,1", "conflict", "written column login"),
         ]),
     ]).await;
 }

@@ -1,5 +1,6 @@
 //! Definitions that PostgreSQL 15 lacks.
 
+use crate::scenario::{Action, Action::*, list_failures};
 use crate::{definitions::check_reversals, run_mistake, run_undo};
 use test_cluster::{MajorVersion::V18, TestCluster, query_rows};
 
@@ -11,7 +12,7 @@ const SCHEMA: &str = "
     CREATE TABLE sales (number int PRIMARY KEY, id int, during int4range, previous int REFERENCES sales NOT ENFORCED,
         FOREIGN KEY (id, PERIOD during) REFERENCES prices);
     CREATE TABLE totals (amount int, doubled int GENERATED ALWAYS AS (amount * 2));
-    CREATE TABLE refunds (LIKE sales) INHERITS (sales);
+    CREATE TABLE refunds (LIKE sales) INHERITS (sales); CREATE TABLE exchanges (reason text) INHERITS (sales);
     CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY, kind int NOT NULL) PARTITION BY LIST (id);
     CREATE TABLE created PARTITION OF events FOR VALUES IN (1);
     CREATE TABLE attached (id int NOT NULL, kind int NOT NULL); ALTER TABLE events ATTACH PARTITION attached DEFAULT;
@@ -23,7 +24,7 @@ const SCHEMA: &str = "
 const REVERSIBLE: [&str; 8] = [
     "DROP SCHEMA public CASCADE",
     "DROP TABLE sales, attached CASCADE",
-    "DROP TABLE refunds; ALTER TABLE events DETACH PARTITION created",
+    "DROP TABLE refunds, exchanges; ALTER TABLE events DETACH PARTITION created",
     "ALTER TABLE prices DROP amount CASCADE, DROP note",
     "ALTER TABLE prices DROP CONSTRAINT has_note; ALTER TABLE prices RENAME CONSTRAINT has_id TO other",
     "ALTER TABLE events ALTER kind DROP NOT NULL; UPDATE events SET kind = NULL; ALTER DOMAIN code DROP NOT NULL",
@@ -74,4 +75,34 @@ async fn reverses_or_refuses_each_new_kind_of_definition() {
         assert!(diff["schema"].to_string().contains(expected), "{diff}");
     }
     check_reversals(&cluster, &main, &REVERSIBLE.map(|mistake| (mistake, ""))).await;
+}
+
+#[tokio::test]
+async fn restores_inherited_constraints_and_the_tables_of_extensions() {
+    const POSTGIS: &str = "CREATE EXTENSION postgis";
+    const CHANGE_SYSTEMS: Action = Commit(
+        "DELETE FROM spatial_ref_sys WHERE srid = 2000; UPDATE spatial_ref_sys SET auth_name = 'own' WHERE srid = 2001",
+    );
+    let cluster = TestCluster::builder()
+        .with_postgres_versions(&[V18])
+        .start()
+        .await;
+    let failures = list_failures(&cluster, &[
+        ("not-null-name", &[
+            Commit("CREATE TABLE t (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE rest (id int CONSTRAINT own NOT NULL)
+                ALTER TABLE t ATTACH PARTITION rest DEFAULT"),
+            Mistake("ALTER TABLE t ALTER id DROP NOT NULL"), Undo("0"),
+            Expect("SELECT conislocal, coninhcount FROM pg_constraint WHERE conname = 'own'", "f|1"),
+        ]),
+        ("recreated-extension", &[
+            Commit(POSTGIS), CHANGE_SYSTEMS, Mistake("DROP EXTENSION postgis; CREATE EXTENSION postgis"), Undo("0"),
+            Expect("SELECT auth_name FROM spatial_ref_sys WHERE srid IN (2000, 2001)", "own"),
+        ]),
+        ("written-extension", &[Mistake(POSTGIS), CHANGE_SYSTEMS, Refuse("0", "conflict", "table of an extension")]),
+        ("boxes", &[
+            Commit(POSTGIS), Commit("CREATE TABLE t AS SELECT n, st_makeenvelope(1.0 / n, 1, 2, 2)::box2d FROM unnest('{2,7}'::float8[]) n"),
+            Mistake("DELETE FROM t WHERE n = 2"), Undo("0"), Mistake("DELETE FROM t"), Refuse("1", "irreversible", "box2d"),
+        ]),
+    ]).await;
+    assert!(failures.is_empty(), "failed scenarios: {failures:?}");
 }

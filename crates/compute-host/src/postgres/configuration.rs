@@ -8,8 +8,8 @@ use std::{fmt::Write, str::FromStr};
 use types::MajorVersion;
 use types::names::{OWNER_ROLE, SERVICE_ROLE};
 
-/// Connections beyond the tenant's limit, for the host and the operator.
-const RESERVED_CONNECTION_COUNT: u32 = 3;
+/// Connections beyond the tenant's limit, for the host, the operator and the service role.
+const RESERVED_CONNECTION_COUNT: u32 = 8;
 
 /// Leaves backend IDs for autovacuum and background workers.
 const CONNECTION_COUNT_MAX: u32 = WAITER_COUNT_MAX as u32 - 1024;
@@ -241,6 +241,6 @@ mod tests {
             text.contains("\nsearch_path = 'a''\\nfsync=''\\\\'\n"),
             "{text}"
         );
-        assert!(text.contains("\nmax_connections = '203'\n"), "{text}");
+        assert!(text.contains("\nmax_connections = '208'\n"), "{text}");
     }
 }

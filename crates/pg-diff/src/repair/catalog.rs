@@ -77,6 +77,8 @@ pub(super) struct ReplicaTrigger {
 pub(super) struct Table {
     pub oid: u32,
     pub filenode: u32,
+    /// That column may have been dropped.
+    pub last_column_number: i16,
     pub name: String,
     /// The root of its partition tree, or the table itself.
     pub root_name: String,

@@ -5,6 +5,7 @@
 
 use super::catalog::{ForeignKey, ForeignKeyPart, ForeignKeySide, Operator};
 use super::constraints::{CONFLICTS, format_is_reversed};
+use super::input::STEP_SHIFT;
 use super::plan::{CONFLICT, ID, KEEPS, TID};
 use super::replacements::{REPLACEMENTS, format_is_replacement};
 use super::target::Target;
@@ -242,21 +243,30 @@ fn join_removed_children(removed: &str) -> String {
     )
 }
 
-/// Selects each replacement of a parent (`id`, `step_index`, `reason`) with the `version` of each current or
-/// restored child that has its key. `removal_id` is the action that removes that reference, and
-/// `restoration_id` the one that adds it.
+/// Selects each parent (`id`, `step_index`, `reason`) whose key another row gets by the action `successor_id`,
+/// with the `version` of each current or restored child that has this key. `removal_id` is the action that
+/// removes that reference, and `restoration_id` the one that adds it.
 pub(super) fn select_replaced_references(key: &ForeignKey, targets: &[Target]) -> Option<String> {
     let (child, parent) = (
         Side::new(&key.child, targets),
         Side::new(&key.parent, targets),
     );
-    parent.targets.iter().find(|it| it.has_replacements())?;
+    let successors = parent.select_added()?;
+    let has_same_key = format_match(key, "added", "parent", |part| &part.parent_operator);
+    // The periods of one key are not different parents.
+    let is_other_row = format!(
+        "r.id IS NOT NULL OR added.id <> parent.id AND NOT {}",
+        key.has_period
+    );
     let (parents, reason) = (parent.select_removed()?, format_parent_reason(key));
     let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
     let select_children = |children: &str, values: &str, join: &str| {
         format!(
-            "SELECT parent.id, r.step_index, {reason} AS reason, {values}
-FROM {parents} parent JOIN {REPLACEMENTS} r ON r.id = parent.id JOIN {children} child ON {is_reference}{join}"
+            "SELECT parent.id, added.id AS successor_id, coalesce(r.step_index, parent.id >> {STEP_SHIFT}) AS step_index,
+  {reason} AS reason, {values}
+FROM {parents} parent LEFT JOIN {REPLACEMENTS} r ON r.id = parent.id
+JOIN {successors} added ON {has_same_key} AND ({is_other_row})
+JOIN {children} child ON {is_reference}{join}"
         )
     };
     let current = child.select_current();

@@ -77,6 +77,8 @@ impl StepHistory {
 pub(crate) struct TableHistory {
     /// At the time of the steps.
     pub oid: u32,
+    /// The root of its partition tree at that time, or the table itself.
+    pub root_oid: u32,
     /// One for each batch.
     pub steps: Vec<StepHistory>,
     /// If the table is not selected, the IDs of its changes other than the moves that the batches have.

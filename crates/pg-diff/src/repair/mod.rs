@@ -202,7 +202,18 @@ impl Repair {
             .lock_tables(transaction, snapshots, changes_schema, &mut result)
             .await?;
         let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
-        let keys = catalog::list_foreign_keys(session, &table_oids).await?;
+        let mut keys = catalog::list_foreign_keys(session, &table_oids).await?;
+        // A recreated partition is attached after the rows, some of which may refer to its own.
+        for target in targets
+            .iter()
+            .filter(|target| changes_schema && !target.table.is_partition)
+        {
+            if let Some(history) = target.history.filter(|it| it.oid != target.table.oid) {
+                for oids in keys.iter_mut().map(|key| &mut key.parent.table_oids) {
+                    oids.extend((oids[0] == history.root_oid).then_some(target.table.oid));
+                }
+            }
+        }
         // Any row may depend on a large object.
         for target in targets.iter_mut().filter(|_| self.large_objects.is_none()) {
             target.directly_updated = direct_updates::has_independent_updates(target, &keys)
@@ -431,16 +442,18 @@ impl Repair {
     }
 }
 
-/// Returns `statements`, which write the table `table_oid`, in a form that fires no trigger or rule.
+/// Returns `statements`, which write the tables `table_oids`, in a form that fires no trigger or rule.
 pub(crate) async fn suppress_triggers(
     session: &Session,
-    table_oid: u32,
-    statements: Vec<String>,
+    table_oids: &[u32],
+    mut statements: Vec<String>,
 ) -> Result<Vec<String>> {
-    Ok(match catalog::find_table(session, table_oid).await? {
-        Some(table) => apply::disable_replica_triggers(&table, statements),
-        None => statements,
-    })
+    for oid in table_oids {
+        if let Some(table) = catalog::find_table(session, *oid).await? {
+            statements = apply::disable_replica_triggers(&table, statements);
+        }
+    }
+    Ok(statements)
 }
 
 /// Returns `None` if the table no longer exists.

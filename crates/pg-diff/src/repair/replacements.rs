@@ -1,7 +1,7 @@
-//! Keeps the children of a row that replaced another with the same key from passing to that other row.
+//! Keeps the children of a row from passing to another row to which the undo returns its key.
 //!
-//! Such a delete and insert are reversed as one update, which violates no foreign key. But a child that
-//! was written after the replacement belongs to the inserted row.
+//! That violates no foreign key. But a child that was written after the step belongs to the row that had
+//! the key by then. This also holds for a delete and an insert of one key, which are reversed as an update.
 
 use super::catalog::ForeignKey;
 use super::constraints::CONFLICTS;
@@ -36,7 +36,7 @@ pub(super) fn format_is_replacement(target: &Target) -> String {
     format!("EXISTS (SELECT FROM {REPLACEMENTS} replacement WHERE replacement.id = p.{ID})")
 }
 
-/// Records a conflict for each replacement with a later child, or a dependency on that child's removal.
+/// Records a conflict for each such row with a later child, or a dependency on that child's removal.
 pub(super) async fn check_children(
     transaction: &mut Transaction<'_>,
     snapshots: &dyn Snapshots,
@@ -64,9 +64,9 @@ pub(super) async fn check_children(
         let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
         transaction.run_statement(delete).await?;
     }
-    // A later child that is restored does not depend on the deleted row.
+    // A later child that is restored does not depend on the former holder of the key.
     let statements = format!(
-        "DELETE FROM {CONFLICTS} c USING {REFERENCES} r WHERE (c.id, c.required_id) = (r.restoration_id, r.id);
+        "DELETE FROM {CONFLICTS} c USING {REFERENCES} r WHERE (c.id, c.required_id) = (r.restoration_id, r.successor_id);
 INSERT INTO {CONFLICTS} SELECT id, CASE WHEN removal_id IS NULL THEN reason END, removal_id FROM {REFERENCES}"
     );
     transaction.run_statement(statements).await

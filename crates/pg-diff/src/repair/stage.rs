@@ -65,14 +65,12 @@ pub(super) async fn stage_changes(
         }
     }
     transaction.create_table(MOVES, "id int8").await?;
-    if targets.iter().any(Target::has_replacements) {
-        transaction
-            .create_table(REPLACEMENTS, "id int8, step_index int8")
-            .await?;
-        transaction
-            .run_statement(format!("CREATE INDEX ON {REPLACEMENTS} (id)"))
-            .await?;
-    }
+    transaction
+        .create_table(REPLACEMENTS, "id int8, step_index int8")
+        .await?;
+    transaction
+        .run_statement(format!("CREATE INDEX ON {REPLACEMENTS} (id)"))
+        .await?;
     if !partitions.is_empty() {
         let select_ids = |target: &&Target| {
             format!(
@@ -290,8 +288,8 @@ fn pair_deletes_with_inserts(target: &Target) -> String {
   HAVING min(id >> {STEP_SHIFT}) FILTER (WHERE is_delete) <= min(id >> {STEP_SHIFT}) FILTER (WHERE NOT is_delete)
 ), inserts AS (DELETE FROM {staging} i USING pairs WHERE i.ctid = insert_tid RETURNING i.*, delete_tid
 ), updates AS (UPDATE {staging} d SET {assignments}
-  FROM inserts i WHERE d.ctid = delete_tid RETURNING d.id, i.id >> {STEP_SHIFT})
-INSERT INTO {REPLACEMENTS} TABLE updates;
+  FROM inserts i WHERE d.ctid = delete_tid RETURNING d.id, i.id AS insert_id)
+INSERT INTO {REPLACEMENTS} SELECT id, insert_id >> {STEP_SHIFT} FROM updates WHERE id <> insert_id;
 ANALYZE {REPLACEMENTS}"
     )
 }

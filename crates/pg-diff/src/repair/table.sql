@@ -1,5 +1,6 @@
 -- The properties of the table with OID $1, which has rows of its own.
 SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, relispartition AS is_partition, relowner::regrole AS owner,
+       relnatts AS last_column_number,
        (pg_identify_object(c.tableoid, c.oid, 0)).identity AS name,
        (pg_identify_object(c.tableoid, coalesce(pg_partition_root(c.oid), c.oid), 0)).identity AS root_name,
        ARRAY(SELECT json_build_object('description', format('check constraint %I', conname),

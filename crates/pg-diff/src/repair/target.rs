@@ -141,7 +141,12 @@ impl<'a> Target<'a> {
                 continue;
             };
             let cuts = start..snapshots.resolve_head().await?;
-            for rewrite in list_rewrites(snapshots, history.oid, file, cuts).await? {
+            let rewrites = list_rewrites(snapshots, history.oid, file, cuts).await?;
+            let last_file = rewrites.last().map_or(Some(file), |it| it.new_file);
+            if last_file.is_some_and(|file| file.file_number != self.table.filenode) {
+                return Ok(Some(altered[0].1));
+            }
+            for rewrite in rewrites {
                 let numbers = rewrite.list_converted_columns(snapshots).await?;
                 for (old_number, column) in &altered {
                     if numbers.contains(old_number)
@@ -166,7 +171,12 @@ impl<'a> Target<'a> {
             .iter()
             .any(|batch| batch.new_filenode != filenode);
         // The rewrite for an added column gives each row a new `xmin`.
-        let has_added_column = self.columns.iter().any(|column| !column.is_in_every_batch);
+        let has_added_column = self.batches.iter().any(|batch| {
+            batch
+                .columns
+                .iter()
+                .all(|it| it.definition.number < self.table.last_column_number)
+        });
         let has_other_versions = match self.find_key() {
             Some(_) => merges_columns || is_rewritten && has_added_column,
             None => is_rewritten,

@@ -76,12 +76,11 @@ impl<'a> Tracing<'a> {
         })
     }
 
-    /// Returns the maps of the commits after the table's last step.
     async fn advance_to_head(
         &mut self,
         session: &Session,
         history: &TableHistory,
-    ) -> Result<&[PositionMap]> {
+    ) -> Result<&mut RowTracer<'a>> {
         let (oid, step) = (history.oid, &history.steps[0]);
         let mut tracer = match self.tracers.remove(&oid) {
             Some(tracer) => tracer,
@@ -94,7 +93,7 @@ impl<'a> Tracing<'a> {
         if let Some(table) = find_table(session, oid).await? {
             tracer.advance_to(head, table.filenode).await?;
         }
-        Ok(&self.tracers.entry(oid).or_insert(tracer).maps)
+        Ok(self.tracers.entry(oid).or_insert(tracer))
     }
 
     /// Makes one update of each row that a step's rewrite copied, and sets `successor_id`.
@@ -200,8 +199,14 @@ UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
             );
             transaction.run_statement(lock).await?;
         }
-        let maps = self.advance_to_head(transaction.session, history).await?;
-        apply_maps(transaction, staging, maps, IS_FOLLOWED).await?;
+        let tracer = self.advance_to_head(transaction.session, history).await?;
+        if tracer
+            .file
+            .is_some_and(|file| file.file_number != target.table.filenode)
+        {
+            tracer.maps.push(PositionMap::AllRows(Absence::Untraceable));
+        }
+        apply_maps(transaction, staging, &tracer.maps, IS_FOLLOWED).await?;
         let values = continue_list(columns.iter().map(|it| it.format_current_value()));
         let insert = format!(
             "INSERT INTO {versions} SELECT s.id, s.traced_tid, s.is_written, t.xmin{values} FROM {staging} s

@@ -18,6 +18,8 @@ use types::{Lsn, RelationId, Timestamp};
 
 /// A commit can be stamped earlier than one that precedes it in the log.
 const STAMP_MARGIN: Duration = Duration::from_secs(5);
+/// A period with more instants that cannot be resolved has itself left the retention window.
+const OMITTED_INSTANT_COUNT_MAX: usize = 16;
 
 /// A record boundary, with the stamp of an adjacent commit.
 #[derive(Clone, Copy)]
@@ -81,6 +83,8 @@ pub(super) struct CommitPages<'a> {
     snapshots: &'a dyn Snapshots,
     file: Option<RelationId>,
     lsns: Range<Lsn>,
+    start_time: Timestamp,
+    omitted_instant_count: usize,
     /// Latest first.
     periods: Vec<Range<Timestamp>>,
 }
@@ -95,6 +99,8 @@ impl<'a> CommitPages<'a> {
             file,
             periods: Vec::from_iter((!lsns.is_empty()).then_some(period)),
             lsns,
+            omitted_instant_count: 0,
+            start_time: cuts.start.time - Duration::from_micros(1),
         }
     }
 
@@ -109,6 +115,24 @@ impl<'a> CommitPages<'a> {
             match self.snapshots.resolve_changes(query).await {
                 Err(error) if error.code == ErrorCode::LimitExceeded && middle > since => {
                     self.periods.extend([middle..until, since..middle]);
+                }
+                // The margin may reach outside the retention window.
+                Err(error)
+                    if error.code == ErrorCode::TimeOutOfRange && since < self.start_time =>
+                {
+                    self.periods.push(self.start_time..until);
+                }
+                // A transaction that started before the window has no complete list of changes. If its commit
+                // is omitted, a row that it wrote is not found, which is a conflict or a refusal.
+                Err(error)
+                    if error.code == ErrorCode::TimeOutOfRange
+                        && self.omitted_instant_count < OMITTED_INSTANT_COUNT_MAX =>
+                {
+                    if middle > since {
+                        self.periods.extend([middle..until, since..middle]);
+                    } else {
+                        self.omitted_instant_count += 1;
+                    }
                 }
                 result => {
                     let mut commits = result?.commits;

@@ -59,7 +59,6 @@ pub struct Step {
 pub trait Snapshots: Sync {
     /// May be called several times for one `lsn`, also concurrently.
     fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, Result<Session>>;
-    /// Omits the part of a period that precedes the retention window.
     fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>>;
     /// Returns the end of the commits that the session of the undo's transaction can see.
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;

@@ -31,11 +31,14 @@ pub(super) struct Relation {
     pub name: String,
     pub file: RelationId,
     is_logged: bool,
+    /// Changes with its access method and with each of its columns, also one that is dropped again.
+    storage_version: String,
 }
 
 pub(super) async fn find_relation(session: &Session, oid: u32) -> Result<Option<Relation>> {
     let query = "
-SELECT c.oid::regclass AS name, ARRAY[d.oid, pg_relation_filenode(c.oid)]::int8[] AS file, relpersistence = 'p' AS is_logged
+SELECT c.oid::regclass AS name, ARRAY[d.oid, pg_relation_filenode(c.oid)]::int8[] AS file, relpersistence = 'p' AS is_logged,
+  concat(relam, ARRAY(SELECT a.xmin FROM pg_attribute a WHERE attrelid = c.oid ORDER BY attnum)) AS storage_version
 FROM pg_class c, pg_database d WHERE c.oid = $1 AND datname = current_database()";
     Ok(session.query_records(query, &[&oid]).await?.pop())
 }
@@ -153,10 +156,7 @@ FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
                     counts.inserted_row_count as i64 - counts.deleted_row_count as i64;
             }
         }
-        let list_versions = |columns: &[Column]| {
-            Vec::from_iter(columns.iter().map(|it| (it.number, it.version.clone())))
-        };
-        let is_altered = list_versions(&old_columns) != list_versions(&new_columns);
+        let is_altered = old.storage_version != new.storage_version;
         let query = format!("SELECT count(*) FROM ONLY {}", new.name);
         let row_count: i64 = after.query_values(&query, &[]).await?[0];
         // `ALTER TABLE` logs its copies as inserts. `VACUUM FULL` and `CLUSTER` do not, and keep `xmin`.

@@ -206,6 +206,18 @@ impl StepReader<'_> {
             self.repair
                 .role_names
                 .extend(roles::list_names(&before, &reversal.list_dropped_oids()).await?);
+            reversal
+                .read_later_digests(pools[0].snapshots, &self.repair.histories)
+                .await?;
+            for identity in reversal
+                .dropped_tables
+                .iter()
+                .copied()
+                .map(Identity::Number)
+            {
+                self.repair.tables.remove(&identity);
+                self.repair.histories.remove(&identity);
+            }
             dropped_tables.clone_from(&reversal.dropped_tables);
             refilled_tables.extend(
                 reversal
@@ -496,7 +508,7 @@ impl StepReader<'_> {
             let recreated_name = self.recreated_tables.get(&table.oid).cloned();
             let identity = recreated_name.map_or(Identity::Number(table.oid), Identity::Name);
             let history = self.repair.histories.entry(identity.clone()).or_default();
-            history.oid = table.oid;
+            (history.oid, history.root_oid) = (table.oid, table.root_oid);
             history.steps.push(StepHistory {
                 cuts: versions.cuts.clone(),
                 files: versions.list_files(),

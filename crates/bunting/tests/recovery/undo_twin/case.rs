@@ -100,6 +100,7 @@ pub async fn check_case(
     cluster: &TestCluster,
     main: &Branch,
     seed: u64,
+    has_rewrites: bool,
     transcript: &RefCell<String>,
 ) -> Vec<(&'static str, usize)> {
     let mut random = StdRng::seed_from_u64(seed);
@@ -111,12 +112,9 @@ pub async fn check_case(
     };
     *transcript.borrow_mut() += &format!("-- {options:?}\n");
     let schema = &Schema::generate(&mut random);
-    let generator = StatementGenerator {
-        schema,
-        random,
-        merges_columns: options.merges_columns,
-    };
+    let generator = StatementGenerator { schema, random };
     let mut workload = Workload::create_tables(main, generator, transcript).await;
+    workload.has_rewrites = has_rewrites;
     let twin = cluster.create_branch(main, "twin").await;
     let reader = main.connect_client().await;
     let read_snapshot = async || Snapshot::read_tables(&reader, schema).await;
@@ -157,6 +155,7 @@ pub async fn check_case(
     let mut script = None;
     if options.uses_script {
         script = Some(run_for_text(cluster, &command.list_arguments(&["--sql"])).await);
+        workload.record.has_printed_script = true;
     }
     assert!(
         read_snapshot().await == workload.record.current,
@@ -217,6 +216,7 @@ pub async fn check_case(
         &expected,
         &format!("the branch differs from its twin after {result}"),
     );
+    record.assert_own_parents(schema, &actual);
     // PostgreSQL validates the rows, independently of the oracle.
     query_rows(&twin, &schema.format_add_constraints()).await;
     if !result.is_null() {

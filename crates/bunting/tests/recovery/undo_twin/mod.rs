@@ -6,6 +6,7 @@
 //! Each case has its own seed. `BUNTING_TEST_SEED` is the first, and `BUNTING_TEST_CASE_COUNT` their number.
 
 mod case;
+mod dropped_column;
 mod oracle;
 mod outcomes;
 mod record;
@@ -20,22 +21,51 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 
 use futures::{FutureExt, StreamExt};
-use test_cluster::TestCluster;
+use test_cluster::{Branch, TestCluster};
 
 use crate::get_size;
 
 const DEFAULT_CASE_COUNT: u64 = 60;
+const SHORT_CASE_COUNT: u64 = 18;
 const CONCURRENT_CASE_COUNT: usize = 6;
+
+type Coverage = Vec<(&'static str, usize)>;
 
 #[tokio::test]
 async fn generated_undos_match_a_twin_branch() {
+    check_seeds(
+        DEFAULT_CASE_COUNT,
+        async |cluster, main, seed, transcript| {
+            case::check_case(cluster, main, seed, false, transcript).await
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn generated_undos_across_rewrites_match_a_twin_branch() {
+    check_seeds(SHORT_CASE_COUNT, async |cluster, main, seed, transcript| {
+        case::check_case(cluster, main, seed, true, transcript).await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn dropped_values_follow_their_rows_through_generated_commits() {
+    check_seeds(SHORT_CASE_COUNT, dropped_column::check_case).await;
+}
+
+async fn check_seeds(
+    default_case_count: u64,
+    check_case: impl AsyncFn(&TestCluster, &Branch, u64, &RefCell<String>) -> Coverage,
+) {
     let first_seed = get_size("BUNTING_TEST_SEED", 0);
-    let case_count = get_size("BUNTING_TEST_CASE_COUNT", DEFAULT_CASE_COUNT);
+    let case_count = get_size("BUNTING_TEST_CASE_COUNT", default_case_count);
     let cluster = &TestCluster::start().await;
     let run_case = async |seed: u64| {
         let main = cluster.create_tenant(&format!("seed-{seed}")).await;
         let transcript = RefCell::default();
-        let check = case::check_case(cluster, &main, seed, &transcript);
+        let check = check_case(cluster, &main, seed, &transcript);
         let result = AssertUnwindSafe(check).catch_unwind().await;
         if result.is_err() {
             let path = format!("{}/undo-seed-{seed}.sql", env!("CARGO_TARGET_TMPDIR"));

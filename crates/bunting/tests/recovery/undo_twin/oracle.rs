@@ -11,6 +11,11 @@ pub fn list_net_changes(changes: &[RowChange]) -> Vec<RowChange> {
     let runs = changes.chunk_by(|left, right| left.is_mistake == right.is_mistake);
     runs.map(|run| RowChange {
         new: run[run.len() - 1].new.clone(),
+        partition_oids: [
+            run[0].partition_oids[0].clone(),
+            run[run.len() - 1].partition_oids[1].clone(),
+        ],
+        is_traceable: run.iter().all(|change| change.is_traceable),
         ..run[0].clone()
     })
     .collect()
@@ -55,12 +60,13 @@ struct WrittenAgain;
 fn reverse_changes(
     table: &Table,
     changes: &[RowChange],
-    merges_columns: bool,
+    mut merges_columns: bool,
 ) -> Result<Option<Row>, WrittenAgain> {
     let mut row = changes[changes.len() - 1].new.clone();
     let mut is_written_again = false;
     for change in list_net_changes(changes).into_iter().rev() {
         is_written_again |= !change.is_mistake;
+        merges_columns &= change.is_mistake || change.is_traceable;
         if !change.is_mistake || change.old == change.new {
             continue;
         }
@@ -71,10 +77,11 @@ fn reverse_changes(
         let (Some(new), Some(current)) = (&change.new, &mut row) else {
             return Err(WrittenAgain);
         };
-        // Only its key identifies a row that was written again.
+        // An insert and a move to another partition set every column.
+        let sets_all_columns = change.partition_oids[0] != change.partition_oids[1];
         let has_same_key = table.has_key
             && get_key(Some(current), &table.key_columns) == get_key(Some(new), &table.key_columns);
-        if !merges_columns || !has_same_key || (change.old.is_none() && current != new) {
+        if !merges_columns || !has_same_key || (sets_all_columns && current != new) {
             return Err(WrittenAgain);
         }
         let Some(old) = &change.old else {
@@ -149,7 +156,6 @@ pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -
     let replacements = &list_replacements(schema, record);
     let mut outcomes = Outcomes {
         schema,
-        replacements,
         record,
         rows: record
             .current

@@ -9,7 +9,6 @@ use super::schema::Schema;
 pub struct Outcomes<'a> {
     pub schema: &'a Schema,
     pub record: &'a Record,
-    pub replacements: &'a [[RowId; 2]],
     pub rows: BTreeMap<RowId, Vec<Option<&'a Row>>>,
     /// Whether a violation counts only if it occurs with all those values, or already with one.
     pub is_certain: bool,
@@ -53,6 +52,22 @@ impl Outcomes<'_> {
         })
     }
 
+    /// Whether a row that another commit wrote, or whose reversal may be skipped, may refer to `key`.
+    fn may_keep_child(&self, parent_index: usize, key: &Key) -> bool {
+        self.rows.iter().any(|(id, values)| {
+            let mut changes = self.record.changes.get(id).into_iter().flatten();
+            let mut foreign_keys = self.schema.tables[id.table_index].foreign_keys.iter();
+            (values.contains(&self.record.current.rows.get(id))
+                || changes.any(|change| !change.is_mistake))
+                && foreign_keys.any(|it| {
+                    it.parent_index == parent_index
+                        && values
+                            .iter()
+                            .any(|row| get_key(*row, &it.columns).as_ref() == Some(key))
+                })
+        })
+    }
+
     /// Whether `child_id` would refer to another row than it did, because its parent does not get `key` back.
     fn has_wrong_parent(&self, child_id: RowId, parent_index: usize, key: &Key) -> bool {
         let columns = &self.schema.tables[parent_index].key_columns;
@@ -80,9 +95,7 @@ impl Outcomes<'_> {
                     || values.contains(&self.record.current.rows.get(id));
             }
             let first_change = list_mistakes(&child_id).next().unwrap();
-            values.iter().all(lacks_key)
-                && !self.replacements.iter().any(|pair| pair.contains(id))
-                && first_change.old_parents.contains(&(*id, key.clone()))
+            values.iter().all(lacks_key) && first_change.old_parents.contains(&(*id, key.clone()))
         })
     }
 
@@ -109,7 +122,9 @@ impl Outcomes<'_> {
         });
         let removes_referenced_key = table.has_key
             && get_key(current, &table.key_columns).is_some_and(|key| {
+                let loses_key = get_key(reversed, &table.key_columns).as_ref() != Some(&key);
                 self.is_key_missing(index, &key) && self.is_key_referenced(index, &key)
+                    || !self.is_certain && loses_key && self.may_keep_child(index, &key)
             });
         // Both values have one digit, so their literals compare as the numbers do.
         let fails_check = table.has_check && reversed.is_some_and(|row| row["low"] > row["high"]);

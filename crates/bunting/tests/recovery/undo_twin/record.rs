@@ -31,6 +31,7 @@ pub struct Snapshot {
     pub rows: BTreeMap<RowId, Row>,
     /// The `xmin` of each row, which reveals a write of equal values.
     writer_ids: BTreeMap<RowId, String>,
+    partition_oids: BTreeMap<RowId, String>,
 }
 
 impl Snapshot {
@@ -41,7 +42,7 @@ impl Snapshot {
                 .iter()
                 .map(|column| format!(", quote_nullable({column})"));
             format!(
-                "SELECT {index}, tag, xmin{} FROM {};",
+                "SELECT {index}, tag, xmin, tableoid{} FROM {};",
                 String::from_iter(values),
                 table.name
             )
@@ -55,8 +56,9 @@ impl Snapshot {
             let columns = schema.tables[id.table_index].columns.iter().cloned();
             let duplicate = snapshot
                 .rows
-                .insert(id, columns.zip(values.split_off(3)).collect());
+                .insert(id, columns.zip(values.split_off(4)).collect());
             assert!(duplicate.is_none(), "{id:?} exists twice");
+            snapshot.partition_oids.insert(id, values.remove(3));
             snapshot.writer_ids.insert(id, values.remove(2));
         }
         snapshot
@@ -108,6 +110,10 @@ pub struct RowChange {
     pub new: Option<Row>,
     /// The rows to which `old` refers, with their keys.
     pub old_parents: Vec<(RowId, Key)>,
+    /// Of `old` and of `new`.
+    pub partition_oids: [Option<String>; 2],
+    /// False for a move to another partition, and for a write after a script was printed.
+    pub is_traceable: bool,
 }
 
 #[derive(Default)]
@@ -117,17 +123,35 @@ pub struct Record {
     pub changes: BTreeMap<RowId, Vec<RowChange>>,
     /// The result of `separate_overwritten_changes`.
     pub separate_conflicts: Vec<RowId>,
+    pub has_printed_script: bool,
 }
 
 impl Record {
+    /// Checks that each row of `actual` refers to rows that it has referred to, and not only to their keys.
+    pub fn assert_own_parents(&self, schema: &Schema, actual: &Snapshot) {
+        for id in actual.rows.keys() {
+            let mut parents = self.current.list_parents(schema, *id);
+            let changes = self.changes.get(id).into_iter().flatten();
+            parents.extend(changes.flat_map(|change| change.old_parents.clone()));
+            for parent in actual.list_parents(schema, *id) {
+                assert!(parents.contains(&parent), "{id:?} has passed to {parent:?}");
+            }
+        }
+    }
+
     pub fn add_commit(&mut self, schema: &Schema, snapshot: Snapshot, is_mistake: bool) {
         for id in self.current.list_all_ids(&snapshot) {
             if self.current.writer_ids.get(&id) != snapshot.writer_ids.get(&id) {
+                let partition_oids =
+                    [&self.current, &snapshot].map(|it| it.partition_oids.get(&id).cloned());
                 self.changes.entry(id).or_default().push(RowChange {
                     is_mistake,
                     old: self.current.rows.get(&id).cloned(),
                     new: snapshot.rows.get(&id).cloned(),
                     old_parents: self.current.list_parents(schema, id),
+                    is_traceable: !self.has_printed_script
+                        && partition_oids[0] == partition_oids[1],
+                    partition_oids,
                 });
             }
         }

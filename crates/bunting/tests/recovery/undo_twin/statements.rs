@@ -13,9 +13,6 @@ type Assignments = Vec<(String, String)>;
 pub struct StatementGenerator<'a> {
     pub schema: &'a Schema,
     pub random: StdRng,
-    /// `--merge-columns` finds a row by its key within one partition. So with it, no row gets a key
-    /// that another row has had, or moves to another partition.
-    pub merges_columns: bool,
 }
 
 impl<'a> StatementGenerator<'a> {
@@ -32,7 +29,7 @@ impl<'a> StatementGenerator<'a> {
     }
 
     fn generate_key(&mut self, table: &Table) -> Assignments {
-        let number = if !self.merges_columns && self.random.random_bool(0.8) {
+        let number = if self.random.random_bool(0.8) {
             self.random.random_range(0..KEY_COUNT).to_string()
         } else {
             "nextval('unused_keys')".to_owned()
@@ -139,7 +136,7 @@ impl<'a> StatementGenerator<'a> {
                 self.generate_insert(table),
                 table.key_columns.join(", ")
             ),
-            10 | 11 if !(self.merges_columns && table.is_partitioned) => {
+            10 | 11 => {
                 let assignments = self.generate_key(table);
                 self.generate_update(table, &assignments)
             }

@@ -24,6 +24,8 @@ pub struct Workload<'a> {
     sessions: [Client; 2],
     transcript: &'a RefCell<String>,
     pub record: Record,
+    /// Tables are also rewritten between the commits of the mistake, and by `ALTER TABLE`.
+    pub has_rewrites: bool,
 }
 
 impl<'a> Workload<'a> {
@@ -38,6 +40,7 @@ impl<'a> Workload<'a> {
             sessions: [branch.connect_client().await, branch.connect_client().await],
             transcript,
             record: Record::default(),
+            has_rewrites: false,
         };
         let mut sql = schema.definitions.clone() + &schema.format_add_constraints();
         for _ in 0..INITIAL_INSERTS_PER_TABLE * schema.generated_table_count {
@@ -118,6 +121,23 @@ impl<'a> Workload<'a> {
         }
     }
 
+    async fn rewrite_table(&mut self) {
+        if !self.has_rewrites {
+            return;
+        }
+        let name = &self.generator.choose_table().name;
+        let sql = match self.generator.random.random_range(0..3) {
+            0 => return,
+            1 => format!("VACUUM FULL {name}"),
+            _ => format!(
+                "ALTER TABLE {name} ADD extra float8 DEFAULT random(); ALTER TABLE {name} DROP extra"
+            ),
+        };
+        self.run_sql(Writer::Other, &sql).await;
+        // The rows may have a new `xmin`, but were not written.
+        self.record.current = self.read_snapshot(Writer::Other).await;
+    }
+
     /// Commits the mistake and the other transactions. Returns the number of the mistake's commits,
     /// and the arguments that name their period, which has other commits only if `is_interleaved`.
     pub async fn commit_history(&mut self, is_interleaved: bool) -> (usize, Vec<String>) {
@@ -140,10 +160,12 @@ impl<'a> Workload<'a> {
                 period.push(format!("--since={}", get_current_time()));
             }
             self.commit_transaction(Writer::Mistake).await;
+            self.rewrite_table().await;
         }
         period.push(format!("--until={}", get_current_time()));
         for _ in 0..2 {
             self.commit_other_transactions(2).await;
+            self.rewrite_table().await;
             if self.generator.random.random_bool(0.2) {
                 let option = ["", "FREEZE", "FULL"]
                     .choose(&mut self.generator.random)

@@ -4,10 +4,13 @@ use super::entries::{Address, query_addresses};
 use crate::{Result, Session};
 use serde::Deserialize;
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// The lowest rank in `statements.sql` that follows the rows.
 const FIRST_RANK_AFTER_ROWS: i32 = 50;
+/// Those of domains and generated columns, of defaults, of indexes and checks, and of `REFRESH`.
+const EVALUATING_RANKS: [RangeInclusive<i32>; 4] = [50..=51, 56..=56, 61..=71, 97..=97];
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,6 +22,10 @@ pub(super) enum StatementKind {
     Property,
     /// The text is a JSON array of a table and a column, whose NULLs get the default.
     Default,
+    /// The text is a JSON array of a table and an `UPDATE` of it.
+    Update,
+    /// The text is the parameter of `alignment.sql`.
+    Alignment,
     /// Makes columns and constraints of a child table only inherited.
     Inheritance,
     /// The text ends with a list of roles.
@@ -37,6 +44,15 @@ pub(super) struct Statement {
     rank: i32,
     pub kind: StatementKind,
     pub text: String,
+}
+
+impl Statement {
+    /// Whether it may call a tenant's function for existing rows, if it follows them.
+    pub fn evaluates_rows(&self) -> bool {
+        EVALUATING_RANKS
+            .iter()
+            .any(|ranks| ranks.contains(&self.rank))
+    }
 }
 
 #[derive(Default)]

@@ -8,10 +8,10 @@ use super::creation::{Statement, StatementKind};
 use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
 use super::{SchemaReversal, refuse_changes};
-use crate::Result;
 use crate::repair::suppress_triggers;
 use crate::repair::transaction::Transaction;
 use crate::sql::format_literal;
+use crate::{Result, Session};
 use api::{ApiError, ErrorCode};
 use postgres_protocol::escape::escape_identifier;
 use std::collections::HashSet;
@@ -28,7 +28,8 @@ const CAN_CREATE: &str = "SELECT coalesce(
 /// The role that runs a script creates objects with its default privileges.
 const LIST_DEFAULT_GRANTEES: &str = "SELECT DISTINCT ', ' || grantee::regrole FROM pg_default_acl, aclexplode(nullif(defaclacl, '{}')) WHERE grantee <> 0";
 
-/// The command for the `StatementKind::Default` $1. The shim refuses `nextval` with the privileges of the
+/// The command for the `StatementKind::Default` $1 in each of the tables $2.
+/// The shim refuses `nextval` with the privileges of the
 /// service role, so the table's owner evaluates such a default.
 const FORMAT_DEFAULT_UPDATE: &str = "
 SELECT CASE WHEN pg_get_expr(adbin, adrelid) NOT LIKE '%nextval(%' THEN command ELSE concat_ws('; ',
@@ -37,7 +38,7 @@ SELECT CASE WHEN pg_get_expr(adbin, adrelid) NOT LIKE '%nextval(%' THEN command 
 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
   format('UPDATE ONLY %s SET %2$I = DEFAULT WHERE num_nulls(%2$I) = 1', attrelid::regclass, attname) command,
   LATERAL (SELECT CASE WHEN relforcerowsecurity THEN 'ALTER TABLE ' || attrelid::regclass END) forced (alter_table)
-WHERE c.oid = ($1::text::json ->> 0)::regclass AND attname = $1::text::json ->> 1";
+WHERE c.oid = ANY ($2) AND relkind = 'r' AND attname = $1::text::json ->> 1";
 
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
@@ -52,6 +53,8 @@ pub(crate) struct SchemaExecution<'a> {
     reversals: &'a [SchemaReversal],
     /// The names that renamed objects must have at the end of the transaction.
     final_names: Names,
+    /// Restores the search path of the rows' statements, on which a tenant's function may rely.
+    restore_path: String,
 }
 
 impl<'a> SchemaExecution<'a> {
@@ -63,6 +66,7 @@ impl<'a> SchemaExecution<'a> {
         let mut execution = Self {
             reversals,
             final_names: Names::new(),
+            restore_path: String::new(),
         };
         if reversals.is_empty() {
             return Ok(execution);
@@ -93,11 +97,11 @@ impl<'a> SchemaExecution<'a> {
                 .run_statements(Vec::from_iter(reversal.column_entries.clone()))
                 .await?;
         }
-        let restore_path = format!(
+        execution.restore_path = format!(
             "{TRUSTED_STATEMENT_PREFIX}SELECT FROM set_config('search_path', {}, true)",
             format_literal(&search_path[0])
         );
-        transaction.run_statement(restore_path).await?;
+        transaction.run_statement(&execution.restore_path).await?;
         Ok(execution)
     }
 
@@ -107,7 +111,15 @@ impl<'a> SchemaExecution<'a> {
             transaction.run_statement(DEFINITION_SETTINGS).await?;
             self.set_names(transaction, &reversal.names).await?;
             let creation = &reversal.creation;
-            run_creation(transaction, &creation.statements[creation.early_count..]).await?;
+            for statements in creation.statements[creation.early_count..]
+                .chunk_by(|left, right| left.evaluates_rows() == right.evaluates_rows())
+            {
+                if statements[0].evaluates_rows() {
+                    transaction.run_statement(&self.restore_path).await?;
+                }
+                run_creation(transaction, statements).await?;
+                transaction.run_statement(DEFINITION_SETTINGS).await?;
+            }
             reversal.verify_definitions(transaction).await?;
             transaction
                 .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
@@ -198,8 +210,12 @@ impl SchemaReversal {
             transaction
                 .run_statements(Vec::from_iter(object.lock_command.clone()))
                 .await?;
-            let expected = &self.digests[&object.address];
-            if object.compute_digest(session).await?.as_ref() != Some(expected) {
+            let actual = object.compute_digest(session).await?;
+            let later = self.later_digests.get(&object.address);
+            let expected = later
+                .filter(|_| later == actual.as_ref())
+                .unwrap_or(&self.digests[&object.address]);
+            if actual.as_ref() != Some(expected) {
                 rewritten.insert(object.address);
             }
             transaction.add_block_to_script(&format!(
@@ -332,18 +348,9 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
             if statement.kind == StatementKind::Revocation {
                 command += &default_grantees.concat();
             }
-            if statement.kind == StatementKind::Default {
-                let session = transaction.session;
-                let find_oid = "SELECT ($1::text::json ->> 0)::regclass::oid";
-                let table_oid = session.query_values(find_oid, &[&command]).await?[0];
-                let updates = session
-                    .query_values(FORMAT_DEFAULT_UPDATE, &[&command])
-                    .await?;
-                command = suppress_triggers(session, table_oid, updates)
-                    .await?
-                    .join(";\n");
+            for command in list_commands(transaction.session, statement.kind, command).await? {
+                run_command(transaction, &command).await?;
             }
-            run_command(transaction, &command).await?;
             continue;
         }
         let (mut command, schema, owner): (String, Option<String>, String) =
@@ -362,6 +369,37 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
         run_command(transaction, &command).await?;
     }
     Ok(())
+}
+
+/// Returns the commands for the `text` of a statement, which for some kinds depend on the current tables.
+async fn list_commands(
+    session: &Session,
+    kind: StatementKind,
+    text: String,
+) -> Result<Vec<String>> {
+    match kind {
+        StatementKind::Alignment => {
+            session
+                .query_values(include_str!("alignment.sql"), &[&text])
+                .await
+        }
+        StatementKind::Default | StatementKind::Update => {
+            let find_oid = "SELECT ($1::text::json ->> 0)::regclass::oid";
+            let root_oids: Vec<u32> = session.query_values(find_oid, &[&text]).await?;
+            let oids: Vec<u32> = session.query_values(LIST_PARTITIONS, &[&root_oids]).await?;
+            let updates = if kind == StatementKind::Default {
+                session
+                    .query_values(FORMAT_DEFAULT_UPDATE, &[&text, &oids])
+                    .await?
+            } else {
+                session
+                    .query_values("SELECT $1::text::json ->> 1", &[&text])
+                    .await?
+            };
+            suppress_triggers(session, &oids, updates).await
+        }
+        _ => Ok(vec![text]),
+    }
 }
 
 /// `command` was valid before its step, so a later commit is the usual cause of its failure.

@@ -12,7 +12,8 @@ mod sequences;
 
 pub(crate) use execution::{SchemaExecution, report_conflict};
 
-use super::refuse_reversal;
+use super::{Snapshots, refuse_reversal, sessions::open_session};
+use crate::repair::input::{Identity, TableHistory};
 use crate::repair::{recreated_columns, recreated_objects};
 use crate::{Result, Session};
 use api::ApiError;
@@ -20,7 +21,8 @@ use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};
 use creation::{Creation, StatementKind, plan_creation};
 use entries::{Address, Entry, list_entries};
 use objects::Names;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use types::Lsn;
 
 const REFUSALS_LISTED_MAX: usize = 20;
 
@@ -64,6 +66,8 @@ pub struct SchemaReversal {
     removal: Creation,
     /// Of the data in the tables and columns that the step created.
     digests: HashMap<Address, String>,
+    /// The same after the later steps, if only those have changed the data.
+    later_digests: HashMap<Address, String>,
     /// The names that `creation` uses, and the earlier names of what the step renamed.
     names: Names,
 }
@@ -230,6 +234,31 @@ impl SchemaReversal {
         self.oid_entries.is_some()
     }
 
+    /// `histories` are those of the later steps.
+    pub(super) async fn read_later_digests(
+        &mut self,
+        snapshots: &dyn Snapshots,
+        histories: &BTreeMap<Identity<u32>, TableHistory>,
+    ) -> Result<()> {
+        for (address, digest) in &self.digests {
+            let Some(history) = histories.get(&Identity::Number(address.oid)) else {
+                continue;
+            };
+            let mut digest = Some(digest.clone());
+            for step in history.steps.iter().rev() {
+                if digest.is_none()
+                    || read_digest(snapshots, step.cuts.start.lsn, *address).await? != digest
+                {
+                    digest = None;
+                    break;
+                }
+                digest = read_digest(snapshots, step.cuts.end.lsn, *address).await?;
+            }
+            self.later_digests.extend(digest.map(|it| (*address, it)));
+        }
+        Ok(())
+    }
+
     pub(super) fn list_dropped_oids(&self) -> Vec<u32> {
         let drops = self
             .changes
@@ -279,6 +308,18 @@ impl SchemaReversal {
         }
         self.recreated_oids = oids;
         Ok(())
+    }
+}
+
+async fn read_digest(
+    snapshots: &dyn Snapshots,
+    lsn: Lsn,
+    address: Address,
+) -> Result<Option<String>> {
+    let session = open_session(snapshots, lsn).await?;
+    match objects::find_object(&session, address).await? {
+        Some(object) => object.compute_digest(&session).await,
+        None => Ok(None),
     }
 }
 

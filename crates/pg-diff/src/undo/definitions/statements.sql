@@ -101,6 +101,13 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       ('pg_attribute', 50, 'property', CASE WHEN has_table AND attinhcount = 0 AND relkind IN ('r', 'p') AND base_type IS NOT NULL THEN
          format('ALTER TABLE %s ALTER %I TYPE %s%s%s', attrelid::regclass, attname, format_type(atttypid, atttypmod), collation_clause,
                 format(' USING coalesce(%I, (', attname) || required_default || ')::' || base_type || ')') END),
+      -- A child table that was created since inherits the default.
+      ('pg_attribute', 53, 'property', CASE WHEN has_table AND attinhcount = 0 AND attgenerated = '' AND NOT EXISTS (
+         SELECT FROM pg_attribute child WHERE child.attname = columns.attname AND child.attislocal AND child.attinhcount > 0) THEN (
+         SELECT format('ALTER TABLE %s ALTER %I SET DEFAULT %s', attrelid::regclass, attname, pg_get_expr(adbin, adrelid))
+         FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)) END),
+      ('pg_attribute', 54, 'property', CASE WHEN has_table AND attinhcount > 0 AND NOT atthasdef AND attidentity = '' THEN
+         alter_column || ' DROP DEFAULT' END),
       -- Rows that were inserted without the column.
       ('pg_attribute', 56, 'default', CASE WHEN has_table AND attnotnull AND atthasdef AND attgenerated = '' AND NOT EXISTS (
          SELECT FROM pg_constraint WHERE (conrelid, contype, conkey[1]) = (attrelid, 'n', attnum) AND NOT convalidated) THEN
@@ -118,6 +125,19 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
          || (SELECT string_agg(option, ', ') FROM unnest(attoptions) option WHERE option !~ '^pg_attver=') || ')')
     ) v (entry_catalog, rank, kind, text)
   WHERE catalog IN ('pg_attribute', 'attnotnull') AND catalog = entry_catalog AND attrelid = e.oid AND attnum = e.sub
+  UNION ALL
+  -- An identity needs NOT NULL, so the rows that were inserted since first get a value that no other can have.
+  SELECT v.* FROM columns JOIN sequence_owners ON (refobjid, refobjsubid, deptype) = (attrelid, attnum, 'i')
+    JOIN pg_sequence ON seqrelid = objid, concat('pg_temp.undo_placeholder_', seqrelid) placeholder, LATERAL (VALUES
+      (55, 'property', format('CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT %s FROM %s', placeholder,
+         CASE WHEN seqincrement > 0 THEN format('least(min(%I), %s)::numeric - 1', attname, seqmin)
+              ELSE format('greatest(max(%I), %s)::numeric + 1', attname, seqmax) END, attrelid::regclass)),
+      (56, 'update', json_build_array(attrelid::regclass,
+         format('UPDATE %s SET %2$I = (TABLE %3$s) WHERE %2$I IS NULL', attrelid::regclass, attname, placeholder))::text),
+      (60, 'update', json_build_array(attrelid::regclass,
+         format('UPDATE %s SET %2$I = DEFAULT WHERE %2$I = (TABLE %3$s)', attrelid::regclass, attname, placeholder))::text)) v
+  WHERE catalog = 'pg_attribute' AND (attrelid, attnum) = (e.oid, e.sub)
+    AND attrelid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
   UNION ALL
   SELECT 55, 'definition', format('%s SET DEFAULT %s', alter_column, pg_get_expr(adbin, adrelid))
   FROM pg_attrdef d JOIN columns ON attrelid = adrelid AND attnum = adnum
@@ -163,7 +183,10 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
       SELECT FROM pg_inherits JOIN pg_constraint p ON p.conrelid = inhparent WHERE inhrelid = k.conrelid AND p.conname = k.conname)
     ELSE relispartition OR conrelid IN (SELECT oid FROM entries WHERE catalog = 'pg_class') END)
   UNION ALL
-  SELECT 70, 'attachment',
+  SELECT 70, 'alignment', json_build_array(identity, inhparent::regclass)::text
+  FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE catalog = 'pg_inherits' AND c.oid = e.oid AND relispartition
+  UNION ALL
+  SELECT 71, 'attachment',
          coalesce(format('ALTER TABLE %s ATTACH PARTITION %s ', inhparent::regclass, identity) || pg_get_expr(relpartbound, c.oid),
                   format('ALTER TABLE %s INHERIT %s', identity, inhparent::regclass))
   FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE catalog = 'pg_inherits' AND c.oid = e.oid

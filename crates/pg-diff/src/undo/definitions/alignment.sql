@@ -1,0 +1,19 @@
+-- The commands that give a table the columns and check constraints which its partitioned table has gained
+-- since it was a partition. $1 is a JSON array of both names.
+WITH tables AS (SELECT ($1::text::json ->> 0)::regclass AS child, to_regclass($1::text::json ->> 1) AS parent)
+SELECT format('ALTER TABLE %s %s', child, action) FROM tables, LATERAL (
+  SELECT attnum AS number, concat_ws(' ', 'ADD', quote_ident(attname), format_type(atttypid, atttypmod),
+      'COLLATE ' || nullif(attcollation, 0)::regcollation, CASE WHEN attnotnull THEN 'NOT NULL' END,
+      CASE attgenerated
+        WHEN '' THEN 'DEFAULT (' || coalesce(
+            (SELECT quote_literal((p.attmissingval::text::text[])[1]) FROM pg_partition_tree(parent)
+               JOIN pg_attribute p ON (p.attrelid, p.attname) = (relid, a.attname) WHERE p.atthasmissing LIMIT 1),
+            expression) || format('), ALTER %I ', attname) || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT')
+        ELSE format('GENERATED ALWAYS AS (%s) %s', expression, CASE attgenerated WHEN 's' THEN 'STORED' END) END) AS action
+  FROM pg_attribute a LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_get_expr(adbin, adrelid) expression
+  WHERE attrelid = parent AND attnum > 0 AND NOT attisdropped
+    AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = child)
+  UNION ALL
+  SELECT NULL, format('ADD CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)) FROM pg_constraint
+  WHERE conrelid = parent AND contype = 'c' AND conname NOT IN (SELECT conname FROM pg_constraint WHERE conrelid = child)
+) actions ORDER BY number
