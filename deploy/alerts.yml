@@ -94,7 +94,7 @@ groups:
         expr: increase(bunting_compute_saved_state_losses_total[1h]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} read a damaged saved state, with which a branch that has unlogged tables does not start. Its log names the object."
+          summary: "{{ $labels.instance }} found the saved state of a branch's unlogged tables damaged or missing. Its log names the branch."
       - alert: BuntingLimitsNotEnforced
         expr: increase(bunting_compute_unenforced_limits_total[1h]) > 0
         labels: { severity: ticket }

@@ -35,6 +35,11 @@ pub fn parse_expiry(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
     }
 }
 
+/// Returns whether `text` is valid, and counts from the present.
+pub fn is_relative_time(text: &str) -> bool {
+    matches!(parse_expression(text), Ok(Expression::Offset(_)))
+}
+
 enum Expression {
     Instant(Timestamp),
     Offset(Span),

@@ -2,6 +2,7 @@
 //! schedule of maintenance work. No lock or object is shared by all tenants.
 
 mod access;
+mod archived_head;
 mod changes;
 mod cluster;
 mod final_operations;
@@ -17,6 +18,7 @@ mod update;
 mod version_1;
 
 pub use access::{Authority, PasswordSeed, TokenHash, TokenScope};
+pub use archived_head::ArchivedHead;
 pub use changes::{NewBranch, Refusal};
 pub use cluster::ClusterRecord;
 pub use record::{BranchRecord, BranchState, Horizon, LineageSegment, OperationId, TenantRecord};

@@ -17,7 +17,7 @@ use rpc::{
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::{Duration, Instant},
@@ -41,6 +41,8 @@ pub struct HostedCompute {
     stop_request: watch::Sender<Option<StopMode>>,
     usage: Mutex<Usage>,
     last_poll: watch::Sender<Option<SuccessorPoll>>,
+    /// Set once PostgreSQL is ready, before the run's first commit.
+    storage: OnceLock<Weak<ComputeStorage>>,
     has_lost_unlogged_data: AtomicBool,
     is_draining: AtomicBool,
     exited: CancellationToken,
@@ -130,6 +132,7 @@ impl HostedCompute {
                 has_had_client: false,
             }),
             last_poll: watch::Sender::new(None),
+            storage: OnceLock::new(),
             has_lost_unlogged_data: AtomicBool::new(false),
             is_draining: AtomicBool::new(false),
             exited: CancellationToken::new(),
@@ -180,17 +183,7 @@ impl HostedCompute {
     /// A successor on this host, as after a promotion, waits for this run's end. So a server with
     /// unlogged relations can still save them, for which it needs the current page nodes.
     fn stop_for_successor(&self, successor: &ComputeSpec) {
-        let has_unlogged_relations = match &*self.phase.borrow() {
-            Phase::Running(endpoint) => endpoint
-                .storage
-                .upgrade()
-                .is_some_and(|storage| storage.has_unlogged_relations()),
-            _ => false,
-        };
-        if !has_unlogged_relations || successor.host != self.get_spec().host {
-            return self.request_stop(StopMode::Kill);
-        }
-        self.request_stop(StopMode::Suspend);
+        self.request_lossless_stop();
         let mut spec = ComputeSpec::clone(&self.get_spec());
         spec.branch.page_shards = successor.branch.page_shards.clone();
         spec.branch.catalog_version = successor.branch.catalog_version;
@@ -302,6 +295,21 @@ impl HostedCompute {
                 *request = Some(mode);
             }
         });
+    }
+
+    /// Kills the server, or suspends it if a kill would empty unlogged relations.
+    pub fn request_lossless_stop(&self) {
+        let storage = self.storage.get().and_then(Weak::upgrade);
+        let needs_shutdown = storage.is_some_and(|storage| storage.has_unlogged_relations());
+        self.request_stop(if needs_shutdown {
+            StopMode::Suspend
+        } else {
+            StopMode::Kill
+        });
+    }
+
+    pub fn record_storage(&self, storage: &Arc<ComputeStorage>) {
+        self.storage.get_or_init(|| Arc::downgrade(storage));
     }
 
     pub fn has_had_client(&self) -> bool {

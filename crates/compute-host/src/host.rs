@@ -186,6 +186,31 @@ impl Host {
         self.registry.lock().computes.get(&key).cloned()
     }
 
+    /// Like `get_compute`, but fails if this host has seen a later generation than `generation`.
+    pub fn get_assigned_compute(
+        &self,
+        (key, generation): Assignment,
+    ) -> rpc::Result<Option<Arc<HostedCompute>>> {
+        let registry = self.registry.lock();
+        match registry.writer_generations.get(&key) {
+            Some(highest) if *highest > generation => Err(ErrorKind::Superseded.with_message(
+                format!("branch {key} has left writer generation {generation} for {highest}"),
+            )),
+            _ => Ok(registry.computes.get(&key).cloned()),
+        }
+    }
+
+    /// Refuses later starts below `generation`, and returns the compute that runs below it.
+    pub fn revoke_earlier_generations(
+        &self,
+        (key, generation): Assignment,
+    ) -> Option<Arc<HostedCompute>> {
+        let mut registry = self.registry.lock();
+        registry.record_assignment((key, generation));
+        let compute = registry.computes.get(&key)?;
+        (compute.get_spec().writer_generation < generation).then(|| compute.clone())
+    }
+
     pub fn list_computes(&self) -> Vec<Arc<HostedCompute>> {
         self.registry.lock().computes.values().cloned().collect()
     }
@@ -355,11 +380,12 @@ impl Drop for StartHold<'_> {
 impl ComputeRegistry {
     /// Returns the highest writer generation seen for the branch.
     fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
-        let highest = self
-            .writer_generations
-            .entry(spec.branch.log.key)
-            .or_default();
-        *highest = spec.writer_generation.max(*highest);
+        self.record_assignment((spec.branch.log.key, spec.writer_generation))
+    }
+
+    fn record_assignment(&mut self, (key, generation): Assignment) -> u32 {
+        let highest = self.writer_generations.entry(key).or_default();
+        *highest = generation.max(*highest);
         *highest
     }
 }

@@ -108,40 +108,69 @@ struct Run<'a> {
 impl Run<'_> {
     /// Returns once the server is killed and the log released. An error is that of the start.
     async fn run_server(self) -> rpc::Result<(Server, Outcome)> {
-        let result = match self.start_server().await {
-            Ok(server) => {
-                self.compute.mark_running(server.endpoint.clone());
-                let mut outcome = self.supervise_server(&server).await;
-                if outcome == Outcome::Suspended {
-                    outcome = self.save_state(&server).await;
-                }
-                self.compute.mark_stopping();
-                server.kill();
-                if outcome != Outcome::Suspended && server.storage.has_unlogged_relations() {
-                    self.compute.mark_unlogged_data_lost();
-                }
-                Ok((server, outcome))
-            }
-            Err(error) => Err(error),
-        };
+        let result = self.start_and_supervise().await;
         self.log.close().await;
         result
+    }
+
+    async fn start_and_supervise(&self) -> rpc::Result<(Server, Outcome)> {
+        let server = self.start_server().await?;
+        self.compute.mark_running(server.endpoint.clone());
+        let outcome = self
+            .run_until_stopped(&server, self.wait_for_exit_or_suspend(&server))
+            .await;
+        Ok((server, outcome))
+    }
+
+    /// Supervises `server` until `exit` or a failure ends it, and saves the state of a clean stop.
+    async fn run_until_stopped(
+        &self,
+        server: &Server,
+        exit: impl Future<Output = Outcome>,
+    ) -> Outcome {
+        let mut outcome = self.supervise_server(server, exit).await;
+        if outcome == Outcome::Suspended {
+            outcome = self.save_state(server).await;
+        }
+        self.compute.mark_stopping();
+        server.kill();
+        if outcome != Outcome::Suspended && server.storage.has_unlogged_relations() {
+            self.compute.mark_unlogged_data_lost();
+        }
+        outcome
     }
 
     async fn start_server(&self) -> rpc::Result<Server> {
         let start_time = Instant::now();
         check_successors(self.host, &self.compute.get_spec()).await;
         let fail = |message: &str| Err(ErrorKind::Unavailable.with_message(message));
-        let server = tokio::select! {
-            result = Server::start(self.host, self.compute, &self.log) => result,
+        let mut started = None;
+        let start = async {
+            let server = started.insert(Server::start(self.host, self.compute, &self.log).await?);
+            self.compute.record_storage(&server.storage);
+            server
+                .prepare_for_clients(self.host, &self.compute.get_spec())
+                .await
+        };
+        let result = tokio::select! {
+            result = start => result,
             error = self.log.wait_for_failure() => Err(error),
             () = self.compute.wait_for_stop_request(StopMode::Kill) => fail("the start was cancelled"),
             () = self.wait_for_timeout(START_TIMEOUT) => fail("the start timed out"),
             () = self.wait_for_shard_move() => fail("the page shards have moved"),
             never = self.track_spec(None) => match never {},
-        }?;
+        };
+        // The first commit may have reached the log, and then only a new saved state is valid.
+        if let (Err(error), Some(server)) = (&result, &started)
+            && error.kind == ErrorKind::Unavailable
+            && server.storage.has_unlogged_relations()
+        {
+            let shutdown = self.run_shutdown_step(server, server.shut_down(&self.log));
+            self.run_until_stopped(server, shutdown).await;
+        }
+        result?;
         metrics::histogram!("bunting_compute_start_duration_seconds").record(start_time.elapsed());
-        Ok(server)
+        Ok(started.expect("a successful start must have a server"))
     }
 
     /// A start uses the page nodes of its first spec, so it must be repeated if they are replaced.
@@ -162,7 +191,11 @@ impl Run<'_> {
         }
     }
 
-    async fn supervise_server(&self, server: &Server) -> Outcome {
+    async fn supervise_server(
+        &self,
+        server: &Server,
+        exit: impl Future<Output = Outcome>,
+    ) -> Outcome {
         tokio::select! {
             biased;
             () = self.compute.wait_for_stop_request(StopMode::Kill) => Outcome::Killed,
@@ -170,7 +203,7 @@ impl Run<'_> {
                 tracing::warn!(%error, "the log writer stopped");
                 if error.kind == ErrorKind::Internal { Outcome::Crashed } else { Outcome::Fenced }
             }
-            outcome = self.wait_for_exit_or_suspend(server) => outcome,
+            outcome = exit => outcome,
             () = wait_until_paused(server) => {
                 tracing::warn!("PostgreSQL is paused");
                 Outcome::Crashed
@@ -332,7 +365,7 @@ impl Run<'_> {
                     }
                 }
                 if self.refresh_spec().await == Err(ErrorKind::NotFound) {
-                    self.compute.request_stop(StopMode::Kill);
+                    self.compute.request_lossless_stop();
                 }
                 sleep(SPEC_REFRESH_INTERVAL).await;
             }

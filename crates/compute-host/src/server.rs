@@ -5,8 +5,8 @@ use crate::{
     host::Host,
     log::LogSender,
     postgres::{
-        CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory, Process,
-        ServerLog,
+        Build, CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory,
+        Process, ServerLog,
     },
     shared_buffers::BufferAllocation,
 };
@@ -32,15 +32,24 @@ pub struct Server {
     pub postmaster: Process,
     pub storage: Arc<ComputeStorage>,
     pub endpoint: Arc<Endpoint>,
+    first_session: FirstSession,
     output: ServerLog,
     pub control_groups: Arc<ControlGroups>,
     _buffers: BufferAllocation,
     _metering: tokio_util::sync::DropGuard,
 }
 
+/// The inputs of `Server::prepare_for_clients`.
+struct FirstSession {
+    directory: Arc<DataDirectory>,
+    build: Build,
+    must_commit: bool,
+    is_template: bool,
+}
+
 impl Server {
-    /// Lays out a directory at the end of the log once `log` is elected, and returns when clients
-    /// can log in.
+    /// Lays out a directory at the end of the log once `log` is elected, and returns when PostgreSQL
+    /// is ready for `prepare_for_clients`.
     pub async fn start(host: &Host, compute: &HostedCompute, log: &LogSender) -> rpc::Result<Self> {
         let internal = |error: anyhow::Error| ErrorKind::Internal.with_message(error);
         let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
@@ -107,20 +116,16 @@ impl Server {
         log.wait_until_durable(checkpoint_end).await;
         let ready_time = start_time.elapsed();
 
-        if build.needs_self_test {
-            crate::postgres::check_owner_authentication(&directory)
-                .await
-                .map_err(unavailable)?;
-            crate::postgres::run_self_test(&directory).await?;
-        }
-        // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
-        let must_commit = build.needs_self_test || prepared.must_commit;
         let root = spec.branch.ancestors.last();
         let is_template =
             start.end.lsn == root.map_or(spec.branch.log.start, |root| root.start).lsn;
-        crate::postgres::run_first_session(&directory, must_commit, is_template)
-            .await
-            .map_err(unavailable)?;
+        let directory = Arc::new(directory);
+        let first_session = FirstSession {
+            directory: directory.clone(),
+            build,
+            must_commit: prepared.must_commit,
+            is_template,
+        };
         let pid = postmaster.get_id();
         let status = ComputeStatus {
             key: spec.branch.log.key,
@@ -131,13 +136,11 @@ impl Server {
         };
         let endpoint = Arc::new(Endpoint::new(
             status,
-            Arc::new(directory),
+            directory,
             log.get_lease(),
             Arc::downgrade(&storage),
         ));
-        installation.record_self_test(build);
-        let total_time = start_time.elapsed();
-        tracing::info!(pid, %term, ?election_time, ?preparation_time, ?ready_time, ?total_time, "started");
+        tracing::info!(pid, %term, ?election_time, ?preparation_time, ?ready_time, "started");
         let (lease, ended) = (log.get_lease(), tokio_util::sync::CancellationToken::new());
         let count_log_bytes = move || {
             lease
@@ -155,11 +158,38 @@ impl Server {
             postmaster,
             storage,
             endpoint,
+            first_session,
             output,
             control_groups: Arc::new(control_groups),
             _buffers: buffers,
             _metering: ended.drop_guard(),
         })
+    }
+
+    /// Runs the host's own sessions, after which clients can log in.
+    pub async fn prepare_for_clients(&self, host: &Host, spec: &ComputeSpec) -> rpc::Result<()> {
+        let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
+        let FirstSession {
+            ref directory,
+            build,
+            must_commit,
+            is_template,
+        } = self.first_session;
+        let installation = host.get_installation(spec.postgres_version);
+        let installation = installation.map_err(|error| unavailable(error.into()))?;
+        if build.needs_self_test {
+            crate::postgres::check_owner_authentication(directory)
+                .await
+                .map_err(unavailable)?;
+            crate::postgres::run_self_test(directory).await?;
+        }
+        // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
+        let must_commit = build.needs_self_test || must_commit;
+        crate::postgres::run_first_session(directory, must_commit, is_template)
+            .await
+            .map_err(unavailable)?;
+        installation.record_self_test(build);
+        Ok(())
     }
 
     /// Shuts PostgreSQL down cleanly, and returns once its checkpoint is durable.

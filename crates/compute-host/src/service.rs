@@ -6,8 +6,8 @@ use rpc::{
     ErrorKind, Router,
     compute::{
         BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
-        ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost, StartCompute,
-        StopCompute, StoreStateCopy, UpdateCompute,
+        ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost, RevokeCompute,
+        StartCompute, StopCompute, StoreStateCopy, UpdateCompute,
     },
     ingress::CancelQuery,
 };
@@ -42,8 +42,10 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             host.update_compute(&request.spec).await
         })
         .add_route(host.clone(), |host, request: StopCompute| async move {
-            host.succession.retire_branch(request.key);
-            host.stop_compute(request.key, request.mode).await
+            host.stop_compute(request).await
+        })
+        .add_route(host.clone(), |host, request: RevokeCompute| async move {
+            host.revoke_compute(request).await
         })
         .add_route(host.clone(), |host, request: PreloadCompute| async move {
             // `CompleteMove` must know the proxies.

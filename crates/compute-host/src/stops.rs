@@ -4,17 +4,32 @@
 use crate::{compute::HostedCompute, host::Host, moves::LongTransaction};
 use rpc::{
     ErrorKind,
-    compute::{HandOverCompute, HandOverOutcome, StopMode},
+    compute::{HandOverCompute, HandOverOutcome, RevokeCompute, StopCompute, StopMode},
 };
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use types::BranchKey;
 
 /// After this, a request fails and the stop continues. It is below the controller's timeout.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 
 impl Host {
-    pub async fn stop_compute(&self, key: BranchKey, mode: StopMode) -> rpc::Result<()> {
-        limit_duration(self.stop_and_upload(key, mode)).await
+    pub async fn stop_compute(&self, request: StopCompute) -> rpc::Result<()> {
+        let generation = request.writer_generation.unwrap_or(u32::MAX);
+        let compute = self.get_assigned_compute((request.key, generation))?;
+        let status = compute.as_ref().and_then(|compute| compute.get_status());
+        if status
+            .zip(request.term_max)
+            .is_some_and(|(status, term_max)| status.term > term_max)
+        {
+            return Ok(());
+        }
+        self.succession.retire_branch(request.key);
+        limit_duration(self.stop_and_upload(request.key, compute, request.mode)).await
+    }
+
+    pub async fn revoke_compute(&self, request: RevokeCompute) -> rpc::Result<()> {
+        let compute = self.revoke_earlier_generations((request.key, request.writer_generation));
+        limit_duration(self.stop_and_upload(request.key, compute, StopMode::Suspend)).await
     }
 
     pub async fn hand_over_compute(
@@ -32,7 +47,9 @@ impl Host {
             if matches!(drain, Some(Err(LongTransaction))) {
                 return Ok(HandOverOutcome::Declined);
             }
-            self.stop_and_upload(request.key, StopMode::Suspend).await?;
+            let compute = self.get_compute(request.key);
+            self.stop_and_upload(request.key, compute, StopMode::Suspend)
+                .await?;
             hold.extend_for_move();
             Ok(drain.map_or(HandOverOutcome::Suspended, |_| {
                 HandOverOutcome::SessionsEnded
@@ -57,8 +74,12 @@ impl Host {
         }
     }
 
-    async fn stop_and_upload(&self, key: BranchKey, mode: StopMode) -> rpc::Result<()> {
-        let compute = self.get_compute(key);
+    async fn stop_and_upload(
+        &self,
+        key: BranchKey,
+        compute: Option<Arc<HostedCompute>>,
+        mode: StopMode,
+    ) -> rpc::Result<()> {
         if let Some(compute) = &compute {
             compute.request_stop(mode);
             compute.wait_until_exited().await;

@@ -4,6 +4,7 @@ use crate::{
     ComputeStorage, HostState, Prepared,
     compute::ComputeFiles,
     fetch::create_fetch_permits,
+    last_stop,
     overlay::{Overlay, PageObjects, SpillFile},
     page_client::PageClient,
     saved_state::SavedState,
@@ -23,9 +24,6 @@ use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
 
 /// Twice the saved state that is loaded at start.
 const DISK_BUDGET_BYTES_MIN: u64 = 8 << 20;
-
-/// After more failed starts in a row, the last clean stop counts as a crash.
-const FAILED_START_COUNT_MAX: usize = 5000;
 
 pub fn check_disk_budget(byte_count: u64) -> anyhow::Result<()> {
     ensure!(
@@ -75,11 +73,10 @@ impl BootRequest {
         let state = state.context("cannot get the boot state")?;
         let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
         let unlogged_relations = pg_boot::list_unlogged_relations(&state);
-        let mut saved = self.load_saved_state(&pages, &state).await?;
+        let (mut saved, must_commit) = self.load_saved_state(&pages, &state).await?;
         if let Some(saved) = &mut saved {
             saved.remove_index_pages(|relation| unlogged_relations.contains(&relation));
         }
-        let must_commit = has_unlogged_relations(&state) && ends_with_checkpoint(&state)?;
 
         let counters = checkpoint.control_file.get_checkpoint();
         pages.ended_transactions.get_mut().limit_full_xid = counters.next_full_xid;
@@ -119,59 +116,36 @@ impl BootRequest {
     }
 
     /// State exists only where this branch's own log ends with the checkpoint of a clean stop. With
-    /// unlogged relations, the checkpoints of failed starts may follow: see `Prepared::must_commit`.
+    /// unlogged relations, the records of failed starts may follow. Also returns
+    /// `Prepared::must_commit`.
     async fn load_saved_state(
         &self,
         pages: &PageClient,
         state: &BootState,
-    ) -> anyhow::Result<Option<SavedState>> {
+    ) -> anyhow::Result<(Option<SavedState>, bool)> {
         let (log, store) = (&self.spec.branch.log, &self.host.saved_store);
         if self.is_snapshot || self.end_lsn == log.start.lsn {
-            return Ok(None);
-        }
-        if !ends_with_checkpoint(state)? {
-            store.discard_objects(log.key, self.end_lsn).await;
-            return Ok(None);
+            return Ok((None, false));
         }
         let is_irreplaceable = has_unlogged_relations(state);
-        let saved = store
-            .load_state(log.key, state.last_record_lsn, is_irreplaceable)
-            .await?;
-        if saved.is_some() || !is_irreplaceable {
-            return Ok(saved);
-        }
-        // A clean stop's checkpoint follows other log, or the checkpoint of a start after a crash.
-        let earlier_lsns = self
-            .list_earlier_checkpoints(pages, state.last_record_lsn)
-            .await?;
-        for lsn in earlier_lsns.into_iter().rev().take(2) {
-            if let Some(saved) = store.load_state(log.key, lsn, true).await? {
-                return Ok(Some(saved));
+        if ends_with_checkpoint(state)? {
+            let saved = store
+                .load_state(log.key, state.last_record_lsn, is_irreplaceable)
+                .await?;
+            if saved.is_some() || !is_irreplaceable {
+                return Ok((saved, is_irreplaceable));
             }
         }
-        Ok(None)
-    }
-
-    /// Lists the consecutive checkpoints that directly precede the record at `lsn`, newest first.
-    async fn list_earlier_checkpoints(
-        &self,
-        pages: &PageClient,
-        mut lsn: Lsn,
-    ) -> anyhow::Result<Vec<Lsn>> {
-        let mut lsns = Vec::new();
-        while lsns.len() < FAILED_START_COUNT_MAX {
-            let previous_end = pg_wal::layout::get_boundary_before(lsn);
-            if previous_end <= self.spec.branch.log.start.lsn {
-                break;
+        if is_irreplaceable {
+            let stop_lsns = last_stop::list_stop_lsns(pages, log, state).await?;
+            if !stop_lsns.is_empty() {
+                let saved =
+                    last_stop::load_last_state(store, &self.host.objects, log.key, &stop_lsns);
+                return Ok((saved.await?, true));
             }
-            let state = pages.get_boot_state(previous_end).await?;
-            if !ends_with_checkpoint(&state)? {
-                break;
-            }
-            lsn = state.last_record_lsn;
-            lsns.push(lsn);
         }
-        Ok(lsns)
+        store.discard_objects(log.key, self.end_lsn).await;
+        Ok((None, false))
     }
 
     fn create_overlay(&self) -> Overlay {

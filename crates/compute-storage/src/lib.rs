@@ -11,6 +11,7 @@ mod disk_space;
 mod eviction;
 mod fetch;
 mod hedging;
+mod last_stop;
 mod misses;
 mod overlay;
 mod pacer;

@@ -5,10 +5,11 @@
 //! restart of the host (journal/saved-state-staging.md).
 //!
 //! **Invariants:** a file is deleted only once it is uploaded or obsolete. A state is uploaded after
-//! all page objects that it refers to.
+//! all page objects that it refers to, and before its marker.
 
 use crate::{
     branch_files::{format_file_name, list_branches, map_absence},
+    last_stop::format_marker_key,
     overlay::format_prefix,
     saved_state::SavedState,
     saved_store::{decode_last_copy, decode_state, delete_obsolete_objects, format_state_key},
@@ -296,6 +297,9 @@ impl Staging {
             .await;
         let key = format_state_key(branch, stop_lsn);
         self.upload_object(&key, read_state, errors).await;
+        let marker_key = format_marker_key(branch, stop_lsn);
+        self.upload_object(&marker_key, || Ok(Some(Bytes::new())), errors)
+            .await;
         let objects = self.objects.clone();
         tokio::spawn(delete_obsolete_objects(
             objects,

@@ -91,14 +91,23 @@ pub async fn stop_compute(
     branch: &BranchRecord,
     mode: StopMode,
 ) -> Result<()> {
-    let key = tenant.get_key(branch);
-    Ok(call_while_up(
-        environment,
-        &branch.compute_host,
-        &StopCompute { key, mode },
-        STOP_TIMEOUT,
-    )
-    .await?)
+    stop_through_term(environment, tenant, branch, mode, None).await
+}
+
+async fn stop_through_term(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    mode: StopMode,
+    term_max: Option<Term>,
+) -> Result<()> {
+    let request = StopCompute {
+        key: tenant.get_key(branch),
+        mode,
+        writer_generation: Some(branch.writer_generation),
+        term_max,
+    };
+    Ok(call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await?)
 }
 
 /// Stops only a compute that the sender of `stop` can have meant.
@@ -118,7 +127,7 @@ async fn stop_requested_compute(
     let term_max = stop
         .term_max
         .filter(|term| term.0 > 0 || stop.mode == StopMode::Kill);
-    stop_compute(environment, tenant, branch, stop.mode).await?;
+    stop_through_term(environment, tenant, branch, stop.mode, term_max).await?;
     if stop.is_repeatable && term_max.is_none() {
         let update = environment.update_tenant(tenant, move |record| {
             record.apply_once(&request, Some(id), |_| Ok(()))

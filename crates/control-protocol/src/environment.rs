@@ -3,7 +3,7 @@
 #![expect(async_fn_in_trait, reason = "the simulation's futures are not `Send`")]
 
 use crate::{error::Result, placement::Topology, window::Retention};
-use catalog::{ClusterRecord, PasswordSeed, Refusal, RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, ClusterRecord, PasswordSeed, Refusal, RetentionRecord, TenantRecord};
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
 use types::{BranchId, BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
@@ -77,6 +77,14 @@ pub trait Storage {
     /// Returns the end of the archive that is contiguous from `start_lsn`. Its timeout bounds only
     /// the time without progress.
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn>;
+    async fn get_archived_head(&self, key: BranchKey) -> Result<Option<ArchivedHead>>;
+    /// Keeps a stored head whose time is between that of `head` and `time_max`.
+    async fn store_archived_head(
+        &self,
+        key: BranchKey,
+        head: ArchivedHead,
+        time_max: Timestamp,
+    ) -> Result<()>;
     /// Returns the number of deleted objects.
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize>;
 
@@ -87,6 +95,7 @@ pub trait Storage {
 
 /// The operations of `LogClient`. Those that need a quorum have no timeout.
 pub trait LogNodes {
+    async fn read_clock(&self, node: &NodeAddress) -> rpc::Result<Timestamp>;
     async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition>;
     async fn resolve_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError>;
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition>;

@@ -5,13 +5,15 @@
 //! succeeded, and a maintenance job completes those that no request has.
 
 use crate::{
-    Environment, RecordChange, computes,
+    Environment, RecordChange,
+    calls::call_while_up,
+    computes::{self, STOP_TIMEOUT},
     error::{Error, Result},
     logs,
     records::{is_purging, map_branches},
 };
 use catalog::{BranchRecord, TenantRecord};
-use rpc::compute::StopMode;
+use rpc::compute::{RevokeCompute, StopMode};
 use std::{sync::Arc, time::Duration};
 use types::BranchId;
 
@@ -88,7 +90,7 @@ pub async fn complete_fence(
     branch: &BranchRecord,
 ) -> Result<()> {
     if needs_fence(branch) {
-        logs::fence_log(environment, tenant, branch).await?;
+        fence_if_needed(environment, tenant, branch).await?;
         let fenced = vec![(branch.id, branch.writer_generation)];
         // If the write fails, a maintenance job repeats the fence.
         environment.update_tenant_in_background(tenant, build_fence_change(fenced));
@@ -102,17 +104,21 @@ pub async fn revoke_writer(
     tenant: &Arc<TenantRecord>,
     id: BranchId,
 ) -> Result<()> {
-    let branch = tenant.get_branch(id)?;
-    if !branch.is_fence_pending() {
-        // A repeated request must not stop the successor.
-        return Ok(());
+    complete_fence(environment, tenant, tenant.get_branch(id)?).await
+}
+
+/// Returns once cached routes for `name` reach none of the branches that have lost that name.
+pub async fn fence_previous_holders(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    name: &str,
+) -> Result<()> {
+    for branch in tenant.iter_branches() {
+        if branch.reserves_name(name) {
+            complete_fence(environment, tenant, branch).await?;
+        }
     }
-    // A clean stop keeps unlogged tables and releases the lease. The fence does not need it.
-    if let Err(error) = computes::stop_compute(environment, tenant, branch, StopMode::Suspend).await
-    {
-        tracing::info!(branch = %id, %error, "fencing a compute that did not stop");
-    }
-    complete_fence(environment, tenant, branch).await
+    Ok(())
 }
 
 pub async fn fence_if_needed(
@@ -120,10 +126,39 @@ pub async fn fence_if_needed(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
-    if needs_fence(branch) {
-        logs::fence_log(environment, tenant, branch).await
-    } else {
-        Ok(())
+    if !needs_fence(branch) {
+        return Ok(());
+    }
+    // A clean stop keeps unlogged tables and releases the lease. The fence does not need it, and
+    // without a quorum of disks it cannot complete.
+    let is_erased = tenant.is_deleted && tenant.recoverable_since.is_none();
+    if !is_erased
+        && !logs::is_quorum_destroyed(environment, branch)
+        && let Err(error) = suspend_revoked_compute(environment, tenant, branch).await
+    {
+        tracing::warn!(branch = %branch.id, %error, "fencing a compute that did not stop");
+    }
+    logs::fence_log(environment, tenant, branch).await
+}
+
+async fn suspend_revoked_compute(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let request = RevokeCompute {
+        key: tenant.get_key(branch),
+        writer_generation: branch.writer_generation,
+    };
+    match call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await {
+        // A host of the previous release stops any generation, so it must not be asked after a move.
+        Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => {
+            if tenant.is_deleted || branch.iter_reserved_names().next().is_some() {
+                computes::stop_compute(environment, tenant, branch, StopMode::Suspend).await?;
+            }
+            Ok(())
+        }
+        result => Ok(result?),
     }
 }
 

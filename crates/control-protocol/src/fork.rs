@@ -8,18 +8,19 @@ use crate::{
     calls::{call_replicas, call_while_up},
     clock::{RequestClock, run_until_timeout},
     error::{Error, Result},
-    fences, logs,
+    fences, log_clocks, logs,
     records::{self, RECORD_AGE_MAX},
     window::refuse_time,
 };
 use api::ErrorCode;
 use catalog::{
-    Authority, BranchRecord, NewBranch, OperationId, Preconditions, Refusal, TenantRecord,
+    ArchivedHead, Authority, BranchRecord, NewBranch, OperationId, Preconditions, Refusal,
+    TenantRecord,
 };
 use log_client::Head;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, LogPoint, Lsn, Timestamp};
+use types::{BranchId, CLOCK_SKEW_MAX, LogPoint, Lsn, Timestamp};
 
 const FORK_TIMEOUT: Duration = Duration::from_secs(55);
 const RETENTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -195,7 +196,16 @@ async fn get_target_range<'a>(
     source: &'a BranchRecord,
     request: &ForkRequest,
 ) -> std::result::Result<SearchRange<'a>, Failure> {
-    let get_head_range = async || match logs::resolve_head(environment, tenant, source).await {
+    let resolve_head = async || {
+        // Without a quorum of disks, only the archive answers, and that needs no clock.
+        if matches!(request.target, Target::Time(_))
+            && !logs::is_quorum_destroyed(environment, source)
+        {
+            log_clocks::confirm_request_time(environment, source, request.clock).await?;
+        }
+        logs::resolve_head(environment, tenant, source).await
+    };
+    let get_head_range = async || match resolve_head().await {
         Ok(head) => Ok(SearchRange {
             branch: source,
             through_lsn: head.position.lsn,
@@ -241,11 +251,17 @@ async fn get_target_range<'a>(
     }
     if time > request.clock.received_at {
         let archive = async {
-            logs::archive_head(
-                environment,
-                &logs::resolve_head(environment, tenant, source).await?,
-            )
-            .await
+            let head = resolve_head().await?;
+            logs::archive_head(environment, &head).await?;
+            // Keeps the suggested instant restorable if the log quorum or the uploads fail next.
+            let archived = ArchivedHead {
+                time: request.clock.received_at,
+                lsn: head.position.lsn,
+            };
+            let key = tenant.get_key(source);
+            environment
+                .store_archived_head(key, archived, archived.time + FORK_TIMEOUT)
+                .await
         };
         return match archive.await {
             Ok(()) => Err(refuse_time(time, "is in the future", request.clock.received_at).into()),
@@ -284,8 +300,16 @@ async fn get_archived_range<'a>(
         return Err(unavailable.into());
     };
     // An archive that cannot be read may hold `time`.
-    let range = logs::get_archived_end(environment, tenant, source).await;
-    let (through_lsn, latest) = range.map_err(|_| Failure::Transient(unavailable.clone()))?;
+    let ends = futures::try_join!(
+        logs::get_archived_end(environment, tenant, source),
+        environment.get_archived_head(tenant.get_key(source))
+    );
+    let ((mut through_lsn, mut latest), head) =
+        ends.map_err(|_| Failure::Transient(unavailable.clone()))?;
+    let now = request.clock.get_current_time(environment);
+    if let Some(head) = head.filter(|head| head.time <= now + CLOCK_SKEW_MAX) {
+        (through_lsn, latest) = (through_lsn.max(head.lsn), latest.max(head.time));
+    }
     let latest = latest.min(request.clock.received_at);
     if time <= latest {
         return Ok(SearchRange {
@@ -294,7 +318,6 @@ async fn get_archived_range<'a>(
             head: None,
         });
     }
-    let now = request.clock.get_current_time(environment);
     if latest < environment.get_retention().get_suggested_start(tenant, now)
         && !logs::is_quorum_destroyed(environment, source)
     {

@@ -16,6 +16,7 @@ mod environment;
 pub mod error;
 pub mod fences;
 pub mod fork;
+pub mod log_clocks;
 pub mod logs;
 mod lost_disks;
 pub mod members;

@@ -1,7 +1,7 @@
 //! The real clocks, object store and network behind `control_protocol`.
 
 use crate::{Controller, health, maintenance, repair_status};
-use catalog::{RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, RetentionRecord, TenantRecord};
 use control_protocol::{
     Clock, LogNodes, Network, RecordChange, Storage,
     error::{Error, Result},
@@ -123,6 +123,22 @@ impl Storage for Controller {
             .await
     }
 
+    async fn get_archived_head(&self, key: BranchKey) -> Result<Option<ArchivedHead>> {
+        Ok(self.catalog.get_archived_head(key).await?)
+    }
+
+    async fn store_archived_head(
+        &self,
+        key: BranchKey,
+        head: ArchivedHead,
+        time_max: Timestamp,
+    ) -> Result<()> {
+        Ok(self
+            .catalog
+            .store_archived_head(key, head, time_max)
+            .await?)
+    }
+
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
         let archive = Archive::new(self.node.objects.clone(), key);
         Ok(archive.delete_below(lsn).await?)
@@ -130,6 +146,11 @@ impl Storage for Controller {
 }
 
 impl LogNodes for Controller {
+    async fn read_clock(&self, node: &NodeAddress) -> rpc::Result<Timestamp> {
+        const TIMEOUT: Duration = Duration::from_secs(2);
+        Ok(self.send_request(node, &node::Ping, TIMEOUT).await?.clock)
+    }
+
     async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
         self.logs.get_archived(spec).await
     }

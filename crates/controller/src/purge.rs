@@ -279,7 +279,13 @@ pub async fn kill_running_computes(controller: &Controller, tenant: TenantId) ->
         for compute in call_while_up(controller, host, &ListComputes, CLOSE_TIMEOUT).await? {
             let (key, mode) = (compute.key, StopMode::Kill);
             if key.tenant == tenant {
-                call_while_up(controller, host, &StopCompute { key, mode }, CLOSE_TIMEOUT).await?;
+                let request = StopCompute {
+                    key,
+                    mode,
+                    writer_generation: None,
+                    term_max: None,
+                };
+                call_while_up(controller, host, &request, CLOSE_TIMEOUT).await?;
             }
         }
         Ok::<_, rpc::Error>(())

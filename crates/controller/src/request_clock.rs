@@ -4,7 +4,13 @@
 //! would take a future instant for a past one, and restore a copy that lacks commits.
 
 use crate::Controller;
-use control_protocol::{Clock, ClusterView, clock::RequestClock};
+use api::time::is_relative_time;
+use control_protocol::{
+    Clock, ClusterView,
+    clock::RequestClock,
+    error::{Error, Result},
+    log_clocks::CONFIRMING_NODE_COUNT,
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use node::{Ping, Role};
 use std::time::Duration;
@@ -24,9 +30,24 @@ impl Controller {
         }
     }
 
-    /// Uses this controller's clock once a log node agrees with it, and otherwise the lower median
-    /// of all clocks.
     pub async fn start_request_clock(&self) -> RequestClock {
+        self.compare_clocks().await.0
+    }
+
+    /// Like `start_request_clock`, but fails if one of `times` is relative to an unknown present.
+    pub async fn start_clock_for(&self, times: &[&str]) -> Result<RequestClock> {
+        let (clock, is_disputed) = self.compare_clocks().await;
+        match times.iter().find(|text| is_relative_time(text)) {
+            Some(text) if is_disputed => Err(Error::new_unavailable(format!(
+                "cannot evaluate {text:?}, because the log nodes' clocks disagree; pass an absolute time"
+            ))),
+            _ => Ok(clock),
+        }
+    }
+
+    /// Uses this controller's clock once two log nodes agree with it, and otherwise the lower median
+    /// of all clocks. Also returns whether several log nodes have answered, of which no two agree.
+    pub async fn compare_clocks(&self) -> (RequestClock, bool) {
         let (own_time, origin) = (Timestamp::now(), self.get_monotonic_time());
         let topology = self.get_topology();
         let witnesses = topology
@@ -45,6 +66,7 @@ impl Controller {
             received_at: own_time,
             origin,
         }];
+        let mut agreeing_count = 0;
         while let Some(response) = pings.next().await {
             let Ok(status) = response else { continue };
             let latest_time = clocks[0].get_current_time(self) + CLOCK_SKEW_MAX;
@@ -53,19 +75,30 @@ impl Controller {
                 if status.clock < own_time {
                     tokio::time::sleep(own_time.duration_since(status.clock)).await;
                 }
-                return clocks[0];
+                agreeing_count += 1;
+                if agreeing_count == CONFIRMING_NODE_COUNT {
+                    return (clocks[0], false);
+                }
+                clocks.push(clocks[0]);
+            } else {
+                clocks.push(RequestClock {
+                    received_at: status.clock,
+                    origin: self.get_monotonic_time(),
+                });
             }
-            clocks.push(RequestClock {
-                received_at: status.clock,
-                origin: self.get_monotonic_time(),
-            });
         }
+        let mut log_times = Vec::from_iter(clocks[1..].iter().map(|it| it.get_current_time(self)));
+        log_times.sort_unstable();
+        let is_disputed = log_times.len() > 1
+            && log_times
+                .windows(2)
+                .all(|pair| pair[0] + CLOCK_SKEW_MAX < pair[1]);
         clocks.sort_by_key(|clock| clock.received_at);
         let clock = clocks[(clocks.len() - 1) / 2];
         if clock.received_at != own_time {
             metrics::counter!("bunting_controller_clock_corrections_total").increment(1);
             tracing::warn!(%own_time, log_time = %clock.received_at, "this clock differs from the log nodes' clocks");
         }
-        clock
+        (clock, is_disputed)
     }
 }

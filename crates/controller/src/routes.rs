@@ -6,6 +6,7 @@ use control_protocol::{
     ClusterView, Storage, assignments,
     computes::START_TIMEOUT,
     error::{Error, Result},
+    fences,
     records::{self, RECORD_AGE_MAX},
     successors,
 };
@@ -178,6 +179,10 @@ async fn resolve_spec(
             .map_err(|error| {
                 Error::new_unavailable(format!("the branch's promotion is unfinished: {error}"))
             })?;
+    }
+    if let BranchSelector::Name(branch_name) = &request.branch {
+        // Otherwise one URL would commit to two branches after an interrupted promotion.
+        fences::fence_previous_holders(controller.as_ref(), &tenant, branch_name).await?;
     }
     // A move returns the current record, in which a promotion may have given the name to another
     // branch. No fence would stop that record's spec for `id`.

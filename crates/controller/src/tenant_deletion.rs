@@ -6,12 +6,11 @@ use crate::{Controller, maintenance, purge};
 use api::ErrorCode;
 use catalog::{ClientRequest, Refusal, TenantRecord};
 use control_protocol::{
-    ClusterView, computes,
+    ClusterView,
     error::{Error, Result},
     fences,
     records::{RECORD_AGE_MAX, try_for_each_branch},
 };
-use rpc::compute::StopMode;
 use std::{sync::Arc, time::Duration};
 use types::Timestamp;
 
@@ -86,14 +85,6 @@ pub async fn finish_deletion(controller: &Controller, name: &str) -> Result<()> 
         tracing::info!(tenant = name, %error, "fencing computes that did not stop");
     }
     let fences = try_for_each_branch(tenant.iter_branches(), async |branch| {
-        // A clean stop keeps unlogged tables.
-        if is_recoverable
-            && branch.is_fence_pending()
-            && let Err(error) =
-                computes::stop_compute(controller, &tenant, branch, StopMode::Suspend).await
-        {
-            tracing::info!(tenant = name, %error, "fencing a compute that did not suspend");
-        }
         match fences::fence_if_needed(controller, &tenant, branch).await {
             // A log is deleted only after another attempt has completed every fence.
             Err(error) if error.0.code == ErrorCode::NotFound => Ok(()),

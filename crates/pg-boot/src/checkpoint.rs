@@ -30,7 +30,9 @@ impl BootCheckpoint {
             previous_timeline: layout::TIMELINE,
             full_page_writes: false,
             time_seconds: now.0 / 1_000_000,
-            oldest_active_xid: 0,
+            // PostgreSQL ignores this in a shutdown checkpoint, and writes zero in its own. So it
+            // distinguishes the checkpoint of a start from that of a clean stop.
+            oldest_active_xid: previous.next_full_xid as u32,
             ..previous
         };
         control_file.set_shutdown_checkpoint(&checkpoint);

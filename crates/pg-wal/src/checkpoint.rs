@@ -28,7 +28,7 @@ pub struct CheckPoint {
     pub time_seconds: i64,
     pub oldest_commit_timestamp_xid: u32,
     pub newest_commit_timestamp_xid: u32,
-    /// Zero in a shutdown checkpoint.
+    /// Zero in a shutdown checkpoint that PostgreSQL has written.
     pub oldest_active_xid: u32,
 }
 

@@ -12,6 +12,7 @@ crate::define_requests! {
     StartCompute => ComputeStatus,
     UpdateCompute => (),
     StopCompute => (),
+    RevokeCompute => (),
     ReleaseCompute => bool,
     PreloadCompute => (),
     GetWorkingSet => Option<ComputeWorkingSet>,
@@ -54,6 +55,21 @@ pub enum StopMode {
 pub struct StopCompute {
     pub key: BranchKey,
     pub mode: StopMode,
+    /// The generation in the caller's record. A host that has seen a higher one stops nothing, and
+    /// fails with `Superseded`.
+    #[serde(default)]
+    pub writer_generation: Option<u32>,
+    /// A compute that runs in a higher term has started since the request, and continues.
+    #[serde(default)]
+    pub term_max: Option<Term>,
+}
+
+/// Precedes a fence. The host starts no more computes below `writer_generation`, and suspends the
+/// one that runs, as for [`StopCompute`]. A compute of that generation or a later one continues.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeCompute {
+    pub key: BranchKey,
+    pub writer_generation: u32,
 }
 
 /// Prepares a move that ends no session. Returns true if the host has no compute of the branch, not

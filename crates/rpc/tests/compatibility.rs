@@ -81,7 +81,7 @@ fn reads_and_writes_every_pinned_field() {
     }
     check_calls! {
         DesignateSuccessor, ResolveSuccessors, OpenDesignation, WatchWriter, AttestDesignation,
-        PollWriter, AnnounceTakeover, StoreStateCopy, CompleteMove
+        PollWriter, AnnounceTakeover, StoreStateCopy, CompleteMove, RevokeCompute
     }
     check_types! { Attestation, WriterState, HandOverOutcome }
     check_types! {

@@ -1,6 +1,7 @@
 //! The service continues with no operator while nodes die, pause, lose disks and are drained.
 
 mod branch_names;
+mod clean_stops;
 mod computes;
 mod control;
 mod discovery;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use test_cluster::{Branch, TestCluster, get_current_time, query_i64, wait_until};
+use test_cluster::{Branch, TestClock, TestCluster, get_current_time, query_i64, wait_until};
 
 const COUNT: &str = "SELECT count(*) FROM items";
 
@@ -187,5 +187,55 @@ async fn archived_time_is_restored_although_the_first_read_of_the_archive_fails(
     assert_eq!(
         query_i64(&copy.wait_for_connection().await, COUNT).await,
         10
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nearest_instant_of_a_future_time_outlasts_the_log_quorum_and_the_controller() {
+    let cluster = TestCluster::start().await;
+    let main = create_source(&cluster).await;
+    let future_time = get_current_time() + Duration::from_secs(3600);
+    let earlier = expect_refusal(&cluster, &main, future_time, "future").await;
+    let later = expect_refusal(&cluster, &main, future_time, "future").await;
+    cluster.restart_node("controller-1").await;
+    let nodes = ["log-1", "log-2"];
+    nodes.iter().for_each(|node| cluster.pause_node(node));
+    let copies = tokio::join!(
+        cluster.restore_branch(&main, earlier),
+        cluster.restore_branch(&main, later)
+    );
+    nodes.iter().for_each(|node| cluster.resume_node(node));
+    for copy in [copies.0, copies.1] {
+        assert_eq!(
+            query_i64(&copy.wait_for_connection().await, COUNT).await,
+            10
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_log_node_does_not_confirm_a_wrong_clock() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = create_source(&cluster).await;
+    clock.set_offset(jiff::SignedDuration::from_mins(10));
+    for node in ["controller-1", "log-1"] {
+        cluster.stop_node(node).await;
+        cluster
+            .start_node_with_environment(node, &clock.get_environment())
+            .await;
+    }
+    cluster.stop_node("log-3").await;
+    let future_time = get_current_time() + Duration::from_secs(300);
+    let nearest = expect_refusal(&cluster, &main, future_time, "confirmed the time").await;
+    assert!(nearest <= get_current_time());
+
+    clock.set_offset(jiff::SignedDuration::from_secs(-3));
+    let failure = cluster
+        .try_restore_branch(&main, "1 second ago")
+        .await
+        .unwrap_err();
+    assert!(
+        failure.get_message().contains("clocks disagree"),
+        "{failure:?}"
     );
 }

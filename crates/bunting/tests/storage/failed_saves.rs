@@ -8,19 +8,19 @@ use crate::*;
 
 /// More than the state object holds itself, so that the state has page objects.
 const ROW_COUNT: u64 = 6000;
-const DENY_UPLOADS: &[&str] = &["--denial-rate=1", "--prefix=compute/"];
+pub const DENY_UPLOADS: &[&str] = &["--denial-rate=1", "--prefix=compute/"];
 
-async fn create_unlogged_table(cluster: &TestCluster) -> Branch {
+pub async fn create_unlogged_table(cluster: &TestCluster) -> Branch {
     let (main, client) = create_tenant(cluster).await;
     load_table(&client, "UNLOGGED", "items", ROW_COUNT).await;
     main
 }
 
-async fn check_rows(branch: &Branch) {
+pub async fn check_rows(branch: &Branch) {
     check_table(&branch.wait_for_connection().await, "items", ROW_COUNT).await;
 }
 
-async fn get_compute_host(cluster: &TestCluster, branch: &Branch) -> String {
+pub async fn get_compute_host(cluster: &TestCluster, branch: &Branch) -> String {
     let _client = branch.wait_for_connection().await;
     let description = cluster.show_branch(branch).await;
     description["compute"]["host"].as_str().unwrap().to_owned()
@@ -39,7 +39,7 @@ async fn wait_for_upload_count(cluster: &TestCluster, host: &str, expected_count
     .await;
 }
 
-async fn expect_failed_stop(cluster: &TestCluster, command: &str, expected_cause: &str) {
+pub async fn expect_failed_stop(cluster: &TestCluster, command: &str, expected_cause: &str) {
     let failure = cluster
         .expect_failure(&["compute", command, "shop", "main"])
         .await;

@@ -8,6 +8,7 @@ mod failed_saves;
 mod failures;
 mod hint_bits;
 mod hooks;
+mod last_stop;
 mod pins;
 mod saved_state;
 mod sequences;

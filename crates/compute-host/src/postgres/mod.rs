@@ -22,7 +22,7 @@ pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
 pub use directory::DataDirectory;
 pub use extensions::parse_extension_name;
-pub use installation::Installation;
+pub use installation::{Build, Installation};
 pub use process::{Command, Launcher, Process};
 pub use self_test::run_self_test;
 pub use server_log::ServerLog;

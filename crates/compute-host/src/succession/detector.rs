@@ -22,6 +22,8 @@ pub struct Detector {
     is_armed: bool,
     silent_duration: Duration,
     unhealthy_duration: Duration,
+    /// The time that lease checks have added to `unhealthy_duration`.
+    check_duration: Duration,
     expired_duration: Duration,
     round_trip: PeakLatency<256>,
 }
@@ -36,6 +38,7 @@ impl Detector {
         }
         if matches!(state, WriterState::Starting | WriterState::Serving) {
             self.unhealthy_duration = Duration::ZERO;
+            self.check_duration = Duration::ZERO;
         }
     }
 
@@ -48,6 +51,12 @@ impl Detector {
         } else {
             Duration::ZERO
         };
+    }
+
+    /// Counts the duration of a lease check toward retirement, which must precede the end of the
+    /// writer's renewals. The limit excludes a pause of this process.
+    pub fn record_lease_check(&mut self, duration: Duration) {
+        self.check_duration += duration.min(FAILURE_TIMEOUT_MAX);
     }
 
     pub fn needs_lease_check(&self) -> bool {
@@ -65,7 +74,7 @@ impl Detector {
     }
 
     pub fn should_retire(&self) -> bool {
-        self.unhealthy_duration
+        self.unhealthy_duration + self.check_duration
             >= if self.is_armed {
                 UNHEALTHY_TIMEOUT
             } else {
@@ -78,6 +87,22 @@ impl Detector {
 mod tests {
     use super::*;
     use WriterState::*;
+
+    #[test]
+    fn isolated_successor_retires_while_the_writer_still_renews_its_lease() {
+        let (mut detector, check_duration) = (Detector::default(), Duration::from_millis(500));
+        detector.record_reply(Serving, Duration::ZERO);
+        let mut elapsed = Duration::ZERO;
+        while !detector.should_retire() {
+            detector.record_lease_check(check_duration);
+            detector.record_tick(false);
+            elapsed += check_duration + TICK_INTERVAL;
+        }
+        assert!(
+            (UNHEALTHY_TIMEOUT..UNHEALTHY_TIMEOUT * 2).contains(&elapsed),
+            "{elapsed:?}"
+        );
+    }
 
     #[test]
     fn needs_an_expired_lease_and_a_timeout_that_grows_with_the_round_trip() {

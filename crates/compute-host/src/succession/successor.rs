@@ -103,12 +103,14 @@ async fn wait_for_failure(
         let spec = specs.borrow().clone();
         let log = &spec.branch.log;
         let needs_lease_check = detector.lock().needs_lease_check();
+        let check_start = Instant::now();
         let is_lease_expired = needs_lease_check && succession.logs.is_lease_expired(log).await;
         let open_id = succession
             .designations
             .lock()
             .find_open_designation(log.key);
         let mut detector = detector.lock();
+        detector.record_lease_check(check_start.elapsed());
         detector.record_tick(is_lease_expired);
         if detector.should_retire() || open_id != Some(successor.designation) {
             return false;

@@ -122,7 +122,7 @@ async fn restore_branch(
     idempotency: Idempotency,
     Body(body): Body<api::Restore>,
 ) -> Result<Json<api::Branch>> {
-    let clock = controller.start_request_clock().await;
+    let clock = controller.start_clock_for(&[&body.at]).await?;
     let now = idempotency
         .preconditions
         .get_request_time(clock.received_at);

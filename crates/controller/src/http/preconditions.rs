@@ -99,12 +99,12 @@ async fn read_tenant_preconditions(
     Extension(caller): Extension<Caller>,
     Parameters(target): Parameters<api::RequestTarget>,
 ) -> Result<Json<api::Preconditions>> {
-    let (clock, state) = tokio::join!(
-        controller.start_request_clock(),
+    let ((clock, is_disputed), state) = tokio::join!(
+        controller.compare_clocks(),
         read_target_state(&controller, &caller, &path.tenant, &target)
     );
     Ok(Json(api::Preconditions {
-        request_time: Some(clock.received_at.to_string()),
+        request_time: (!is_disputed).then(|| clock.received_at.to_string()),
         ..state?
     }))
 }

@@ -30,7 +30,9 @@ async fn undo_commits(
     let branch_name = check_branch_name(body.branch.as_deref())?;
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;
-    let received_at = controller.start_request_clock().await.received_at;
+    let until = body.until.as_deref().unwrap_or("now");
+    let times = Vec::from_iter(body.since.iter().flat_map(|since| [since, until]));
+    let received_at = controller.start_clock_for(&times).await?.received_at;
     let selection = parse_selection(
         &body,
         idempotency.preconditions.get_request_time(received_at),

@@ -11,7 +11,7 @@ use log_client::{CatalogLog, Head, MaintenanceError, MemberState};
 use log_protocol::{Command, Completion, Goal, LogPosition, Reply, Request, StopReason};
 use rpc::ErrorKind;
 use std::time::Duration;
-use types::{LogMember, LogSpec};
+use types::{LogMember, LogSpec, NodeAddress, Timestamp};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -55,6 +55,15 @@ impl Controller {
 }
 
 impl LogNodes for Controller {
+    async fn read_clock(&self, node: &NodeAddress) -> rpc::Result<Timestamp> {
+        let (world, host) = (&self.world, super::get_host(node));
+        world.sleep_on_host(self.host, 0..20).await;
+        if !world.log_nodes[host].borrow().is_running() {
+            return Err(ErrorKind::Unavailable.with_message("no response"));
+        }
+        Ok(world.read_clocks(host).wall)
+    }
+
     async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
         Ok(self.run_goal(spec, Goal::GetArchived).await?.archived)
     }

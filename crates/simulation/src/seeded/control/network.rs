@@ -7,7 +7,7 @@ use rpc::{
     ErrorKind, Request,
     compute::{
         ComputeStatus, GetCompute, HandOverCompute, HandOverOutcome, ListComputes, PreloadCompute,
-        StopCompute, UpdateCompute,
+        RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
     page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
@@ -82,7 +82,9 @@ impl Network for Controller {
                 encode_value(&self.collect_garbage(decode_value(&body)?).await?)
             }
             // No writer stops on request, so only a fence ends one.
-            StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
+            StopCompute::METHOD | RevokeCompute::METHOD => {
+                Err(ErrorKind::Unavailable.with_message("no response"))
+            }
             UpdateCompute::METHOD => {
                 encode_value(&self.update_compute(node, decode_value(&body)?)?)
             }

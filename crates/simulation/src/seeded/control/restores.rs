@@ -12,6 +12,8 @@ use log_archive::Archive;
 use std::{collections::BTreeMap, time::Duration};
 use types::{BranchId, Lsn, Timestamp};
 
+const CLOCK_ERROR: Duration = Duration::from_secs(3600);
+
 impl Controller {
     /// Branches at the head or at a past time, which cleanup may have given up meanwhile.
     pub(super) async fn request_copy(
@@ -22,8 +24,16 @@ impl Controller {
         let (world, received_at) = (&self.world, self.world.get_true_wall_time());
         let window = world.profile.retention_window;
         let age = world.draw_choice(&[Duration::ZERO, window / 8, window / 2, window]);
+        // A controller whose clock is ahead takes a future instant for a past one.
+        let true_time = received_at;
+        let received_at = true_time + CLOCK_ERROR * world.draw_fault(0.05).into();
         let (target, time) = match world.draw_number(0..4) {
             0 => (Target::Head, Timestamp::MAX),
+            // The refusal stores an archived head, which later requests may use.
+            _ if world.draw_fault(0.1) => (
+                Target::Time(received_at + CLOCK_ERROR),
+                received_at + CLOCK_ERROR,
+            ),
             _ => (Target::Time(received_at - age), received_at - age),
         };
         let request = ForkRequest {
@@ -56,6 +66,11 @@ impl Controller {
         let copy = published
             .find_created_branch(request.operation)
             .ok_or("the copy is not in the returned record")?;
+        require!(
+            matches!(target, Target::Head) || time <= true_time,
+            "branch {} is a copy as of the future instant {time}",
+            copy.id
+        );
         world.record_event("branch", (source.id, time, copy.id, copy.start));
         let required_lsn = copy
             .source

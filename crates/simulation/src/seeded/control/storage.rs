@@ -2,11 +2,11 @@
 
 use super::Controller;
 use crate::seeded::world::World;
-use catalog::{RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, RetentionRecord, TenantRecord};
 use control_protocol::{ClusterView, RecordChange, Storage, error::Result};
 use log_archive::Archive;
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchKey, DiskId, Lsn, Term};
+use types::{BranchKey, DiskId, Lsn, Term, Timestamp};
 
 /// Tells the oracles each log's configuration, and the fences that the record claims.
 fn observe_record(world: &World, record: &TenantRecord) {
@@ -105,6 +105,23 @@ impl Storage for Controller {
             .store
             .run_operation(archive.find_contiguous_end(start_lsn))
             .await?)
+    }
+
+    async fn get_archived_head(&self, key: BranchKey) -> Result<Option<ArchivedHead>> {
+        Ok(self
+            .store
+            .run_operation(self.catalog.get_archived_head(key))
+            .await?)
+    }
+
+    async fn store_archived_head(
+        &self,
+        key: BranchKey,
+        head: ArchivedHead,
+        time_max: Timestamp,
+    ) -> Result<()> {
+        let write = self.catalog.store_archived_head(key, head, time_max);
+        Ok(self.store.run_operation(write).await?)
     }
 
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
