@@ -3,6 +3,7 @@
 //! With `BUNTING_TEST_FULL_SIZE=1`, as `make test-retention-full` sets it, the tests run at
 //! production rates for many minutes, and print the figures of `docs/performance/space.md`.
 
+mod aborted_log;
 mod archive;
 mod branch_points;
 mod clock;
