@@ -86,17 +86,13 @@ pub fn connect_store(
         Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
     };
     let expected = stored.as_ref().map(|stored| stored.id);
-    let objects = prober.objects.clone();
-    if stored.is_some_and(|stored| stored.location == prober.location) {
-        tasks::spawn_critical_task("the store claim", async move {
-            while claim.write_claim(&prober.objects).await.is_err() {
-                sleep(BACKGROUND_RETRY_DELAY).await;
-            }
-        });
-        return Ok((objects, watch::channel(expected).1));
-    }
-    let (gated_objects, gate) = objects.with_gate();
-    let (id_sender, id_receiver) = watch::channel(None);
+    let known_id = stored
+        .filter(|stored| stored.location == prober.location)
+        .map(|stored| stored.id);
+    let (gated_objects, gate) = prober.objects.with_gate();
+    // The same flags may reach another store. Only a log node discards data because it has uploaded it.
+    gate.send_replace(known_id.is_some() && role != Role::LogNode);
+    let (id_sender, id_receiver) = watch::channel(known_id);
     let verification = Verification {
         prober,
         claim,
@@ -109,7 +105,11 @@ pub fn connect_store(
             id_sender.send_replace(Some(id));
             gate.send_replace(true);
         };
-        if let Err(error) = verification.verify_store(open_gate).await {
+        let result = match known_id {
+            Some(id) => verification.verify_known_store(|| open_gate(id)).await,
+            None => verification.verify_store(open_gate).await,
+        };
+        if let Err(error) = result {
             tracing::error!(
                 "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
                 verification.prober.location,
@@ -127,6 +127,20 @@ enum Decision {
 }
 
 impl Verification {
+    async fn verify_known_store(&self, open_gate: impl FnOnce()) -> anyhow::Result<()> {
+        let objects = &self.prober.objects;
+        while let Err(error) = read_identity(objects, self.expected, false).await {
+            let error = error.downcast::<object_client::Error>()?;
+            tracing::warn!("waiting for {}: {error}", self.prober.location);
+            sleep(BACKGROUND_RETRY_DELAY).await;
+        }
+        open_gate();
+        while self.claim.write_claim(objects).await.is_err() {
+            sleep(BACKGROUND_RETRY_DELAY).await;
+        }
+        Ok(())
+    }
+
     async fn verify_store(&self, open_gate: impl FnOnce(StoreId)) -> anyhow::Result<()> {
         let mut warned_at = Instant::now();
         let (id, mut is_confirmed) = loop {

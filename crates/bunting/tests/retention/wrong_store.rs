@@ -85,4 +85,9 @@ async fn node_refuses_a_backup_and_the_bucket_of_another_secret() {
         query_i64(&main.wait_for_connection().await, "SELECT 1").await,
         1
     );
+
+    // The flags are unchanged, but they now reach a store without the ID.
+    cluster.stop_node("page-1").await;
+    objects.delete_prefix("identity").await.unwrap();
+    expect_exit(&mut build_page_node("page-1"), "lacks this cluster's").await;
 }
