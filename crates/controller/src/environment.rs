@@ -32,7 +32,11 @@ impl Clock for Controller {
     }
 
     fn get_trusted_time(&self) -> Option<Timestamp> {
-        self.health.get_trusted_time()
+        Some(
+            self.health
+                .get_trusted_time()?
+                .min(self.node.get_store_time_limit()?),
+        )
     }
 
     async fn sleep_for(&self, duration: Duration) {

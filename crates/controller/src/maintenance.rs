@@ -3,7 +3,9 @@
 use crate::{Controller, maintenance_job, purge::record_purge_failure, tenant_deletion};
 use api::ErrorCode;
 use catalog::MaintenanceJob;
-use control_protocol::{ClusterView, Storage, computes, error::Result, placement::compute_hash};
+use control_protocol::{
+    Clock, ClusterView, Storage, computes, error::Result, placement::compute_hash,
+};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use std::{
@@ -86,10 +88,7 @@ pub async fn schedule_cleanup(controller: &Controller, name: &str) {
 
 /// Maintenance jobs fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
 fn get_schedule_time(controller: &Controller) -> Timestamp {
-    controller
-        .health
-        .get_trusted_time()
-        .unwrap_or_else(Timestamp::now)
+    controller.get_trusted_time().unwrap_or_else(Timestamp::now)
 }
 
 /// Rounds up to a grid that depends on the tenant, so that jobs for several reasons merge.
@@ -147,7 +146,7 @@ pub async fn schedule_maintenance(
 
 async fn find_due_jobs(controller: &Controller) -> BTreeMap<String, Vec<MaintenanceJob>> {
     let mut by_tenant = BTreeMap::<String, Vec<MaintenanceJob>>::new();
-    let Some(now) = controller.health.get_trusted_time() else {
+    let Some(now) = controller.get_trusted_time() else {
         return by_tenant;
     };
     let jobs = controller

@@ -75,3 +75,33 @@ async fn jump_of_every_clock_by_eight_days_deletes_nothing() {
     let names = ["object-store", "controller-1", "page-1", "compute-1"];
     check_jump(&[&names[..], &LOG_NODES].concat(), false).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_start_ahead_of_the_object_store_delete_nothing() {
+    let clock = TestClock::create();
+    let cluster = configure_cleanup(Duration::from_secs(600)).start().await;
+    let main = cluster.create_tenant("shop").await;
+    let time = crate::settings::write_history(&main).await;
+    cluster.suspend_compute(&main).await;
+    cluster.create_tenant("deleted").await;
+    cluster.run_command(&["tenant", "delete", "deleted"]).await;
+    // The store accepts signatures that are less than 15 minutes ahead.
+    clock.set_offset(SignedDuration::from_mins(14));
+    let names = [&LOG_NODES[..], &["controller-1"]].concat();
+    names.iter().for_each(|name| cluster.kill_node(name));
+    for name in &names {
+        let environment = clock.get_environment();
+        cluster
+            .start_node_with_environment(name, &environment)
+            .await;
+    }
+    tokio::time::sleep(JUMP_DURATION).await;
+    names.iter().for_each(|name| cluster.kill_node(name));
+    cluster.start_all_nodes().await;
+    cluster
+        .run_command(&["tenant", "undelete", "deleted"])
+        .await;
+    let copy = cluster.restore_branch(&main, time).await;
+    let client = copy.wait_for_connection().await;
+    assert_eq!(test_cluster::query_i64(&client, "TABLE items").await, 1);
+}
