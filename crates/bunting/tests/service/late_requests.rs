@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::Value;
 use test_cluster::{TestCluster, query_i64, wait_until};
 
-use crate::api_proxy::ApiProxy;
+use crate::{api_proxy::ApiProxy, preconditions::send_with_key};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_request_does_not_change_the_next_holder_of_its_name() {
@@ -114,4 +114,25 @@ async fn late_drain_or_removal_leaves_a_running_node_in_service() {
     assert_eq!(state["compute"]["host"], "compute-2");
     let client = main.connect_client().await;
     assert_eq!(query_i64(&client, "SELECT count(*) FROM carts").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_or_repeated_stop_leaves_the_next_compute_running() {
+    let cluster = TestCluster::start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let main = cluster.create_tenant("shop").await;
+    // The first command finds no running compute, and the others find one.
+    let kill = "compute restart shop main --kill";
+    for command in [kill, kill, "compute suspend shop main"] {
+        let (code, session) = proxy
+            .run_with_late_attempt(&cluster, command, main.connect_client())
+            .await;
+        assert_eq!(code, Value::Null, "{command}");
+        session.batch_execute("SELECT").await.expect(command);
+    }
+    let request = r#"POST /shop/branches/main/compute/restart {"kill": true}"#;
+    let (status, first) = send_with_key(&cluster, request).await;
+    assert_eq!(status, 200, "{first}");
+    let (_, repetition) = send_with_key(&cluster, request).await;
+    assert_eq!(repetition["compute"]["pid"], first["compute"]["pid"]);
 }

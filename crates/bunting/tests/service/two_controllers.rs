@@ -141,3 +141,71 @@ async fn wake_applies_the_settings_that_either_controller_has_changed() {
         assert_eq!(value, format!("{megabytes}MB"));
     }
 }
+
+/// The proxy keeps one controller's record current, so each controller is the outdated one once.
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_from_an_outdated_record_does_not_kill_the_promoted_branch() {
+    let cluster = start_cluster().await;
+    for (current, outdated) in [(0, 1), (1, 0)] {
+        let name = format!("copy-{current}");
+        call_controller(
+            &cluster,
+            outdated,
+            "POST /branches",
+            &json!({ "name": name }),
+        )
+        .await;
+        let promote = format!("POST /branches/{name}/promote");
+        let (_, main) = call_controller(&cluster, current, &promote, &json!({})).await;
+        let session = test_cluster::Branch::from(main).connect_client().await;
+        cluster
+            .inject_faults(&["--outage", "--prefix", "catalog/"])
+            .await;
+        let restart = format!("POST /branches/{name}/compute/restart");
+        call_controller(&cluster, outdated, &restart, &json!({ "kill": true })).await;
+        cluster.clear_faults().await;
+        session.batch_execute("SELECT").await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_whose_write_has_taken_effect_is_not_refused() {
+    let cluster = start_cluster().await;
+    let objects = cluster.connect_object_store();
+    let get_record_size = async || {
+        let listing = objects.list_objects("catalog/").await.unwrap();
+        let record = listing
+            .iter()
+            .find(|object| object.key == "catalog/tenants/shop");
+        record.unwrap().size
+    };
+    call_controller(&cluster, 0, "GET /branches", &json!({})).await;
+    // A branch adds more than this many random bytes to the record.
+    let published_size = get_record_size().await + 16;
+    for fault in [
+        "--method PUT --lost-response-rate 1",
+        "--method GET --outage",
+    ] {
+        let fault = format!("{fault} --prefix catalog/tenants/shop");
+        cluster
+            .inject_faults(&Vec::from_iter(fault.split(' ')))
+            .await;
+    }
+    let body = json!({ "at": "now", "name": "restored" });
+    let (response, ()) = tokio::join!(
+        call_controller(&cluster, 0, "POST /restores", &body),
+        async {
+            let is_published = async || get_record_size().await > published_size;
+            test_cluster::wait_until("the branch is published", is_published).await;
+            cluster.pause_node("controller-1");
+            cluster.clear_faults().await;
+            cluster.run_command(&["tenant", "delete", "shop"]).await;
+            cluster.resume_node("controller-1");
+        }
+    );
+    cluster.run_command(&["tenant", "undelete", "shop"]).await;
+    cluster
+        .run_command(&["branch", "show", "shop", "restored"])
+        .await;
+    assert!([200, 503].contains(&response.0), "{response:?}");
+}
