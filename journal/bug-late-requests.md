@@ -16,7 +16,9 @@ ID, and requests for computes, nodes and the retention ignored their key.
 - The tenant's last request ID is such a header too, so a repetition that the record may have forgotten is refused.
 - A purged tenant's request IDs pass to the next one through a separate object, because a tombstone has 64 bytes.
 - After an unanswered attempt or an unconfirmed write, a refusal is reported as `unavailable`. A refused restore had
-  once been seen to create its branch. That was not reproduced; these two paths were found by reading.
+  once been seen to create its branch. A test now shows one such path on 5a2e65e: the write's response is lost, and
+  the tenant is deleted before the controller reads the record again.
+- A `PUT /retention` that has only a key leaves an empty marker object, which its repetition finds.
 - The removal of a node's record is an unconditional DELETE. A controller now restores the record of a node that still
   answers, unless its disk is declared destroyed.
 
@@ -28,4 +30,4 @@ No latency was measured. A REST client that sends no header is protected only by
 
 **Not fixed.** A delayed PUT of a dead node's record can replace that of its successor at another address. It was only read.
 
-**Tests.** `service/late_requests.rs`, `service/preconditions.rs`, `catalog/requests.rs`.
+**Tests.** `service/late_requests.rs`, `service/preconditions.rs`, `service/two_controllers.rs`, `catalog/requests.rs`.

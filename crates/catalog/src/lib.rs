@@ -5,6 +5,7 @@ mod access;
 mod archived_head;
 mod changes;
 mod cluster;
+mod cluster_requests;
 mod final_operations;
 mod record;
 mod requests;

@@ -56,6 +56,16 @@ async fn late_attempt_does_not_shorten_the_retention_again() {
         .await;
     assert_eq!(code, Value::Null);
     assert_eq!(cluster.run_command(&["retention", "show"]).await, expected);
+
+    for expected_window in ["1m", "7d"] {
+        let request = cluster
+            .build_api_request("PUT", "/v1/retention")
+            .header("idempotency-key", "1");
+        let request = request.body(r#"{"retention": "1m", "confirm": true}"#);
+        let (_, response) = crate::rest_api::send_request(request).await;
+        assert_eq!(response["retention"], expected_window);
+        cluster.run_command(&["retention", "set", "7d"]).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,8 +2,7 @@
 
 use super::{
     Routes, State,
-    extract::{Body, Operator},
-    preconditions::PreconditionHeaders,
+    extract::{Body, Idempotency, Operator},
 };
 use axum::Json;
 use catalog::RetentionRecord;
@@ -35,18 +34,39 @@ async fn show_retention(controller: State, _: Operator) -> Result<Json<api::Rete
 }
 
 /// Set how far back a restore reaches; a shortening needs `confirm`
-#[utoipa::path(put, path = "/v1/retention", params(api::Preconditions), request_body = api::SetRetention,
+#[utoipa::path(put, path = "/v1/retention", params(Idempotency, api::Preconditions), request_body = api::SetRetention,
     responses((status = OK, body = api::Retention)))]
 async fn set_retention(
     controller: State,
     _: Operator,
-    preconditions: PreconditionHeaders,
+    idempotency: Idempotency,
     Body(body): Body<api::SetRetention>,
+) -> Result<Json<api::Retention>> {
+    let cluster_version = idempotency.preconditions.cluster_version;
+    if cluster_version.is_some() || !idempotency.has_key() {
+        return store_window(&controller, &body, cluster_version).await;
+    }
+    let operation = idempotency.derive_operation(&body);
+    while let Some(version) = controller.catalog.read_version_before(operation).await? {
+        let response = match store_window(&controller, &body, Some(version)).await {
+            Err(error) if error.0.code == api::ErrorCode::PreconditionFailed => continue,
+            result => result?,
+        };
+        controller.catalog.record_cluster_request(operation).await?;
+        return Ok(response);
+    }
+    show_retention(controller, Operator).await
+}
+
+async fn store_window(
+    controller: &State,
+    body: &api::SetRetention,
+    cluster_version: Option<u64>,
 ) -> Result<Json<api::Retention>> {
     let requested = parse_retention(&body.retention)
         .map_err(|reason| Error::new_invalid_value(format!("invalid retention: {reason}")))?;
     let clock = controller.start_request_clock().await;
-    let update = controller.update_expected_cluster(preconditions.cluster_version, |cluster| {
+    let update = controller.update_expected_cluster(cluster_version, |cluster| {
         let now = clock.get_current_time(controller.as_ref());
         cluster.retention.set_window(requested.0, body.confirm, now);
         cluster.version += 1;

@@ -5,6 +5,8 @@ use anyhow::ensure;
 use super::target::TargetDatabase;
 use crate::client::Service;
 
+const INSPECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+
 /// Each step connects by URL, which a promotion gives to another branch.
 pub async fn check_same_branch(service: &Service, branch: &api::Branch) -> anyhow::Result<()> {
     let path = ["tenants", &branch.tenant, "branches", &branch.branch, "url"];
@@ -24,14 +26,15 @@ pub async fn delete_new_tenant(
     target: &TargetDatabase,
 ) -> String {
     let name = &branch.tenant;
-    let is_used = has_other_data(service, name, target).await;
-    if matches!(is_used, Ok(true)) {
+    let is_used =
+        tokio::time::timeout(INSPECTION_TIMEOUT, has_other_data(service, name, target)).await;
+    if matches!(is_used, Ok(Ok(true))) {
         return format!(
             "tenant {name} remains, with any database import_*, because another client has used it"
         );
     }
     // Without proof that the tenant is unused, its deletion is recoverable.
-    let purge = is_used.is_ok();
+    let purge = matches!(is_used, Ok(Ok(false)));
     let tenant_id = Some(branch.tenant_id.clone());
     match service
         .delete_tenant(name, tenant_id, api::DeleteTenant { purge })
