@@ -321,7 +321,11 @@ impl Backend {
         {
             pin = slot.get_pin();
         }
-        let result = block.store_page(slot, page, pin, WRITTEN);
+        let mut result = block.store_page(slot, page, pin, WRITTEN);
+        // A failed shutdown empties the unlogged tables. This takes no more memory than the buffers do.
+        if result.is_err() && kind == WriteKind::Shutdown {
+            result = block.store_page_in_memory(slot, page, pin);
+        }
         if result.is_err() && is_new {
             block.remove_slot()
         } else {
@@ -387,7 +391,7 @@ impl Backend {
     /// Accounts for the growth of a temporary file. Fails if the total would exceed its limit.
     pub fn reserve_temporary_bytes(&self, byte_count: u64) -> Result<()> {
         let header = self.cache.get_header();
-        let limit = header.temporary_bytes_max.load(SeqCst);
+        let limit = self.get_temporary_bytes_max();
         let add = |total: u64| {
             total
                 .checked_add(byte_count)
@@ -395,6 +399,10 @@ impl Backend {
         };
         let result = header.temporary_bytes.fetch_update(SeqCst, SeqCst, add);
         result.map(drop).map_err(|_| Errno::NOSPC)
+    }
+
+    pub fn get_temporary_bytes_max(&self) -> u64 {
+        self.cache.get_header().temporary_bytes_max.load(SeqCst)
     }
 
     pub fn release_temporary_bytes(&self, byte_count: u64) {

@@ -134,6 +134,8 @@ pub struct BlockCache {
     offsets: [usize; 5],
     pub(crate) geometry: Geometry,
     pub files: CacheFiles,
+    /// The mapped memory, followed by the pages of the slots that have the flag `IN_MEMORY`.
+    memory: File,
 }
 
 #[allow(unsafe_code)]
@@ -144,11 +146,11 @@ impl BlockCache {
         let memory = File::from(rustix::fs::memfd_create("block-cache", flags)?);
         memory.set_len(geometry.get_offsets()[4] as u64)?;
         // Without the seal, PostgreSQL could shrink the memory and the host would get SIGBUS.
-        rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW)?;
+        rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK)?;
         for (_, file) in files.iter_files() {
             rustix::fs::fcntl_setfl(file, OFlags::NOATIME)?;
         }
-        let cache = Self::map_memory(&memory, geometry, files)?;
+        let cache = Self::map_memory(memory.try_clone()?, geometry, files)?;
         let header = cache.get_header();
         header.slot_count.store(geometry.slot_count, SeqCst);
         header
@@ -168,22 +170,32 @@ impl BlockCache {
             slot_count,
             file_bucket_count,
         };
-        Self::map_memory(&memory, geometry, files)
+        Self::map_memory(memory, geometry, files)
     }
 
-    fn map_memory(memory: &File, geometry: Geometry, files: CacheFiles) -> io::Result<Self> {
+    fn map_memory(memory: File, geometry: Geometry, files: CacheFiles) -> io::Result<Self> {
         let offsets = geometry.get_offsets();
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         let (anywhere, length) = (std::ptr::null_mut(), offsets[4]);
         // SAFETY: the kernel chooses the address, so the mapping replaces nothing.
-        let address =
-            unsafe { rustix::mm::mmap(anywhere, length, protection, MapFlags::SHARED, memory, 0)? };
+        let address = unsafe {
+            rustix::mm::mmap(anywhere, length, protection, MapFlags::SHARED, &memory, 0)?
+        };
         Ok(Self {
             address: address.expose_provenance(),
             offsets,
             geometry,
             files,
+            memory,
         })
+    }
+
+    /// Returns the file and the offset of the page of a slot with the flag `IN_MEMORY`.
+    pub(crate) fn locate_memory_page(&self, index: u32) -> (&File, u64) {
+        (
+            &self.memory,
+            (self.offsets[4] + index as usize * types::PAGE_BYTES) as u64,
+        )
     }
 
     /// `T` must consist of atomics, and `length` of them must lie at `offset`.

@@ -37,6 +37,8 @@ pub enum ToHost {
     /// log is flushed through `end_lsn`, which covers all that they wrote.
     BarrierPassed {
         barrier: Barrier,
+        /// That of the request.
+        period: u32,
         start_lsn: Lsn,
         end_lsn: Lsn,
         /// Sampled before `end_lsn`.
@@ -47,7 +49,8 @@ pub enum ToHost {
 /// Only the barrier worker reads from PostgreSQL's end of the socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToWorker {
-    AwaitBarrier(Barrier),
+    /// Repeated until it is answered, because a worker that exits forgets its requests.
+    AwaitBarrier { barrier: Barrier, period: u32 },
 }
 
 pub fn encode_message<'a>(

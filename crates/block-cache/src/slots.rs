@@ -8,7 +8,9 @@ use crate::{
     page::get_logged_version,
     replacement::add_frequencies,
 };
-use std::{cell::Cell, io, sync::atomic::AtomicU32, sync::atomic::Ordering::*};
+use std::{
+    cell::Cell, io, os::unix::fs::FileExt, sync::atomic::AtomicU32, sync::atomic::Ordering::*,
+};
 use types::PAGE_BYTES;
 
 /// A slot's state. A free slot has no flag, and any other has exactly one of these four.
@@ -24,6 +26,8 @@ pub(crate) const HAS_WAITER: u32 = 1 << 6;
 pub(crate) const ZEROS: u32 = 1 << 7;
 const PIN_VIRTUAL: u32 = 1 << 8;
 pub(crate) const PIN_PERMANENT: u32 = 1 << 9;
+/// The cache file refused a write of the shutdown checkpoint, so the page is in memory.
+const IN_MEMORY: u32 = 1 << 10;
 
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
 pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;
@@ -158,7 +162,12 @@ impl<'a> LockedBlock<'a> {
             page.fill(0);
             return Ok(());
         }
-        self.cache.files.read_page(self.get_index(), page)?;
+        if slot.has_flag(IN_MEMORY) {
+            let (memory, offset) = self.cache.locate_memory_page(self.get_index());
+            memory.read_exact_at(page, offset)?;
+        } else {
+            self.cache.files.read_page(self.get_index(), page)?;
+        }
         if crc_fast::crc32_iscsi(page) == slot.checksum.load(Relaxed) {
             Ok(())
         } else {
@@ -176,7 +185,15 @@ impl<'a> LockedBlock<'a> {
         Ok(())
     }
 
-    /// The cache file must hold `page` at the slot's offset, unless `flags` has `ZEROS`.
+    /// Like `store_page` for a written page, without the cache file.
+    pub fn store_page_in_memory(&self, slot: &'a Slot, page: &Page, pin: Pin) -> io::Result<()> {
+        let (memory, offset) = self.cache.locate_memory_page(self.get_index());
+        memory.write_all_at(page, offset)?;
+        self.mark_valid(slot, page, pin, WRITTEN | IN_MEMORY);
+        Ok(())
+    }
+
+    /// The cache file must hold `page` at the slot's offset, unless `flags` has `ZEROS` or `IN_MEMORY`.
     pub fn mark_valid(&self, slot: &'a Slot, page: &Page, pin: Pin, flags: u32) {
         if flags & ZEROS == 0 {
             slot.checksum.store(crc_fast::crc32_iscsi(page), Relaxed);

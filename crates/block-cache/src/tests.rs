@@ -230,6 +230,24 @@ fn a_damaged_page_ends_the_process() {
 }
 
 #[test]
+fn a_shutdown_write_reaches_the_host_on_a_full_disk() {
+    let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
+    let (host, memory) = BlockCache::create(Geometry::new(64, 0), files).unwrap();
+    let full_files = CacheFiles::open(|_| std::fs::File::create("/dev/full")).unwrap();
+    let mut fixture = create_fixture(64);
+    fixture.backend.cache = BlockCache::attach(memory, full_files).unwrap();
+    let (backend, expected) = (&fixture.backend, build_page(0, 1));
+    let key = BlockKey::new(create_file(backend, 1), 0);
+    let write = |kind| backend.write_block(key, &expected, kind, || false);
+    assert_eq!(write(WriteKind::Page), Err(Errno::NOSPC));
+    assert_eq!(write(WriteKind::Shutdown), Ok(()));
+    let (slot, _) = host.inspect_slot(1).unwrap().unwrap();
+    let mut page = [0; PAGE_BYTES];
+    host.copy_slot(slot, &mut page).unwrap().unwrap().unwrap();
+    assert!(page == expected);
+}
+
+#[test]
 fn one_write_fills_slots_in_every_stripe() {
     let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
     let pages: Vec<_> = (60..660).map(|index| build_page(index, 1)).collect();

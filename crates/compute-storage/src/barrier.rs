@@ -15,6 +15,7 @@ use types::Lsn;
 
 /// Pages behind a barrier that takes longer than this may be spilled to the object store.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The fields of `ToHost::BarrierPassed`.
 type Reply = (Lsn, Lsn, RunningTransactions);
@@ -25,7 +26,8 @@ struct BarrierState {
     /// The transactions that were running when `passed_period` had ended.
     running: RunningTransactions,
     started_at: Option<Instant>,
-    reply: Option<oneshot::Sender<Reply>>,
+    /// With the period of the unanswered request.
+    reply: Option<(u32, oneshot::Sender<Reply>)>,
 }
 
 /// Arrays are indexed by `Barrier`.
@@ -96,8 +98,10 @@ impl Barriers {
         BarrierSnapshot { progress, running }
     }
 
-    pub fn record_reply(&self, barrier: Barrier, reply: Reply) {
-        if let Some(sender) = self.states.lock()[barrier as usize].reply.take() {
+    /// Ignores a second reply to a repeated request.
+    pub fn record_reply(&self, barrier: Barrier, period: u32, reply: Reply) {
+        let pending = &mut self.states.lock()[barrier as usize].reply;
+        if let Some((_, sender)) = pending.take_if(|(expected, _)| *expected == period) {
             let _ = sender.send(reply);
         }
     }
@@ -107,20 +111,20 @@ pub async fn run_barrier(compute: Arc<ComputeFiles>, barrier: Barrier) {
     let (barriers, index) = (&compute.barriers, barrier as usize);
     loop {
         barriers.requests[index].notified().await;
-        let (sender, reply) = oneshot::channel();
+        let (sender, mut reply) = oneshot::channel();
+        let period = compute.cache.advance_period();
         {
             let state = &mut barriers.states.lock()[index];
-            (state.started_at, state.reply) = (Some(Instant::now()), Some(sender));
+            (state.started_at, state.reply) = (Some(Instant::now()), Some((period, sender)));
         }
-        let period = compute.cache.advance_period();
-        let Ok(()) = compute
-            .send_to_worker(ToWorker::AwaitBarrier(barrier))
-            .await
-        else {
-            return;
-        };
-        let Ok((start_lsn, end_lsn, running)) = reply.await else {
-            return;
+        let (start_lsn, end_lsn, running) = loop {
+            let request = ToWorker::AwaitBarrier { barrier, period };
+            if compute.send_to_worker(request).await.is_err() {
+                return;
+            }
+            if let Ok(reply) = tokio::time::timeout(REQUEST_INTERVAL, &mut reply).await {
+                break reply.expect("only `record_reply` takes the sender");
+            }
         };
         compute.pages.wait_for_ingest(end_lsn).await;
         compute.pages.advance_read_lsn(end_lsn);

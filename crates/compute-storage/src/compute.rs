@@ -121,12 +121,13 @@ impl ComputeFiles {
                     ToHost::Reclaim => self.reclaim_request.notify_one(),
                     ToHost::BarrierPassed {
                         barrier,
+                        period,
                         start_lsn,
                         end_lsn,
                         running,
                     } => self
                         .barriers
-                        .record_reply(barrier, (start_lsn, end_lsn, running)),
+                        .record_reply(barrier, period, (start_lsn, end_lsn, running)),
                 }
                 tokio::task::coop::consume_budget().await;
             }

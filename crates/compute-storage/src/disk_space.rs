@@ -6,11 +6,23 @@ use tokio::sync::watch;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Each free inode counts for at most this much space.
+const BYTES_PER_INODE: u64 = 64 << 10;
+
+fn count_available_bytes(status: &rustix::fs::StatVfs) -> u64 {
+    let byte_count = status.f_bavail * status.f_frsize;
+    // A file system without an inode limit reports a total of zero.
+    match status.f_files {
+        0 => byte_count,
+        _ => byte_count.min(status.f_favail.saturating_mul(BYTES_PER_INODE)),
+    }
+}
+
 /// Publishes whether fewer than `reserve_bytes` are available in `directory`.
 pub async fn monitor_disk(directory: PathBuf, reserve_bytes: u64, is_low: watch::Sender<bool>) {
     loop {
         if let Ok(status) = rustix::fs::statvfs(&directory) {
-            let available_bytes = status.f_bavail * status.f_frsize;
+            let available_bytes = count_available_bytes(&status);
             let is_low_now = available_bytes < reserve_bytes;
             if is_low_now != *is_low.borrow() {
                 tracing::warn!(
@@ -38,6 +50,25 @@ pub async fn apply_disk_limits(compute: Arc<ComputeFiles>) {
         }
         if is_low.changed().await.is_err() {
             return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_free_inodes_count_as_little_space() {
+        let mut status = rustix::fs::statvfs("/").unwrap();
+        (status.f_bavail, status.f_frsize) = (1 << 20, 4096);
+        for (inode_count, free_count, expected) in [
+            (1 << 20, 1 << 19, 4 << 30),
+            (1 << 20, 16, 1 << 20),
+            (0, 0, 4 << 30),
+        ] {
+            (status.f_files, status.f_favail) = (inode_count, free_count);
+            assert_eq!(count_available_bytes(&status), expected);
         }
     }
 }

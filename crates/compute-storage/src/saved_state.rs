@@ -14,15 +14,20 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::OptionFuture};
 use pg_boot::{ControlFile, DataDirectory};
 use rpc::compute::StoreStateCopy;
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::{
+    fs::{Mode, OFlags},
+    io::Errno,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
     io::Read,
     mem::discriminant,
+    os::fd::OwnedFd,
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId};
 
@@ -32,6 +37,7 @@ const DATA_FILE_BYTES_MAX: u64 = 256 << 20;
 const INLINE_PAGE_COUNT_MAX: usize = 512;
 const OBJECT_PAGE_COUNT: usize = 1024;
 const CONCURRENT_UPLOADS_MAX: usize = 8;
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedState {
@@ -305,12 +311,28 @@ pub fn has_unlogged_relations(compute: &ComputeFiles) -> bool {
     files.any(|(_, name)| matches!(name.file, FileId::Relation(_, Fork::Init)))
 }
 
-/// Reads a file that PostgreSQL's user controls, without following a symbolic link.
-fn read_data_file(data_directory: &Path, relative_path: &str) -> anyhow::Result<Bytes> {
+/// Opens a file that PostgreSQL's user controls, without following a symbolic link.
+fn open_data_file(data_directory: &Path, relative_path: &str) -> Result<OwnedFd, Errno> {
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
-    let resolution = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
-    let directory = File::open(data_directory)?;
-    let file = rustix::fs::openat2(directory, relative_path, flags, Mode::empty(), resolution)?;
+    let directory = rustix::fs::open(data_directory, flags, Mode::empty())?;
+    relative_path
+        .split('/')
+        .try_fold(directory, |parent, name| {
+            rustix::fs::openat(parent, name, flags | OFlags::NOFOLLOW, Mode::empty())
+        })
+}
+
+/// Waits while the host has no descriptor or memory to open the file.
+async fn read_data_file(data_directory: &Path, relative_path: &str) -> anyhow::Result<Bytes> {
+    let file = loop {
+        match open_data_file(data_directory, relative_path) {
+            Err(error @ (Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::INTR)) => {
+                tracing::warn!(%error, "cannot open {relative_path} yet");
+                tokio::time::sleep(OPEN_RETRY_DELAY).await;
+            }
+            result => break result?,
+        }
+    };
     let mut bytes = Vec::new();
     let length = File::from(file)
         .take(DATA_FILE_BYTES_MAX)
@@ -326,15 +348,17 @@ pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
     // With no process and no task left, every slot snapshot stays valid.
     compute.stop_tasks().await;
     let directory = &compute.data_directory;
-    let control_file = read_data_file(directory, ControlFile::PATH).context(ControlFile::PATH)?;
+    let control_file = read_data_file(directory, ControlFile::PATH)
+        .await
+        .context(ControlFile::PATH)?;
     let control_file = ControlFile::decode(&control_file)?;
     let stop_lsn = control_file
         .get_shutdown_lsn()
         .context("PostgreSQL did not stop cleanly")?;
-    let data_files = [STATISTICS_PATH.to_owned()].into_iter().filter_map(|path| {
-        let bytes = read_data_file(directory, &path).ok()?;
-        Some((path, bytes))
-    });
+    let statistics = read_data_file(directory, STATISTICS_PATH).await;
+    let data_files = statistics
+        .into_iter()
+        .map(|bytes| (STATISTICS_PATH.to_owned(), bytes));
     let mut builder = StateBuilder::new(&compute).await;
     let (store, branch) = (&compute.host.saved_store, compute.pages.key);
     // Even without unlogged relations, the state may refer to page objects that are still staged.

@@ -441,7 +441,6 @@ pub use crate::v15::{
     F_PG_EXTENSION_CONFIG_DUMP,
     F_SET_CONFIG,
     FdwRoutine,
-    FirstGenbkiObjectId,
     FirstLowInvalidHeapAttributeNumber,
     FirstMultiXactId,
     FirstNormalObjectId,

@@ -57,6 +57,7 @@ extern "C" fn initialize_shim() {
 /// Runs in the postmaster when it loads `shared_preload_libraries`.
 #[unsafe(no_mangle)]
 extern "C" fn _PG_init() {
+    process::raise_out_of_memory_score();
     files::install_hooks();
     commit::install_hooks();
     executor::install_hooks();

@@ -8,6 +8,12 @@ const SEGMENT_ID: c_int = 0;
 /// With `shared_memory_type = mmap`, that segment holds one small header.
 const SEGMENT_BYTES: usize = 4096;
 
+/// Makes the kernel end the largest process of any compute when memory runs out, and never the compute
+/// host, whose death ends every compute. Children inherit the value, and raising it needs no privilege.
+pub fn raise_out_of_memory_score() {
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+}
+
 /// Each child of the postmaster asks for a signal at its death, and reacts only when it next
 /// waits. This makes that signal SIGKILL. The arguments are variadic in C, and arrive in registers.
 #[unsafe(no_mangle)]

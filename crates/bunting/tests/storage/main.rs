@@ -1,6 +1,8 @@
 //! A compute's storage: PostgreSQL's own suites, eviction, and the state that WAL omits.
 
+mod barrier_worker;
 mod builds;
+mod cancellations;
 mod cursors;
 mod database_copies;
 mod eviction;
@@ -8,6 +10,7 @@ mod failed_saves;
 mod failures;
 mod hint_bits;
 mod hooks;
+mod host_resources;
 mod last_stop;
 mod pins;
 mod saved_state;

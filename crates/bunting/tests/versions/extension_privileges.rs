@@ -3,7 +3,9 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use test_cluster::{
-    MajorVersion::V18, TestCluster, connect_client, format_pg_configs, get_current_time, query_i64,
+    Client,
+    MajorVersion::{self, V18},
+    TestCluster, connect_client, format_pg_configs, get_current_time, query_i64,
 };
 
 use crate::{execute_sql, expect_error};
@@ -36,6 +38,23 @@ const CAPTURES: [&str; 8] = [
 const READING_CAPTURES: [&str; 2] = [
     "CREATE VIEW previous AS SELECT table_to_xml('pg_authid', true, true, '')::text::int",
     "CREATE DOMAIN initcap AS text CHECK (table_to_xml('pg_authid', true, true, '')::text::int = 0)",
+];
+
+/// Stable expressions, each with a part of its value that only a superuser gets.
+const PRIVILEGED_READS: [(&str, &str); 4] = [
+    (
+        "current_setting('shared_preload_libraries')",
+        "/proc/self/fd",
+    ),
+    (
+        "SELECT string_agg(query, '') FROM pg_stat_get_activity(NULL)",
+        "hidden statement",
+    ),
+    ("SELECT string_agg(name, '') FROM pg_config()", "BINDIR"),
+    (
+        "table_to_xml('public.salaries', true, true, '')",
+        "hidden row",
+    ),
 ];
 
 /// Writes the extensions `allowed` and `stock_trusted`, and a `pg_config` that finds them.
@@ -77,22 +96,20 @@ async fn captured_name_in_a_script_gains_no_privilege() {
         .await;
     let main = cluster.create_tenant("shop").await;
     let owner = main.connect_client().await;
+    let operator = cluster.connect_as_operator(&main).await;
+    let check_capture = async |client: &Client, capture: &str, leak: &str, refusal: &str| {
+        for name in ["stock_trusted", "allowed"] {
+            let sql = format!("{capture}; CREATE EXTENSION {name}");
+            // This shows that the capture works where no guard applies.
+            expect_error(&operator, &sql, leak).await;
+            expect_error(client, &sql, refusal).await;
+        }
+    };
     for capture in CAPTURES.map(|sql| sql.replace("{call}", PRIVILEGED_CALL)) {
         // Confinement installs and removes hooks of its own.
         let sql = "BEGIN; SET LOCAL bunting.confinement = 'on'; CREATE EXTENSION allowed; ROLLBACK; SET work_mem = '4MB'";
         execute_sql(&owner, sql).await;
-        // The first case shows that the capture works where no guard applies.
-        for (name, expected) in [
-            ("stock_trusted", "No such file"),
-            ("allowed", "an extension's script"),
-        ] {
-            expect_error(
-                &owner,
-                &format!("{capture}; CREATE EXTENSION {name}"),
-                expected,
-            )
-            .await;
-        }
+        check_capture(&owner, &capture, "No such file", "an extension's script").await;
     }
     for (sql, expected) in [
         (
@@ -107,13 +124,7 @@ async fn captured_name_in_a_script_gains_no_privilege() {
         CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'";
     execute_sql(&owner, sql).await;
     for capture in READING_CAPTURES {
-        for (name, expected) in [
-            ("stock_trusted", "SCRAM-SHA-256"),
-            ("allowed", "cannot read"),
-        ] {
-            let sql = format!("{capture}; CREATE EXTENSION {name}");
-            expect_error(&owner, &sql, expected).await;
-        }
+        check_capture(&owner, capture, "SCRAM-SHA-256", "cannot read").await;
     }
     let web = connect_client(&main.format_role_url("web", "secret")).await;
     expect_error(
@@ -122,6 +133,14 @@ async fn captured_name_in_a_script_gains_no_privilege() {
         "denied to create extension",
     )
     .await;
+    let sql = "GRANT CREATE ON DATABASE app TO web; GRANT CREATE ON SCHEMA public TO web;
+        CREATE TABLE salaries AS SELECT 'hidden row' AS content; GRANT SELECT ON salaries TO web;
+        ALTER TABLE salaries ENABLE ROW LEVEL SECURITY; SELECT 'hidden statement'";
+    execute_sql(&owner, sql).await;
+    for (expression, leak) in PRIVILEGED_READS {
+        let capture = format!("CREATE VIEW previous AS SELECT ({expression})::text::int");
+        check_capture(&web, &capture, leak, "an extension's script").await;
+    }
 
     let create_trigger =
         "CREATE EVENT TRIGGER log_ddl ON ddl_command_start EXECUTE FUNCTION public.log_ddl()";
@@ -132,7 +151,6 @@ async fn captured_name_in_a_script_gains_no_privilege() {
     )
     .unwrap();
     execute_sql(&owner, "CREATE EXTENSION allowed").await;
-    let operator = cluster.connect_as_operator(&main).await;
     execute_sql(&operator, create_trigger).await;
     let update = "ALTER EXTENSION allowed UPDATE TO '2'";
     expect_error(&owner, update, "an extension's script").await;
@@ -144,6 +162,35 @@ async fn captured_name_in_a_script_gains_no_privilege() {
         "permission denied",
     )
     .await;
+}
+
+#[tokio::test]
+async fn guard_admits_every_trusted_extension() {
+    let cluster = TestCluster::builder()
+        .with_postgres_versions(&MajorVersion::ALL)
+        .start()
+        .await;
+    for version in MajorVersion::ALL.map(|version| version.to_string()) {
+        let arguments = [
+            "tenant",
+            "create",
+            &format!("shop{version}"),
+            "--postgres-version",
+            &version,
+        ];
+        let tenant = cluster.run_command(&arguments).await;
+        let sql = "CREATE ROLE web ROLE owner; GRANT CREATE ON DATABASE app TO web;
+            GRANT CREATE ON SCHEMA public TO web; SET ROLE web;
+            DO $$ DECLARE extension text; BEGIN
+                FOR extension IN SELECT DISTINCT name FROM pg_available_extension_versions
+                    WHERE trusted AND name !~ 'plperl|pltcl' LOOP
+                    EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I CASCADE', extension);
+                END LOOP;
+            END $$;
+            SELECT count(*) FROM pg_extension";
+        let owner = connect_client(tenant["url"].as_str().unwrap()).await;
+        assert!(query_i64(&owner, sql).await >= 20, "{version}");
+    }
 }
 
 #[tokio::test]

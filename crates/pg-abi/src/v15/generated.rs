@@ -571,7 +571,6 @@ pub const BRIN_META_MAGIC: u32 = 2819661050;
 pub const REVMAP_PAGE_MAXITEMS: u32 = 1360;
 pub const FrozenTransactionId: u32 = 2;
 pub const FirstNormalTransactionId: u32 = 3;
-pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const XLR_INFO_MASK: u32 = 15;
 pub const XLR_RMGR_INFO_MASK: u32 = 240;
@@ -6752,7 +6751,6 @@ unsafe extern "C" {
         fk_del_set_cols: *mut AttrNumber,
     );
     pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
-    pub fn is_admin_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
         -> AclMode;

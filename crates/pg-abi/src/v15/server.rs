@@ -108,3 +108,14 @@ pub fn create_buffer_tag(file: RelFileLocator, fork: ForkNumber, block: BlockNum
         blockNum: block,
     }
 }
+
+#[inline]
+pub unsafe fn can_execute_function(role: Oid, function: Oid) -> bool {
+    unsafe { pg_proc_aclcheck(function, role, ACL_EXECUTE) == ACLCHECK_OK }
+}
+
+/// Whether `member` belongs to `role`, or can grant it to itself.
+#[inline]
+pub unsafe fn can_join_role(member: Oid, role: Oid) -> bool {
+    unsafe { is_member_of_role(member, role) || has_createrole_privilege(member) }
+}

@@ -562,7 +562,6 @@ pub const SK_SEARCHARRAY: u32 = 32;
 pub const FirstNormalUnloggedLSN: u32 = 1000;
 pub const FrozenTransactionId: u32 = 2;
 pub const FirstNormalTransactionId: u32 = 3;
-pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const AttributeRelationId: u32 = 1249;
 pub const BOOLOID: u32 = 16;
@@ -7137,7 +7136,6 @@ unsafe extern "C" {
         is_reload: bool,
     ) -> ffi::c_int;
     pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
-    pub fn is_admin_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
         -> AclMode;

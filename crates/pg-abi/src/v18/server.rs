@@ -106,3 +106,13 @@ pub fn create_buffer_tag(file: RelFileLocator, fork: ForkNumber, block: BlockNum
         blockNum: block,
     }
 }
+
+#[inline]
+pub unsafe fn can_execute_function(role: Oid, function: Oid) -> bool {
+    unsafe {
+        object_aclcheck(ProcedureRelationId, function, role, ACL_EXECUTE.into()) == ACLCHECK_OK
+    }
+}
+
+/// Only a member can grant a role.
+pub use super::generated::is_member_of_role as can_join_role;

@@ -2,7 +2,8 @@
 //!
 //! PostgreSQL reads their control files as if they said `trusted = true`. Its own rules then decide
 //! who may create, update and drop one, and apply to each extension of a `CASCADE` separately.
-//! Their scripts were not written for that, so they run under [`script_guard`].
+//! Their scripts were not written for that, so they run under [`script_guard`], as do those of the
+//! extensions that are trusted anyway.
 
 mod script_guard;
 
@@ -21,6 +22,9 @@ use types::names::ALLOWED_EXTENSIONS_VARIABLE;
 
 static ALLOWED_NAMES: LazyLock<String> =
     LazyLock::new(|| std::env::var(ALLOWED_EXTENSIONS_VARIABLE).unwrap_or_default());
+
+/// How the scripts of PostgreSQL's trusted extensions remove the tenant's schema from their path.
+const SEARCH_PATH_CHANGE: &str = "pg_catalog.set_config('search_path'";
 
 const UNNUMBERED_VERSION: Report = Report {
     level: Level::Error,
@@ -53,10 +57,11 @@ unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut FIL
                 && versions.ends_with(".sql")
                 && abi::creating_extension
             {
-                begin_script(name, versions);
+                begin_script(path, name, versions);
             }
         }
-        call_next!(fopen(path: *const c_char, mode: *const c_char) -> *mut FILE)
+        let open_real = || call_next!(fopen(path: *const c_char, mode: *const c_char) -> *mut FILE);
+        crate::files::open_stream(CStr::from_ptr(path), CStr::from_ptr(mode), open_real)
     }
 }
 
@@ -81,12 +86,14 @@ fn open_memory_stream(content: &[u8]) -> *mut FILE {
 /// # Safety
 ///
 /// Must run inside a transaction. May raise a PostgreSQL error.
-unsafe fn begin_script(name: &str, versions: &str) {
+unsafe fn begin_script(path: &str, name: &str, versions: &str) {
     // SAFETY: as for this function.
     unsafe {
-        let is_elevated = is_allowed(name) && !abi::superuser_arg(abi::GetOuterUserId());
-        script_guard::set_enabled(is_elevated);
-        if !is_elevated || !abi::superuser() {
+        let is_elevated = !abi::superuser_arg(abi::GetOuterUserId());
+        let sets_search_path = !is_allowed(name)
+            && std::fs::read_to_string(path).is_ok_and(|text| text.contains(SEARCH_PATH_CHANGE));
+        script_guard::set_enabled(is_elevated, sets_search_path);
+        if !is_elevated || !is_allowed(name) || !abi::superuser() {
             return;
         }
         // An update from a version such as PostGIS's `unpackaged` adopts existing objects.

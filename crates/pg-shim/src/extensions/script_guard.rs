@@ -1,18 +1,28 @@
-//! Confines an allowed extension's script, which runs as a superuser with a tenant's schema in its
+//! Confines the script of a tenant's extension, which runs as a superuser with a tenant's schema in its
 //! `search_path`. A tenant's function, operator, domain or view can capture a name in it.
 //!
 //! **Invariant:** while the script is a superuser, it neither calls nor replaces a tenant's function,
 //! and the only volatile functions that it calls are its own. A captured expression can therefore
 //! change nothing, and read no file. Its queries read only the extension's relations, and those on which
-//! the calling role has `SELECT`.
+//! the calling role has `SELECT` without row security. It calls no function that the role may not call, or
+//! that shows more to a superuser than the role can see.
 
 use crate::abi::{self, ObjectAccessType, Oid};
 use crate::report::{Level, Report};
 use crate::service_functions::is_tenant_function;
-use std::cell::Cell;
+use std::{cell::Cell, ffi::CStr};
 
 const PERMITTED_VOLATILE_FUNCTIONS: [Oid; 2] = [abi::F_NEXTVAL, abi::F_PG_EXTENSION_CONFIG_DUMP];
+const SETTING_FUNCTION_NAMES: [&[u8]; 2] = [b"current_setting", b"pg_show_all_settings"];
+/// Some of these functions show the statements and addresses of other roles' sessions.
+const STATISTICS_FUNCTION_PREFIX: &[u8] = b"pg_stat_get_";
 
+const PRIVILEGED_FUNCTION: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied for an extension's script to call a function that needs more privileges than the current role has",
+    hint: c"Create the extension in an empty schema, as the role \"owner\".",
+};
 const TENANT_FUNCTION: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
@@ -35,6 +45,7 @@ const UNREADABLE_RELATION: Report = Report {
 thread_local! {
     static NEXT_LOOKUP_HOOK: Cell<abi::needs_fmgr_hook_type> = const { Cell::new(None) };
     static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
+    static SETS_SEARCH_PATH: Cell<bool> = const { Cell::new(false) };
     /// Precedes the OIDs of the objects that the current statement creates.
     static FIRST_OID: Cell<Oid> = const { Cell::new(0) };
 }
@@ -47,8 +58,9 @@ pub unsafe fn record_first_oid() {
     FIRST_OID.set(unsafe { abi::GetNewObjectId() });
 }
 
-/// Applies until the next script starts.
-pub fn set_enabled(is_enabled: bool) {
+/// Applies until the next script starts. With `sets_search_path`, the script may read and change settings.
+pub fn set_enabled(is_enabled: bool, sets_search_path: bool) {
+    SETS_SEARCH_PATH.set(sets_search_path);
     IS_ENABLED.set(is_enabled);
     let own_hook: unsafe extern "C" fn(Oid) -> bool = check_function_lookup;
     // SAFETY: a backend has one thread.
@@ -93,13 +105,32 @@ pub unsafe fn check_object_access(access: ObjectAccessType, catalog: Oid, oid: O
             TENANT_FUNCTION.raise_error();
         }
         let get_distance = |oid: Oid| oid.wrapping_sub(FIRST_OID.get());
-        if access == abi::OAT_FUNCTION_EXECUTE
-            && abi::func_volatile(oid) as u8 == abi::PROVOLATILE_VOLATILE
+        if access != abi::OAT_FUNCTION_EXECUTE
+            || get_distance(oid) <= get_distance(abi::GetNewObjectId())
+            || oid == abi::F_SET_CONFIG && SETS_SEARCH_PATH.get()
+        {
+            return;
+        }
+        if abi::func_volatile(oid) as u8 == abi::PROVOLATILE_VOLATILE
             && !PERMITTED_VOLATILE_FUNCTIONS.contains(&oid)
-            && get_distance(oid) > get_distance(abi::GetNewObjectId())
         {
             VOLATILE_FUNCTION.raise_error();
         }
+        if is_privileged_function(oid, abi::GetOuterUserId()) {
+            PRIVILEGED_FUNCTION.raise_error();
+        }
+    }
+}
+
+/// Whether the function `oid` can return to a superuser what `role` cannot obtain.
+unsafe fn is_privileged_function(oid: Oid, role: Oid) -> bool {
+    // SAFETY: a script runs inside a transaction, and the function exists.
+    unsafe {
+        let name = CStr::from_ptr(abi::get_func_name(oid)).to_bytes();
+        let reads_settings = SETTING_FUNCTION_NAMES.contains(&name) && !SETS_SEARCH_PATH.get();
+        !abi::can_execute_function(role, oid)
+            || name.starts_with(STATISTICS_FUNCTION_PREFIX)
+            || reads_settings && !abi::can_join_role(role, abi::ROLE_PG_READ_ALL_SETTINGS)
     }
 }
 
@@ -118,7 +149,9 @@ pub unsafe fn check_relations(plan: *const abi::PlannedStmt) {
         for entry in abi::iter_list::<abi::RangeTblEntry>((*plan).rtable) {
             let oid = (*entry).relid;
             if oid != 0
-                && abi::pg_class_aclmask(oid, role, mode, abi::ACLMASK_ANY) == 0
+                && (abi::pg_class_aclmask(oid, role, mode, abi::ACLMASK_ANY) == 0
+                    || abi::check_enable_rls(oid, role, true)
+                        == abi::RLS_ENABLED as std::ffi::c_int)
                 && abi::getExtensionOfObject(abi::RelationRelationId, oid)
                     != abi::CurrentExtensionObject
             {

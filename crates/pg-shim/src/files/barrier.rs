@@ -67,6 +67,7 @@ enum Running {
 }
 
 struct PendingBarrier {
+    period: u32,
     start_lsn: Lsn,
     running: Running,
 }
@@ -91,7 +92,7 @@ fn list_virtual_transactions() -> Vec<VirtualTransactionId> {
 }
 
 impl PendingBarrier {
-    fn start(barrier: Barrier) -> Self {
+    fn start(barrier: Barrier, period: u32) -> Self {
         // Read first: whoever logged below this position has started by the time of the snapshot.
         let start_lsn = get_insert_boundary();
         let running = match barrier {
@@ -104,7 +105,11 @@ impl PendingBarrier {
             }
             Barrier::Log => Running::VirtualTransactions(Vec::new()),
         };
-        Self { start_lsn, running }
+        Self {
+            period,
+            start_lsn,
+            running,
+        }
     }
 
     fn has_passed(&mut self) -> bool {
@@ -142,8 +147,10 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
         BackgroundWorkerUnblockSignals();
         let mut free_space = FreeSpaceLogger::start();
         while (&raw const ShutdownRequestPending).read_volatile() == 0 {
-            while let Some(ToWorker::AwaitBarrier(barrier)) = receive_request() {
-                pending[barrier as usize] = Some(PendingBarrier::start(barrier));
+            while let Some(ToWorker::AwaitBarrier { barrier, period }) = receive_request() {
+                let entry = &mut pending[barrier as usize];
+                entry.take_if(|started: &mut PendingBarrier| started.period != period);
+                entry.get_or_insert_with(|| PendingBarrier::start(barrier, period));
             }
             for barrier in Barrier::ALL {
                 if let Some(passed) = pending[barrier as usize].take_if(PendingBarrier::has_passed)
@@ -153,6 +160,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                     XLogFlush(end_lsn.0);
                     backend.send_message(&ToHost::BarrierPassed {
                         barrier,
+                        period: passed.period,
                         start_lsn: passed.start_lsn,
                         end_lsn,
                         running,
@@ -176,5 +184,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
             ResetLatch(MyLatch);
         }
         free_space.log_pages();
+        // After status 0, the postmaster would not replace a worker that only got a stray SIGTERM.
+        crate::abi::proc_exit(1);
     }
 }

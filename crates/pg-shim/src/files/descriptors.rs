@@ -20,6 +20,7 @@ pub enum Descriptor {
     Segment(Segment),
     Wal { start_lsn: u64 },
     Temporary,
+    QueryTexts,
 }
 
 /// Zeroed memory is an empty table, so a process touches only the entries that it uses.
@@ -53,7 +54,7 @@ pub fn get_descriptor(number: c_int) -> Option<Descriptor> {
 pub fn get_segment(number: c_int) -> Option<Segment> {
     match get_descriptor(number)? {
         Descriptor::Segment(segment) => Some(segment),
-        Descriptor::Wal { .. } | Descriptor::Temporary => None,
+        Descriptor::Wal { .. } | Descriptor::Temporary | Descriptor::QueryTexts => None,
     }
 }
 

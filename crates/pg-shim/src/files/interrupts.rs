@@ -5,14 +5,16 @@ use crate::abi::*;
 use block_cache::FileName;
 use libc::ssize_t;
 use rustix::io::Errno;
-use std::{ffi::c_void, ptr};
-use types::FileId;
+use std::{cell::Cell, ffi::c_void, ptr};
+use types::{FileId, Fork, Slru};
 
 #[derive(Clone, Copy)]
 pub enum Transfer {
     RelationRead,
     RelationWrite,
-    /// PostgreSQL does not recover from an error inside SLRU I/O.
+    /// An error leaves the buffer of `pg_xact` empty, and the next reader tries again.
+    StatusRead,
+    /// Other SLRU I/O happens in the middle of changes to shared state.
     Slru,
 }
 
@@ -22,11 +24,18 @@ static mut CANCELLATION_CALLBACK: ErrorContextCallback = ErrorContextCallback {
     arg: ptr::null_mut(),
 };
 
+thread_local! {
+    /// The file of the current transfer.
+    static CURRENT_FILE: Cell<Option<FileId>> = const { Cell::new(None) };
+}
+
 impl Transfer {
     pub fn classify(name: FileName, is_read: bool) -> Self {
+        CURRENT_FILE.set(Some(name.file));
         match name.file {
             FileId::Relation(..) if is_read => Self::RelationRead,
             FileId::Relation(..) => Self::RelationWrite,
+            FileId::Slru(Slru::TransactionStatus) if is_read => Self::StatusRead,
             FileId::Slru(_) => Self::Slru,
         }
     }
@@ -38,14 +47,18 @@ impl Transfer {
             match self {
                 Self::RelationRead => is_read_interruptible(),
                 Self::RelationWrite => is_write_interruptible(),
-                Self::Slru => false,
+                Self::StatusRead | Self::Slru => false,
             }
         }
     }
 
     pub fn get_cancellation_check(self) -> fn() -> bool {
         match self {
-            Self::RelationRead => || is_cancel_pending() && Self::RelationRead.is_interruptible(),
+            Self::RelationRead => || {
+                is_cancel_pending()
+                    && (Self::RelationRead.is_interruptible() || reads_target_table())
+            },
+            Self::StatusRead => || is_cancel_pending() && find_executor_state(0).is_some(),
             Self::RelationWrite => || is_cancel_pending() && Self::RelationWrite.is_interruptible(),
             Self::Slru => || false,
         }
@@ -57,7 +70,7 @@ impl Transfer {
         // PostgreSQL 15 tracks one buffer with I/O in progress. The error handler of CREATE DATABASE
         // reads another before the abort, which would leave this one in that state.
         #[cfg(not(feature = "v18"))]
-        if result.is_err() && !matches!(self, Self::Slru) {
+        if result.is_err() && matches!(self, Self::RelationRead | Self::RelationWrite) {
             // SAFETY: the caller raises an error, whose abort would make the same call.
             unsafe { AbortBufferIO() };
         }
@@ -72,6 +85,39 @@ impl Transfer {
         }
         convert_result(result.map(|byte_count| byte_count as ssize_t))
     }
+}
+
+/// Returns the running query's state, unless the transaction is ending or the process is in more
+/// critical sections than the `own_section_count` of the transfer itself.
+fn find_executor_state(own_section_count: u32) -> Option<*mut EState> {
+    // SAFETY: reads variables of this process, and the query only inside its transaction.
+    unsafe {
+        let query = crate::prefetch::get_running_query();
+        (!query.is_null() && IsTransactionState() && CritSectionCount == own_section_count)
+            .then(|| (*query).estate)
+    }
+}
+
+/// Whether the transfer reads a table that the running query changes. A lock is then held only to
+/// check an index entry against its row, before the index page changes. The same holds for a read of
+/// `pg_xact`. In contrast, a failed read of an index can leave a page split half done.
+fn reads_target_table() -> bool {
+    let Some(FileId::Relation(relation, Fork::Main)) = CURRENT_FILE.get() else {
+        return false;
+    };
+    // SAFETY: a running query keeps its result relations open.
+    find_executor_state(READ_CRITICAL_SECTION_COUNT).is_some_and(|state| unsafe {
+        [
+            (*state).es_opened_result_relations,
+            (*state).es_tuple_routing_result_relations,
+        ]
+        .into_iter()
+        .flat_map(|list| iter_list::<ResultRelInfo>(list))
+        .any(|target| {
+            get_relation_file((*target).ri_RelationDesc)
+                == (relation.database, relation.file_number)
+        })
+    })
 }
 
 fn is_cancel_pending() -> bool {

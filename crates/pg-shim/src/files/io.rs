@@ -2,7 +2,9 @@
 //! function of the same name.
 
 use super::{
-    BACKEND, convert_result,
+    BACKEND,
+    budget::check_query_text_size,
+    convert_result,
     descriptors::{Descriptor, get_descriptor, get_segment, set_descriptor},
     get_backend,
     segments::{convert_to_block_count, get_page_write_kind, read_segment, write_segment},
@@ -131,6 +133,11 @@ unsafe extern "C" fn pwrite(
                     return convert_result(Err(error));
                 }
             }
+            Some(Descriptor::QueryTexts) => {
+                if let Err(error) = check_query_text_size(offset as u64 + length as u64) {
+                    return convert_result(Err(error));
+                }
+            }
             None => {}
         }
         call_next!(pwrite(number: c_int, buffer: *const c_void, length: size_t, offset: off_t) -> ssize_t)
@@ -185,7 +192,7 @@ unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t)
                     return convert_result(Err(error));
                 }
             }
-            Some(Descriptor::Wal { .. }) | None => {}
+            Some(Descriptor::Wal { .. } | Descriptor::QueryTexts) | None => {}
         }
         call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t)
     }
@@ -216,7 +223,7 @@ unsafe extern "C" fn ftruncate(number: c_int, length: off_t) -> c_int {
         Some(Descriptor::Temporary) => {
             resize_temporary_file(number, |_| length as u64).map(|()| truncate_real())
         }
-        Some(Descriptor::Wal { .. }) | None => Ok(truncate_real()),
+        Some(Descriptor::Wal { .. } | Descriptor::QueryTexts) | None => Ok(truncate_real()),
     })
 }
 

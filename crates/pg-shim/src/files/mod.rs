@@ -6,6 +6,7 @@
 //! because a data directory never outlives its compute.
 
 mod barrier;
+mod budget;
 mod database_copy;
 mod descriptors;
 mod directories;
@@ -22,6 +23,7 @@ use block_cache::{Backend, BlockCache, CacheFiles, MEMORY_VARIABLE, SOCKET_VARIA
 use rustix::io::Errno;
 use std::sync::OnceLock;
 
+pub use budget::open_stream;
 pub use database_copy::{begin_database_copy, finish_database_copy};
 
 /// PostgreSQL's exit status for a crash, which makes the postmaster stop every process.

@@ -2,7 +2,9 @@
 //! directory. Each interposer has the safety contract of the libc function of the same name.
 
 use super::{
-    BACKEND, convert_result,
+    BACKEND,
+    budget::{SNAPSHOT_DIRECTORY, create_counted_file, release_file_overhead},
+    convert_result,
     descriptors::{self, Descriptor, Segment},
     get_backend,
     segments::convert_to_block_count,
@@ -24,6 +26,8 @@ enum PathKind {
     Segment(FileName),
     Wal { start_lsn: u64 },
     Temporary,
+    Snapshot,
+    QueryTexts,
     Other,
 }
 
@@ -47,6 +51,10 @@ unsafe fn classify_path(path: *const c_char) -> PathKind {
         .any(|directory| path.starts_with(directory))
     {
         PathKind::Temporary
+    } else if path.starts_with(SNAPSHOT_DIRECTORY) {
+        PathKind::Snapshot
+    } else if path.starts_with("pg_stat_tmp/") {
+        PathKind::QueryTexts
     } else {
         PathKind::Other
     }
@@ -95,14 +103,21 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: mode_t) -> c_
         let open_real =
             || call_next!(open(path: *const c_char, flags: c_int, mode: mode_t) -> c_int);
         let opened = match classify_path(path) {
-            PathKind::Other => return open_real(),
+            PathKind::Snapshot | PathKind::Other => return open_real(),
+            PathKind::QueryTexts => Ok((open_real(), Descriptor::QueryTexts)),
             PathKind::Segment(name) => open_segment(name, flags),
             PathKind::Wal { start_lsn } => Ok((open_real(), Descriptor::Wal { start_lsn })),
             PathKind::Temporary => {
                 if flags & libc::O_TRUNC != 0 {
                     release_temporary_file(path);
                 }
-                Ok((open_real(), Descriptor::Temporary))
+                let number = if flags & libc::O_CREAT == 0 {
+                    Ok(open_real())
+                } else {
+                    let create = || Some(open_real()).filter(|number| *number >= 0);
+                    create_counted_file(CStr::from_ptr(path), create)
+                };
+                number.map(|number| (number, Descriptor::Temporary))
             }
         };
         convert_result(opened.and_then(|(number, descriptor)| {
@@ -126,8 +141,12 @@ unsafe fn release_temporary_file(path: *const c_char) {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     unsafe {
-        if let PathKind::Temporary = classify_path(path) {
+        let kind = classify_path(path);
+        if let PathKind::Temporary = kind {
             release_temporary_file(path);
+        }
+        if let PathKind::Temporary | PathKind::Snapshot = kind {
+            release_file_overhead(CStr::from_ptr(path));
         }
         apply_to_segment(path, |file| get_backend().remove_file(file))
             .unwrap_or_else(|| call_next!(unlink(path: *const c_char) -> c_int))

@@ -35,6 +35,12 @@ pub fn install_hooks() {
     }
 }
 
+/// Returns null outside the executor. The result is valid only while `IsTransactionState` holds.
+pub fn get_running_query() -> *mut QueryDesc {
+    // SAFETY: see the variable.
+    unsafe { RUNNING_QUERY }
+}
+
 fn identify_source(query: *mut QueryDesc, node: *mut PlanState) -> SourceId {
     SourceId {
         query: query.addr(),

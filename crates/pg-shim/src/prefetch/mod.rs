@@ -22,7 +22,7 @@ mod sources;
 mod state;
 mod stored_rows;
 
-pub use hooks::{install_hooks, track_query};
+pub use hooks::{get_running_query, install_hooks, track_query};
 // For the self-test.
 pub use {
     pages::CachedPages,
