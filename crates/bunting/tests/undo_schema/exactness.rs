@@ -190,7 +190,6 @@ async fn several_undos_add_up() {
         ("earlier-format", &[USERS, KEYLESS, Mistake("DELETE FROM t WHERE id = 1"), Mistake("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"), Undo("1"), USE_EARLIER_FORMAT,
             Undo("1"), Refuse("0", "irreversible", "earlier Bunting version"), Expect("TABLE t", "2|bob|B 3|cy|C")]),
         ("recreated-column", &[USERS, Mistake("DELETE FROM t WHERE id = 1"), DROP_IBAN, Undo("1"), Undo("0"), ORIGINAL_USERS]),
-        ("restored-row", &[USERS, DROP_IBAN, Mistake("DELETE FROM t WHERE id = 1"), Undo("1"), Refuse("0", "irreversible", "cannot be followed")]),
         ("large-objects", &[
             Commit("CREATE TABLE a AS SELECT lo_create(101) AS body; CREATE TABLE b AS SELECT lo_create(102) AS body"),
             Mistake("DELETE FROM a RETURNING lo_unlink(body); DELETE FROM b RETURNING lo_unlink(body)"),
@@ -213,6 +212,95 @@ async fn several_undos_add_up() {
             USERS, KEYLESS, Mistake("DROP TABLE t"), Undo("0"), Mistake("DROP TABLE t"), Undo("1"), Undo("0"), ORIGINAL_USERS,
         ]),
     ]).await;
+}
+
+#[tokio::test]
+async fn a_row_is_followed_through_its_restoration() {
+    check_scenarios(&[
+        (
+            "restored-row",
+            &[
+                USERS,
+                DROP_IBAN,
+                Mistake("DELETE FROM t WHERE id = 1"),
+                Undo("1"),
+                Undo("0"),
+                ORIGINAL_USERS,
+            ],
+        ),
+        (
+            "restored-table",
+            &[
+                USERS,
+                KEYLESS,
+                DROP_IBAN,
+                Mistake("TRUNCATE t"),
+                Undo("1"),
+                Commit(REUSE_KEYS),
+                Undo("0"),
+                FOLLOWED_USERS,
+            ],
+        ),
+        (
+            "restored-update",
+            &[
+                USERS,
+                Mistake("UPDATE t SET name = ''"),
+                Mistake("DELETE FROM t"),
+                Undo("1"),
+                Undo("0 --merge-columns"),
+                ORIGINAL_USERS,
+            ],
+        ),
+        (
+            "skipped-row",
+            &[
+                USERS,
+                DROP_IBAN,
+                Mistake("DELETE FROM t"),
+                Commit("INSERT INTO t VALUES (2, 'new')"),
+                Undo("1 --skip-conflicts"),
+                Undo("0"),
+                Expect("TABLE t", "1|ann|A 2|new|NULL 3|cy|C"),
+            ],
+        ),
+        (
+            "replaced-row",
+            &[
+                USERS,
+                DROP_IBAN,
+                Mistake(REUSE_KEYS),
+                Undo("1"),
+                Refuse("0", "irreversible", "cannot be followed"),
+            ],
+        ),
+        (
+            "recreated-table",
+            &[
+                USERS,
+                DROP_IBAN,
+                Mistake("DROP TABLE t"),
+                Undo("1"),
+                Refuse("0", "irreversible", "has replaced it"),
+            ],
+        ),
+        (
+            "three-undos",
+            &[
+                USERS,
+                DROP_IBAN,
+                Mistake("DELETE FROM t WHERE id = 1"),
+                Mistake(""),
+                Undo("1"),
+                Mistake(""),
+                Undo("2.."),
+                Undo("3.."),
+                Undo("0"),
+                ORIGINAL_USERS,
+            ],
+        ),
+    ])
+    .await;
 }
 
 #[tokio::test]

@@ -20,6 +20,8 @@ use types::{Lsn, Timestamp};
 pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
 /// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
 pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
+/// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`.
+const REVERSED_UNDO_KIND: &str = "'reversed undo'";
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -77,10 +79,12 @@ pub(crate) struct EarlierUndo {
 }
 
 impl EarlierUndo {
-    /// Whether `commit` is in the range, or is the undo itself.
-    pub fn involves_commit(&self, commit: &Commit) -> bool {
+    pub fn is_commit(&self, commit: &Commit) -> bool {
+        commit.full_xid as u32 == self.xid || commit.subtransactions.contains(&self.xid)
+    }
+
+    pub fn covers_commit(&self, commit: &Commit) -> bool {
         (self.start_lsn..self.end_lsn).contains(&commit.before.0)
-            || commit.full_xid as u32 == self.xid
     }
 }
 
@@ -90,7 +94,8 @@ pub(super) async fn list_earlier_undos(
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
         "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn \
-         FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1"
+         FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1 \
+         UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3] FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -222,8 +227,10 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         );
         let has_effect = format!("EXISTS ({reversed})");
         format!(
-            "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
-  AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging}));
+            "WITH deleted AS (DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
+  AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *)
+INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range)]
+FROM deleted, unnest(commits) range;
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
   EXISTS ({reversed} AND new_version IS NULL),
   ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) || {left_out_ids} WHERE {has_effect}"

@@ -363,6 +363,17 @@ impl Repair {
                     )));
                 }
             }
+            if changes_schema && history.is_some_and(TableHistory::is_refilled) {
+                let name = &changes.last_name;
+                let query = format!(
+                    "SELECT WHERE to_regclass({}) IS NOT NULL",
+                    crate::sql::format_literal(name)
+                );
+                let error = refuse_reversal(format!(
+                    "the dropped columns of {name}, because another table has replaced it"
+                ));
+                transaction.refuse_rows(&query, error).await?;
+            }
             report::reject_table(&self.spool, changes, self.options.only, &rejection, result)
                 .await?;
         }

@@ -72,6 +72,7 @@ impl<'a> Tracing<'a> {
             cut,
             file,
             earlier_undos: ledger::list_earlier_undos(session, table_oid).await?,
+            deleted_rows: Default::default(),
             maps: Vec::new(),
         })
     }
@@ -115,9 +116,12 @@ impl<'a> Tracing<'a> {
                 tracer.advance_to(step.cuts.start, filenode).await?;
                 let is_earlier = format!("s.id >> {STEP_SHIFT} < {index} AND {IS_FOLLOWED}");
                 apply_maps(transaction, staging, &tracer.maps, &is_earlier).await?;
+                // The next tracer gives its placeholders to other rows.
+                let untraceable = Absence::Untraceable.format_tid();
                 let link = format!(
-                    "UPDATE {staging} s SET successor_id = l.id FROM {staging} l
-WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s.traced_tid, s.new_tid)"
+                    "UPDATE {staging} s SET traced_tid = '{untraceable}' WHERE {};
+UPDATE {staging} s SET successor_id = l.id FROM {staging} l
+WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s.traced_tid, s.new_tid)", format_is_untraceable()
                 );
                 transaction.run_statement(link).await?;
             }
@@ -200,12 +204,7 @@ UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
             transaction.run_statement(lock).await?;
         }
         let tracer = self.advance_to_head(transaction.session, history).await?;
-        if tracer
-            .file
-            .is_some_and(|file| file.file_number != target.table.filenode)
-        {
-            tracer.maps.push(PositionMap::AllRows(Absence::Untraceable));
-        }
+        tracer.finish_maps(target.table.filenode).await?;
         apply_maps(transaction, staging, &tracer.maps, IS_FOLLOWED).await?;
         let values = continue_list(columns.iter().map(|it| it.format_current_value()));
         let insert = format!(
@@ -281,8 +280,15 @@ DELETE FROM {staging} s WHERE {is_refill} AND traced_tid = '{deleted}'"
 }
 
 fn select_untraceable(staging: &str, condition: &str) -> String {
-    let tid = Absence::Untraceable.format_tid();
-    format!("SELECT FROM {staging} s WHERE {condition} AND s.traced_tid = '{tid}'")
+    format!(
+        "SELECT FROM {staging} s WHERE {condition} AND {}",
+        format_is_untraceable()
+    )
+}
+
+fn format_is_untraceable() -> String {
+    let [first, end] = [Absence::Untraceable, Absence::Deleted].map(Absence::format_tid);
+    format!("s.traced_tid >= '{first}' AND s.traced_tid < '{end}'")
 }
 
 /// Fails unless each planned refill has found its row, or that row is known to have moved.

@@ -1,10 +1,13 @@
 //! Follows the rows of a table through a part of the log, by their `ctid`.
 //!
-//! **Invariant:** two versions belong to one row only if the log links them, or `rewrites.rs` does.
+//! **Invariant:** two versions belong to one row only if the log links them, or if one is a copy of the
+//! other that `rewrites.rs` or `restored_rows.rs` finds.
 
 use super::Snapshots;
 use super::net::list_net_changes;
+use super::restored_rows::{DeletedRows, read_digests};
 use super::rewrites::list_rewrites;
+use super::sessions::open_session;
 use super::versions::format_tid;
 use crate::Result;
 use crate::repair::ledger::EarlierUndo;
@@ -42,8 +45,8 @@ impl Cut {
 pub(crate) enum Absence {
     Moved = u32::MAX,
     Deleted = u32::MAX - 1,
-    /// The row may still exist.
-    Untraceable = u32::MAX - 2,
+    /// The row may still exist. The blocks up to `Deleted` hold the placeholders of `DeletedRows`.
+    Untraceable = u32::MAX - (1 << 18),
 }
 
 impl Absence {
@@ -155,6 +158,7 @@ pub(crate) struct RowTracer<'a> {
     pub file: Option<RelationId>,
     /// Those that wrote the table.
     pub earlier_undos: Vec<EarlierUndo>,
+    pub deleted_rows: DeletedRows,
     /// For the commits that it has passed, in log order.
     pub maps: Vec<PositionMap>,
 }
@@ -168,22 +172,50 @@ impl RowTracer<'_> {
             {
                 let cuts = Cut::enclose_commit(&rewrite.commit);
                 self.add_logged_changes(cuts.start).await?;
-                let deletion = self.classify_deletion(&rewrite.commit);
-                let map = rewrite.match_rows(self.snapshots, self.spool, deletion);
-                self.maps.push(map.await?);
+                let map = rewrite.match_rows(self.snapshots, self.spool).await?;
+                if matches!(map, PositionMap::AllRows(Absence::Deleted))
+                    && self.may_be_restored(&rewrite.commit)
+                {
+                    let before = open_session(self.snapshots, cuts.start.lsn).await?;
+                    let rows = read_digests(&before, self.table_oid, &[], None).await?;
+                    let pairs = Vec::from_iter(rows.into_iter().map(|row| {
+                        (
+                            row.position,
+                            self.deleted_rows.add_row(cuts.start.lsn, row.position),
+                        )
+                    }));
+                    self.add_map(pairs).await?;
+                } else {
+                    self.maps.push(map);
+                }
                 (self.cut, self.file) = (cuts.end, rewrite.new_file);
             }
         }
         self.add_logged_changes(end).await
     }
 
-    /// The log does not link a deleted row with the insert by which an undo restored it.
-    fn classify_deletion(&self, commit: &Commit) -> Absence {
-        let mut undos = self.earlier_undos.iter();
-        if undos.any(|undo| undo.involves_commit(commit)) {
-            return Absence::Untraceable;
+    /// Completes `maps`. The tracer must be at the head, where the table has the file number `filenode`.
+    pub async fn finish_maps(&mut self, filenode: u32) -> Result<()> {
+        if self.file.is_some_and(|file| file.file_number != filenode) {
+            self.maps.push(PositionMap::AllRows(Absence::Untraceable));
         }
-        Absence::Deleted
+        let placeholders = self.deleted_rows.list_unrestored().into_iter();
+        self.add_map(
+            placeholders
+                .map(|it| (it, Absence::Deleted.get_position()))
+                .collect(),
+        )
+        .await
+    }
+
+    /// Whether an earlier undo may have restored a row that `commit` deleted. An undo itself deletes and
+    /// inserts the rows that it cannot update.
+    fn may_be_restored(&self, commit: &Commit) -> bool {
+        self.is_undo(commit) || self.earlier_undos.iter().any(|it| it.covers_commit(commit))
+    }
+
+    fn is_undo(&self, commit: &Commit) -> bool {
+        self.earlier_undos.iter().any(|it| it.is_commit(commit))
     }
 
     async fn add_logged_changes(&mut self, end: Cut) -> Result<()> {
@@ -192,34 +224,80 @@ impl RowTracer<'_> {
             return Ok(());
         };
         let mut pages = CommitPages::new(self.snapshots, cuts, Some(file));
-        while let Some(mut commits) = pages.read_page().await? {
-            for commit in &mut commits {
-                let deletion = self.classify_deletion(commit);
-                for change in &mut commit.changes {
-                    change.operation = match change.operation {
-                        Operation::MoveOut => Operation::Update(Absence::Moved.get_position()),
-                        Operation::Delete => Operation::Update(deletion.get_position()),
-                        operation => operation,
-                    };
+        while let Some(commits) = pages.read_page().await? {
+            let mut commits = commits.into_iter().peekable();
+            while let Some(first) = commits.next() {
+                let mut run = vec![first];
+                while let Some(commit) = commits.next_if(|next| {
+                    let mut undos = self.earlier_undos.iter();
+                    !self.is_undo(&run[0])
+                        && !self.is_undo(next)
+                        && undos.all(|it| it.covers_commit(&run[0]) == it.covers_commit(next))
+                }) {
+                    run.push(commit);
                 }
+                self.add_commits(run).await?;
             }
-            let files = tokio::task::spawn_blocking(|| list_net_changes(commits, Some)).await;
-            let files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
-            let mut writer = LineWriter::new(self.spool);
-            for change in files.into_values().flatten() {
-                let Some((old, mut new)) = change.old.zip(change.new) else {
-                    continue;
-                };
-                if new.block >= Absence::Untraceable as u32 {
-                    new.item = 1;
-                }
-                let [old, new] = [old, new].map(format_tid);
-                write_successor(&mut writer, [old.as_bytes(), new.as_bytes()], true).await?;
-            }
-            let extents = writer.into_extents().await?;
-            self.maps
-                .extend((!extents.is_empty()).then_some(PositionMap::Rows(extents)));
         }
+        Ok(())
+    }
+
+    /// `commits` are one earlier undo, or consecutive commits that the same earlier undos cover.
+    async fn add_commits(&mut self, mut commits: Vec<Commit>) -> Result<()> {
+        let first = &commits[0];
+        let (is_undo, may_be_restored) = (self.is_undo(first), self.may_be_restored(first));
+        let (before, after) = (first.before, first.after);
+        for change in commits.iter_mut().flat_map(|commit| &mut commit.changes) {
+            if change.operation == Operation::MoveOut {
+                change.operation = Operation::Update(Absence::Moved.get_position());
+            }
+        }
+        let files = tokio::task::spawn_blocking(|| list_net_changes(commits, Some)).await;
+        let files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
+        let (mut pairs, mut inserted) = (Vec::new(), Vec::new());
+        for change in files.into_values().flatten() {
+            let is_move = change
+                .new
+                .is_some_and(|new| new.block == Absence::Moved as u32);
+            inserted.extend(
+                change
+                    .new
+                    .filter(|_| is_undo && !is_move && change.old.is_none()),
+            );
+            let Some(old) = change.old else { continue };
+            let new = match change.new {
+                Some(_) if is_move => Absence::Moved.get_position(),
+                Some(new) => new,
+                None if may_be_restored => self.deleted_rows.add_row(before, old),
+                None => Absence::Deleted.get_position(),
+            };
+            pairs.push((old, new));
+        }
+        let has_updates = is_undo
+            && pairs
+                .iter()
+                .any(|(_, new)| new.block < Absence::Untraceable as u32);
+        self.add_map(pairs).await?;
+        let restored = self.deleted_rows.match_versions(
+            self.snapshots,
+            self.table_oid,
+            after,
+            inserted,
+            has_updates,
+        );
+        let pairs = restored.await?;
+        self.add_map(pairs).await
+    }
+
+    async fn add_map(&mut self, pairs: Vec<(Position, Position)>) -> Result<()> {
+        let mut writer = LineWriter::new(self.spool);
+        for (old, new) in pairs {
+            let [old, new] = [old, new].map(format_tid);
+            write_successor(&mut writer, [old.as_bytes(), new.as_bytes()], true).await?;
+        }
+        let extents = writer.into_extents().await?;
+        self.maps
+            .extend((!extents.is_empty()).then_some(PositionMap::Rows(extents)));
         Ok(())
     }
 }

@@ -9,6 +9,7 @@ pub(crate) mod lineage;
 mod net;
 pub(crate) mod references;
 mod refill;
+pub(crate) mod restored_rows;
 pub(crate) mod rewrites;
 pub(crate) mod sessions;
 mod step;

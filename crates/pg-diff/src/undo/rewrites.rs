@@ -17,6 +17,8 @@ use std::sync::Arc;
 use types::RelationId;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, Position};
 
+pub(super) const SELECT_POSITION: &str = "translate(ctid::text, '()', '{}')::int8[] AS position";
+
 pub(crate) struct Rewrite {
     relation_oid: u32,
     /// Without its changes.
@@ -100,11 +102,12 @@ impl Rewrite {
             has_missing_value: bool,
         }
         let session = open_session(snapshots, self.commit.before).await?;
-        let query = "
-SELECT attnum AS number, translate(ctid::text, '()', '{}')::int8[] AS position, atthasmissing AS has_missing_value
-FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
+        let query = format!(
+            "SELECT attnum AS number, {SELECT_POSITION}, atthasmissing AS has_missing_value \
+             FROM pg_attribute WHERE attrelid = $1 AND attnum > 0"
+        );
         let mut attributes: Vec<Attribute> =
-            session.query_records(query, &[&self.relation_oid]).await?;
+            session.query_records(&query, &[&self.relation_oid]).await?;
         let catalog = find_relation(&session, PG_ATTRIBUTE_OID).await?;
         let changes = self.resolve_commit(snapshots, catalog.map(|catalog| catalog.file));
         let commits = changes.await?.commits;
@@ -121,12 +124,11 @@ FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
         Ok(attributes.iter().map(|it| it.number).collect())
     }
 
-    /// Links each row with its copy. The rows of a truncated or dropped table get `deletion`.
+    /// Links each row with its copy.
     pub(super) async fn match_rows(
         &self,
         snapshots: &dyn Snapshots,
         spool: &Arc<Spool>,
-        deletion: Absence,
     ) -> Result<PositionMap> {
         let (before, after) = tokio::try_join!(
             open_session(snapshots, self.commit.before),
@@ -141,7 +143,7 @@ FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
             self.resolve_commit(snapshots, None)
         )?;
         let Some((old, new)) = old.zip(new) else {
-            return Ok(PositionMap::AllRows(deletion));
+            return Ok(PositionMap::AllRows(Absence::Deleted));
         };
         if !old.is_logged || !new.is_logged {
             return Ok(PositionMap::AllRows(Absence::Untraceable));
@@ -161,7 +163,7 @@ FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
         let row_count: i64 = after.query_values(&query, &[]).await?[0];
         // `ALTER TABLE` logs its copies as inserts. `VACUUM FULL` and `CLUSTER` do not, and keep `xmin`.
         if row_count == 0 || !is_altered && row_count == inserted_row_count {
-            return Ok(PositionMap::AllRows(deletion));
+            return Ok(PositionMap::AllRows(Absence::Deleted));
         }
         let mut converted = Vec::new();
         if is_altered {
@@ -171,8 +173,8 @@ FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
         // Rows that agree in all these values are interchangeable.
         let select_digests = |relation: &Relation, names: &[String]| {
             format!(
-                "SELECT ctid, md5(ROW({})::text) COLLATE \"C\" FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
-                join_list(names),
+                "SELECT ctid, {} COLLATE \"C\" FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
+                format_digest(names),
                 relation.name
             )
         };
@@ -202,9 +204,17 @@ FROM pg_attribute WHERE attrelid = $1 AND attnum > 0";
     }
 }
 
+pub(super) fn format_digest(column_names: &[String]) -> String {
+    format!("md5(ROW({})::text)", join_list(column_names))
+}
+
 /// Returns the names, before and after a rewrite, of the columns in which a row must equal its copy.
 /// The `converted` ones are exempt only if the primary key identifies a row without them.
-fn list_copied_columns(old: &[Column], new: &[Column], converted: &[i16]) -> [Vec<String>; 2] {
+pub(super) fn list_copied_columns(
+    old: &[Column],
+    new: &[Column],
+    converted: &[i16],
+) -> [Vec<String>; 2] {
     let find_copy = |column: &Column| new.iter().find(|it| it.number == column.number);
     let mut key = old.iter().filter(|it| it.is_in_primary_key).peekable();
     let has_key = key.peek().is_some() && key.all(|column| find_copy(column).is_some());
