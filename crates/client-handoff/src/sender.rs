@@ -5,7 +5,9 @@ use std::{
     fmt, io,
     net::SocketAddr,
     os::fd::AsFd,
+    path::Path,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -16,6 +18,19 @@ use tokio_rustls::{
     rustls::{ConnectionTrafficSecrets, KeyLog, ProtocolVersion, ServerConfig},
     server::TlsStream,
 };
+
+/// Waits while the postmaster's backlog is full, as a blocking `connect` does.
+pub async fn connect_postmaster(path: &Path) -> io::Result<UnixStream> {
+    const RETRY_DELAY: Duration = Duration::from_millis(10);
+    loop {
+        match UnixStream::connect(path).await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
 
 pub enum Connection {
     Cleartext(TcpStream),

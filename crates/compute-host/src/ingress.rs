@@ -1,16 +1,13 @@
 //! The host's side of `rpc::ingress`: admits a proxy's client to a compute.
 
 use crate::{compute::ComputeGuard, host::Host};
-use client_handoff::{Connection, SecretRecorder, TlsConnection};
+use client_handoff::{Connection, SecretRecorder, TlsConnection, connect_postmaster};
 use rpc::{
     ErrorKind, IncomingStream, Stream,
     ingress::{self, Admission, CancelQuery, ConnectClient},
 };
 use std::{io, sync::Arc};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::UnixStream,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::either::Either;
 
 pub async fn serve_stream(host: Arc<Host>, incoming: IncomingStream) {
@@ -50,7 +47,7 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
             }
         },
     };
-    let postmaster = UnixStream::connect(guard.get_socket_path()).await?;
+    let postmaster = connect_postmaster(guard.get_socket_path()).await?;
     Ok(connection
         .pass_socket(&startup, client_address, postmaster)
         .await?)
@@ -76,7 +73,7 @@ pub async fn cancel_query(host: &Host, request: CancelQuery) -> rpc::Result<()> 
         ErrorKind::NotFound.with_message(format!("no backend has ID {}", request.backend_pid))
     })?;
     let forward = async {
-        let mut postmaster = UnixStream::connect(guard.get_socket_path()).await?;
+        let mut postmaster = connect_postmaster(guard.get_socket_path()).await?;
         postmaster.write_all(&request.packet).await?;
         postmaster.read(&mut [0]).await.map(drop)
     };

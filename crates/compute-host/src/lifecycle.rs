@@ -29,6 +29,7 @@ const HOST_STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// A start that takes longer may be waiting for a page node that has failed.
 const SLOW_START_DURATION: Duration = Duration::from_millis(400);
+const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// One observation is not enough: when a paused machine resumes, the host may run first.
 const PAUSED_POLLS_UNTIL_KILL: u32 = 3;
@@ -209,6 +210,7 @@ impl Run<'_> {
                 Outcome::Crashed
             }
             never = self.watch_idleness() => match never {},
+            never = self.watch_for_fence() => match never {},
             never = self.share_host(server) => match never {},
             never = maintain_successor(self.host, self.compute, self.log.get_lease()) => match never {},
             never = self.track_spec(Some(server)) => match never {},
@@ -278,6 +280,18 @@ impl Run<'_> {
             }
             sleep((idle_timeout / 8).clamp(Duration::from_millis(50), Duration::from_secs(5)))
                 .await;
+        }
+    }
+
+    /// An idle writer learns of its fence only from a lease renewal, and a client that waits for
+    /// notifications sends no request that would cause one.
+    async fn watch_for_fence(&self) -> Infallible {
+        let lease = self.log.get_lease();
+        loop {
+            tasks::sleep_aligned(FENCE_POLL_INTERVAL).await;
+            if lease.get_channel().get_activity().client_count > 0 && !lease.is_valid() {
+                lease.request_renewal();
+            }
         }
     }
 

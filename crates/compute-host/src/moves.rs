@@ -26,9 +26,8 @@ const REFRESH_INTERVAL_MIN: Duration = Duration::from_secs(10);
 /// Refreshing a preload takes at most this fraction of the time.
 const REFRESH_TIME_DIVISOR: u32 = 10;
 /// How long a move waits for the transactions that are older than `SHORT_TRANSACTION_DURATION`. All
-/// clients keep working meanwhile.
+/// clients keep working meanwhile. The transactions that are open after that get as long again.
 const LONG_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Also how long the remaining transactions may take once no new one can start.
 const SHORT_TRANSACTION_DURATION: Duration = Duration::from_millis(200);
 
 impl Host {
@@ -79,15 +78,17 @@ impl Host {
             return keeps_long_transactions.then_some(Err(LongTransaction));
         };
         let long_wait = monitor.wait_for_long_transactions(SHORT_TRANSACTION_DURATION);
-        if timeout(LONG_TRANSACTION_TIMEOUT, long_wait).await.is_err() && keeps_long_transactions {
+        if !have_transactions_ended(long_wait).await && keeps_long_transactions {
             return Some(Err(LongTransaction));
         }
         tracing::info!(branch = %key, "ending sessions for a move");
         guard.get_storage()?.set_next_host(request.target.clone());
         guard.set_draining(true);
         let guard = DrainGuard(guard);
-        let short_wait = monitor.wait_until_idle();
-        let _ = timeout(SHORT_TRANSACTION_DURATION, short_wait).await;
+        let last_wait = monitor.wait_until_idle(LONG_TRANSACTION_TIMEOUT);
+        if !have_transactions_ended(last_wait).await && keeps_long_transactions {
+            return Some(Err(LongTransaction));
+        }
         Some(Ok(guard))
     }
 
@@ -113,6 +114,11 @@ impl Host {
         });
         compute.acquire_guard().await.map(drop)
     }
+}
+
+/// A failed query proves nothing about the open transactions.
+async fn have_transactions_ended<E>(wait: impl Future<Output = Result<(), E>>) -> bool {
+    matches!(timeout(LONG_TRANSACTION_TIMEOUT, wait).await, Ok(Ok(())))
 }
 
 /// A transaction may have been open for longer than `LONG_TRANSACTION_TIMEOUT`.

@@ -6,6 +6,7 @@ use crate::{
     postgres::{self, SOCKET_FILE_NAME},
     snapshot::Snapshot,
 };
+use futures::future::OptionFuture;
 use rpc::{
     Stream,
     ingress::{self, Admission, ServiceLogin},
@@ -28,6 +29,7 @@ pub async fn serve_session(
     spec: ComputeSpec,
     login: ServiceLogin,
 ) -> anyhow::Result<()> {
+    let controller_address = login.controller_address.clone();
     let server = prepare_server(host, spec, login).await;
     let admission = server.as_ref().map(|_| Admission { socket_path: None });
     ingress::write_value(&mut stream, &admission).await?;
@@ -36,7 +38,16 @@ pub async fn serve_session(
     let mut backend = UnixStream::connect(socket_directory.join(SOCKET_FILE_NAME)).await?;
     backend.write_all(&startup).await?;
     let size = RELAY_BUFFER_BYTES;
-    tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut backend, size, size).await?;
+    // A paused controller closes no stream, so its transaction would keep its locks.
+    let silence = controller_address
+        .as_deref()
+        .map(|address| node::wait_for_silence(&host.node.client, address));
+    tokio::select! {
+        result = tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut backend, size, size) => {
+            result?;
+        }
+        Some(()) = OptionFuture::from(silence) => {}
+    }
     Ok(())
 }
 

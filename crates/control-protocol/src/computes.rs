@@ -233,6 +233,23 @@ pub async fn distribute_password(
     results.into_iter().collect()
 }
 
+/// Returns once each compute of `tenant` that runs or starts has its settings, or is fenced.
+pub async fn distribute_settings(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+) -> Result<()> {
+    let branches = tenant
+        .iter_branches()
+        .filter(|branch| branch.state == BranchState::Live);
+    let results = records::map_branches(branches, |branch| {
+        let id = branch.id;
+        run_or_fence(environment, tenant.clone(), id, move |tenant| async move {
+            update_compute(environment, &tenant, tenant.get_branch(id)?, false).await
+        })
+    });
+    results.await.into_iter().collect()
+}
+
 /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
 async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Result<()> {
     let tenant = environment.get_current_tenant(name).await?;

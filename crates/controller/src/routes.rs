@@ -19,6 +19,10 @@ use rpc::{
 use std::{sync::Arc, time::Duration};
 use types::{ComputeSpec, LogSpec, Successor};
 
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the time in which a caller turns to three more controllers.
+const OUTDATED_ANSWER_DELAY: Duration = Duration::from_millis(800);
+
 pub async fn get_compute_spec(
     controller: Arc<Controller>,
     request: GetComputeSpec,
@@ -151,7 +155,16 @@ async fn resolve_spec(
         tenant = controller.get_current_tenant(name).await?;
     }
     let id = select_branch(&tenant, &request.branch)?.id;
-    let mut tenant = match assignments::fail_over(controller.as_ref(), tenant, Some(id)).await {
+    if request.failed_version >= Some(tenant.version)
+        && controller
+            .catalog
+            .get_cached_tenant(name, RECORD_AGE_MAX)
+            .is_none()
+    {
+        // The caller takes the first answer, and another controller may have cached a later record.
+        tokio::time::sleep(OUTDATED_ANSWER_DELAY).await;
+    }
+    let mut tenant = match fail_over_if_possible(controller, tenant, id).await {
         // The cached tenant is deleted, and another may have its name.
         Err(error) if error.0.code == api::ErrorCode::NotFound => {
             controller.get_current_tenant(name).await?
@@ -187,6 +200,30 @@ async fn resolve_spec(
     // A move returns the current record, in which a promotion may have given the name to another
     // branch. No fence would stop that record's spec for `id`.
     Ok(tenant.build_compute_spec(select_branch(&tenant, &request.branch)?))
+}
+
+/// A successor or a standby takes over without the catalog, and the caller finds it through the
+/// spec of `tenant`. So with either, an unavailable catalog is no error.
+async fn fail_over_if_possible(
+    controller: &Arc<Controller>,
+    tenant: Arc<TenantRecord>,
+    id: types::BranchId,
+) -> Result<Arc<TenantRecord>> {
+    if tenant.get_branch(id)?.successors.is_empty()
+        && tenant.page_shards.iter().all(|it| it.standby.is_none())
+    {
+        return assignments::fail_over(controller.as_ref(), tenant, Some(id)).await;
+    }
+    let (controller, previous) = (controller.clone(), tenant.clone());
+    let task =
+        tokio::spawn(
+            async move { assignments::fail_over(controller.as_ref(), tenant, Some(id)).await },
+        );
+    match tokio::time::timeout(FAILOVER_TIMEOUT, task).await {
+        Ok(Ok(Ok(tenant))) => Ok(tenant),
+        Ok(Ok(Err(error))) if error.0.code != api::ErrorCode::Unavailable => Err(error),
+        _ => Ok(previous),
+    }
 }
 
 pub fn start_in_background(

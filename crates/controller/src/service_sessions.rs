@@ -6,12 +6,16 @@ use control_protocol::{
     ClusterView, assignments,
     error::{Error, Result},
 };
+use node::wait_for_silence;
 use pg_diff::Session;
 use rpc::Stream;
 use rpc::ingress::{self, Admission, ConnectClient, ServiceLogin, ServiceSetup, SnapshotSpec};
 use std::sync::Arc;
+use tokio::io::DuplexStream;
 use types::names::{CLOSED_DATABASE_OPTION, SERVICE_ROLE};
 use types::{BranchId, ComputeSpec, Lsn};
+
+const RELAY_BUFFER_BYTES: usize = 256 << 10;
 
 /// One database of a server in which the service role is set up. A snapshot compute runs until this
 /// value and its sessions are dropped.
@@ -19,6 +23,7 @@ pub struct ServiceDatabase {
     client: rpc::Client,
     spec: ComputeSpec,
     snapshot: Option<SnapshotSpec>,
+    controller_address: Option<String>,
     /// Names the server in error messages.
     label: String,
     database: String,
@@ -83,8 +88,13 @@ impl Controller {
         setup: &ServiceSetup,
     ) -> Result<ServiceDatabase> {
         let client = self.node.client.clone();
+        // A session on a snapshot holds no lock that an application needs.
+        let controller_address = snapshot
+            .is_none()
+            .then(|| self.node.address.address.clone());
         let login = ServiceLogin {
             snapshot,
+            controller_address: None,
             setup: Some(setup.clone()),
         };
         Ok(ServiceDatabase {
@@ -92,6 +102,7 @@ impl Controller {
             client,
             spec,
             snapshot,
+            controller_address,
             label,
             database: setup.database.clone(),
         })
@@ -113,6 +124,7 @@ impl ServiceDatabase {
         let login = ServiceLogin {
             snapshot: self.snapshot,
             setup: None,
+            controller_address: self.controller_address.clone(),
         };
         let mut stream = request_admission(&self.client, &self.spec, login).await?;
         let address = ingress::get_socket(&stream).local_addr();
@@ -126,7 +138,21 @@ impl ServiceDatabase {
             .dbname(database)
             .application_name("bunting undo")
             .options(&options);
-        Ok(Session::connect(&self.label, &config, stream).await?)
+        Ok(Session::connect(&self.label, &config, self.relay_until_silent(stream)).await?)
+    }
+
+    /// A paused host closes no stream, so a statement would wait for as long as the pause lasts.
+    fn relay_until_silent(&self, mut stream: Stream) -> DuplexStream {
+        let size = RELAY_BUFFER_BYTES;
+        let (session_end, mut relay_end) = tokio::io::duplex(size);
+        let (client, address) = (self.client.clone(), self.spec.host.address.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut relay_end, size, size) => {}
+                () = wait_for_silence(&client, &address) => {}
+            }
+        });
+        session_end
     }
 }
 
@@ -142,6 +168,11 @@ async fn request_admission(
     };
     let mut stream = client.open_stream(&spec.host.address).await?;
     ingress::write_value(&mut stream, &request).await?;
-    ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
+    tokio::select! {
+        admission = ingress::read_value::<rpc::Result<Admission>>(&mut stream) => admission??,
+        () = wait_for_silence(client, &spec.host.address) => {
+            return Err(Error::new_unavailable(format!("{} does not answer", spec.host.name)));
+        }
+    };
     Ok(stream)
 }

@@ -127,7 +127,7 @@ pub async fn update_settings(
     crate::routes::call_other_controllers(controller, &request, RECORD_AGE_MAX)
         .count()
         .await;
-    computes::update_running_computes(controller, &tenant).await?;
+    computes::distribute_settings(controller, &tenant).await?;
     Ok(tenant)
 }
 

@@ -36,7 +36,11 @@ impl LocalCluster {
                     [Role::ComputeHost] => COMPUTE_HOST_STOP_TIMEOUT,
                     _ => GRACEFUL_STOP_TIMEOUT,
                 };
-                wait_for_exit(&processes, timeout);
+                ensure!(
+                    wait_for_exit(&processes, timeout) || roles != [Role::ComputeHost],
+                    "a compute host has not saved its unlogged tables within {timeout:?}; start the log \
+                     nodes and the object store and repeat `bunting down`, or pass --kill to empty those tables"
+                );
             }
         }
         kill_processes(&[nodes, descendants].concat())?;

@@ -9,13 +9,13 @@ use crate::{
     routing::{Admitted, Router},
 };
 use bytes::Bytes;
-use client_handoff::Connection;
+use client_handoff::{Connection, connect_postmaster};
 use rpc::{
     ingress,
     traffic::{TrafficCounters, TrafficKind},
 };
 use std::{io, net::SocketAddr};
-use tokio::{io::AsyncWriteExt, net::UnixStream};
+use tokio::io::AsyncWriteExt;
 
 /// An admitted client's way to its compute, which does not suspend while `admitted` lives.
 pub struct Session {
@@ -37,7 +37,7 @@ impl Session {
         if !always_relay
             && client.is_passable()
             && let Some(path) = &self.admitted.admission.socket_path
-            && let Ok(postmaster) = UnixStream::connect(path).await
+            && let Ok(postmaster) = connect_postmaster(path).await
         {
             metrics::counter!("bunting_proxy_passed_sessions_total").increment(1);
             return client

@@ -11,15 +11,19 @@ use crate::{
     takeovers::Takeovers,
 };
 use bytes::Bytes;
+use futures::future::join_all;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use node::{HostLabel, Node, Role};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rpc::{
     ErrorKind, Stream,
     controller::{BranchSelector, GetComputeSpec, ResolveHostName},
     ingress::{self, Admission, CancelQuery, ConnectClient},
 };
-use std::{net::IpAddr, num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap, net::IpAddr, num::NonZeroU32, ops::Range, sync::Arc, time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 use types::ComputeSpec;
 
@@ -50,6 +54,8 @@ pub struct Router {
     specs: Cache<Route, Arc<ComputeSpec>>,
     /// A label always stands for the same route.
     host_routes: Cache<HostLabel, Route>,
+    /// The address of each compute host that has admitted a client, by name.
+    used_hosts: Mutex<HashMap<String, String>>,
     wake_limiter: DefaultKeyedRateLimiter<IpAddr>,
 }
 
@@ -62,6 +68,7 @@ impl Router {
             node,
             specs: Cache::new(CACHED_ROUTES_MAX),
             host_routes: Cache::new(CACHED_ROUTES_MAX),
+            used_hosts: Mutex::default(),
             wake_limiter: governor::RateLimiter::keyed(
                 Quota::per_second(wakes_per_second).allow_burst(burst),
             ),
@@ -153,7 +160,7 @@ impl Router {
                 }
             };
             let first_seen_at = last_error
-                .filter(|(previous, _)| *previous == error)
+                .filter(|(previous, _)| is_same_error(previous, &error))
                 .map_or_else(Instant::now, |(_, time)| time);
             let is_transient = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Superseded);
             if !is_transient || first_seen_at.elapsed() >= REPEATED_ERROR_TIMEOUT {
@@ -205,18 +212,32 @@ impl Router {
 
     pub async fn cancel_query(&self, request: CancelQuery, peer: IpAddr) -> Result<(), Refusal> {
         self.check_rate(peer)?;
-        let hosts = self
-            .node
-            .directory
-            .get_recent_nodes(Role::ComputeHost)
-            .await;
-        let calls = hosts.iter().map(|host| {
-            self.node
-                .client
-                .call_with_timeout(&host.node.address, &request, CANCEL_TIMEOUT)
-        });
+        let send_request = async |address: &String| {
+            let client = &self.node.client;
+            client
+                .call_with_timeout(address, &request, CANCEL_TIMEOUT)
+                .await
+        };
+        // These hosts need no listing, which waits or fails during an outage of the object store.
+        let used = self.used_hosts.lock().clone();
+        let send_to_others = async {
+            let mut hosts = self
+                .node
+                .directory
+                .get_recent_nodes(Role::ComputeHost)
+                .await;
+            hosts.retain(|host| used.get(&host.node.name) != Some(&host.node.address));
+            join_all(hosts.iter().map(|host| send_request(&host.node.address))).await
+        };
         // Only the host that runs the backend succeeds, and the protocol reports no outcome.
-        futures::future::join_all(calls).await;
+        let (responses, _) =
+            tokio::join!(join_all(used.values().map(send_request)), send_to_others);
+        for (name, response) in used.keys().zip(responses) {
+            // A retired host must not delay every later request.
+            if response.is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+                self.used_hosts.lock().remove(name);
+            }
+        }
         Ok(())
     }
 
@@ -306,6 +327,8 @@ impl Router {
             };
             ingress::write_value(&mut stream, &request).await?;
             let admission = ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;
+            let host = spec.host.clone();
+            self.used_hosts.lock().insert(host.name, host.address);
             Ok(Admitted {
                 host: stream,
                 admission,
@@ -317,6 +340,30 @@ impl Router {
     }
 }
 
+/// PostgreSQL's messages hold times and process IDs. In `Superseded`, a new number is progress.
+fn is_same_error(left: &rpc::Error, right: &rpc::Error) -> bool {
+    let remove_digits = |error: &rpc::Error| error.to_string().replace(char::is_numeric, "");
+    left == right
+        || (right.kind != ErrorKind::Superseded && remove_digits(left) == remove_digits(right))
+}
+
 fn is_same_writer(left: &ComputeSpec, right: &ComputeSpec) -> bool {
     left.branch.log.key == right.branch.log.key && left.writer_generation == right.writer_generation
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_start_repeats_although_its_process_id_changes() {
+        let [first, second, other] = [
+            "[99] FATAL: no memory",
+            "[100] FATAL: no memory",
+            "[99] FATAL: no disk",
+        ]
+        .map(|message| ErrorKind::Unavailable.with_message(message));
+        assert!(is_same_error(&first, &second));
+        assert!(!is_same_error(&first, &other));
+    }
 }

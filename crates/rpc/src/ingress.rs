@@ -36,6 +36,9 @@ pub struct ServiceLogin {
     pub snapshot: Option<SnapshotSpec>,
     /// Precedes the admission.
     pub setup: Option<ServiceSetup>,
+    /// The host ends the session once the controller at this address stops answering pings.
+    #[serde(default)]
+    pub controller_address: Option<String>,
 }
 
 /// A compute on the branch's pages at `lsn`, whose writes are discarded. The streams with one `id`

@@ -218,13 +218,22 @@ async fn one_log_node_does_not_confirm_a_wrong_clock() {
     let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
     let main = create_source(&cluster).await;
     clock.set_offset(jiff::SignedDuration::from_mins(10));
-    for node in ["controller-1", "log-1"] {
+    cluster.stop_node("log-3").await;
+    for node in ["log-1", "controller-1"] {
         cluster.stop_node(node).await;
         cluster
             .start_node_with_environment(node, &clock.get_environment())
             .await;
     }
-    cluster.stop_node("log-3").await;
+    wait_until("two log nodes are up", async || {
+        let list = cluster.run_command(&["node", "list"]).await;
+        let nodes = list["nodes"].as_array().unwrap().iter();
+        nodes
+            .filter(|node| node["role"] == "log-node" && node["state"] == "up")
+            .count()
+            == 2
+    })
+    .await;
     let future_time = get_current_time() + Duration::from_secs(300);
     let nearest = expect_refusal(&cluster, &main, future_time, "confirmed the time").await;
     assert!(nearest <= get_current_time());

@@ -105,3 +105,17 @@ async fn start_waits_for_a_pending_upload_and_refuses_a_missing_one() {
     objects.put_object(key, state).await.unwrap();
     check_rows(&main).await;
 }
+
+#[tokio::test]
+async fn down_fails_instead_of_killing_a_host_with_unlogged_tables() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    cluster.kill_node("log-1");
+    cluster.kill_node("log-2");
+    let failure = cluster.expect_failure(&["down"]).await;
+    assert!(failure.get_message().contains("--kill"), "{failure:?}");
+    cluster.start_node("log-1").await;
+    cluster.run_command(&["down"]).await;
+    cluster.start_all_nodes().await;
+    check_rows(&main).await;
+}

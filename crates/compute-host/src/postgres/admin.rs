@@ -111,32 +111,44 @@ impl TransactionMonitor {
     }
 
     /// Returns once no open transaction is as old as `age_min`.
-    pub async fn wait_for_long_transactions(&self, age_min: Duration) {
+    pub async fn wait_for_long_transactions(
+        &self,
+        age_min: Duration,
+    ) -> Result<(), tokio_postgres::Error> {
         let condition = format!("now() - xact_start >= '{} ms'", age_min.as_millis());
-        while !self.list_sessions(&condition).await.is_empty() {
+        while !self.list_sessions(&condition).await?.is_empty() {
             tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
         }
+        Ok(())
     }
 
     /// Returns once every session has left its transaction and sent its last reply. No session may
-    /// start another, so one that was seen idle is not waited for while it exits.
-    pub async fn wait_until_idle(&self) {
+    /// start another, so one that was seen idle is not waited for while it exits. Nor is a transaction
+    /// that is as old as `age_max` already.
+    pub async fn wait_until_idle(&self, age_max: Duration) -> Result<(), tokio_postgres::Error> {
         let condition = "xact_start IS NOT NULL OR wait_event IS DISTINCT FROM 'ClientRead'";
-        let mut pending_pids = self.list_sessions(condition).await;
+        let age_condition = format!(
+            "(now() - xact_start < '{} ms') IS NOT FALSE",
+            age_max.as_millis()
+        );
+        let mut pending_pids = self
+            .list_sessions(&format!("({condition}) AND {age_condition}"))
+            .await?;
         while !pending_pids.is_empty() {
             tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
-            pending_pids = &pending_pids & &self.list_sessions(condition).await;
+            pending_pids = &pending_pids & &self.list_sessions(condition).await?;
         }
+        Ok(())
     }
 
-    /// Returns the process IDs of the sessions that meet `condition`, or none if the server has stopped.
-    async fn list_sessions(&self, condition: &str) -> BTreeSet<i32> {
+    /// Returns the process IDs of the sessions that meet `condition`.
+    async fn list_sessions(&self, condition: &str) -> Result<BTreeSet<i32>, tokio_postgres::Error> {
         let query = format!(
             "SELECT pid FROM pg_stat_get_activity(NULL)
             WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND ({condition})"
         );
-        let rows = self.0.query_typed(&query, &[]).await.unwrap_or_default();
-        rows.iter().map(|row| row.get(0)).collect()
+        let rows = self.0.query_typed(&query, &[]).await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
     }
 }
 

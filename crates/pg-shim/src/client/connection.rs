@@ -21,6 +21,10 @@ const HANDOFF_TIMEOUT: Timespec = Timespec {
     tv_nsec: 0,
 };
 
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: c_int = 44;
+const DEFAULT_RETRANSMISSION_MILLISECONDS_MAX: c_int = 120_000;
+
 fn set_address(target: &mut SockAddr, address: impl SocketAddrArg) {
     // SAFETY: `addr` has the size and alignment of any socket address.
     target.salen = unsafe { address.write_sockaddr((&raw mut target.addr).cast()) };
@@ -132,6 +136,19 @@ impl Connection {
     }
 
     pub fn close(&mut self) {
+        // A relayed socket has a limit of 1 s, after which the kernel would discard the bytes that
+        // a slow client has not read when the socket closes. Only other kernels and sockets fail this.
+        let value = DEFAULT_RETRANSMISSION_MILLISECONDS_MAX;
+        // SAFETY: the pointer and the length describe `value`, which outlives the call.
+        unsafe {
+            libc::setsockopt(
+                self.socket.0.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                TCP_RTO_MAX_MS,
+                (&raw const value).cast(),
+                size_of_val(&value) as libc::socklen_t,
+            );
+        }
         if let Some(tls) = &mut self.tls {
             // The client may already have disconnected.
             let _ = tls.send_close_notify(&mut self.socket);

@@ -9,7 +9,10 @@ use connection::Connection;
 use std::{
     ffi::{c_int, c_void},
     io, slice,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 static mut CONNECTION: Option<Connection> = None;
@@ -66,8 +69,12 @@ unsafe extern "C" fn recv(
         connection.publish_addresses();
         commit::pace_if_unlocked();
         commit::end_session_if_draining(socket);
-        let result = connection.read_plaintext(slice::from_raw_parts_mut(buffer.cast(), length));
-        if matches!(result, Ok(1..)) && !admit_transfer(|| commit::wait_for_lease(socket)) {
+        let buffer = slice::from_raw_parts_mut(buffer.cast(), length);
+        let result = connection.read_plaintext(buffer);
+        if let Ok(byte_count @ 1..) = result
+            && !is_cancel_connection(&buffer[..byte_count])
+            && !admit_transfer(|| commit::wait_for_lease(socket))
+        {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
         convert_result(result)
@@ -91,6 +98,14 @@ unsafe extern "C" fn send(
         }
         convert_result(connection.write_plaintext(slice::from_raw_parts(buffer.cast(), length)))
     }
+}
+
+/// Decides by the first bytes of the connection. A cancel request reads no data, and after a wait
+/// for the lease it would hit a later statement.
+fn is_cancel_connection(received: &[u8]) -> bool {
+    const CANCEL_REQUEST_CODE: [u8; 4] = 80_877_102_u32.to_be_bytes();
+    static IS_CANCEL: OnceLock<bool> = OnceLock::new();
+    *IS_CANCEL.get_or_init(|| received.get(4..8) == Some(&CANCEL_REQUEST_CODE))
 }
 
 /// Returns the result of `wait`, or false if an earlier one failed. PostgreSQL discards the bytes of
