@@ -97,6 +97,7 @@ impl LogService {
         shared.update_store(|_| {});
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(archive::run_archivers(shared.clone(), unarchived_receiver));
+        background_tasks.spawn(archive::decide_abandoned_tails(shared.clone()));
         background_tasks.spawn(reclaim::reclaim_segments(shared.clone(), disk.control_file));
         background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));

@@ -6,9 +6,11 @@
 
 mod peers;
 mod schedule;
+mod tails;
 mod upload;
 
 pub use peers::exchange_archived;
+pub use tails::decide_abandoned_tails;
 
 use crate::{shared::Shared, waiters::Threshold};
 use log_protocol::LogPosition;

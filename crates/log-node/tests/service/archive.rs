@@ -260,3 +260,20 @@ async fn uploads_that_take_longer_than_every_initial_timeout_are_confirmed() {
     log.wait_until_archived(&cluster, 0).await;
     log.check_archive(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn last_commit_of_a_writer_that_has_died_is_archived() {
+    let cluster = LogCluster::start(|_| {}).await;
+    let check_log = async |is_fenced: bool| {
+        let mut log = TestLog::start(&cluster, is_fenced.into()).await;
+        log.commit_frames(3, 800).await;
+        log.abandon_writer();
+        if is_fenced {
+            let fence = log_client::CatalogLog::new(log.spec.clone(), 2);
+            log.client.fence_writers(&fence).await.unwrap();
+        }
+        log.wait_until_archived(&cluster, 0).await;
+        log.check_archive(&cluster).await;
+    };
+    tokio::join!(check_log(false), check_log(true));
+}
