@@ -43,10 +43,22 @@ impl Placement {
         let needs_move = has_leaving_member(&topology, branch)
             || topology.is_draining(&branch.compute_host)
             || (branch.source.is_none() && has_draining_shard(&topology, tenant));
+        let members = &branch.log_configuration.members;
+        let needs_repair = !members
+            .iter()
+            .all(|member| topology.is_member_available(member))
+            || topology
+                .choose_next_members(branch.id, members, false)
+                .is_some();
         // A quick request can be the repetition of a late one.
         let is_drained =
             || repair_status::is_pass_complete(controller, topology.compute_repair_hash());
         if !(needs_move && (is_late || is_drained())) {
+            if needs_repair && !repair_status::is_repair_pending(controller, &topology) {
+                controller
+                    .update_cluster(repair_status::request_pass)
+                    .await?;
+            }
             return Ok(());
         }
         for _ in 0..ATTEMPT_COUNT {
