@@ -26,11 +26,15 @@ async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
         let next_round_at = Instant::now() + PING_INTERVAL;
         let mut targets = node.directory.get_known_nodes();
         targets.retain(|target| roles.contains(&target.role));
+        let reachable_disks = parking_lot::Mutex::new(Vec::new());
         let ping = async |NodeRecord { node: target, .. }| {
             let response = node
                 .client
                 .call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
             if let Ok(status) = response.await {
+                if !status.condition.is_disk_stalled && status.store_id == node.get_store_id() {
+                    reachable_disks.lock().extend(status.record.disk);
+                }
                 node.peer_tenants
                     .lock()
                     .insert(target.name, status.condition.recent_tenants);
@@ -45,7 +49,10 @@ async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
             .iter()
             .filter(|(_, count)| **count >= FAILED_PINGS_UNTIL_UNREACHABLE)
             .map(|(name, _)| name.clone());
-        node.update_condition(|condition| condition.unreachable_nodes = unreachable.collect());
+        node.update_condition(|condition| {
+            condition.unreachable_nodes = unreachable.collect();
+            condition.reachable_disks = reachable_disks.into_inner();
+        });
         sleep_until(next_round_at).await;
     }
 }

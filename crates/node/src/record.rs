@@ -73,6 +73,9 @@ pub struct Condition {
     pub is_disk_stalled: bool,
     /// The names of the storage nodes that do not answer this compute host or page node.
     pub unreachable_nodes: Vec<String>,
+    /// The log disks that answered the last ping of this compute host or page node, without a fault.
+    #[serde(default)]
+    pub reachable_disks: Vec<DiskId>,
     /// The share of this compute host's cores that PostgreSQL has used in the last seconds.
     pub compute_cpu_percent: u32,
     /// This compute host's major versions, as numbers, because a later release may have others.

@@ -132,6 +132,17 @@ impl Observations {
             .find_map(|(is_present, fault)| is_present.then_some(fault))
     }
 
+    /// Returns whether a compute host uses the log node `node`, which this controller cannot reach.
+    /// Its replacement could leave the computes on its side of the partition without a quorum.
+    pub fn is_reachable_for_others(&self, node: &Observation) -> bool {
+        let mut hosts = self.iter_responsive(Role::ComputeHost);
+        node.unanswered_ping_count > 0
+            && node.unstable_start_count < STARTS_UNTIL_CRASH_LOOP
+            && node.record.disk.is_some_and(|disk| {
+                hosts.any(|(_, host)| host.condition.reachable_disks.contains(&disk))
+            })
+    }
+
     /// Returns the median of the log nodes' clocks minus ours, in microseconds.
     pub fn find_median_offset(&self) -> Option<i64> {
         let mut offsets: Vec<i64> = self
@@ -273,6 +284,29 @@ mod tests {
             answer_pings(STARTS_UNTIL_CRASH_LOOP, ANSWERED_PINGS_UNTIL_STABLE),
             ""
         );
+    }
+
+    #[test]
+    fn repair_delay_of_a_log_node_runs_only_while_no_compute_host_reaches_it() {
+        let disk = types::DiskId(1);
+        for reachable_disks in [vec![disk], vec![]] {
+            let mut nodes = observe_cluster();
+            let host = nodes
+                .0
+                .get_mut("compute-1")
+                .unwrap()
+                .status
+                .as_mut()
+                .unwrap();
+            host.condition.reachable_disks = reachable_disks.clone();
+            let node = nodes.0.get_mut("log-1").unwrap();
+            node.record.disk = Some(disk);
+            node.last_healthy_at -= Duration::from_secs(1);
+            let (address, last_healthy_at) = (node.record.node.clone(), node.last_healthy_at);
+            super::super::record_ping(&mut nodes, &address, None, Timestamp::ZERO);
+            let is_delay_running = nodes.0["log-1"].last_healthy_at == last_healthy_at;
+            assert_eq!(is_delay_running, reachable_disks.is_empty());
+        }
     }
 
     #[test]

@@ -216,7 +216,11 @@ fn record_ping(
         node.status = Some(status);
     }
     let fault = nodes.find_fault(&nodes.0[&target.name]);
+    let is_reachable_for_others = nodes.is_reachable_for_others(&nodes.0[&target.name]);
     let node = nodes.0.get_mut(&target.name)?;
+    if is_reachable_for_others {
+        node.last_healthy_at = Instant::now();
+    }
     let was_down = node.is_down();
     node.faulty_ping_count = increment_if(fault.is_some(), node.faulty_ping_count);
     match fault {
