@@ -265,6 +265,9 @@ pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     for file in fs::read_dir(source).unwrap() {
         let file = file.unwrap();
-        fs::copy(file.path(), target.join(file.file_name())).unwrap();
+        // A running node renames its temporary files.
+        if let Err(error) = fs::copy(file.path(), target.join(file.file_name())) {
+            assert_eq!(error.kind(), std::io::ErrorKind::NotFound);
+        }
     }
 }
