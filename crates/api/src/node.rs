@@ -10,7 +10,10 @@ pub struct Node {
     pub zone: String,
     pub address: String,
     pub state: NodeState,
-    /// Whether the node is draining and holds no work, also while its state is `down`.
+    /// True from a drain until it is reversed, also while the state is `down`.
+    #[serde(default)]
+    pub is_draining: bool,
+    /// Whether the node is draining and holds no work.
     #[serde(default)]
     pub is_drained: bool,
     /// The number of active branches.

@@ -68,6 +68,7 @@ fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) 
             _ if node.is_draining => NodeState::Draining,
             _ => NodeState::Up,
         },
+        is_draining: node.is_draining,
         is_drained,
         load: node.load,
         compute_cpu_percent: (node.record.role == Role::ComputeHost)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use api::NodeState;
 use reqwest::Method;
 
@@ -9,6 +10,8 @@ use super::{Call, Service, ServiceOptions};
 use crate::output::{Output, format_table};
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Another controller learns of a drain after a second or two.
+const UNDRAINED_POLLS_MAX: u32 = 8;
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -86,16 +89,27 @@ async fn drain_node(
     options: DrainOptions,
     output: Output,
 ) -> anyhow::Result<()> {
-    loop {
-        let node: api::Node = service
-            .call_without_body(Method::PUT, &["nodes", &options.name, "drain"])
-            .await?;
-        // A controller of an earlier release reports only the state.
-        if !options.wait || node.is_drained || node.state == NodeState::Drained {
-            return print_node(node, output);
-        }
+    let name = &options.name;
+    let mut node: api::Node = service
+        .call_without_body(Method::PUT, &["nodes", name, "drain"])
+        .await?;
+    let mut undrained_poll_count = 0;
+    // A controller of an earlier release reports only the state.
+    while options.wait && !node.is_drained && node.state != NodeState::Drained {
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        let list: api::NodeList = service.get_resource(&["nodes"]).await?;
+        let listed = list.nodes.into_iter().find(|node| node.name == *name);
+        node = listed.with_context(|| format!("node {name} was removed during its drain"))?;
+        undrained_poll_count += 1;
+        if node.is_draining || node.state == NodeState::Draining {
+            undrained_poll_count = 0;
+        }
+        anyhow::ensure!(
+            undrained_poll_count < UNDRAINED_POLLS_MAX,
+            "the drain of {name} was cancelled"
+        );
     }
+    print_node(node, output)
 }
 
 fn print_node(node: api::Node, output: Output) -> anyhow::Result<()> {

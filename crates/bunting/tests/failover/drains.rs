@@ -19,7 +19,11 @@ async fn wait_for_pass(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_is_pending_from_the_stop_of_a_log_node_until_its_new_disk_is_a_member() {
-    let cluster = configure_cluster("--page-nodes 2").start().await;
+    let builder = configure_cluster("--page-nodes 2");
+    let cluster = builder
+        .with_environment("BUNTING_LOG_REPAIR_DELAY", "1h")
+        .start()
+        .await;
     let main = cluster.create_tenant("shop").await;
     cluster.add_node("log-node").await;
     wait_for_node_state(&cluster, "log-4", "up").await;
@@ -222,4 +226,25 @@ async fn change_toward_a_spare_that_has_failed_is_reverted() {
     })
     .await;
     main.wait_for_connection().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_drain_fails_after_an_undrain_and_does_not_reverse_it() {
+    let cluster = configure_cluster("--page-nodes 2").start().await;
+    cluster.create_tenant("blocked").await;
+    // No pass completes.
+    cluster
+        .inject_faults(&["--outage", "--prefix=catalog/tenants/blocked"])
+        .await;
+    let undrain = async {
+        wait_for_node_state(&cluster, "page-2", "draining").await;
+        cluster.run_command(&["node", "undrain", "page-2"]).await;
+    };
+    let drain = cluster.expect_failure(&["node", "drain", "page-2", "--wait"]);
+    let (failure, ()) = tokio::join!(
+        tokio::time::timeout(test_cluster::WAIT_TIMEOUT, drain),
+        undrain
+    );
+    assert!(failure.unwrap().get_message().contains("was cancelled"));
+    wait_for_node_state(&cluster, "page-2", "up").await;
 }
