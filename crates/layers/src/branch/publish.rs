@@ -182,6 +182,10 @@ impl BranchCore {
                 return Ok(true);
             }
             let stored = self.write_manifest(manifest, stored_version.as_ref()).await;
+            // Also before a fence, or the next handle could start from the same outdated copy.
+            if let Some((stored, version)) = &stored {
+                self.save_local_manifest(stored, version).await;
+            }
             // A lower generation means that the previous owner wrote before this handle took over.
             // If that was a flush, ingest must resume at its end with a new handle: versions depend
             // on where each append starts, so those of two owners join only at such a start.
@@ -200,7 +204,6 @@ impl BranchCore {
             if is_written && stored.version.is_power_of_two() {
                 self.start_parent_fence();
             }
-            self.save_local_manifest(&stored, &version).await;
             *stored_version = Some(version);
             self.install_manifest(stored);
             if is_written {

@@ -259,3 +259,26 @@ async fn shard_that_first_flushes_after_its_split_is_fenced() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fence_replaces_an_outdated_local_manifest() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    // The second node's flush stands for a write that was in flight when the first was killed.
+    let nodes = [1, 1].map(|generation| bucket.start_node(generation, create_small_options()));
+    for node in &nodes {
+        let branch = node.open_root();
+        write_updates(&[&branch], &mut log, 100).await;
+        branch.close().await;
+    }
+    let open_local_copy = async || {
+        nodes[0].connection.faults.lock().paused_prefix = Some("GET manifests/");
+        let branch = nodes[0].open_root();
+        let lsn = branch.get_checkpoint().await.unwrap().lsn;
+        nodes[0].connection.faults.lock().paused_prefix = None;
+        (branch, lsn)
+    };
+    let (outdated, _) = open_local_copy().await;
+    let result = log.ingest_records(&outdated, 20).await;
+    result.and(outdated.flush_memtables().await).unwrap_err();
+    assert_eq!(open_local_copy().await.1, log.get_end_lsn());
+}
