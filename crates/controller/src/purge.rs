@@ -11,6 +11,7 @@ use control_protocol::{
     calls::call_while_up,
     computes,
     error::Result,
+    placement::Topology,
     records::{is_purging, map_branches},
 };
 use futures::{StreamExt, future::try_join_all};
@@ -198,16 +199,13 @@ async fn run_purge_pass(
 ) -> Result<bool> {
     let previous = controller.purges.0.get(&scope);
     let was_stopped = previous.is_some_and(|progress| progress.were_all_nodes_up);
-    let were_all_nodes_up = was_stopped
-        || controller
-            .get_topology()
-            .nodes
-            .iter()
-            .all(|node| node.is_answering);
+    // One reading, so that the calls reach every node that counts as up.
+    let topology = controller.get_topology();
+    let were_all_nodes_up = was_stopped || topology.nodes.iter().all(|node| node.is_answering);
     if !was_stopped {
         stop_writers.await?;
-        close_branches(controller, scope).await?;
-        purge_compute_hosts(controller, scope).await?;
+        close_branches(controller, &topology, scope).await?;
+        purge_compute_hosts(controller, &topology, scope).await?;
     }
     let object_count = delete_objects(controller, scope).await?;
     let (now, retention) = (Instant::now(), controller.get_retention());
@@ -295,8 +293,12 @@ pub async fn kill_running_computes(controller: &Controller, tenant: TenantId) ->
 }
 
 /// Asks every page node, because a previous owner of a shard may still hold unflushed versions.
-async fn close_branches(controller: &Controller, (tenant, branch): Scope) -> Result<()> {
-    let (topology, request) = (controller.get_topology(), CloseBranches { tenant, branch });
+async fn close_branches(
+    controller: &Controller,
+    topology: &Topology,
+    (tenant, branch): Scope,
+) -> Result<()> {
+    let request = CloseBranches { tenant, branch };
     let nodes = topology
         .iter_role(Role::PageNode)
         .filter(|node| node.is_answering);
@@ -308,8 +310,12 @@ async fn close_branches(controller: &Controller, (tenant, branch): Scope) -> Res
 }
 
 /// Asks every compute host, because a branch's previous hosts keep files too.
-async fn purge_compute_hosts(controller: &Controller, (tenant, branch): Scope) -> Result<()> {
-    let (topology, request) = (controller.get_topology(), PurgeBranches { tenant, branch });
+async fn purge_compute_hosts(
+    controller: &Controller,
+    topology: &Topology,
+    (tenant, branch): Scope,
+) -> Result<()> {
+    let request = PurgeBranches { tenant, branch };
     let calls = topology
         .iter_role(Role::ComputeHost)
         .filter(|host| host.is_answering)
