@@ -15,7 +15,7 @@ use rpc::ErrorKind;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use types::{PAGE_BYTES, RateSchedule, TenantId};
+use types::{BranchKey, PAGE_BYTES, RateSchedule, TenantId};
 
 const SMALL_READ_PAGES_MAX: u64 = 16;
 /// Cache-only reads get one in this many bytes of the budget for oversized reads.
@@ -24,7 +24,10 @@ const CACHE_ONLY_BUDGET_DIVISOR: u64 = 8;
 const READ_BURST: Duration = Duration::from_secs(1);
 /// A read that would wait longer is refused at no charge, well before its caller's timeout.
 const READ_DELAY_MAX: Duration = Duration::from_secs(5);
-/// Past this many rate-limited tenants, those without a reservation are forgotten.
+/// One in this many pages of a tenant's rate may be expedited, in total and for one branch.
+const EXPEDITED_TENANT_DIVISOR: u64 = 2;
+const EXPEDITED_BRANCH_DIVISOR: u64 = 8;
+/// Past this many schedules, those without a reservation are forgotten.
 const LIMITED_TENANTS_MAX: usize = 10_000;
 
 pub(crate) struct Admission {
@@ -33,7 +36,15 @@ pub(crate) struct Admission {
     bulk_reads: Queues,
     small_readers: Mutex<RecentTenants>,
     /// Holds only tenants with a rate limit.
-    schedules: Mutex<HashMap<TenantId, RateSchedule>>,
+    schedules: Mutex<HashMap<ScheduleKey, RateSchedule>>,
+}
+
+/// An expedited read is a small one that counts towards its tenant's rate, but does not wait for it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum ScheduleKey {
+    AllReads(TenantId),
+    ExpeditedByTenant(TenantId),
+    ExpeditedByBranch(BranchKey),
 }
 
 /// Holds a tenant only while one of its reads runs or waits.
@@ -98,10 +109,10 @@ impl Admission {
                 .any(|other| *other != tenant)
     }
 
-    /// Charges `tenant` for a read, and returns when it may start.
+    /// Charges the tenant for a read of `branch`, and returns when it may start.
     pub fn schedule_read(
         &self,
-        tenant: TenantId,
+        branch: BranchKey,
         page_count: u64,
         pages_per_second: u64,
     ) -> rpc::Result<Instant> {
@@ -109,14 +120,38 @@ impl Admission {
         if schedules.len() > LIMITED_TENANTS_MAX {
             schedules.retain(|_, schedule| schedule.get_end_time() > now);
         }
-        let schedule = schedules.entry(tenant).or_insert(RateSchedule::new(now));
-        let delay = (schedule.get_end_time() - now).saturating_sub(READ_BURST);
+        let get_delay = |key| {
+            let end_time = schedules.get(&key).map_or(now, |it| it.get_end_time());
+            (end_time - now).saturating_sub(READ_BURST)
+        };
+        let tenant = branch.tenant;
+        let shares = [
+            (ScheduleKey::AllReads(tenant), 1),
+            (
+                ScheduleKey::ExpeditedByTenant(tenant),
+                EXPEDITED_TENANT_DIVISOR,
+            ),
+            (
+                ScheduleKey::ExpeditedByBranch(branch),
+                EXPEDITED_BRANCH_DIVISOR,
+            ),
+        ];
+        let is_expedited = page_count <= SMALL_READ_PAGES_MAX
+            && shares[1..].iter().all(|&(key, _)| get_delay(key).is_zero());
+        let (delay, charged_shares) = if is_expedited {
+            (Duration::ZERO, &shares[..])
+        } else {
+            (get_delay(shares[0].0), &shares[..1])
+        };
         if delay > READ_DELAY_MAX {
             let message =
                 format!("tenant {tenant} exceeds {pages_per_second} page reads per second");
             return Err(ErrorKind::LimitExceeded.with_message(message));
         }
-        schedule.reserve_units(page_count, pages_per_second, now);
+        for &(key, divisor) in charged_shares {
+            let schedule = schedules.entry(key).or_insert(RateSchedule::new(now));
+            schedule.reserve_units(page_count * divisor, pages_per_second, now);
+        }
         Ok((now + delay).into())
     }
 
@@ -224,10 +259,35 @@ mod tests {
         assert!(admission.bulk_reads.tenants.lock().is_empty());
     }
 
+    fn build_key(tenant_id: u64, branch_id: u64) -> BranchKey {
+        BranchKey {
+            tenant: TenantId(tenant_id),
+            branch: types::BranchId(branch_id),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_reads_pass_the_scan_of_another_branch_within_half_of_the_rate() {
+        let admission = Admission::new(PAGES_IN_FLIGHT_MAX);
+        let schedule = |id, page_count| {
+            admission
+                .schedule_read(build_key(1, id), page_count, 800)
+                .ok()
+        };
+        while schedule(0, BULK_PAGE_COUNT).is_some() {}
+        let count_immediate_reads = |id| {
+            std::iter::from_fn(|| schedule(id, 1).filter(|time| *time == Instant::now())).count()
+        };
+        assert_eq!(
+            [0, 1, 2, 3, 4, 5].map(count_immediate_reads),
+            [101, 101, 101, 98, 0, 0]
+        );
+    }
+
     #[test]
     fn delays_reads_past_the_rate_and_refuses_a_long_queue() {
         let (admission, start) = (Admission::new(PAGES_IN_FLIGHT_MAX), Instant::now());
-        let schedule = |id| admission.schedule_read(TenantId(id), 2000, 1000);
+        let schedule = |id| admission.schedule_read(build_key(id, 0), 2000, 1000);
         let times: Vec<Instant> = std::iter::from_fn(|| schedule(1).ok()).collect();
         assert!((4..=5).contains(&times.len()), "{times:?}");
         assert!(times[3] - start >= Duration::from_secs(5));

@@ -127,12 +127,7 @@ async fn get_pages(registry: Arc<BranchRegistry>, request: GetPages) -> Result<B
     branch.layers.record_request(page_count);
     branch.wait_until_readable(lsn).await?;
     if let Some(rate) = pages_per_second_max {
-        sleep_until(
-            registry
-                .admission
-                .schedule_read(key.tenant, page_count, rate)?,
-        )
-        .await;
+        sleep_until(registry.admission.schedule_read(key, page_count, rate)?).await;
     }
     let mut permit = registry.admission.admit_read(key.tenant, page_count).await;
     metrics::counter!("bunting_page_reads_total").increment(page_count);
