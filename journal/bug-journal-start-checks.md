@@ -3,7 +3,8 @@
 **Found by** independent models: the first by testing the log, the second by reading the code.
 
 **Symptom.** With `--log-disk-budget 32MiB` on a journal of 16 MiB segments, commits stalled for good after 15 MB.
-With a mistyped `--data-dir`, a foreign `journal` directory was renamed to `journal.retired`.
+With a mistyped `--data-dir`, a foreign `journal` directory was renamed to `journal.retired`, and a
+`journal.tmp` erased. The first fix missed the latter.
 
 **Cause.** The usable half of that budget is one segment, and the only segment is never reclaimed. A foreign
 directory looked like a journal without its control file.

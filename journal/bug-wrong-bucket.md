@@ -15,7 +15,8 @@ A controller with an empty data directory and another cluster's bucket purged th
   with a random name, and the node exits if its store lacks it. Only a controller, or a node without a stored ID,
   goes ahead when no peer answers, and it keeps asking.
 
-A node with unchanged flags now reads the ID again too, and a log node uploads nothing before that.
+A node with unchanged flags now reads the ID again too, and a log node uploads nothing before that. One whose new
+flags name a missing or forbidden bucket exits; it used to wait, and keep its shards.
 
 **Not closed.** A controller that is pointed at a backup while every other node is down cannot be told from a
 recovery. It exits when a node on the original answers, unless one on the backup has answered first.

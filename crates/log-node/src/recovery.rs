@@ -19,6 +19,7 @@ use types::{BranchKey, DiskId, Incarnation, Lsn};
 const JOURNAL_DIRECTORY: &str = "journal";
 /// The last journal that lost its identity. Never read; kept for an operator to examine or delete.
 const RETIRED_DIRECTORY: &str = "journal.retired";
+const TEMPORARY_DIRECTORY: &str = "journal.tmp";
 
 pub struct Disk {
     pub store: Store,
@@ -28,11 +29,13 @@ pub struct Disk {
 }
 
 pub fn open_disk(settings: &Settings) -> Result<Disk> {
+    for name in [JOURNAL_DIRECTORY, RETIRED_DIRECTORY, TEMPORARY_DIRECTORY] {
+        require_journal_files(&settings.data_directory.join(name))?;
+    }
     let directory = settings.data_directory.join(JOURNAL_DIRECTORY);
     if directory.try_exists()? {
         match recover_journal(&directory, settings, Incarnation::generate()) {
             Err(error @ Error::Damaged(_)) => {
-                require_journal_files(&directory)?;
                 tracing::error!("{error}; continuing with a new disk identity");
                 retire_journal(&settings.data_directory)?;
             }
@@ -45,12 +48,19 @@ pub fn open_disk(settings: &Settings) -> Result<Disk> {
 
 /// Fails if `directory` is another program's, which looks like a journal without its control file.
 fn require_journal_files(directory: &Path) -> io::Result<()> {
-    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
-    let names = names.collect::<io::Result<Vec<_>>>()?;
-    let is_journal_file =
-        |name: &str| name == "control" || name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
-    let mut texts = names.iter().filter_map(|name| name.to_str());
-    if names.iter().all(|name| name == RUN_FILE) || texts.any(is_journal_file) {
+    if !directory.try_exists()? {
+        return Ok(());
+    }
+    let entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    let is_journal_file = |name: &str| {
+        ["control", RUN_FILE, "zero-filled.tmp", "sparse.tmp"].contains(&name)
+            || name.len() == 16 && u64::from_str_radix(name, 16).is_ok()
+    };
+    if entries.is_empty()
+        || entries
+            .iter()
+            .any(|entry| entry.file_name().to_str().is_some_and(is_journal_file))
+    {
         return Ok(());
     }
     Err(io::Error::other(format!(
@@ -79,7 +89,7 @@ pub fn remove_directory(directory: &Path) -> io::Result<()> {
 }
 
 fn create_journal(directory: &Path, settings: &Settings) -> Result<()> {
-    let temporary_directory = directory.with_extension("tmp");
+    let temporary_directory = directory.with_file_name(TEMPORARY_DIRECTORY);
     remove_directory(&temporary_directory)?;
     fs::create_dir(&temporary_directory)?;
     let control = Control {

@@ -147,8 +147,13 @@ impl Verification {
             let reason = match self.examine_store().await {
                 Ok(Decision::Accept { id, is_confirmed }) => break (id, is_confirmed),
                 Ok(Decision::Wait(reason)) => reason.to_owned(),
-                Err(error) if error.is::<object_client::Error>() => error.to_string(),
-                Err(error) => return Err(error),
+                Err(error) => match error.downcast::<object_client::Error>()? {
+                    // The new flags name a missing or forbidden bucket.
+                    error @ object_client::Error::Rejected { .. } if self.expected.is_some() => {
+                        bail!(error)
+                    }
+                    error => error.to_string(),
+                },
             };
             if warned_at.elapsed() > WARNING_INTERVAL {
                 warned_at = Instant::now();

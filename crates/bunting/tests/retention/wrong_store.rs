@@ -57,6 +57,11 @@ async fn node_refuses_a_backup_and_the_bucket_of_another_secret() {
     }
     let listing = backup.list_objects("").await.unwrap();
     cluster.stop_node("page-1").await;
+    expect_exit(
+        build_page_node("page-1").arg("--s3-bucket=mistyped"),
+        "NoSuchBucket",
+    )
+    .await;
     // The second node has an empty data directory.
     for name in ["page-1", "page-2"] {
         let mut command = build_page_node(name);

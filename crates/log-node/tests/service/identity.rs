@@ -361,5 +361,8 @@ async fn start_refuses_a_foreign_journal_and_a_budget_below_its_segments() {
     std::fs::create_dir_all(directory.join("notes")).unwrap();
     let error = cluster.open_service(0).await.err().unwrap();
     assert!(error.to_string().contains("--data-dir"), "{error}");
-    assert!(directory.join("notes").exists());
+    let temporary_directory = directory.with_extension("tmp");
+    std::fs::rename(&directory, &temporary_directory).unwrap();
+    assert!(cluster.open_service(0).await.is_err());
+    assert!(temporary_directory.join("notes").exists());
 }
