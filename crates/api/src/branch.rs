@@ -13,6 +13,7 @@ pub struct Branch {
     #[serde(default)]
     pub branch_id: String,
     pub parent: Option<String>,
+    pub parent_id: Option<String>,
     /// The log position at which the branch starts.
     pub lsn: String,
     pub url: String,

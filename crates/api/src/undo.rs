@@ -30,6 +30,9 @@ pub struct Undo {
     pub merge_columns: bool,
     /// Reverse the rows that do not conflict, except those that depend on a skipped row.
     pub skip_conflicts: bool,
+    /// With more conflicts than this, such as a preview's count, `skip_conflicts` has no effect.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub conflict_count_max: Option<u64>,
     pub mode: UndoMode,
 }
 
@@ -95,7 +98,7 @@ pub struct UndoResult {
     pub dependent_row_count: u64,
     /// Rows that an earlier undo of the same commits has reversed.
     pub already_reversed_row_count: u64,
-    /// Has the code `conflict`. Present if there are conflicts and `skip_conflicts` is not set.
+    /// Has the code `conflict`. Present if there are conflicts that may not be skipped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
 }

@@ -2,8 +2,12 @@
 
 /**
  * @typedef {object} Branch
+ * @property {string} tenant
+ * @property {string} tenant_id
  * @property {string} branch
+ * @property {string} branch_id
  * @property {string | null} parent
+ * @property {string | null} parent_id
  * @property {string} url
  * @property {number} postgres_major_version
  * @property {string} created_at
@@ -42,11 +46,17 @@
  * @property {number} interval_seconds
  * @property {Interval[]} intervals
  *
+ * @typedef {object} ExpectedIds The controller refuses a change whose names now have other IDs.
+ * @property {string} [tenant_id]
+ * @property {string | null} [branch_id]
+ * @property {string} [replaced_branch_id]
+ *
  * @typedef {object} RequestOptions
  * @property {string} [method] Defaults to GET, or to POST if there is a body.
  * @property {Record<string, string>} [query] Empty values are left out.
  * @property {object} [body]
  * @property {string} [idempotencyKey]
+ * @property {ExpectedIds} [expected]
  * @property {AbortSignal} [signal]
  */
 
@@ -54,6 +64,7 @@ const TOKEN_KEY = "bunting-token";
 /** Longer than any timeout that the controller applies to a GET request. */
 const GET_TIMEOUT_MILLISECONDS = 90_000;
 const EVENT_PAGE_SIZE = 1000;
+const ID_NAMES = /** @type {const} */ (["tenant_id", "branch_id", "replaced_branch_id"]);
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string, nearest_reachable?: string}} body */
@@ -88,15 +99,26 @@ export function hasErrorCode(error, code) {
 }
 
 /**
+ * Returns whether a request that failed with `error` is known to have changed nothing.
+ * @param {unknown} error
+ */
+export function isRefusal(error) {
+  return error instanceof ApiError && !["unavailable", "internal"].includes(error.code);
+}
+
+/**
  * Returns a successful response, or throws an `ApiError`.
  * @param {string[]} path The segments after `/v1`.
  * @param {RequestOptions} options
  */
-async function sendRequest(path, { method, query = {}, body, idempotencyKey, signal }) {
+async function sendRequest(path, { method, query = {}, body, idempotencyKey, expected, signal }) {
   const url = new URL(`../v1/${path.map(encodeURIComponent).join("/")}`, location.href);
   url.search = new URLSearchParams(Object.entries(query).filter(([, value]) => value)).toString();
   const headers = new Headers({ authorization: `Bearer ${getToken()}` });
   if (idempotencyKey) headers.set("idempotency-key", idempotencyKey);
+  for (const name of ID_NAMES) {
+    if (expected?.[name]) headers.set(`bunting-${name.replaceAll("_", "-")}`, expected[name]);
+  }
   method ??= body ? "POST" : "GET";
   const signals = signal ? [signal] : [];
   if (method === "GET") signals.push(AbortSignal.timeout(GET_TIMEOUT_MILLISECONDS));

@@ -24,15 +24,14 @@ const narrowScreen = matchMedia("(width < 800px)");
  */
 function flattenTree(branches) {
   /** @type {Map<string | null, TreeNode>} */
-  const nodesByName = new Map();
+  const nodesById = new Map();
   /** @type {TreeNode[]} */
   const roots = [];
   for (const branch of branches) {
-    // A parent is older than its children, so a later branch of the same name is not the parent.
-    const parent = nodesByName.get(branch.parent);
+    const parent = nodesById.get(branch.parent_id);
     const node = { branch, depth: parent ? parent.depth + 1 : 0, children: [] };
     (parent?.children ?? roots).push(node);
-    nodesByName.set(branch.branch, node);
+    nodesById.set(branch.branch_id, node);
   }
   const nodes = [];
   const stack = roots.reverse();
@@ -60,13 +59,14 @@ function renderLiveBranch({ branch: { branch, parent, created_at, expires_at }, 
 }
 
 /** @param {{branch: Branch}} entry */
-function renderDeletedBranch({ branch: { branch, deleted_at = "" } }) {
-  const openDialog = () => openUndeleteDialog({ tenant: readView().tenant, branch });
+function renderDeletedBranch(entry) {
+  const { branch, branch_id, deleted_at = "" } = entry.branch;
+  const openDialog = () => openUndeleteDialog(entry.branch);
   return createElement(
     "li",
     {},
     createElement("span", {}, branch, createElement("small", {}, formatTime(deleted_at))),
-    createButton("Undelete", openDialog, { class: "quiet", "data-key": branch }),
+    createButton("Undelete", openDialog, { class: "quiet", "data-key": branch_id }),
   );
 }
 
@@ -96,13 +96,10 @@ function renderFilteredList(entries, renderEntry) {
  * @param {Branch[]} deletedBranches
  */
 export function showBranchLists(branches, deletedBranches) {
-  // Of deleted branches with one name, only the most recently deleted can be undeleted.
   const ordered = deletedBranches.toSorted(
     (left, right) => Date.parse(left.deleted_at ?? "") - Date.parse(right.deleted_at ?? ""),
   );
-  const recoverable = [
-    ...new Map(ordered.map((branch) => [branch.branch, { branch }])).values(),
-  ].reverse();
+  const recoverable = ordered.map((branch) => ({ branch })).reverse();
   const getSelectedLink = () => treeElement.querySelector("[aria-current]");
   const previousName = getSelectedLink()?.getAttribute("data-key");
   updateChildren(treeElement, renderFilteredList(flattenTree(branches), renderLiveBranch));

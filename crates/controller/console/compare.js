@@ -5,6 +5,8 @@ import { streamEntries } from "./api.js";
 import { createField, createSelect, createTextInput, Dialog } from "./dialog.js";
 import { createElement, createParagraph, createTable } from "./dom.js";
 import { formatColumns, formatCount, formatQuantity } from "./format.js";
+import { findOriginName } from "./lineage.js";
+import { readView } from "./view.js";
 
 /**
  * @typedef {Record<string, string | null>} Columns
@@ -28,15 +30,17 @@ const ROW_STATES = /** @type {const} */ (["missing", "changed", "added"]);
 const TABLE_NAME = /(?:"[^"]*"|[^,])+/g;
 
 /** @param {BranchContext} context */
-export function openCompareDialog({ tenant, branch, branches }) {
+export function openCompareDialog(context) {
+  const { tenant, branch, branches } = context;
   const names = branches.map(({ branch }) => branch);
-  const parent = branches.find((candidate) => candidate.branch === branch)?.parent;
-  const newestOther = names.findLast((name) => name !== branch);
-  const [oldName, newName] =
-    parent && names.includes(parent) ? [branch, parent] : [newestOther, branch];
+  const newName = branch === "main" ? branch : findOriginName(context);
+  const oldName = newName === branch ? names.findLast((name) => name !== branch) : branch;
   const oldSelect = createSelect("compare-old", names, oldName);
   const newSelect = createSelect("compare-new", names, newName);
-  const databaseInput = createTextInput("compare-database", { value: "app", required: "" });
+  const databaseInput = createTextInput("compare-database", {
+    value: readView().database || "app",
+    required: "",
+  });
   const tablesInput = createTextInput("compare-tables", {
     placeholder: "orders, customers",
     autofocus: "",

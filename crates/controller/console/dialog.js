@@ -1,5 +1,6 @@
 // The modal form that every action uses, and its fields.
 
+import { isRefusal } from "./api.js";
 import {
   bindForm,
   clearNotice,
@@ -11,6 +12,9 @@ import {
 } from "./dom.js";
 import { formatUtcTime, parseTime, TIME_ZONE } from "./time.js";
 
+/** The second half of a double tap or click lands on the dialog that the first half has opened. */
+const DOUBLE_TAP_MILLISECONDS = 700;
+
 export class Dialog {
   /** Submitting the same values again, after a lost response, repeats no change. */
   idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -19,6 +23,12 @@ export class Dialog {
   errorElement = createElement("p", {
     id: "dialog-error",
     class: "error",
+    role: "alert",
+    hidden: "",
+  });
+  #outcomeWarning = createElement("p", {
+    id: "dialog-outcome",
+    class: "warning",
     role: "alert",
     hidden: "",
   });
@@ -51,7 +61,14 @@ export class Dialog {
       this.cancelButton,
       this.submitButton,
     );
-    const footer = createElement("footer", {}, this.#progress, this.errorElement, buttons);
+    const footer = createElement(
+      "footer",
+      {},
+      this.#progress,
+      this.errorElement,
+      this.#outcomeWarning,
+      buttons,
+    );
     const form = createElement("form", {}, this.#fields, footer);
     bindForm(form, handleSubmit);
     this.#element.classList.toggle("wide", isWide);
@@ -60,6 +77,7 @@ export class Dialog {
       if (this.cancelButton.disabled) event.preventDefault();
     });
     this.#element.addEventListener("close", () => this.closeDialog());
+    ignoreDoubleTap(this.#element);
     addEventListener("popstate", () => this.closeDialog(), { signal: this.signal });
     clearNotice();
     document.body.append(this.#element);
@@ -67,9 +85,35 @@ export class Dialog {
   }
 
   closeDialog() {
+    if (!this.signal.aborted && this.isOutcomeUnknown())
+      showNotice(this.#outcomeWarning.textContent);
     this.#abortController.abort();
     this.#element.close();
     this.#element.remove();
+  }
+
+  /** Returns whether an attempt that failed may have made its change. */
+  isOutcomeUnknown() {
+    return !this.#outcomeWarning.hidden;
+  }
+
+  /**
+   * Returns the value of `response`. A failure that is no refusal shows a warning, which stays until
+   * an attempt succeeds, and becomes a notice when the dialog closes.
+   * @template T
+   * @param {string} changeName
+   * @param {Promise<T>} response
+   */
+  async trackOutcome(changeName, response) {
+    try {
+      const value = await response;
+      showError(this.#outcomeWarning, null);
+      return value;
+    } catch (error) {
+      if (!isRefusal(error))
+        showError(this.#outcomeWarning, `The ${changeName} may have been applied.`);
+      throw error;
+    }
   }
 
   /** @param {string} text */
@@ -110,7 +154,9 @@ export class Dialog {
     this.cancelButton.disabled = false;
     // "Back", or a repeated Escape, closes the dialog regardless.
     if (error && this.signal.aborted)
-      showNotice(`${progressText}: ${this.errorElement.textContent}`);
+      showNotice(
+        `${progressText}: ${this.errorElement.textContent} ${this.#outcomeWarning.textContent}`,
+      );
   }
 
   /** @param {boolean} isBusy */
@@ -119,6 +165,19 @@ export class Dialog {
     this.#fields.disabled = isBusy;
     this.submitButton.disabled = isBusy;
   }
+}
+
+/** @param {HTMLDialogElement} element A dialog that opens now. */
+function ignoreDoubleTap(element) {
+  const deadline = performance.now() + DOUBLE_TAP_MILLISECONDS;
+  /** @param {UIEvent} event */
+  const cancelEvent = (event) => {
+    if (event.timeStamp >= deadline || (event.type === "click" && event.detail < 2)) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  element.addEventListener("touchstart", cancelEvent, { capture: true, passive: false });
+  element.addEventListener("click", cancelEvent, { capture: true });
 }
 
 /**
@@ -146,10 +205,11 @@ export function createTextInput(id, attributes) {
 /**
  * @param {string} id
  * @param {string[]} names
- * @param {string | null | undefined} preferredName Selected if `names` includes it.
+ * @param {string | null | undefined} preferredName Unless `names` includes it, the user must choose.
  */
 export function createSelect(id, names, preferredName) {
   const select = createElement("select", { id, required: "" });
+  if (!names.includes(preferredName ?? "")) select.add(new Option("Choose a branch", ""));
   for (const name of new Set(names))
     select.add(new Option(name, name, name === preferredName, name === preferredName));
   return select;

@@ -2,7 +2,7 @@
 
 /** @import { HistoryEvent } from "./api.js" */
 import { createButton, createElement, createTable } from "./dom.js";
-import { classifyEvent, formatKind, formatQuantity, formatRowCount } from "./format.js";
+import { classifyEvent, formatGroup, formatKind, formatRowCount } from "./format.js";
 import { formatTime, formatUtcTime, TIME_ZONE } from "./time.js";
 
 /** @typedef {Record<"selectEvent" | "undoEvent", (event: HistoryEvent) => void>} EventActions */
@@ -25,8 +25,7 @@ export function renderEvents(events, actions) {
  * @param {EventActions} actions
  */
 function renderEvent(event, { selectEvent, undoEvent }) {
-  const group =
-    event.group && `(${event.group} of ${formatQuantity(event.commit_count, "commit")})`;
+  const group = event.group && `(${formatGroup(event)})`;
   const detail = createElement(
     "span",
     { class: "hint" },

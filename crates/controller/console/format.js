@@ -55,6 +55,11 @@ export function formatEvent(event) {
   return [formatKind(event), event.table, event.detail, rows].filter(Boolean).join(" ");
 }
 
+/** @param {HistoryEvent} event Part of a burst or a migration. */
+export function formatGroup(event) {
+  return `${event.group} of ${formatQuantity(event.commit_count, "commit")}`;
+}
+
 /**
  * Returns the CSS class that colours an event.
  * @param {HistoryEvent} event

@@ -6,6 +6,7 @@ import { openCompareDialog } from "./compare.js";
 import { showConnection } from "./connection.js";
 import { getElement } from "./dom.js";
 import { openDeleteDialog, openExpiryDialog, openPromoteDialog } from "./lifecycle.js";
+import { findBranch } from "./lineage.js";
 import { openRestoreDialog } from "./restore.js";
 import { formatTime } from "./time.js";
 
@@ -27,7 +28,7 @@ export function resetHeading(name) {
 /** @param {BranchContext} context */
 export function showHeading(context) {
   const { tenant, branch: name, branches, hasBranchScope } = context;
-  const selected = branches.find(({ branch }) => branch === name);
+  const selected = findBranch(context);
   const absenceText = hasBranchScope
     ? "This token manages no branch of this name."
     : "No live branch has this name. It may have been deleted or promoted.";

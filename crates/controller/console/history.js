@@ -40,21 +40,18 @@ const tableInput = getElement("table", HTMLInputElement);
 const allCommitsInput = getElement("all-commits", HTMLInputElement);
 
 /**
- * What is on the screen. Handlers read it when they run, because a refresh keeps equal elements.
+ * What is on the screen. The table's handlers read it when they run, because a refresh keeps equal
+ * elements.
  * @type {{context: BranchContext, activity: Activity, history: History} | null}
  */
 let loaded = null;
 let rowCountMax = TABLE_PAGE_SIZE;
 let filterTimer = 0;
 
-/** @type {import("./timeline.js").TimelineActions & import("./events.js").EventActions} */
+/** @type {import("./events.js").EventActions} */
 const actions = {
-  selectInstant: (time) => loaded && openRestoreDialog(loaded.context, time),
   selectEvent: (event) => loaded && openEventRestoreDialog(loaded.context, event),
   undoEvent: (event) => loaded && openUndoDialog(loaded.context, event),
-  selectInterval: (interval) =>
-    offerIntervalRestore(interval).catch((error) => showNotice(error.message)),
-  selectPeriod: (since, until) => changeView({ since, until }),
 };
 
 /**
@@ -114,7 +111,15 @@ export async function loadHistory(context, view, signal) {
 }
 
 function drawTimeline() {
-  if (loaded) renderTimeline(timeline, loaded.activity, loaded.history.events, actions);
+  if (!loaded) return;
+  const { context, activity, history } = loaded;
+  renderTimeline(timeline, activity, history.events, {
+    selectInstant: (time) => openRestoreDialog(context, time),
+    selectEvent: (event) => openEventRestoreDialog(context, event),
+    selectInterval: (interval) =>
+      offerIntervalRestore(context, activity, interval).catch((error) => showNotice(error.message)),
+    selectPeriod: (since, until) => changeView({ since, until }),
+  });
 }
 
 /**
@@ -141,14 +146,15 @@ function renderEventList(view, { events, next_until }) {
 }
 
 /**
- * Offers the instant before a bar's first large delete or, if the bar has no deleted rows, before its
- * first other destructive event. Without such an event, it offers the instant before the whole bar.
+ * Offers the instant before a bar's first destructive event. If there is none, or if the bar has
+ * deleted rows but no large delete, it offers the instant before the whole bar.
  * Its events are read again, because those on the screen are filtered and limited in number.
+ * @param {BranchContext} context
+ * @param {Activity} activity
  * @param {Interval} interval
  */
-async function offerIntervalRestore(interval) {
-  if (!loaded) return;
-  const [{ context, activity }, link] = [loaded, location.hash];
+async function offerIntervalRestore(context, activity, interval) {
+  const link = location.hash;
   const start = Date.parse(interval.start);
   const since = new Date(start - 1).toISOString().replace("Z", "999Z");
   const until = new Date(start + activity.interval_seconds * 1000).toISOString();
@@ -158,12 +164,10 @@ async function offerIntervalRestore(interval) {
   const events = page.events.filter(({ commit_time }) => commit_time > since);
   clearNotice();
   if (location.hash !== link || document.querySelector("dialog")) return;
-  const event =
-    events.findLast(({ kind }) => kind === "delete") ??
-    (interval.deleted_row_count > 0
-      ? undefined
-      : events.findLast((event) => classifyEvent(event) !== "addition"));
-  if (event) return openEventRestoreDialog(context, event);
+  const event = events.findLast((event) => classifyEvent(event) !== "addition");
+  const hasOnlySmallDeletes =
+    interval.deleted_row_count > 0 && events.every(({ kind }) => kind !== "delete");
+  if (event && !hasOnlySmallDeletes) return openEventRestoreDialog(context, event);
   const description = `Just before the ${formatQuantity(interval.commit_count, "commit")} of this bar`;
   openRestoreDialog(context, since, description);
 }

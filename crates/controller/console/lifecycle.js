@@ -5,6 +5,7 @@
 import { buildBranchPath, callApi } from "./api.js";
 import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
 import { createParagraph, showNotice } from "./dom.js";
+import { findBranch, findOriginName } from "./lineage.js";
 import { formatExactTime, formatTime, parseTime } from "./time.js";
 import { changeView } from "./view.js";
 
@@ -16,7 +17,8 @@ import { changeView } from "./view.js";
  */
 function confirmChange(options, progressText, sendChange) {
   const applyChange = async () => {
-    const { branch, notice } = await sendChange(dialog.idempotencyKey);
+    const response = sendChange(dialog.idempotencyKey);
+    const { branch, notice } = await dialog.trackOutcome(`change "${options.title}"`, response);
     changeView(dialog.signal.aborted ? {} : { branch });
     dialog.closeDialog();
     showNotice(notice);
@@ -29,12 +31,17 @@ function confirmChange(options, progressText, sendChange) {
 }
 
 /** @param {BranchContext} context */
+function renderMainWarning({ tenant, branch }) {
+  const text = `This is the main branch of ${tenant}. Once it is deleted, applications that use it cannot connect.`;
+  return branch === "main" ? [createParagraph(text, "warning")] : [];
+}
+
+/** @param {BranchContext} context */
 export function openPromoteDialog(context) {
   const names = context.branches
     .map(({ branch }) => branch)
     .filter((name) => name !== context.branch);
-  const parent = context.branches.find(({ branch }) => branch === context.branch)?.parent;
-  const select = createSelect("promote-replace", names, parent ?? "main");
+  const select = createSelect("promote-replace", names, findOriginName(context));
   const content = [
     createField("Branch to replace", select),
     createParagraph(
@@ -52,7 +59,9 @@ export function openPromoteDialog(context) {
     isDestructive: true,
   };
   confirmChange(options, "Promoting", async (idempotencyKey) => {
-    const request = { body: { replace: select.value }, idempotencyKey };
+    const replaced = findBranch(context, select.value);
+    const expected = { ...findBranch(context), replaced_branch_id: replaced?.branch_id };
+    const request = { body: { replace: select.value }, idempotencyKey, expected };
     /** @type {Branch & {previous: Branch, reset_sequences: {sequence: string}[] | null}} */
     const promotion = await callApi(buildBranchPath(context, "promote"), request);
     const { branch, previous, reset_sequences: resets } = promotion;
@@ -70,7 +79,7 @@ export function openPromoteDialog(context) {
 
 /** @param {BranchContext} context */
 export function openExpiryDialog(context) {
-  const expiry = context.branches.find(({ branch }) => branch === context.branch)?.expires_at;
+  const expiry = findBranch(context)?.expires_at;
   const input = createTextInput("expiry-time", {
     value: expiry ? formatExactTime(expiry) : "",
     placeholder: "No expiry",
@@ -78,11 +87,12 @@ export function openExpiryDialog(context) {
   const content = [
     createTimeField("Delete the branch at", input, "2 hours"),
     createParagraph("Leave the field empty to keep the branch until you delete it."),
+    ...renderMainWarning(context),
   ];
   const options = { title: `Expiry of ${context.branch}`, content, submitLabel: "Save" };
   confirmChange(options, "Saving", async (idempotencyKey) => {
     const body = { expires_at: parseTime(input.value) ?? (input.value.trim() || null) };
-    const request = { method: "PUT", body, idempotencyKey };
+    const request = { method: "PUT", body, idempotencyKey, expected: findBranch(context) };
     /** @type {Branch} */
     const { branch, expires_at } = await callApi(buildBranchPath(context, "expiry"), request);
     return {
@@ -100,6 +110,7 @@ export function openDeleteDialog(context) {
     createParagraph(
       "Its connections are closed, and its URL stops working. Its child branches stay. You can undelete it within the retention window.",
     ),
+    ...renderMainWarning(context),
   ];
   const options = {
     title: `Delete ${context.branch}`,
@@ -108,7 +119,8 @@ export function openDeleteDialog(context) {
     isDestructive: true,
   };
   confirmChange(options, "Deleting", async (idempotencyKey) => {
-    await callApi(buildBranchPath(context), { method: "DELETE", idempotencyKey });
+    const request = { method: "DELETE", idempotencyKey, expected: findBranch(context) };
+    await callApi(buildBranchPath(context), request);
     return {
       branch: "",
       notice: `Deleted ${context.branch}. The branch list has it under "Deleted".`,
@@ -116,13 +128,13 @@ export function openDeleteDialog(context) {
   });
 }
 
-/** @param {{tenant: string, branch: string}} target */
+/** @param {Branch} target */
 export function openUndeleteDialog(target) {
   const input = createTextInput("undelete-name", { value: target.branch, required: "" });
   const content = [createField("Name, which no live branch may have", input)];
   const options = { title: `Undelete ${target.branch}`, content, submitLabel: "Undelete" };
   confirmChange(options, "Undeleting", async (idempotencyKey) => {
-    const request = { body: { name: input.value.trim() }, idempotencyKey };
+    const request = { body: { name: input.value.trim() }, idempotencyKey, expected: target };
     /** @type {Branch} */
     const { branch } = await callApi(buildBranchPath(target, "undelete"), request);
     return { branch, notice: `Undeleted ${branch}.` };

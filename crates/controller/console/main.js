@@ -25,14 +25,19 @@ let displayedView = null;
 /** @type {Awaited<ReturnType<typeof readAccess>> | null} */
 let access = null;
 
+/** @param {AbortSignal} signal */
+async function listTenantNames(signal) {
+  /** @type {{tenants: {tenant: string}[]}} */
+  const { tenants } = await callApi(["tenants"], { signal });
+  return tenants.map(({ tenant }) => tenant);
+}
+
 /**
  * Returns the tenants that the token reaches, and its scope.
  * @param {AbortSignal} signal
  */
 async function readAccess(signal) {
-  /** @type {{tenants: {tenant: string}[]}} */
-  const { tenants } = await callApi(["tenants"], { signal });
-  const tenantNames = tenants.map(({ tenant }) => tenant);
+  const tenantNames = await listTenantNames(signal);
   const [defaultTenant] = tenantNames;
   if (!defaultTenant)
     throw new Error("There is no tenant yet. Create one with: bunting tenant create NAME");
@@ -43,6 +48,27 @@ async function readAccess(signal) {
   );
   signal.throwIfAborted();
   return { tenantNames, defaultTenant, hasBranchScope };
+}
+
+/**
+ * @param {string[]} names
+ * @param {string} selectedName
+ */
+function showTenants(names, selectedName) {
+  const options = [...new Set([...names, selectedName])].map((name) => new Option(name, name));
+  updateChildren(tenantSelect, ...options);
+  if (tenantSelect.value !== selectedName) tenantSelect.value = selectedName;
+}
+
+/**
+ * A failure keeps the previous list, because the selected tenant does not depend on it.
+ * @param {AbortSignal} signal
+ */
+async function refreshTenants(signal) {
+  const names = access && (await listTenantNames(signal).catch(() => null));
+  if (!access || !names || signal.aborted) return;
+  access.tenantNames = names;
+  showTenants(names, tenantSelect.value);
 }
 
 /**
@@ -68,11 +94,7 @@ async function loadWorkspace(signal) {
   access ??= await readAccess(signal);
   const { tenantNames, defaultTenant, hasBranchScope } = access;
   view.tenant ||= defaultTenant;
-  updateChildren(
-    tenantSelect,
-    ...[...new Set([...tenantNames, view.tenant])].map((name) => new Option(name, name)),
-  );
-  if (tenantSelect.value !== view.tenant) tenantSelect.value = view.tenant;
+  showTenants(tenantNames, view.tenant);
 
   const [branches, deletedBranches] = await Promise.all([
     listBranches(view.tenant, { signal }),
@@ -106,7 +128,7 @@ async function loadPage() {
   getElement("sign-out", HTMLElement).hidden = !isSignedIn;
   if (!isSignedIn) return tokenInput.focus();
   try {
-    await loadWorkspace(signal);
+    await Promise.all([refreshTenants(signal), loadWorkspace(signal)]);
     showError(errorElement, null);
   } catch (error) {
     if (signal.aborted) return;
@@ -129,6 +151,9 @@ function signOut(error) {
   displayedView = null;
   for (const element of [workspace, loadingElement, errorElement]) element.hidden = true;
   tenantSelect.replaceChildren();
+  resetHeading("");
+  resetHistory(readView());
+  showBranchLists([], []);
   document.querySelector("dialog")?.close();
   clearNotice();
   showError(signInError, error);
@@ -145,7 +170,14 @@ bindForm(getElement("sign-in", HTMLFormElement), () => {
   void loadPage();
 });
 tenantSelect.addEventListener("change", () =>
-  changeView({ tenant: tenantSelect.value, branch: "", table: "" }),
+  changeView({
+    tenant: tenantSelect.value,
+    branch: "",
+    since: "",
+    until: "",
+    table: "",
+    database: "",
+  }),
 );
 getElement("sign-out", HTMLElement).addEventListener("click", () => {
   history.replaceState(null, "", "#");

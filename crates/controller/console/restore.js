@@ -1,11 +1,12 @@
 // The dialog that restores an instant.
 
-/** @import { Branch, HistoryEvent } from "./api.js" */
+/** @import { Branch, ExpectedIds, HistoryEvent } from "./api.js" */
 /** @import { BranchContext } from "./view.js" */
-import { ApiError, buildBranchPath, callApi, hasErrorCode } from "./api.js";
+import { ApiError, buildBranchPath, callApi } from "./api.js";
 import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, showError, showNotice } from "./dom.js";
-import { formatEvent } from "./format.js";
+import { formatEvent, formatGroup } from "./format.js";
+import { findBranch, findParent } from "./lineage.js";
 import { formatExactTime, formatTime, parseTime } from "./time.js";
 import { changeView, reloadView } from "./view.js";
 
@@ -14,22 +15,27 @@ import { changeView, reloadView } from "./view.js";
  * @param {HistoryEvent} event
  */
 export function openEventRestoreDialog(context, event) {
-  openRestoreDialog(context, event.restore_at, `Just before: ${formatEvent(event)}`);
+  const group = event.group ? ` the whole ${formatGroup(event)}` : "";
+  const description = `Just before${group}: ${formatEvent(event)}`;
+  openRestoreDialog(context, event.restore_at, description, event.database);
 }
 
 /**
  * @param {BranchContext} context
  * @param {string} time
  * @param {string} description Explains `time`, so it is hidden once the time is edited.
+ * @param {string} database The one that Compare offers on the copy.
  */
 export function openRestoreDialog(
   context,
   time = `${new Date().toISOString().slice(0, 19)}Z`,
   description = "",
+  database = "",
 ) {
   const { tenant } = context;
-  const sourceNames = listSourceNames(context);
-  const sourceSelect = createSelect("restore-source", sourceNames, context.branch);
+  /** @type {Map<string, ExpectedIds>} */
+  const sourceIds = new Map(context.branches.map((source) => [source.branch, source]));
+  const sourceSelect = createSelect("restore-source", listSourceNames(context), context.branch);
   const timeInput = createTextInput("restore-time", { value: formatExactTime(time), required: "" });
   const nameInput = createTextInput("restore-name", { placeholder: "restore-TIME" });
   const descriptionElement = createElement("p", { id: "restore-context" }, description);
@@ -37,13 +43,14 @@ export function openRestoreDialog(
 
   const updateMessages = () => {
     descriptionElement.hidden = !description || timeInput.value !== timeInput.defaultValue;
-    const source = context.branches.find(({ branch }) => branch === sourceSelect.value);
+    const source = findBranch(context, sourceSelect.value);
     const time = timeInput.validity.valid ? parseTime(timeInput.value) : null;
     warning.textContent = source ? describeBranchPoint(source, time) : "";
     warning.hidden = !warning.textContent;
     const parent = source?.parent;
-    if (warning.hidden || !parent || !sourceNames.includes(parent)) return;
+    if (warning.hidden || !parent || isParentDeleted(context, source)) return;
     const selectParent = () => {
+      sourceIds.set(parent, { tenant_id: source.tenant_id, branch_id: source.parent_id });
       sourceSelect.value = parent;
       sourceSelect.focus();
       updateMessages();
@@ -54,18 +61,31 @@ export function openRestoreDialog(
   const createBranch = async () => {
     const at = parseTime(timeInput.value) ?? timeInput.value;
     const body = { at, from: sourceSelect.value, name: nameInput.value.trim() || null };
-    const { idempotencyKey, signal } = dialog;
+    const request = {
+      body,
+      idempotencyKey: dialog.idempotencyKey,
+      expected: sourceIds.get(body.from),
+    };
+    const isRepeated = dialog.isOutcomeUnknown();
+    const response = callApi(["tenants", tenant, "restores"], request);
     /** @type {Branch} */
-    const { branch } = await callApi(["tenants", tenant, "restores"], { body, idempotencyKey });
-    if (signal.aborted) return discardBranch({ tenant, branch });
+    const copy = await dialog.trackOutcome("restore", response);
+    const { branch } = copy;
+    if (dialog.signal.aborted) {
+      const isRenamed = body.name ? branch !== body.name : !branch.startsWith("restore-");
+      if (!isRepeated && !isRenamed) return discardBranch(copy);
+      return showNotice(
+        `The restore has created ${branch}, which is kept because it may be in use.`,
+      );
+    }
     dialog.closeDialog();
-    changeView({ tenant, branch });
+    changeView({ tenant, branch, database });
     showNotice(`Restored ${body.from} as ${branch}.`);
   };
 
   const handleSubmit = async () => {
     const error = await dialog.runRequest("Restoring", createBranch);
-    if (dialog.signal.aborted && hasErrorCode(error, "unavailable")) {
+    if (dialog.signal.aborted && dialog.isOutcomeUnknown()) {
       showNotice("The canceled restore got no response, so it may have created its branch.");
     }
     const nearest = error instanceof ApiError && error.nearestReachable;
@@ -111,6 +131,16 @@ function listSourceNames({ branch, branches, hasBranchScope }) {
 }
 
 /**
+ * Another branch may have taken the name of the parent of `child`.
+ * @param {BranchContext} context
+ * @param {Branch} child
+ */
+function isParentDeleted(context, child) {
+  const mayBeUnlisted = context.hasBranchScope && !findBranch(context, child.parent ?? "");
+  return !mayBeUnlisted && !findParent(context, child);
+}
+
+/**
  * Returns a warning, or "" if `time` is before the branch point of `source`.
  * @param {Branch} source
  * @param {string | null} time `null` if only the controller can resolve it.
@@ -124,10 +154,10 @@ function describeBranchPoint({ branch, parent, last_inherited_commit: lastCommit
 
 /**
  * The controller completes every request that it has received, so Cancel deletes the result.
- * @param {{tenant: string, branch: string}} target
+ * @param {Branch} target
  */
 async function discardBranch(target) {
-  await callApi(buildBranchPath(target), { method: "DELETE" }).then(
+  await callApi(buildBranchPath(target), { method: "DELETE", expected: target }).then(
     () => showNotice(`Canceled the restore, and deleted ${target.branch}.`),
     (error) =>
       showNotice(

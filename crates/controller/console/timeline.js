@@ -231,6 +231,8 @@ function trackPointer({ chart, tooltip, scale, activity, bars, markers }, action
   });
   /** @type {number | null} */
   let dragStartX = null;
+  /** @type {ReturnType<typeof locatePointer> | null} */
+  let clickTarget = null;
   /** @param {PointerEvent} pointer */
   const locatePointer = ({ clientX, clientY }) => {
     const x = Math.min(
@@ -274,12 +276,22 @@ function trackPointer({ chart, tooltip, scale, activity, bars, markers }, action
     tooltip.style.right = x < scale.width / 2 ? "" : `${scale.width - x + 12}px`;
   });
   chart.addEventListener("pointerup", (pointer) => {
-    const [{ x, event, interval }, startX] = [locatePointer(pointer), dragStartX];
+    const [target, startX] = [locatePointer(pointer), dragStartX];
+    const { x } = target;
     clearPointer();
+    clickTarget = null;
     if (startX === null) return;
     if (Math.abs(x - startX) >= DRAG_PIXELS_MIN) {
       actions.selectPeriod(formatInstant(Math.min(x, startX)), formatInstant(Math.max(x, startX)));
-    } else if (event) {
+    } else {
+      clickTarget = target;
+    }
+  });
+  // A dialog that opened on `pointerup` would receive the `click` of the same tap.
+  chart.addEventListener("click", () => {
+    if (!clickTarget) return;
+    const { x, event, interval } = clickTarget;
+    if (event) {
       actions.selectEvent(event);
     } else if (interval) {
       actions.selectInterval(interval);

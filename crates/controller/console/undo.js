@@ -2,10 +2,11 @@
 
 /** @import { HistoryEvent } from "./api.js" */
 /** @import { BranchContext } from "./view.js" */
-import { hasErrorCode, streamEntries } from "./api.js";
+import { ApiError, hasErrorCode, streamEntries } from "./api.js";
 import { Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, createTable, showNotice } from "./dom.js";
-import { formatColumns, formatCount, formatEvent, formatQuantity } from "./format.js";
+import { formatColumns, formatCount, formatEvent, formatGroup, formatQuantity } from "./format.js";
+import { findBranch } from "./lineage.js";
 import { openEventRestoreDialog } from "./restore.js";
 import { formatTime } from "./time.js";
 import { reloadView } from "./view.js";
@@ -55,6 +56,7 @@ export function openUndoDialog(context, event) {
     ),
   );
   let canApply = false;
+  let shownConflictCount = 0;
 
   /** @param {{progress?: {step: string, row_count: number}}} entry */
   const showProgress = ({ progress }) => {
@@ -64,24 +66,35 @@ export function openUndoDialog(context, event) {
 
   /** @param {"preview" | "apply"} mode */
   const requestUndo = async (mode) => {
+    const isApply = mode === "apply";
     const body = {
       ...event.undo,
       mode,
       merge_columns: mergeInput.checked,
       skip_conflicts: skipInput.checked,
+      conflict_count_max: isApply && skipInput.checked ? shownConflictCount : undefined,
     };
-    const options = { body, signal: mode === "preview" ? dialog.signal : undefined };
+    const options = {
+      body,
+      expected: findBranch(context),
+      signal: isApply ? undefined : dialog.signal,
+    };
+    const path = ["tenants", context.tenant, "undo"];
+    report.replaceChildren();
+    const response = streamEntries(path, options, "result", showProgress);
     /** @type {UndoResult} */
-    const result = await streamEntries(
-      ["tenants", context.tenant, "undo"],
-      options,
-      "result",
-      showProgress,
-    );
+    const result = await (isApply ? dialog.trackOutcome("undo", response) : response);
     report.replaceChildren(...renderResult(result));
+    shownConflictCount = result.conflict_count;
     canApply = !result.is_applied && !result.error && hasChanges(result);
     if (result.conflict_count > 0) conflictOptions.hidden = false;
-    if (!result.is_applied) return;
+    if (!isApply) return;
+    if (!result.is_applied) {
+      skipInput.checked = false;
+      const message =
+        "More rows conflict than the preview showed, so this attempt changed nothing.";
+      throw new ApiError({ code: "conflict", message });
+    }
     conflictOptions.hidden = true;
     dialog.submitButton.hidden = true;
     dialog.cancelButton.textContent = "Close";
@@ -96,7 +109,6 @@ export function openUndoDialog(context, event) {
 
   const previewUndo = async () => {
     canApply = false;
-    report.replaceChildren();
     const error = await dialog.runRequest("Preparing the preview", () => requestUndo("preview"));
     dialog.submitButton.disabled = !canApply;
     if (hasErrorCode(error, "irreversible"))
@@ -104,14 +116,12 @@ export function openUndoDialog(context, event) {
     else if (error) dialog.errorElement.append(createButton("Try again", previewUndo));
   };
 
-  const commits = event.group
-    ? `the ${event.group} of ${formatQuantity(event.commit_count, "commit")}`
-    : "the whole transaction";
+  const commits = event.group ? `the ${formatGroup(event)}` : "the whole transaction";
   const dialog = new Dialog({
     title: `Undo ${formatEvent(event)}`,
     content: [
       createParagraph(
-        `Reverses ${commits} at ${formatTime(event.commit_time)} on ${context.branch}, and keeps every other commit.`,
+        `Reverses ${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.`,
         "hint",
       ),
       conflictOptions,
@@ -138,11 +148,20 @@ function hasChanges({ schema_changes, tables }) {
 }
 
 /** @param {UndoResult} result */
+function hasLeftOutChanges({ left_out, left_out_schema_changes }) {
+  return left_out.length + left_out_schema_changes.length > 0;
+}
+
+/** @param {UndoResult} result */
 function renderStatus(result) {
   const conflicts = formatQuantity(result.conflict_count, "conflicting row");
   if (result.error)
     return createParagraph(`The undo is blocked by ${conflicts}. Nothing has changed.`, "warning");
-  const skipped = result.conflict_count > 0 ? `, except for ${conflicts}` : "";
+  const exceptions = [
+    result.conflict_count > 0 && conflicts,
+    hasLeftOutChanges(result) && "the changes that are left out",
+  ].filter(Boolean);
+  const skipped = exceptions.length > 0 ? `, except for ${exceptions.join(" and ")}` : "";
   if (!hasChanges(result)) return createParagraph(`There is nothing to undo${skipped}.`, "warning");
   const text = result.is_applied
     ? `The undo is applied${skipped}.`
@@ -188,7 +207,7 @@ function renderResult(result) {
   for (const [reason, count] of Object.entries(omittedCounts)) {
     if (count > 0) elements.push(createParagraph(`${reason}: ${formatQuantity(count, "row")}.`));
   }
-  if (left_out.length + left_out_schema_changes.length > 0) {
+  if (hasLeftOutChanges(result)) {
     const heading = createElement("h3", {}, "Left out: other changes of the same period");
     elements.push(heading, ...renderChanges(left_out_schema_changes, left_out, false));
   }

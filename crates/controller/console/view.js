@@ -21,6 +21,7 @@ export function readView() {
     until: getValue("until"),
     table: getValue("table"),
     all_commits: getValue("all_commits"),
+    database: getValue("database"),
   };
 }
 

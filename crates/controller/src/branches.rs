@@ -41,6 +41,7 @@ pub fn describe_branch(
         tenant_id: tenant.id.to_string(),
         branch_id: branch.id.to_string(),
         parent: source.map(|source| source.name.clone()),
+        parent_id: branch.source.map(|id| id.to_string()),
         lsn: branch.start.lsn.to_string(),
         url: build_url(controller, tenant, branch),
         postgres_major_version: tenant.postgres_major_version.into(),

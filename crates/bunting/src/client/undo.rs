@@ -92,6 +92,7 @@ pub async fn undo_commits(
         }),
         merge_columns: options.merge_columns,
         skip_conflicts: options.skip_conflicts,
+        conflict_count_max: None,
         mode,
     };
     let path = ["tenants", &options.tenant, "undo"];

@@ -39,6 +39,7 @@ const FILES: &[(&str, &str)] = &embed_files!(
     "heading.js",
     "history.js",
     "lifecycle.js",
+    "lineage.js",
     "main.js",
     "restore.js",
     "time.js",

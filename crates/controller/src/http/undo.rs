@@ -58,6 +58,7 @@ async fn undo_commits(
             only: body.only,
             merges_columns: body.merge_columns,
             skips_conflicts: body.skip_conflicts,
+            conflict_count_max: body.conflict_count_max,
         },
         mode: body.mode,
     };

@@ -278,7 +278,12 @@ impl Repair {
                 .await?;
             }
         }
-        if result.conflict_count > 0 && !self.options.skips_conflicts {
+        let conflict_count_max = if self.options.skips_conflicts {
+            self.options.conflict_count_max.unwrap_or(u64::MAX)
+        } else {
+            0
+        };
+        if result.conflict_count > conflict_count_max {
             result.error = Some(ErrorCode::Conflict.with_message(format!(
                 "nothing was changed, because of conflicts with later commits (rows: {}); \
                  --skip-conflicts reverses the other rows",

@@ -72,6 +72,7 @@ pub struct Options {
     pub only: Option<RowChangeKind>,
     pub merges_columns: bool,
     pub skips_conflicts: bool,
+    pub conflict_count_max: Option<u64>,
 }
 
 /// The rows that the steps changed, as they were before and after.

@@ -18,6 +18,7 @@ chromedriver --port="$1" >/dev/null & read -r _; kill -KILL 0"#;
 pub struct Browser {
     pub client: Client,
     driver: Child,
+    port: u16,
 }
 
 impl Browser {
@@ -86,7 +87,11 @@ impl Browser {
             .connect(&format!("http://127.0.0.1:{port}"))
             .await
             .unwrap();
-        Self { client, driver }
+        Self {
+            client,
+            driver,
+            port,
+        }
     }
 
     /// Waits for a visible element that matches the CSS `selector`.
@@ -165,6 +170,20 @@ impl Browser {
                     .all(|(text, expected)| text.contains(expected))
         })
         .await;
+    }
+
+    /// Calls a method of the DevTools protocol.
+    pub async fn call_devtools(&self, method: &str, parameters: Value) {
+        let session = self.client.session_id().await.unwrap().unwrap();
+        let url = format!(
+            "http://127.0.0.1:{}/session/{session}/goog/cdp/execute",
+            self.port
+        );
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = client
+            .post(url)
+            .json(&json!({"cmd": method, "params": parameters}));
+        request.send().await.unwrap().error_for_status().unwrap();
     }
 
     pub async fn move_mouse(&self, (x, y): (f64, f64)) {

@@ -1,11 +1,15 @@
 //! The web console, in a real browser. Every test uses the tenant `shop`.
 
 mod browser;
+mod identity;
+mod outcomes;
 mod page;
 mod repair;
 mod restore;
+mod touch;
+mod views;
 
-use crate::list_fields;
+use crate::{create_token, list_fields, run_sql};
 use browser::Browser;
 use test_cluster::{Branch, TestCluster, query_i64};
 
@@ -29,6 +33,50 @@ async fn select_branch(browser: &Browser, name: &str) {
         .click_element(&format!("#branch-tree [data-key='{name}']"))
         .await;
     wait_for_branch(browser, name).await;
+}
+
+/// Loads the page again with `parameters` in its address, and waits for the history.
+async fn load_view(browser: &Browser, parameters: &str) {
+    let script = "history.replaceState(null, '', '#tenant=shop&' + arguments[0])";
+    browser.find_element("#workspace").await;
+    browser.run_script(script, parameters).await;
+    browser.client.refresh().await.unwrap();
+    browser.find_element("#timeline svg").await;
+}
+
+/// Opens the dialog of `button` on the current state of branch `name`.
+async fn open_dialog(browser: &Browser, name: &str, button: &str) {
+    load_view(browser, &format!("branch={name}")).await;
+    browser.click_element(button).await;
+    browser.find_element("dialog").await;
+}
+
+/// Starts a cluster whose `main` had 500 orders, of which one statement has deleted 400.
+async fn start_with_deleted_orders(width: u32) -> (TestCluster, Branch, Browser) {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 500)").await;
+    run_sql(&main, "DELETE FROM orders WHERE id > 100").await;
+    let browser = open_console(&cluster, width, &create_token(&cluster, "shop").await).await;
+    (cluster, main, browser)
+}
+
+/// Runs `bunting branch ACTION shop ARGUMENTS` for each `ACTION ARGUMENTS` in `commands`.
+async fn run_branch_commands(cluster: &TestCluster, commands: &[&str]) {
+    for command in commands {
+        let mut arguments = Vec::from_iter(["branch"].into_iter().chain(command.split(' ')));
+        arguments.insert(2, "shop");
+        cluster.run_command(&arguments).await;
+    }
+}
+
+/// Returns the centre of the element that matches `selector`, in the viewport.
+async fn locate_element(browser: &Browser, selector: &str) -> (f64, f64) {
+    let script = "
+        const { x, y, width, height } = document.querySelector(arguments[0]).getBoundingClientRect();
+        return [x + width / 2, y + height / 2].map(Math.round);";
+    browser.find_element(selector).await;
+    serde_json::from_value(browser.run_script(script, selector).await).unwrap()
 }
 
 async fn get_branch(cluster: &TestCluster, name: &str) -> Branch {

@@ -1,24 +1,13 @@
 //! Choosing the instant and the source of a restore.
 
 use super::{
-    Browser, DESKTOP_WIDTH, finish_restore, hold_responses, list_branch_names, open_console,
+    DESKTOP_WIDTH, finish_restore, hold_responses, list_branch_names, locate_element, open_console,
     release_responses, select_branch,
 };
 use crate::{create_token, run_sql};
 use fantoccini::key::Key;
 use std::time::Duration;
 use test_cluster::{TestCluster, get_current_time};
-
-/// Returns the centre of the element that matches `selector`.
-async fn locate_element(browser: &Browser, selector: &str) -> (f64, f64) {
-    let (x, y, width, height) = browser
-        .find_element(selector)
-        .await
-        .rectangle()
-        .await
-        .unwrap();
-    ((x + width / 2.0).round(), (y + height / 2.0).round())
-}
 
 #[tokio::test]
 async fn restores_a_clicked_event_and_a_clicked_instant() {

@@ -1,0 +1,94 @@
+//! The instant and the database that a dialog names, and what a change of the view removes.
+
+use super::{
+    DESKTOP_WIDTH, finish_restore, load_view, locate_element, open_dialog,
+    start_with_deleted_orders,
+};
+use crate::{run_for_text, run_sql};
+use test_cluster::get_current_time;
+
+#[tokio::test]
+async fn a_bar_restores_to_before_its_first_destructive_event() {
+    let (_cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_sql(&main, "CREATE TABLE notes ()").await;
+    let since = get_current_time();
+    run_sql(&main, "DROP TABLE notes").await;
+    run_sql(&main, "DELETE FROM orders").await;
+    // The filter removes the markers, which would cover the bar.
+    load_view(
+        &browser,
+        &format!("table=none&since={since}&until={}", get_current_time()),
+    )
+    .await;
+    // The period is one bar, however far apart the commits are.
+    let script = "
+        const sendRequest = fetch;
+        window.fetch = async (url, request) => {
+            const response = await sendRequest(url, request);
+            if (!url.pathname.endsWith('/activity')) return response;
+            const activity = await response.json();
+            const interval = { ...activity.intervals.findLast(it => it.deleted_row_count), start: activity.since };
+            return Response.json({ ...activity, interval_seconds: 3600, intervals: [interval] });
+        };
+        dispatchEvent(new Event('viewchange'));";
+    browser.run_script(script, ()).await;
+    browser.wait_for_texts("#timeline-unit", &["1 h"]).await;
+    let bar = locate_element(&browser, ".bar.deleted").await;
+    browser.drag_mouse(bar, bar).await;
+    browser
+        .wait_for_texts("#restore-context", &["drop table public.notes"])
+        .await;
+}
+
+#[tokio::test]
+async fn dialogs_name_the_group_and_the_database_of_an_event() {
+    let (cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_sql(&main, "CREATE DATABASE billing").await;
+    for sql in [
+        "CREATE TABLE schema_migrations (version int); CREATE TABLE invoices (id int, note text); INSERT INTO schema_migrations VALUES (0)",
+        "DO $$ BEGIN SET synchronous_commit = off; ALTER TABLE invoices DROP note; COMMIT; INSERT INTO schema_migrations VALUES (1); SET synchronous_commit = on; END $$",
+    ] {
+        run_for_text(&cluster, &["psql", "shop", "-d", "billing", "-c", sql]).await;
+    }
+    open_dialog(&browser, "main", "#events .undo").await;
+    browser
+        .wait_for_texts("dialog .hint", &["in database billing on main"])
+        .await;
+    open_dialog(&browser, "main", "#events .restore").await;
+    browser
+        .wait_for_texts(
+            "#restore-context",
+            &["before the whole migration of 2 commits"],
+        )
+        .await;
+    finish_restore(&cluster, &browser, "copy").await;
+    browser.click_element("#compare").await;
+    assert_eq!(
+        browser.get_input_value("#compare-database").await,
+        "billing"
+    );
+}
+
+#[tokio::test]
+async fn no_password_or_zoom_outlasts_its_tenant_on_the_page() {
+    let (cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    browser.click_element("#show-url").await;
+    browser.wait_for_texts("#url", &[&main.url]).await;
+    browser.click_element("#sign-out").await;
+    let script = "return document.body.textContent.includes(arguments[0])";
+    assert_eq!(browser.run_script(script, &*main.url).await, false);
+
+    browser
+        .submit_text("#token", cluster.open_local_cluster().get_api_token())
+        .await;
+    load_view(&browser, &format!("until={}", get_current_time())).await;
+    run_sql(
+        &cluster.create_tenant("other").await,
+        "CREATE TABLE notes ()",
+    )
+    .await;
+    browser.click_element("#tenant [value=other]").await;
+    browser
+        .wait_for_texts("#events .object", &["public.notes"])
+        .await;
+}
