@@ -10,6 +10,19 @@ async fn list_members(cluster: &TestCluster, branch: &Branch) -> Vec<String> {
     serde_json::from_value(cluster.show_branch(branch).await["log_nodes"].take()).unwrap()
 }
 
+/// The tenant's log is on the first three log nodes, and log-4 is up.
+async fn start_with_spare_nodes(repair_delay: &str) -> (TestCluster, Branch) {
+    let builder = configure_cluster("--page-nodes 2");
+    let cluster = builder
+        .with_environment("BUNTING_LOG_REPAIR_DELAY", repair_delay)
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.add_node("log-node").await;
+    wait_for_node_state(&cluster, "log-4", "up").await;
+    (cluster, main)
+}
+
 /// A drain ends only with a pass over the current topology. `page-2` must be a spare.
 async fn wait_for_pass(cluster: &TestCluster) {
     cluster
@@ -19,14 +32,7 @@ async fn wait_for_pass(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_is_pending_from_the_stop_of_a_log_node_until_its_new_disk_is_a_member() {
-    let builder = configure_cluster("--page-nodes 2");
-    let cluster = builder
-        .with_environment("BUNTING_LOG_REPAIR_DELAY", "1h")
-        .start()
-        .await;
-    let main = cluster.create_tenant("shop").await;
-    cluster.add_node("log-node").await;
-    wait_for_node_state(&cluster, "log-4", "up").await;
+    let (cluster, main) = start_with_spare_nodes("1h").await;
     wait_for_repair(&cluster).await;
     for name in ["log-1", "log-2"] {
         cluster.kill_node(name);
@@ -72,13 +78,7 @@ async fn deleted_tenant_is_confirmed_once_all_its_log_nodes_are_up() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn drain_of_a_node_that_is_down_waits_and_a_concurrent_one_is_refused() {
-    let cluster = configure_cluster("")
-        .with_environment("BUNTING_LOG_REPAIR_DELAY", "1h")
-        .start()
-        .await;
-    let main = cluster.create_tenant("shop").await;
-    cluster.add_node("log-node").await;
-    wait_for_node_state(&cluster, "log-4", "up").await;
+    let (cluster, main) = start_with_spare_nodes("1h").await;
     wait_for_repair(&cluster).await;
     cluster
         .inject_faults(&[
@@ -179,15 +179,9 @@ async fn undeleted_tenant_leaves_the_nodes_that_were_drained_meanwhile() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn change_toward_a_spare_that_has_failed_is_reverted() {
-    let cluster = configure_cluster("")
-        .with_environment("BUNTING_LOG_REPAIR_DELAY", "1s")
-        .start()
-        .await;
-    let main = cluster.create_tenant("shop").await;
+    let (cluster, main) = start_with_spare_nodes("1s").await;
     main.connect_client().await;
     cluster.suspend_compute(&main).await;
-    cluster.add_node("log-node").await;
-    wait_for_node_state(&cluster, "log-4", "up").await;
 
     // This is the record of a controller that has stopped after the first step of a change.
     cluster.kill_node("controller-1");
