@@ -1,10 +1,11 @@
 //! Gives a comparison its sessions, and what the storage knows about the two branches.
 
-use crate::{Controller, changes::find_divergence};
+use crate::{Controller, changes::find_divergence, promotion};
 use catalog::{Authority, BranchRecord, TenantRecord};
 use control_protocol::{error::Result, logs};
 use pg_diff::{Branches, Comparison, Session};
 use rpc::ingress::ServiceSetup;
+use serde::Deserialize;
 use std::{ops::Range, sync::Arc};
 use types::{Lsn, RelationId};
 
@@ -15,14 +16,36 @@ pub struct ComparedBranches {
     pub new: BranchRecord,
     pub authority: Authority,
     pub setup: ServiceSetup,
+    /// The OID of the compared database, once it is known to be equal in both branches.
+    pub database_oid: Option<u32>,
+}
+
+#[derive(Deserialize)]
+struct Database {
+    oid: u32,
+    name: String,
+}
+
+async fn find_database(session: &Session, condition: &str) -> Result<Option<Database>> {
+    let query = format!(
+        "SELECT oid::pg_catalog.int8, datname AS name FROM pg_catalog.pg_database WHERE {condition}"
+    );
+    Ok(session.query_records(&query, &[]).await?.pop())
 }
 
 impl ComparedBranches {
-    pub async fn prepare_comparison(self, request: api::Diff) -> Result<Comparison<Self>> {
+    pub async fn prepare_comparison(mut self, request: api::Diff) -> Result<Comparison<Self>> {
         let (old, new) = tokio::try_join!(
             self.open_live_session(&self.old),
             self.open_live_session(&self.new)
         )?;
+        let is_current = "datname OPERATOR(pg_catalog.=) pg_catalog.current_database()";
+        if let (Some(old), Some(new)) = tokio::try_join!(
+            find_database(&old, is_current),
+            find_database(&new, is_current)
+        )? {
+            self.database_oid = (old.oid == new.oid).then_some(old.oid);
+        }
         Ok(Comparison::prepare(self, old, new, request).await?)
     }
 
@@ -34,6 +57,25 @@ impl ComparedBranches {
             &self.setup,
         );
         database.await?.open_session().await
+    }
+
+    /// Opens the database `oid` at `lsn`, where it may have another name, or not exist.
+    async fn open_past_database(&self, lsn: Lsn, oid: u32) -> Result<Option<Session>> {
+        let setup = promotion::build_setup();
+        let server = self
+            .controller
+            .open_snapshot_database(&self.tenant, self.new.id, lsn, &setup)
+            .await?;
+        let session = server.open_session().await?;
+        let Some(database) = find_database(&session, &format!("oid = '{oid}'")).await? else {
+            return Ok(None);
+        };
+        match server.open_session_in(&database.name, None).await {
+            // It may have refused connections at that time.
+            Err(_) => server.open_session_in(&database.name, Some(oid)).await,
+            session => session,
+        }
+        .map(Some)
     }
 
     async fn open_snapshot_session(&self, lsn: Lsn) -> Result<Session> {
@@ -53,12 +95,12 @@ impl Branches for ComparedBranches {
     }
 
     async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {
-        let Some(lsn) = find_divergence(&self.tenant, [&self.old, &self.new]) else {
+        let lsn = find_divergence(&self.tenant, [&self.old, &self.new]);
+        let Some((lsn, oid)) = lsn.zip(self.database_oid) else {
             return Ok(None);
         };
-        self.open_snapshot_session(lsn)
+        self.open_past_database(lsn, oid)
             .await
-            .map(Some)
             .map_err(|error| error.0)
     }
 

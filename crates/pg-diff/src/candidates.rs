@@ -5,7 +5,7 @@
 //! of the buckets with different sums are candidates.
 
 use crate::sql::{join_list, join_with};
-use crate::table::{Leaf, Side, Table, TablePair};
+use crate::table::{ColumnPair, Leaf, Side, Table, TablePair};
 use crate::{Branches, Comparison, Result, Session};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
@@ -30,8 +30,9 @@ pub(crate) async fn find_candidates(
     comparison: &Comparison<impl Branches>,
     table: &TablePair,
 ) -> Result<Candidates> {
-    let Some(new) = &table.new else {
-        let sources = [format!("{} t", table.old.format_source()), String::new()];
+    let Some(new) = table.new.as_ref().filter(|_| !table.is_added) else {
+        // Only the branch that has the table is read.
+        let sources = [(); 2].map(|()| format!("{} t", table.old.format_source()));
         return Ok(Candidates {
             sources,
             other_row_count: Some(0),
@@ -46,17 +47,33 @@ pub(crate) async fn find_candidates(
     }
 }
 
-/// Whether equal bytes in a block are equal rows.
-fn has_same_decoding(table: &TablePair) -> bool {
-    table.columns.iter().all(|pair| {
-        pair.new.as_ref().is_some_and(|new| {
-            let old = &pair.old;
-            (old.number, old.type_oid, old.has_missing_value)
-                == (new.number, new.type_oid, new.has_missing_value)
-                && old.type_parts == new.type_parts
-                && (!old.has_missing_value || old.initial_value == new.initial_value)
+/// Whether equal stored values have equal texts.
+fn has_same_decoding(table: &TablePair, new: &Table) -> bool {
+    let has_same_type = |ColumnPair { old, new }: &ColumnPair| {
+        new.as_ref().is_some_and(|new| {
+            (old.type_oid, &old.base_type, &old.type_parts)
+                == (new.type_oid, &new.base_type, &new.type_parts)
         })
-    })
+    };
+    !table.old.has_catalog_dependent_text
+        && !new.has_catalog_dependent_text
+        && table.columns.iter().all(has_same_type)
+}
+
+/// Whether a block that neither branch has logged a change of has the same stored values in both leaves.
+/// A partition numbers its columns by itself, and has its own values for those that a row lacks.
+fn shares_blocks(table: &TablePair, old: &Leaf, new: &Leaf) -> bool {
+    let has_same_layout = |pair: &ColumnPair| {
+        let new_layout = pair
+            .new
+            .as_ref()
+            .and_then(|column| new.column_layouts.get(&column.name));
+        new_layout.is_some() && new_layout == old.column_layouts.get(&pair.old.name)
+    };
+    (old.oid, old.file) == (new.oid, new.file)
+        && old.is_logged
+        && new.is_logged
+        && table.columns.iter().all(has_same_layout)
 }
 
 /// Returns `None` if a scan is needed or cheaper.
@@ -73,16 +90,10 @@ async fn select_changed_blocks(
             .sum::<u64>()
     };
     let table_block_count = count_blocks(&table.old).min(count_blocks(new));
-    if table_block_count < BLOCK_LIST_TABLE_BLOCKS_MIN || !has_same_decoding(table) {
+    if table_block_count < BLOCK_LIST_TABLE_BLOCKS_MIN || !has_same_decoding(table, new) {
         return Ok(None);
     }
-    let is_shared = |old: &&Leaf| {
-        old.is_logged
-            && new
-                .leaves
-                .iter()
-                .any(|new| (new.oid, new.file) == (old.oid, old.file))
-    };
+    let is_shared = |old: &&Leaf| new.leaves.iter().any(|new| shares_blocks(table, old, new));
     let shared_files: Vec<_> = table
         .old
         .leaves

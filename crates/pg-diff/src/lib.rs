@@ -6,10 +6,12 @@
 
 mod candidates;
 mod conversion;
+mod large_objects;
 mod merge;
 mod names;
 mod output;
 mod repair;
+mod routing;
 mod rows;
 mod schema;
 mod script;
@@ -26,6 +28,7 @@ pub use tokio_postgres::Config;
 use api::{ApiError, Diff, DiffEntry, DiffSummary, ErrorCode, UndoMode};
 use std::ops::Range;
 use table::TablePair;
+use tokio::sync::OnceCell;
 use types::RelationId;
 
 pub type Result<T> = std::result::Result<T, ApiError>;
@@ -51,6 +54,7 @@ pub struct Comparison<B> {
     request: Diff,
     old: Session,
     new: Session,
+    ancestor: OnceCell<Option<Session>>,
     tables: Vec<TablePair>,
 }
 
@@ -81,6 +85,7 @@ impl<B: Branches> Comparison<B> {
             request,
             old,
             new,
+            ancestor: OnceCell::new(),
             tables: Vec::new(),
         };
         let mut new_names = Vec::new();
@@ -94,11 +99,37 @@ impl<B: Branches> Comparison<B> {
         for (old_name, new_name) in old_names.iter().zip(&new_names) {
             let table = TablePair::load(&comparison, old_name, new_name).await?;
             if comparison.request.sql {
+                script::check_column_names(&comparison.new.branch, &table)?;
                 conversion::check_conversions(&comparison.old, &comparison.new, &table).await?;
             }
             comparison.tables.push(table);
         }
+        // The lock on a table covers its children.
+        for index in 0..old_names.len() {
+            for name in names::list_descendants(&comparison.new, &new_names[index]).await? {
+                if !new_names.contains(&name) {
+                    let child = comparison.tables[index]
+                        .load_added_child(&comparison.new, &name)
+                        .await?;
+                    comparison.tables.push(child);
+                    new_names.push(name);
+                    check_table_count(new_names.len())?;
+                }
+            }
+        }
         Ok(comparison)
+    }
+
+    /// Opens the session at the first call.
+    async fn get_ancestor_session(&self) -> Result<Option<&Session>> {
+        let open_session = || async {
+            let session = self.branches.open_ancestor_session().await?;
+            if let Some(session) = &session {
+                session.begin_snapshot(&[]).await?;
+            }
+            Result::Ok(session)
+        };
+        Ok(self.ancestor.get_or_try_init(open_session).await?.as_ref())
     }
 
     /// Sends every entry to `output`, and ends with a summary or an error.
@@ -115,7 +146,7 @@ impl<B: Branches> Comparison<B> {
 
     async fn write_script(self, output: &mut Output) -> Result<DiffSummary> {
         let (repair, tables) = script::build_repair(&self).await?;
-        drop((self.old, self.new));
+        drop((self.old, self.new, self.ancestor));
         let session = self.branches.open_scratch_session().await?;
         let header = script::format_header(&self.request);
         let result = repair

@@ -12,8 +12,13 @@ use tokio_postgres::CopyOutStream;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum KeyOrder {
     Integer,
-    /// By the bytes of the text, as the collation "C" does.
+    /// By the bytes of the text in UTF-8.
     Text,
+}
+
+/// Returns the sort key of `KeyOrder::Text`. The collation "C" sorts in the database's own encoding.
+pub(crate) fn format_text_order(text: &str) -> String {
+    format!("convert_to({text}, 'UTF8')")
 }
 
 /// A row of a binary `COPY` whose columns are all `text`: each is a length and that many bytes.

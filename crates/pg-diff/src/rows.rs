@@ -20,12 +20,12 @@ impl<'a> Differences<'a> {
         let Comparison { old, new, .. } = comparison;
         let candidates = find_candidates(comparison, table).await?;
         let [old_source, new_source] = &candidates.sources;
-        let old_query = table.select_sorted_rows(Side::Old, old_source);
+        let old_query = (!table.is_added).then(|| table.select_sorted_rows(Side::Old, old_source));
         let new_query = table
             .new
             .as_ref()
             .map(|_| table.select_sorted_rows(Side::New, new_source));
-        let queries = [(old, Some(&*old_query)), (new, new_query.as_deref())];
+        let queries = [(old, old_query.as_deref()), (new, new_query.as_deref())];
         let field_count = table.key_orders.len() + table.columns.len();
         Ok(Self {
             merge: Merge::open(queries, &table.key_orders, field_count, &table.old.name).await?,

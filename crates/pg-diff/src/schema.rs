@@ -1,6 +1,7 @@
 //! Lists the schema objects that differ.
 
-use crate::merge::{KeyOrder, Merge, Row};
+use crate::merge::{KeyOrder, Merge, Row, format_text_order};
+use crate::sql::join_list;
 use crate::table::TablePair;
 use crate::{Output, Result, Session};
 use api::{DiffEntry, SchemaDifference};
@@ -19,17 +20,20 @@ pub(crate) async fn compare_schemas(
     let names: Vec<String> = tables
         .iter()
         .flat_map(|pair| std::iter::once(&pair.old).chain(&pair.new))
-        .map(|table| escape_literal(&table.name))
+        .flat_map(|table| table.partition_names.iter().chain([&table.name]))
+        .map(|name| escape_literal(name))
         .collect();
     let condition = if names.is_empty() {
         "true".to_owned()
     } else {
         format!("parent IN ({})", names.join(", "))
     };
+    let sort_keys =
+        join_list(["parent", "rank::text", "object_type", "name"].map(format_text_order));
     let query = format!(
         "SELECT parent COLLATE \"C\", rank::text COLLATE \"C\", object_type COLLATE \"C\", name COLLATE \"C\", definition
          FROM ({LIST_OBJECTS}) objects (parent, rank, object_type, name, definition)
-         WHERE {condition} ORDER BY 1, 2, 3, 4"
+         WHERE {condition} ORDER BY {sort_keys}"
     );
     let mut merge = Merge::open(
         [(old, Some(&query)), (new, Some(&query))],

@@ -3,16 +3,22 @@
 //! Two snapshots cannot tell a mistake from an intended write. So the repair inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
+use crate::large_objects::read_missing_objects;
 use crate::merge::Pair;
 use crate::repair::Repair;
-use crate::repair::input::{Batch, ChangeWriter, Identity, REFILL_BIT, SourceColumn, TableChanges};
+use crate::repair::input::{
+    Batch, ChangeWriter, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
+};
+use crate::routing::Router;
 use crate::rows::Differences;
-use crate::sql::encode_field;
-use crate::table::{ParsedRow, TablePair};
+use crate::spool::{LineWriter, Spool};
+use crate::sql::{decode_field, encode_field};
+use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair};
 use crate::undo::{Options, definitions};
-use crate::{Branches, Comparison, Result};
+use crate::{Branches, Comparison, Result, refuse_request};
 use api::{Diff, TableSummary};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 pub(crate) fn format_header(request: &Diff) -> String {
     let Diff {
@@ -32,6 +38,25 @@ pub(crate) fn format_header(request: &Diff) -> String {
     )
 }
 
+/// Refuses a missing column whose name another compared column has taken.
+pub(crate) fn check_column_names(new_branch: &str, table: &TablePair) -> Result<()> {
+    for missing in table.columns.iter().filter(|pair| pair.new.is_none()) {
+        let has_name = |pair: &&ColumnPair| {
+            pair.new
+                .as_ref()
+                .is_some_and(|new| new.name == missing.old.name)
+        };
+        if let Some(renamed) = table.columns.iter().find(has_name) {
+            return Err(refuse_request(format!(
+                "a script cannot recreate column {}.{}, because branch {new_branch:?} has given that name to column {}; \
+                 rename that column there first",
+                table.old.name, missing.old.quoted_name, renamed.old.quoted_name
+            )));
+        }
+    }
+    Ok(())
+}
+
 pub(crate) async fn build_repair(
     comparison: &Comparison<impl Branches>,
 ) -> Result<(Repair, Vec<TableSummary>)> {
@@ -42,18 +67,38 @@ pub(crate) async fn build_repair(
     })?;
     let (mut summaries, mut next_id) = (Vec::new(), 0);
     let (mut missing_tables, mut missing_columns) = (HashSet::new(), Vec::new());
+    let (mut sources, mut object_oids) = (HashMap::<String, &Table>::new(), BTreeSet::new());
     for table in &comparison.tables {
-        summaries.push(add_differences(comparison, table, &mut repair, &mut next_id).await?);
-        let oids = || {
-            table
-                .old
-                .leaves
-                .iter()
-                .map(|leaf| leaf.oid)
-                .chain([table.old.oid])
+        let (summary, leaves) = spool_differences(
+            comparison,
+            table,
+            &repair.spool,
+            &mut next_id,
+            &mut object_oids,
+        )
+        .await?;
+        summaries.push(summary);
+        for changes in leaves {
+            let (name, old) = (changes.last_name.clone(), &table.old);
+            // A partition may be compared both by itself and with its partitioned table.
+            match sources.get(&name) {
+                Some(other) if other.partition_names.contains(&old.name) => continue,
+                Some(other) if !old.partition_names.contains(&other.name) => {
+                    return Err(refuse_request(format!(
+                        "the rows of both {} and {} would go into {name}; name only one of them",
+                        other.name, old.name
+                    )));
+                }
+                _ => sources.insert(name.clone(), old),
+            };
+            repair.tables.insert(Identity::Name(name), changes);
+        }
+        let list_oids = |leaves: Vec<&Leaf>| {
+            Vec::from_iter(leaves.iter().map(|leaf| leaf.oid).chain([table.old.oid]))
         };
+        let mut leaves = Vec::from_iter(&table.old.leaves);
         let Some(new) = &table.new else {
-            missing_tables.extend(oids());
+            missing_tables.extend(list_oids(leaves));
             continue;
         };
         for leaf in &table.old.leaves {
@@ -64,8 +109,13 @@ pub(crate) async fn build_repair(
                 missing_tables.insert(leaf.oid);
             }
         }
+        leaves.retain(|leaf| {
+            let is_same = |new: &Leaf| new.name == leaf.name || new.oid == leaf.oid;
+            missing_tables.contains(&leaf.oid) || new.leaves.iter().any(is_same)
+        });
+        let oids = list_oids(leaves);
         for pair in table.columns.iter().filter(|pair| pair.new.is_none()) {
-            for oid in oids() {
+            for &oid in &oids {
                 let query = "SELECT attnum FROM pg_attribute WHERE attrelid = $1 AND attname = $2";
                 let numbers: Vec<i16> = comparison
                     .old
@@ -75,37 +125,104 @@ pub(crate) async fn build_repair(
             }
         }
     }
+    let Comparison { old, new, .. } = comparison;
     if !missing_tables.is_empty() || !missing_columns.is_empty() {
-        let Comparison { old, new, .. } = comparison;
-        repair.schema_reversals.push(
-            definitions::plan_restoration(old, new, &missing_tables, &missing_columns).await?,
-        );
+        let ancestor = comparison.get_ancestor_session();
+        repair.schema_reversals =
+            definitions::plan_restoration(old, new, ancestor, &missing_tables, &missing_columns)
+                .await?;
     }
+    repair.large_objects =
+        read_missing_objects(old, new, Vec::from_iter(object_oids), &repair.spool).await?;
     Ok((repair, summaries))
 }
 
-async fn add_differences(
+/// The changes of one table, by the name of their leaf in the new branch, which may lack that leaf.
+struct LeafWriters<'a> {
+    spool: &'a Arc<Spool>,
+    columns: &'a [SourceColumn],
+    next_id: &'a mut u64,
+    writers: BTreeMap<String, ChangeWriter<'a>>,
+}
+
+impl LeafWriters<'_> {
+    async fn write_change(
+        &mut self,
+        leaf: String,
+        id_flags: u64,
+        old: &[&[u8]],
+        new: Option<&[&[u8]]>,
+    ) -> Result<()> {
+        let id = *self.next_id | id_flags;
+        *self.next_id += 1;
+        let writer = self
+            .writers
+            .entry(leaf)
+            .or_insert_with(|| ChangeWriter::new(self.spool, self.columns));
+        writer.write_change(id, Some(old), new).await
+    }
+
+    /// Each of `lines` is the name of a missing row's old leaf, and its version. A row that no partition
+    /// accepts keeps that leaf.
+    async fn route_rows(&mut self, router: &Router<'_>, lines: LineWriter<'_>) -> Result<()> {
+        for extent in lines.into_extents().await? {
+            let lines = self.spool.read_extent(&extent).await?;
+            let lines = String::from_utf8_lossy(&lines);
+            let rows = Vec::from_iter(lines.lines().map(|line| Vec::from_iter(line.split('\t'))));
+            let values = Vec::from_iter(rows.iter().map(|row| &row[1 + HEADER_FIELD_COUNT..]));
+            for (row, leaf) in rows.iter().zip(router.find_leaves(&values).await?) {
+                let leaf = leaf.or_else(|| decode_field(row[0])).unwrap_or_default();
+                let version = Vec::from_iter(row[1..].iter().map(|field| field.as_bytes()));
+                self.write_change(leaf, 0, &version, None).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the changes of each leaf. Adds the written values of type `oid` to `object_oids`.
+async fn spool_differences(
     comparison: &Comparison<impl Branches>,
     table: &TablePair,
-    repair: &mut Repair,
+    spool: &Arc<Spool>,
     next_id: &mut u64,
-) -> Result<TableSummary> {
+    object_oids: &mut BTreeSet<u32>,
+) -> Result<(TableSummary, Vec<TableChanges>)> {
     let overwrites = comparison.request.overwrite;
-    let columns = Vec::from_iter(table.columns.iter().map(|pair| SourceColumn {
+    // A missing generated column may be created after the rows.
+    let is_staged = |pair: &ColumnPair| {
+        pair.new.is_some() || table.new.is_none() || pair.old.generation_expression.is_none()
+    };
+    let staged = table.columns.iter().filter(|pair| is_staged(pair));
+    let columns = Vec::from_iter(staged.map(|pair| SourceColumn {
         identity: Identity::Name(pair.new.as_ref().unwrap_or(&pair.old).name.clone()),
         definition: pair.old.clone(),
         is_complete: true,
     }));
+    let encode_version = |row: &ParsedRow| -> Vec<Vec<u8>> {
+        let values = row.values.iter().zip(&table.columns);
+        let values = values.filter_map(|(value, pair)| is_staged(pair).then_some(*value));
+        row.header
+            .into_iter()
+            .chain(values)
+            .map(encode_field)
+            .collect()
+    };
     let mut differences = Differences::open(comparison, table).await?;
-    let (mut writers, mut left_row_count) = (BTreeMap::new(), 0);
+    let mut writers = LeafWriters {
+        spool,
+        columns: &columns,
+        next_id,
+        writers: BTreeMap::new(),
+    };
+    let (mut unrouted_rows, mut left_row_count) = (LineWriter::new(spool), 0);
     while let Some(pair) = differences.read_pair().await? {
         let (mut old, new) = match &pair {
             Pair::Missing(old) => (table.parse_row(old), None),
             Pair::Changed { old, new } => (table.parse_row(old), Some(table.parse_row(new))),
             Pair::Added(_) => continue,
         };
-        let mut id = *next_id;
-        *next_id += 1;
+        let mut id_flags = 0;
         if let Some(new) = new.as_ref().filter(|_| !overwrites) {
             let mut is_left = false;
             for (index, pair) in table.columns.iter().enumerate() {
@@ -114,21 +231,44 @@ async fn add_differences(
                 }
             }
             left_row_count += u64::from(is_left);
-            id |= REFILL_BIT;
+            id_flags = REFILL_BIT;
         }
-        let leaf = new.as_ref().unwrap_or(&old).leaf.to_owned();
-        let writer = writers
-            .entry(leaf)
-            .or_insert_with(|| ChangeWriter::new(&repair.spool, &columns));
-        let versions = [Some(old), new].map(|row| row.map(encode_version));
-        let [old, new] = versions
-            .each_ref()
-            .map(|fields| Some(Vec::from_iter(fields.as_ref()?.iter().map(Vec::as_slice))));
-        writer
-            .write_change(id, old.as_deref(), new.as_deref())
+        for (index, pair) in table.columns.iter().enumerate() {
+            let value = old.values[index];
+            if pair.old.base_type == "oid"
+                && new.as_ref().is_none_or(|new| new.values[index] != value)
+            {
+                object_oids.extend(value.and_then(|value| value.parse::<u32>().ok()));
+            }
+        }
+        let (old_fields, new_fields) = (encode_version(&old), new.as_ref().map(encode_version));
+        let leaf = match (&new, &table.new) {
+            (Some(new), _) => new.leaf,
+            (None, None) => old.leaf,
+            (None, Some(new_table)) if !new_table.is_partitioned => &new_table.name,
+            (None, Some(_)) => {
+                unrouted_rows.write_field(&encode_field(Some(old.leaf)));
+                old_fields
+                    .iter()
+                    .for_each(|field| unrouted_rows.write_field(field));
+                unrouted_rows.end_line().await?;
+                continue;
+            }
+        };
+        let (old, new) = (
+            borrow_fields(&old_fields),
+            new_fields.as_deref().map(borrow_fields),
+        );
+        writers
+            .write_change(leaf.to_owned(), id_flags, &old, new.as_deref())
             .await?;
     }
-    for (name, writer) in writers {
+    if let Some(new) = table.new.as_ref().filter(|new| new.is_partitioned) {
+        let router = Router::prepare(&comparison.new, new, &columns).await?;
+        writers.route_rows(&router, unrouted_rows).await?;
+    }
+    let mut leaves = Vec::new();
+    for (name, writer) in writers.writers {
         let mut new_leaves = table.new.iter().flat_map(|new| &new.leaves);
         let batch = Batch {
             step_index: 0,
@@ -139,26 +279,19 @@ async fn add_differences(
             changes: writer.into_changes().await?,
         };
         if batch.changes.count_rows() > 0 {
-            // A partition may be compared both by itself and with its partitioned table.
-            repair.tables.insert(
-                Identity::Name(name.clone()),
-                TableChanges {
-                    last_name: name,
-                    batches: vec![batch],
-                },
-            );
+            leaves.push(TableChanges {
+                last_name: name,
+                batches: vec![batch],
+            });
         }
     }
-    Ok(TableSummary {
+    let summary = TableSummary {
         left_row_count: (!overwrites).then_some(left_row_count),
         ..differences.into_summary()
-    })
+    };
+    Ok((summary, leaves))
 }
 
-fn encode_version(row: ParsedRow) -> Vec<Vec<u8>> {
-    row.header
-        .into_iter()
-        .chain(row.values)
-        .map(encode_field)
-        .collect()
+fn borrow_fields(fields: &[Vec<u8>]) -> Vec<&[u8]> {
+    fields.iter().map(Vec::as_slice).collect()
 }

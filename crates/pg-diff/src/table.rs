@@ -1,11 +1,12 @@
 //! A table's columns in both branches, and the queries that read its rows in key order.
 
-use crate::merge::{KeyOrder, Row};
+use crate::merge::{KeyOrder, Row, format_text_order};
 use crate::names::report_missing_table;
 use crate::repair::catalog::{Column, list_columns};
-use crate::sql::{format_literal, join_list};
+use crate::sql::join_list;
 use crate::{Branches, Comparison, Result, Session, refuse_request};
 use serde::Deserialize;
+use std::collections::HashMap;
 use types::RelationId;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -15,23 +16,29 @@ pub(crate) enum Side {
 }
 
 /// A table or a partition that has rows of its own.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(crate) struct Leaf {
     pub oid: u32,
     pub name: String,
     pub is_logged: bool,
     pub file: RelationId,
     pub block_count: u32,
-    partition_constraint: String,
+    /// By column name: its `attnum`, and its value in rows that are older than the column.
+    pub column_layouts: HashMap<String, String>,
+    pub partition_constraint: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(crate) struct Table {
     pub oid: u32,
     /// With its schema, and quoted for SQL.
     pub name: String,
     pub is_partitioned: bool,
     key_names: Vec<String>,
+    /// At every level.
+    pub partition_names: Vec<String>,
+    /// It has a virtual column, or values such as `regclass` whose text is another object's name.
+    pub has_catalog_dependent_text: bool,
     pub leaves: Vec<Leaf>,
 }
 
@@ -48,8 +55,8 @@ pub(crate) struct TablePair {
     /// The compared columns: the old table's primary key, and then its other columns.
     pub columns: Vec<ColumnPair>,
     pub key_orders: Vec<KeyOrder>,
-    /// Whether an old row is read with the leaf of the new branch that it belongs to.
-    routes_rows: bool,
+    /// It is an inheritance child only in the new branch. `old` is then a copy of `new`, without rows.
+    pub is_added: bool,
 }
 
 /// A row of `TablePair::select_sorted_rows`.
@@ -57,7 +64,7 @@ pub(crate) struct ParsedRow<'a> {
     pub values: Vec<Option<&'a str>>,
     /// `ctid` and `xmin`.
     pub header: [Option<&'a str>; 2],
-    /// The name of its leaf in the new branch, which may lack that leaf.
+    /// The name of the leaf that stores it.
     pub leaf: &'a str,
 }
 
@@ -131,8 +138,11 @@ impl ColumnPair {
 
 /// Returns the highest `attnum` of the table where the branches diverged, or `None` if it did not exist.
 /// Later tables and columns of the two branches can have equal numbers by chance.
-async fn count_shared_columns(branches: &impl Branches, table_oid: u32) -> Result<Option<i16>> {
-    let Some(session) = branches.open_ancestor_session().await? else {
+async fn count_shared_columns(
+    comparison: &Comparison<impl Branches>,
+    table_oid: u32,
+) -> Result<Option<i16>> {
+    let Some(session) = comparison.get_ancestor_session().await? else {
         return Ok(None);
     };
     let query = "SELECT relnatts FROM pg_catalog.pg_class WHERE oid = $1";
@@ -157,7 +167,7 @@ async fn match_columns(
     };
     let mut shared_count = None;
     if old.oid == new_oid && old_columns.iter().any(has_other_name) {
-        shared_count = count_shared_columns(&comparison.branches, old.oid).await?;
+        shared_count = count_shared_columns(comparison, old.oid).await?;
     }
     let mut pairs = Vec::new();
     for old in old_columns {
@@ -190,13 +200,7 @@ pub(crate) async fn find_new_name(
         .await?
         .pop()
     {
-        Some(new_name)
-            if count_shared_columns(&comparison.branches, oid)
-                .await?
-                .is_some() =>
-        {
-            Ok(new_name)
-        }
+        Some(new_name) if count_shared_columns(comparison, oid).await?.is_some() => Ok(new_name),
         _ => Ok(name.to_owned()),
     }
 }
@@ -212,12 +216,43 @@ impl TablePair {
             Table::load(&comparison.new, new_name)
         )?;
         let old = old.ok_or_else(|| report_missing_table(&comparison.old, name))?;
+        let columns = match_columns(comparison, &old, new.as_ref()).await?;
+        Self::match_keys(&comparison.new.branch, old, new, columns)
+    }
+
+    /// Loads the table `name`, which inherits from this one only in the new branch.
+    pub async fn load_added_child(&self, session: &Session, name: &str) -> Result<Self> {
+        let child = Table::load(session, name).await?;
+        let mut child = child.ok_or_else(|| report_missing_table(session, name))?;
+        if child.key_names.is_empty() {
+            let keys = self.columns[..self.key_orders.len()].iter();
+            child.key_names = keys
+                .filter_map(|pair| Some(pair.new.as_ref()?.name.clone()))
+                .collect();
+        }
+        let columns = list_columns(session, child.oid).await?.into_iter();
+        let pairs = columns.map(|column| ColumnPair {
+            old: column.clone(),
+            new: Some(column),
+        });
+        Ok(Self {
+            is_added: true,
+            ..Self::match_keys(&session.branch, child.clone(), Some(child), pairs.collect())?
+        })
+    }
+
+    fn match_keys(
+        new_branch: &str,
+        old: Table,
+        new: Option<Table>,
+        mut columns: Vec<ColumnPair>,
+    ) -> Result<Self> {
+        let name = &old.name;
         if old.key_names.is_empty() {
             return Err(refuse_request(format!(
                 "{name} has no primary key, so its rows cannot be matched; `bunting undo` needs none"
             )));
         }
-        let mut columns = match_columns(comparison, &old, new.as_ref()).await?;
         columns.sort_by_key(|pair| {
             old.key_names
                 .iter()
@@ -227,9 +262,9 @@ impl TablePair {
         let mut key_orders = Vec::new();
         for pair in &columns[..old.key_names.len()] {
             if new.is_some() && pair.new.is_none() {
-                let (branch, column) = (&comparison.new.branch, &pair.old.quoted_name);
+                let column = &pair.old.quoted_name;
                 return Err(refuse_request(format!(
-                    "in branch {branch:?}, {name} lacks the primary key column {column}"
+                    "in branch {new_branch:?}, {name} lacks the primary key column {column}"
                 )));
             }
             let is_integer = pair.old.is_integer() && pair.new.iter().all(Column::is_integer);
@@ -244,7 +279,7 @@ impl TablePair {
             new,
             columns,
             key_orders,
-            routes_rows: comparison.request.sql,
+            is_added: false,
         })
     }
 
@@ -263,12 +298,12 @@ impl TablePair {
         let sort_keys = join_list(keys.iter().zip(&self.key_orders).map(
             |(key, order)| match order {
                 KeyOrder::Integer => format!("({key})::int8"),
-                KeyOrder::Text => key.clone(),
+                KeyOrder::Text => format_text_order(key),
             },
         ));
-        let (keys, leaf) = (join_list(keys), self.format_leaf_name(side));
+        let keys = join_list(keys);
         format!(
-            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, {leaf} FROM {source} ORDER BY {sort_keys}"
+            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, t.tableoid::regclass::text FROM {source} ORDER BY {sort_keys}"
         )
     }
 
@@ -280,39 +315,5 @@ impl TablePair {
             header: [extras[0], extras[1]],
             leaf: extras[2].unwrap_or_default(),
         }
-    }
-
-    /// An old row that no partition of the new branch accepts keeps its own leaf.
-    fn format_leaf_name(&self, side: Side) -> String {
-        let own_leaf = "t.tableoid::regclass::text";
-        let Some(new) = self
-            .new
-            .as_ref()
-            .filter(|_| self.routes_rows && side == Side::Old)
-        else {
-            return own_leaf.to_owned();
-        };
-        if !new.is_partitioned {
-            return format!("{}::text", format_literal(&new.name));
-        }
-        let format_case = |leaf: &Leaf| {
-            format!(
-                " WHEN {} THEN {}",
-                leaf.partition_constraint,
-                format_literal(&leaf.name)
-            )
-        };
-        let cases: String = new.leaves.iter().map(format_case).collect();
-        let rename_column = |pair: &ColumnPair| {
-            Some(format!(
-                "t.{} AS {}",
-                pair.old.quoted_name,
-                pair.new.as_ref()?.quoted_name
-            ))
-        };
-        let renamed = join_list(self.columns.iter().filter_map(rename_column));
-        format!(
-            "(SELECT CASE WHEN false THEN ''{cases} ELSE {own_leaf} END FROM (SELECT {renamed}) renamed)"
-        )
     }
 }

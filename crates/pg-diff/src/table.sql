@@ -6,10 +6,22 @@ SELECT c.oid::int8 AS oid, c.oid::regclass AS name, relkind = 'p' AS is_partitio
              SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, number))
              FROM (SELECT conrelid, conkey FROM ancestors JOIN pg_constraint ON conrelid = relation AND contype = 'p'
                    ORDER BY depth, conrelid LIMIT 1) primary_key, unnest(conkey) number) AS key_names,
+       ARRAY(SELECT relid FROM pg_partition_tree(c.oid) WHERE level > 0) AS partition_names,
+       EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') OR EXISTS (
+           WITH RECURSIVE types (oid) AS (
+               SELECT c.reltype
+               UNION
+               SELECT unnest(ARRAY[typbasetype, typelem]
+                             || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+                             || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))
+               FROM types, LATERAL (SELECT * FROM pg_type WHERE oid = types.oid OFFSET 0) t)
+           SELECT FROM types WHERE oid < 16384 AND oid::regtype::text ~ '^(reg|aclitem)') AS has_catalog_dependent_text,
        ARRAY(SELECT json_build_object(
                  'oid', leaf.oid::int8, 'name', leaf.oid::regclass, 'is_logged', leaf.relpersistence = 'p',
                  'file', ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()), leaf.relfilenode]::int8[],
                  'block_count', pg_relation_size(leaf.oid) / current_setting('block_size')::int,
+                 'column_layouts', (SELECT coalesce(json_object_agg(attname, concat(attnum, ' ', attmissingval)), '{}')
+                                    FROM pg_attribute WHERE attrelid = leaf.oid AND attnum > 0 AND NOT attisdropped),
                  'partition_constraint', coalesce(pg_get_partition_constraintdef(leaf.oid), 'true'))
              FROM pg_class leaf
              WHERE leaf.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid))) AND leaf.relkind = 'r'

@@ -1,5 +1,6 @@
 //! `bunting diff` on the cluster. The crate `pg-diff` tests the comparison itself.
 
+use crate::sequences::select_database;
 use crate::{create_token, list_fields, run_for_text, run_sql};
 use serde_json::{Value, json};
 use test_cluster::{TestCluster, query_i64, query_text, wait_until};
@@ -192,4 +193,88 @@ async fn a_large_table_is_compared_by_its_changed_blocks() {
         [&summary["changed_row_count"], &summary["equal_row_count"]],
         [2, 5006]
     );
+}
+
+#[tokio::test]
+async fn rows_that_change_without_a_write_to_their_blocks_are_listed() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, padding char(500), price int) PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF t DEFAULT WITH (fillfactor = 10); INSERT INTO t SELECT generate_series(1, 4200), '', 1;
+        CREATE TABLE links (id int PRIMARY KEY, padding char(500), targets regclass[]) WITH (fillfactor = 10);
+        CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO links SELECT id, '', '{leaf}' FROM t";
+    run_sql(&main, setup).await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    for (table, copy_sql, main_sql, field, expected) in [
+        (
+            "t",
+            "ALTER TABLE t ADD flag bool DEFAULT true",
+            "ALTER TABLE t ADD flag bool DEFAULT false",
+            "changed_row_count",
+            4200,
+        ),
+        (
+            "t",
+            "ALTER TABLE t DROP flag",
+            "ALTER TABLE t DETACH PARTITION leaf; ALTER TABLE leaf DROP price, ADD price int; ALTER TABLE t ATTACH PARTITION leaf DEFAULT",
+            "changed_row_count",
+            4200,
+        ),
+        (
+            "links",
+            "",
+            "ALTER TABLE leaf RENAME TO renamed",
+            "changed_row_count",
+            4200,
+        ),
+        (
+            "parent",
+            "",
+            "CREATE TABLE child () INHERITS (parent); INSERT INTO child VALUES (1), (2)",
+            "added_row_count",
+            2,
+        ),
+    ] {
+        run_sql(&copy, copy_sql).await;
+        run_sql(&main, main_sql).await;
+        let diff = cluster
+            .run_command(&["diff", "shop", "copy", "main", "--table", table])
+            .await;
+        let counts = list_fields(&diff["summary"]["tables"], field);
+        assert_eq!(counts.last(), Some(&expected.to_string()), "{main_sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_rename_is_followed_in_a_database_that_had_another_name_at_the_branch_point() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE DATABASE live").await;
+    run_sql(&main, "CREATE DATABASE next").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'a')";
+    run_sql(&select_database(&main, "next"), setup).await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    for branch in [&main, &copy] {
+        run_sql(
+            branch,
+            "ALTER DATABASE live RENAME TO previous; ALTER DATABASE next RENAME TO live",
+        )
+        .await;
+    }
+    run_sql(
+        &select_database(&main, "live"),
+        "ALTER TABLE t RENAME name TO login",
+    )
+    .await;
+    let diff = cluster
+        .run_command(&[
+            "diff",
+            "shop",
+            "copy",
+            "main",
+            "--table=t",
+            "--database=live",
+        ])
+        .await;
+    assert_eq!(diff["summary"]["tables"][0]["equal_row_count"], 1);
 }

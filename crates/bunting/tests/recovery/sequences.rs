@@ -130,7 +130,7 @@ fn expand_case(index: usize, sql: &str) -> String {
         .replace("$sequence", &format!("\"Case; {index}\""))
 }
 
-fn select_database(branch: &Branch, database: &str) -> Branch {
+pub fn select_database(branch: &Branch, database: &str) -> Branch {
     let mut branch = branch.clone();
     branch.url = branch.url.replace("/app", &format!("/{database}"));
     branch

@@ -83,6 +83,7 @@ async fn compare_branches(
         new: tenant.find_managed_branch(&new_branch, authority)?.clone(),
         authority,
         tenant,
+        database_oid: None,
         setup: ServiceSetup {
             database: database.to_owned(),
             statements: String::new(),

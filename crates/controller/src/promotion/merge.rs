@@ -19,7 +19,7 @@ use types::{BranchId, Lsn};
 /// Belongs to the superuser, so a tenant can neither drop nor close it.
 const MAINTENANCE_DATABASE: &str = "postgres";
 
-pub(super) fn build_setup() -> ServiceSetup {
+pub fn build_setup() -> ServiceSetup {
     ServiceSetup {
         database: MAINTENANCE_DATABASE.to_owned(),
         statements: String::new(),

@@ -12,6 +12,8 @@ pub mod resets;
 mod sequence;
 mod server;
 
+pub use merge::build_setup;
+
 use crate::Controller;
 use api::ErrorCode;
 use catalog::TenantRecord;

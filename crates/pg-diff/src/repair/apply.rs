@@ -105,12 +105,14 @@ pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option
     );
     let (literal, was_unused) = (format_literal(&sequence.name), old_value.is_none());
     let old_value = old_value.map_or("NULL".to_owned(), |value| value.to_string());
+    // A comparison's old branch has the correct value.
+    let is_undo = target.history.is_some();
     let is_near =
         format!("abs({name} - {next_value}) < {COLLISION_DISTANCE_MAX} * abs(seqincrement)");
     Some(format!(
         "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan}
 WHERE {name} {after} {next_value} AND ({name} {before} {old_value} OR {name} {before} (
-  SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle
+  SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle AND {is_undo}
     AND ({was_unused} OR EXISTS (SELECT FROM {plan} WHERE {name} {after} {next_value} AND {is_near}))))"
     ))
 }

@@ -24,7 +24,6 @@ pub(crate) struct Column {
     pub type_modifier: i32,
     /// The transaction that last changed its definition.
     pub version: String,
-    pub has_missing_value: bool,
     pub type_name: String,
     /// The enum labels and composite fields that decide the text of a stored value.
     pub type_parts: BTreeSet<String>,

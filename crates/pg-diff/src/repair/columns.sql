@@ -1,7 +1,7 @@
 -- The columns of the table with OID $1.
 SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        atttypid::int8 AS type_oid, atttypmod AS type_modifier, attnotnull AS is_required,
-       pg_attribute.xmin AS version, atthasmissing AS has_missing_value, format_type(atttypid, atttypmod) AS type_name,
+       pg_attribute.xmin AS version, format_type(atttypid, atttypmod) AS type_name,
        base_type, coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS collation_clause,
        attidentity = 'a' AS is_always_identity,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey))

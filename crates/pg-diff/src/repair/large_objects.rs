@@ -27,6 +27,18 @@ pub(crate) struct LargeObjects {
 pub(crate) const SELECT_VERSION: &str = "\
 (SELECT m.xmin::text || sha256(lo_get(m.oid))::text FROM pg_largeobject_metadata m WHERE m.oid = object_oid)";
 
+/// The statements that restore the owner, grants and comment of the object with the OID `object_oid`.
+pub(crate) const SELECT_STATEMENT: &str = "(
+SELECT concat_ws(';',
+  format('ALTER LARGE OBJECT %s OWNER TO %s', m.oid, lomowner::regrole),
+  CASE WHEN lomacl IS NOT NULL THEN format('REVOKE ALL ON LARGE OBJECT %s FROM %s', m.oid, lomowner::regrole) END,
+  (SELECT string_agg(format('GRANT %s ON LARGE OBJECT %s TO %s%s', privilege_type, m.oid,
+                            coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+                            CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ';')
+   FROM aclexplode(lomacl)),
+  'COMMENT ON LARGE OBJECT ' || m.oid || ' IS ' || quote_literal(obj_description(m.oid, 'pg_largeobject')))
+FROM pg_largeobject_metadata m WHERE m.oid = object_oid)";
+
 impl LargeObjects {
     pub(super) async fn stage_changes(&self, transaction: &mut Transaction<'_>) -> Result<()> {
         let columns = "step_index int, is_after bool, object_oid oid, version text, statement text";
@@ -85,16 +97,24 @@ pub(super) fn format_is_unreferenced(targets: &[Target]) -> String {
 /// Each object is compared under a lock that excludes its writers.
 /// An object stays as long as a row that refers to it does.
 pub(super) fn check_objects(targets: &[Target]) -> Vec<String> {
-    let lock = format!(
-        "SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING}"
-    );
-    let mut statements = vec![
-        lock,
-        format!(
-            "{TRUSTED_STATEMENT_PREFIX}INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
+    let mut statements = Vec::new();
+    if targets.iter().any(|target| target.history.is_none()) {
+        // A comparison only creates objects. It skips a row whose object's OID has become another's.
+        statements.extend(iter_oid_columns(targets).map(|(staging, TargetColumn { old, new, .. })| {
+            format!(
+                "INSERT INTO {CONFLICTS} SELECT s.id, NULL, o.id FROM {STAGING} o JOIN {staging} s ON {old} = object_oid \
+                 WHERE {old} IS DISTINCT FROM {new}"
+            )
+        }));
+    } else {
+        statements.push(format!(
+            "SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING}"
+        ));
+    }
+    statements.push(format!(
+        "{TRUSTED_STATEMENT_PREFIX}INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
          WHERE is_written_between OR new_version IS DISTINCT FROM {SELECT_VERSION}"
-        ),
-    ];
+    ));
     statements.extend(iter_oid_columns(targets).map(|(staging, TargetColumn { new, .. })| {
         format!(
             "INSERT INTO {CONFLICTS} SELECT o.id, NULL, s.id FROM {STAGING} o JOIN {staging} s ON {new} = object_oid \

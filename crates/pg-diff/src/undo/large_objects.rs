@@ -2,7 +2,7 @@
 
 use super::net::NetChange;
 use super::versions::select_by_position;
-use crate::repair::large_objects::{LargeObjects, SELECT_VERSION};
+use crate::repair::large_objects::{LargeObjects, SELECT_STATEMENT, SELECT_VERSION};
 use crate::repair::transaction::spool_query;
 use crate::spool::Spool;
 use crate::sql::join_with;
@@ -13,17 +13,6 @@ use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// The OID of each catalog of large objects, and its column with the OID of the object.
 pub(super) const CATALOGS: [(u32, &str); 2] = [(2613, "loid"), (2995, "oid")];
-
-const SELECT_STATEMENT: &str = "(
-SELECT concat_ws(';',
-  format('ALTER LARGE OBJECT %s OWNER TO %s', m.oid, lomowner::regrole),
-  CASE WHEN lomacl IS NOT NULL THEN format('REVOKE ALL ON LARGE OBJECT %s FROM %s', m.oid, lomowner::regrole) END,
-  (SELECT string_agg(format('GRANT %s ON LARGE OBJECT %s TO %s%s', privilege_type, m.oid,
-                            coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
-                            CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ';')
-   FROM aclexplode(lomacl)),
-  'COMMENT ON LARGE OBJECT ' || m.oid || ' IS ' || quote_literal(obj_description(m.oid, 'pg_largeobject')))
-FROM pg_largeobject_metadata m WHERE m.oid = object_oid)";
 
 /// Returns the objects that `changes` of the catalog `table` belong to.
 pub(super) async fn list_changed_objects(

@@ -8,6 +8,7 @@ mod creation;
 mod entries;
 mod execution;
 mod objects;
+mod renames;
 mod sequences;
 
 pub(crate) use execution::{SchemaExecution, report_conflict};
@@ -134,22 +135,25 @@ pub async fn plan_reversal(
 
 /// Plans the creation in `new` of tables and columns of `old`, with the related objects that `new` lacks.
 /// A column is a table's OID and an `attnum`.
-/// Related objects are matched by name, because two branches can give one OID to different objects.
+/// Two branches can give one OID to different objects, so only those of `ancestor` are matched by OID.
 pub async fn plan_restoration(
     old: &Session,
     new: &Session,
+    ancestor: impl Future<Output = Result<Option<&Session>>>,
     table_oids: &HashSet<u32>,
     columns: &[(u32, i16)],
-) -> Result<SchemaReversal> {
+) -> Result<Vec<SchemaReversal>> {
     let (old_entries, new_entries) = tokio::try_join!(
         list_entries(old, "true", &[]),
         list_entries(new, "true", &[])
     )?;
+    let renamed =
+        renames::list_renamed_entries(&old_entries, &new_entries, ancestor, table_oids).await?;
     let get_name = |entry: &Entry| (entry.id.catalog.clone(), entry.description.clone());
     let present: HashSet<_> = new_entries.values().map(get_name).collect();
     let missing = old_entries
         .into_values()
-        .filter(|entry| !present.contains(&get_name(entry)));
+        .filter(|entry| !present.contains(&get_name(entry)) && !renamed.contains(&entry.id));
     let mut missing = missing.map(Change::Drop).collect();
     let is_selected = |entry: &Entry| {
         let Address { oid, sub, .. } = entry.id.address;
@@ -163,7 +167,11 @@ pub async fn plan_restoration(
         .creation
         .statements
         .retain(|it| it.kind != StatementKind::Inheritance);
-    Ok(reversal)
+    let names = objects::list_names(old, &reversal.creation.referenced).await?;
+    reversal.names = renames::select_temporary_names(names, &renamed, &new_entries);
+    // The objects have their current names again for a following reversal, and so for the rows.
+    let following = (!reversal.names.is_empty()).then(SchemaReversal::default);
+    Ok([reversal].into_iter().chain(following).collect())
 }
 
 async fn plan_changes(

@@ -1,5 +1,8 @@
 //! Comparisons of two databases of a stock server: `old`, and a damaged copy `new`.
 
+mod exactness;
+mod generated;
+
 use api::{ApiError, Change, DiffEntry, ErrorCode};
 use pg_diff::{Branches, Comparison, Output, Session};
 use std::ops::Range;
@@ -30,31 +33,76 @@ impl Branches for Databases {
     }
 }
 
+async fn run_comparison(
+    branches: impl Branches + 'static,
+    [old, new]: [Session; 2],
+    tables: &[&str],
+    writes_sql: bool,
+) -> Result<Vec<DiffEntry>, ApiError> {
+    let request = api::Diff {
+        tables: tables.iter().map(|table| table.to_string()).collect(),
+        sql: writes_sql,
+        overwrite: writes_sql,
+        ..api::Diff::default()
+    };
+    let comparison = Comparison::prepare(branches, old, new, request).await?;
+    let (output, mut receiver) = Output::create_channel();
+    tokio::spawn(comparison.write_differences(output));
+    let mut entries = Vec::new();
+    while let Some(chunk) = receiver.recv().await {
+        entries.extend(
+            serde_json::Deserializer::from_slice(&chunk)
+                .into_iter::<DiffEntry>()
+                .map(Result::unwrap),
+        );
+    }
+    match entries.last() {
+        Some(DiffEntry::Error(error)) => Err(error.clone()),
+        _ => Ok(entries),
+    }
+}
+
+fn join_script(entries: &[DiffEntry]) -> String {
+    let parts = entries.iter().filter_map(|entry| match entry {
+        DiffEntry::Sql(text) => Some(text.as_str()),
+        _ => None,
+    });
+    parts.collect()
+}
+
+async fn open_stream(
+    server: &StockPostgres,
+    database: &str,
+) -> (tokio_postgres::Config, UnixStream) {
+    let mut config = tokio_postgres::Config::new();
+    config.user("postgres").dbname(database);
+    let stream = UnixStream::connect(server.get_socket_directory().join(".s.PGSQL.5432"));
+    (config, stream.await.unwrap())
+}
+
+async fn open_session(server: &StockPostgres, database: &str) -> Session {
+    let (config, stream) = open_stream(server, database).await;
+    Session::connect(database, &config, stream).await.unwrap()
+}
+
 impl Databases {
     fn create(setup: &str, damage: &str) -> Self {
+        Self::create_with_encoding("UTF8", setup, damage)
+    }
+
+    fn create_with_encoding(encoding: &str, setup: &str, damage: &str) -> Self {
         let server = StockPostgres::initialize("");
         server.start();
         server.run_sql(&format!(
             "CREATE ROLE owner LOGIN; GRANT SET ON PARAMETER session_replication_role TO owner;
-             CREATE DATABASE old OWNER owner;\n\\c old owner\n{setup};\n\\c postgres postgres\n\
+             CREATE DATABASE old OWNER owner ENCODING '{encoding}' TEMPLATE template0;\n\\c old owner\n{setup};\n\\c postgres postgres\n\
              CREATE DATABASE new TEMPLATE old OWNER owner;\n\\c new owner\n{damage};"
         ));
         Self(Arc::new(server))
     }
 
     async fn open_session(&self, database: &str) -> Session {
-        let stream = UnixStream::connect(self.0.get_socket_directory().join(".s.PGSQL.5432"))
-            .await
-            .unwrap();
-        Session::connect(
-            database,
-            tokio_postgres::Config::new()
-                .user("postgres")
-                .dbname(database),
-            stream,
-        )
-        .await
-        .unwrap()
+        open_session(&self.0, database).await
     }
 
     async fn compare_tables(
@@ -62,46 +110,15 @@ impl Databases {
         tables: &[&str],
         writes_sql: bool,
     ) -> Result<Vec<DiffEntry>, ApiError> {
-        let request = api::Diff {
-            tables: tables.iter().map(|table| table.to_string()).collect(),
-            sql: writes_sql,
-            overwrite: writes_sql,
-            ..api::Diff::default()
-        };
-        let comparison = Comparison::prepare(
-            self.clone(),
+        let sessions = [
             self.open_session("old").await,
             self.open_session("new").await,
-            request,
-        )
-        .await?;
-        let (output, mut receiver) = Output::create_channel();
-        tokio::spawn(comparison.write_differences(output));
-        let mut entries = Vec::new();
-        while let Some(chunk) = receiver.recv().await {
-            entries.extend(
-                serde_json::Deserializer::from_slice(&chunk)
-                    .into_iter::<DiffEntry>()
-                    .map(Result::unwrap),
-            );
-        }
-        match entries.last() {
-            Some(DiffEntry::Error(error)) => Err(error.clone()),
-            _ => Ok(entries),
-        }
+        ];
+        run_comparison(self.clone(), sessions, tables, writes_sql).await
     }
 
     async fn build_script(&self, tables: &[&str]) -> String {
-        let entries = self.compare_tables(tables, true).await.unwrap().into_iter();
-        entries
-            .filter_map(|entry| {
-                if let DiffEntry::Sql(text) = entry {
-                    Some(text)
-                } else {
-                    None
-                }
-            })
-            .collect()
+        join_script(&self.compare_tables(tables, true).await.unwrap())
     }
 
     fn run_sql(&self, database: &str, sql: &str) -> String {

@@ -1,0 +1,168 @@
+//! Differences and scripts for uncommon schemas.
+
+use crate::Databases;
+use api::DiffEntry;
+
+#[tokio::test]
+async fn lists_a_difference_for_each_kind_of_definition() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id serial PRIMARY KEY, kind int, note text); CREATE INDEX by_kind ON t ((kind + 1));
+         CREATE STATISTICS s ON id, kind FROM t; CREATE PUBLICATION feed FOR TABLE t; CREATE COLLATION plain FROM \"C\";
+         CREATE TEXT SEARCH CONFIGURATION search (COPY = english); CREATE TEXT SEARCH DICTIONARY words (TEMPLATE = simple);
+         CREATE VIEW v AS TABLE t; CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int);
+         CREATE TYPE size AS ENUM ('s'); CREATE DOMAIN positive AS int CONSTRAINT above CHECK (VALUE > 0);
+         CREATE OPERATOR === (function = int4eq, leftarg = int, rightarg = int); CREATE EXTENSION citext; CREATE SCHEMA other;
+         CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT",
+        "",
+    );
+    let list_names = async |tables: &[&str]| {
+        let entries = databases.compare_tables(tables, false).await.unwrap();
+        Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
+            DiffEntry::Schema(it) => Some(format!("{} {}", it.object_type, it.name)),
+            _ => None,
+        }))
+    };
+    let cases = "\
+        ALTER STATISTICS s SET STATISTICS 5 -> statistics object public.s
+        DROP STATISTICS s -> statistics object public.s
+        ALTER PUBLICATION feed SET TABLE t WHERE (id > 0) -> publication relation public.t in publication feed
+        ALTER PUBLICATION feed SET (publish = 'insert') -> publication feed
+        DROP COLLATION plain -> collation public.plain
+        ALTER TEXT SEARCH CONFIGURATION search DROP MAPPING FOR url -> text search configuration public.search
+        ALTER TEXT SEARCH DICTIONARY words (stopwords = english) -> text search dictionary public.words
+        ALTER VIEW v ALTER kind SET DEFAULT 1 -> column public.v.kind
+        CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4mul, stype = int) -> function public.total(integer)
+        CREATE CAST (size AS int) WITH INOUT -> cast (public.size AS integer)
+        CREATE CONVERSION latin FOR 'LATIN1' TO 'UTF8' FROM iso8859_1_to_utf8 -> conversion public.latin
+        ALTER OPERATOR === (int, int) SET (restrict = eqsel) -> operator public.===(integer,integer)
+        REVOKE USAGE ON TYPE size FROM PUBLIC -> privileges type public.size
+        ALTER DOMAIN positive RENAME CONSTRAINT above TO over_zero -> type public.positive
+        ALTER SEQUENCE t_id_seq CACHE 5 -> sequence public.t_id_seq
+        ALTER SEQUENCE t_id_seq OWNED BY NONE -> sequence public.t_id_seq
+        ALTER TABLE t REPLICA IDENTITY FULL -> table public.t
+        ALTER TABLE t CLUSTER ON t_pkey -> table public.t
+        ALTER TABLE t SET (toast.autovacuum_enabled = off) -> table public.t
+        ALTER TABLE t ALTER note SET STORAGE EXTERNAL -> column public.t.note
+        ALTER TABLE t ALTER note SET COMPRESSION pglz -> column public.t.note
+        ALTER TABLE t ALTER note SET STATISTICS 5 -> column public.t.note
+        ALTER TABLE t ALTER note SET (n_distinct = 5) -> column public.t.note
+        ALTER INDEX by_kind ALTER 1 SET STATISTICS 5 -> index public.by_kind";
+    for (statement, expected) in cases.lines().map(|line| line.split_once(" -> ").unwrap()) {
+        databases.run_sql("new", statement);
+        assert_eq!(list_names(&[]).await, [expected], "{statement}");
+        databases.run_sql("old", statement);
+    }
+    databases.run_sql("new", "CREATE INDEX own ON part (id)");
+    assert_eq!(list_names(&["parts"]).await, ["index public.own"]);
+}
+
+#[tokio::test]
+async fn sorts_keys_and_names_of_another_encoding() {
+    let databases = Databases::create_with_encoding(
+        "WIN1252",
+        r#"CREATE TABLE t (name text PRIMARY KEY, U&"\0160" int, U&"\00C9" int); INSERT INTO t VALUES (U&'\0160'), (U&'\00C9')"#,
+        "DELETE FROM t",
+    );
+    assert_eq!(
+        databases.compare_tables(&["t"], false).await.unwrap().len(),
+        3
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.assert_same_results(&["SELECT convert_to(name, 'UTF8') FROM t"]);
+}
+
+#[tokio::test]
+async fn recreates_columns_beside_renamed_objects() {
+    let databases = Databases::create(
+        "CREATE TYPE size AS ENUM ('s');
+         CREATE TABLE users (id int PRIMARY KEY, name text, size size NOT NULL, CONSTRAINT pair UNIQUE (name, size));
+         INSERT INTO users VALUES (1, 'a', 's'), (2, 'b', 's');
+         CREATE TABLE tiles (id int PRIMARY KEY, side int, area int GENERATED ALWAYS AS (side * side) STORED);
+         INSERT INTO tiles VALUES (1, 3); CREATE TABLE contacts (id int PRIMARY KEY, email text, new_email text)",
+        "ALTER TABLE users DROP size; ALTER TABLE users RENAME name TO login; ALTER TABLE users ADD name text;
+         DELETE FROM users WHERE id = 2; ALTER TABLE users RENAME TO accounts; ALTER TYPE size RENAME TO fit;
+         ALTER TABLE tiles DROP side CASCADE; ALTER TABLE contacts DROP email; ALTER TABLE contacts RENAME new_email TO email",
+    );
+    databases.run_sql("new", &databases.build_script(&["users", "tiles"]).await);
+    let queries =
+        "SELECT id, login, name, size, pg_typeof(size) FROM accounts ORDER BY id; TABLE tiles;
+        SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'pair'";
+    assert_eq!(
+        databases.run_sql("new", queries),
+        "1|a||s|fit\n2|b||s|fit\n1|3|9\nUNIQUE (login, size)"
+    );
+    let error = databases
+        .compare_tables(&["contacts"], true)
+        .await
+        .unwrap_err();
+    assert!(
+        error.message.contains("column public.contacts.email"),
+        "{error:?}"
+    );
+}
+
+#[tokio::test]
+async fn routes_rows_by_the_partitions_of_the_new_branch() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t SELECT generate_series(1, 50000), E'a\\t\\\\'",
+        "DROP TABLE t; CREATE TYPE region AS ENUM ('eu', 'us');
+         CREATE TABLE t (region region DEFAULT 'us', id int, note text) PARTITION BY HASH (note, id, region);
+         CREATE TABLE t_0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+         CREATE TABLE t_1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.assert_same_results(&["SELECT id, note FROM t"]);
+}
+
+#[tokio::test]
+async fn refuses_a_script_that_writes_two_tables_into_one() {
+    let databases = Databases::create(
+        "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); INSERT INTO a VALUES (1); INSERT INTO b VALUES (2)",
+        "DROP TABLE a; DELETE FROM b; ALTER TABLE b RENAME TO a",
+    );
+    let error = databases
+        .compare_tables(&["a", "b"], true)
+        .await
+        .unwrap_err();
+    assert!(
+        error.message.contains("both public.a and public.b"),
+        "{error:?}"
+    );
+}
+
+#[tokio::test]
+async fn restores_the_large_objects_of_restored_values() {
+    let databases = Databases::create(
+        "CREATE TABLE uploads (id int PRIMARY KEY, body oid);
+         INSERT INTO uploads SELECT id, lo_from_bytea(90000 + id, repeat('data', (id - 1) * 30000)::bytea) FROM generate_series(1, 5) id;
+         GRANT SELECT ON LARGE OBJECT 90002 TO PUBLIC",
+        "SELECT lo_unlink(body) FROM uploads WHERE id <> 4; DELETE FROM uploads WHERE id <> 3; UPDATE uploads SET body = NULL;
+         SELECT lo_from_bytea(90005, 'another object')",
+    );
+    databases.run_sql("new", &databases.build_script(&["uploads"]).await);
+    databases.assert_same_results(&[
+        "SELECT id, md5(lo_get(body)), lomowner, ARRAY(SELECT unnest(lomacl)::text ORDER BY 1)
+         FROM uploads JOIN pg_largeobject_metadata ON oid = body WHERE id < 5",
+    ]);
+    assert_eq!(
+        databases.run_sql("new", "SELECT count(*), length(lo_get(90005)) FROM uploads"),
+        "4|14"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a script fails for a very wide table")]
+async fn writes_a_script_for_a_table_with_1600_columns() {
+    let columns: String = (1..1600).map(|index| format!(", c{index} bool")).collect();
+    let setup = format!("CREATE TABLE t (id int PRIMARY KEY{columns}); INSERT INTO t VALUES (1)");
+    let databases = Databases::create(&setup, "DELETE FROM t");
+    assert_eq!(
+        databases.compare_tables(&["t"], false).await.unwrap().len(),
+        2
+    );
+    let error = databases.compare_tables(&["t"], true).await.err();
+    assert_eq!(
+        error, None,
+        "known issue: a script fails for a very wide table"
+    );
+}
