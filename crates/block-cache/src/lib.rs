@@ -41,7 +41,8 @@ pub use message::{
 pub use misses::Wait;
 pub use name::{FileDirectory, FileName};
 pub use page::{
-    Barrier, Page, Pin, WriteKind, can_hold_sequence, find_brin_range_map, mark_page_unlogged,
+    Barrier, Page, Pin, WriteKind, can_hold_sequence, find_brin_range_map, has_logged_lsn,
+    mark_page_unlogged,
 };
 pub use patch::PagePatch;
 pub use preload::PageDigest;

@@ -77,7 +77,7 @@ impl Pin {
         }
         let has_cycle_id = special_bytes == 16
             && (1..=BTREE_CYCLE_ID_MAX).contains(&read_u16(page, PAGE_BYTES - 2));
-        let is_logged_later = kind == WriteKind::FileCopy || get_lsn(page) < FIRST_LOGGED_LSN;
+        let is_logged_later = kind == WriteKind::FileCopy || !has_logged_lsn(page);
         let barrier = if has_cycle_id || is_logged_later {
             Barrier::VirtualTransactions
         } else {
@@ -118,11 +118,15 @@ pub(crate) fn get_lsn(page: &Page) -> u64 {
     u64::from(read_u32(page, 0)) << 32 | u64::from(read_u32(page, 4))
 }
 
+pub fn has_logged_lsn(page: &Page) -> bool {
+    get_lsn(page) >= FIRST_LOGGED_LSN
+}
+
 /// Gives a page of an init fork the LSN of an index build, before it serves as part of the main fork.
 /// An unlogged page keeps its LSN when it changes, and a logged LSN would let the host evict the copy
 /// that `CREATE DATABASE` writes before the new init fork exists. GiST requires a nonzero LSN.
 pub fn mark_page_unlogged(page: &mut Page) {
-    if get_lsn(page) >= FIRST_LOGGED_LSN {
+    if has_logged_lsn(page) {
         page[..8].copy_from_slice([0, BUILD_LSN].map(u32::to_le_bytes).as_flattened());
     }
 }

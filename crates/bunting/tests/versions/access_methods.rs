@@ -1,4 +1,4 @@
-//! The page service reproduces the pages of every access method in a copy of a database.
+//! The page service reproduces the pages of every access method, in a copy of a database and in an init fork.
 
 use test_cluster::{Branch, MajorVersion::V18, TestCluster, connect_client, query_rows};
 
@@ -60,4 +60,20 @@ async fn copied_pages_are_identical_after_a_move_and_in_a_branch() {
     assert_eq!(read_digests(&main).await, expected, "after a move");
     let copy = cluster.create_branch(&main, "copy").await;
     assert_eq!(read_digests(&copy).await, expected, "in a branch");
+}
+
+#[tokio::test]
+async fn init_forks_are_identical_in_a_branch() {
+    let builder = TestCluster::builder().with_postgres_versions(&[V18]);
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let operator = cluster.connect_as_operator(&main).await;
+    execute_sql(&operator, &SCHEMA.replace("TABLE", "UNLOGGED TABLE")).await;
+    let query = PAGE_DIGESTS.replace("main,vm", "init");
+    let expected = query_rows(&operator, &query).await;
+    assert_eq!(expected.len(), 10, "{expected:?}");
+    let copy = cluster.create_branch(&main, "copy").await;
+    let operator = cluster.connect_as_operator(&copy).await;
+    assert_eq!(query_rows(&operator, &query).await, expected);
+    execute_sql(&operator, "CALL add_items()").await;
 }

@@ -5,15 +5,18 @@
 //! - `wal_log` logs each page without the range that its header declares as unused. That is the whole
 //!   content of a visibility map and of a BRIN range map, so those pages are logged again in full.
 
-use super::get_backend;
+use super::{
+    get_backend,
+    page_images::{inspect_page, log_full_pages},
+};
 use crate::abi::*;
-use block_cache::{FileName, Page, find_brin_range_map};
+use block_cache::{FileName, find_brin_range_map};
 use std::{
     cell::Cell,
     ffi::{CStr, c_void},
     ptr,
 };
-use types::{FileId, Fork, RelationId};
+use types::{FileId, Fork};
 
 const LOGGED_STRATEGY: &CStr = c"wal_log";
 
@@ -89,36 +92,11 @@ pub unsafe fn finish_database_copy(statement: *const Node) {
                     log_full_pages(relation, fork, first_block..first_block + block_count);
                 }
                 FileId::Relation(relation, Fork::Main) if first_block == 0 && block_count > 0 => {
-                    // No other process can change a page of an uncommitted database.
-                    let buffer = read_buffer(relation, Fork::Main, 0);
-                    let blocks =
-                        find_brin_range_map(&*BufferBlocks.cast::<Page>().add(buffer as usize - 1));
-                    ReleaseBuffer(buffer);
+                    let blocks = inspect_page(relation, Fork::Main, 0, find_brin_range_map);
                     log_full_pages(relation, Fork::Main, blocks.into_iter().flatten());
                 }
                 _ => {}
             }
-        }
-    }
-}
-
-unsafe fn read_buffer(relation: RelationId, fork: Fork, block: u32) -> Buffer {
-    let file = locate_file(relation.database, relation.file_number);
-    // SAFETY: the callers run inside a transaction, and name an existing block of a logged relation.
-    unsafe { ReadBufferWithoutRelcache(file, fork as _, block, RBM_NORMAL, ptr::null_mut(), true) }
-}
-
-unsafe fn log_full_pages(relation: RelationId, fork: Fork, blocks: impl Iterator<Item = u32>) {
-    for block in blocks {
-        // SAFETY: the buffer is pinned and locked while it is logged.
-        unsafe {
-            let buffer = read_buffer(relation, fork, block);
-            LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE as _);
-            CritSectionCount += 1;
-            MarkBufferDirty(buffer);
-            log_newpage_buffer(buffer, false);
-            CritSectionCount -= 1;
-            UnlockReleaseBuffer(buffer);
         }
     }
 }

@@ -11,8 +11,10 @@ mod database_copy;
 mod descriptors;
 mod directories;
 mod free_space;
+mod init_forks;
 mod interrupts;
 mod io;
+mod page_images;
 mod paths;
 mod running;
 mod segments;
@@ -50,6 +52,7 @@ pub fn install_hooks() {
     if BACKEND.get().is_some() {
         barrier::register_worker();
         database_copy::install_hooks();
+        init_forks::install_hooks();
     }
 }
 

@@ -83,7 +83,8 @@ fn open_segment(name: FileName, flags: c_int) -> Result<(c_int, Descriptor), Err
     }?;
     // The descriptor only reserves a number. It comes first, because PostgreSQL retries on EMFILE.
     let placeholder = rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    let file = file.map_or_else(|| backend.create_file(name), Ok)?;
+    let record_file = |file: &FileHandle| super::init_forks::record_new_file(name.file, *file);
+    let file = file.map_or_else(|| backend.create_file(name).inspect(record_file), Ok)?;
     if flags & libc::O_TRUNC != 0 {
         backend.truncate_file(file, 0)?;
     }
