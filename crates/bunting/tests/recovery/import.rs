@@ -29,7 +29,7 @@ pub fn start_source(setup: &str) -> (StockPostgres, String) {
 }
 
 /// Imports the tenant `shop`, and connects to it. Each of `expected_notes` must be on stderr.
-async fn run_import(
+pub async fn run_import(
     cluster: &TestCluster,
     arguments: &[&str],
     expected_notes: &[&str],
@@ -51,11 +51,22 @@ async fn run_import(
 }
 
 /// Asserts that the import fails with each of `expected_texts` in its message.
-async fn expect_refusal(cluster: &TestCluster, arguments: &[&str], expected_texts: &[&str]) {
+pub async fn expect_refusal(cluster: &TestCluster, arguments: &[&str], expected_texts: &[&str]) {
     let arguments = [&["tenant", "import", "shop"], arguments].concat();
     let failure = cluster.expect_failure(&arguments).await;
     for expected in expected_texts {
         assert!(failure.get_message().contains(expected), "{failure:?}");
+    }
+}
+
+pub async fn expect_equal_results(
+    source: &StockPostgres,
+    client: &tokio_postgres::Client,
+    queries: &[&str],
+) {
+    for query in queries {
+        let expected = source.run_sql(&format!("\\c source\n\\encoding UTF8\n{query}"));
+        assert_eq!(query_text(client, query).await, expected, "{query}");
     }
 }
 

@@ -51,7 +51,8 @@ async fn customer_imports_a_tenant_of_15_into_an_empty_database_of_18() {
     let source = old.connect_client().await;
     let sql = "CREATE EXTENSION pg_stat_statements; CREATE ROLE web;
         CREATE TABLE orders (id serial PRIMARY KEY, note text NOT NULL, CONSTRAINT old CHECK (version() ^@ 'PostgreSQL 15'));
-        INSERT INTO orders (note) SELECT 'é' FROM generate_series(1, 1000); GRANT SELECT ON orders TO web";
+        INSERT INTO orders (note) SELECT 'é' FROM generate_series(1, 1000); GRANT SELECT ON orders TO web;
+        CREATE FUNCTION count_orders() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT count(*) FROM public.orders'";
     execute_sql(&source, sql).await;
     // An undo leaves the service role and its ledger in the source.
     let since = format!("--since={}", get_current_time());
@@ -91,6 +92,8 @@ async fn customer_imports_a_tenant_of_15_into_an_empty_database_of_18() {
         let sql = "SELECT (sum(id), min(note), nextval('orders_id_seq'), has_table_privilege('web', 'orders', 'SELECT'),
             EXISTS (TABLE pg_stat_statements)) FROM orders";
         assert_eq!(query_text(&client, sql).await, "(500500,é,1001,t,t)");
+        let sql = "SELECT has_function_privilege('web', 'count_orders()', 'EXECUTE')";
+        assert_eq!(query_text(&client, sql).await, "t");
     }
     let arguments = [
         "tenant",
@@ -149,4 +152,24 @@ async fn keeps_the_locales_and_membership_options_of_later_versions() {
             has_table_privilege('reports', 'letters', 'SELECT'), pg_has_role('reports', 'readers', 'SET'))";
         assert_eq!(query_text(&copy, sql).await, "(f,t,t,f)");
     }
+}
+
+#[tokio::test]
+async fn imports_a_generated_column_that_reads_a_configuration_table() {
+    let builder = TestCluster::builder().with_postgres_versions(&[V18]);
+    let cluster = builder.start().await;
+    let maps = cluster.create_tenant("maps").await;
+    let source = maps.connect_client().await;
+    let sql = "CREATE EXTENSION postgis;
+        INSERT INTO spatial_ref_sys SELECT 990001, 'custom', 1, srtext, proj4text FROM spatial_ref_sys WHERE srid = 2154;
+        CREATE TABLE parcels (location geometry, projected geometry GENERATED ALWAYS AS (st_transform(location, 990001)) STORED);
+        INSERT INTO parcels VALUES (st_point(2, 47, 4326))";
+    execute_sql(&source, sql).await;
+    let arguments = ["tenant", "import", "copy", "--from", &maps.url];
+    let copy = Branch::from(cluster.run_command(&arguments).await);
+    let sql = "SELECT (parcels, (SELECT count(*) FROM spatial_ref_sys), (SELECT count(*) FROM pg_auth_members)) FROM parcels";
+    assert_eq!(
+        query_text(&copy.connect_client().await, sql).await,
+        query_text(&source, sql).await
+    );
 }

@@ -3,10 +3,12 @@
 -- Only these run with their owner's rights: a view or rule, the refresh of a materialized view, a SECURITY
 -- DEFINER function, and a trigger fired by a foreign key's action. Such an object is proven safe if its
 -- owner in the source has every right that it uses, and if it cannot reach an unproven object.
+
+-- pg_dump skips the other schemas, and with them the objects of an undo in information_schema.
+dumped_schemas AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'),
 user_objects AS (
-  -- System objects have OIDs below 16384.
-  SELECT oid AS id FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'v', 'm', 'f')
-  UNION ALL SELECT oid FROM pg_proc WHERE oid >= 16384
+  SELECT oid AS id FROM pg_class WHERE relnamespace IN (TABLE dumped_schemas) AND relkind IN ('r', 'p', 'v', 'm', 'f')
+  UNION ALL SELECT oid FROM pg_proc WHERE pronamespace IN (TABLE dumped_schemas)
   EXCEPT SELECT objid FROM pg_depend WHERE deptype = 'e'),
 user_relations AS (
   SELECT id, c.*, coalesce((
@@ -16,12 +18,17 @@ definer_functions AS (SELECT id, proowner FROM pg_proc p JOIN user_objects ON id
 owner_roles AS (
   SELECT r.oid AS role_id, r.* FROM pg_roles r
   WHERE NOT rolsuper AND r.oid IN (SELECT relowner FROM user_relations UNION SELECT proowner FROM definer_functions)),
+-- The roles whose policies can apply to `owner`. The variable `inherited_roles` lists those that the tenant has granted to it.
+owner_groups (id) AS (
+  SELECT oid FROM pg_roles WHERE rolname IN ('owner', 'pg_database_owner') OR rolname IN (SELECT json_array_elements_text(:'inherited_roles'))
+  UNION SELECT roleid FROM owner_groups JOIN pg_auth_members ON member = id),
 -- The tables whose policies apply to a role. `is_kept` means that a view gets no more rows from them under `owner`.
 policy_subjects (role_id, table_id, is_kept) AS (
 \if :has_row_security
   SELECT role_id, id, relforcerowsecurity AND NOT EXISTS (
     SELECT FROM pg_policy p WHERE polrelid = id AND polroles <> '{0}' AND (
-      to_json(p) ->> 'polpermissive' = 'false' OR polroles && ARRAY(SELECT oid FROM pg_roles WHERE rolname IN ('owner', 'pg_database_owner'))))
+      to_json(p) ->> 'polpermissive' = 'false' OR polroles && ARRAY(TABLE owner_groups)
+        AND NOT EXISTS (SELECT FROM unnest(polroles) group_id WHERE pg_has_role(role_id, group_id, 'USAGE'))))
   FROM owner_roles, user_relations
   WHERE relrowsecurity AND NOT rolbypassrls AND (relforcerowsecurity OR NOT pg_has_role(role_id, relowner, 'USAGE'))
 \else
@@ -34,7 +41,14 @@ limited_roles AS (
   UNION SELECT role_id FROM owner_roles WHERE EXISTS (
     SELECT FROM user_relations, unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) privilege
     WHERE NOT has_table_privilege(role_id, id, privilege) OR NOT has_schema_privilege(role_id, relnamespace, 'USAGE'))
+  UNION SELECT role_id FROM owner_roles, pg_class c, unnest(ARRAY['SELECT', 'UPDATE']) privilege
+  WHERE relkind = 'S' AND relnamespace IN (TABLE dumped_schemas) AND NOT has_table_privilege(role_id, c.oid, privilege)
+    AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')
+  UNION SELECT role_id FROM owner_roles, (SELECT DISTINCT lomowner, lomacl FROM pg_largeobject_metadata) large_objects
+  WHERE NOT pg_has_role(role_id, lomowner, 'USAGE') AND NOT ARRAY['SELECT', 'UPDATE'] <@ ARRAY(
+    SELECT privilege_type FROM aclexplode(lomacl) WHERE grantee = 0 OR pg_has_role(role_id, grantee, 'USAGE'))
   UNION SELECT role_id FROM owner_roles, definer_functions WHERE NOT has_function_privilege(role_id, id, 'EXECUTE')),
+-- System objects have OIDs below 16384.
 rule_references AS (
   SELECT DISTINCT ev_class AS user_id, refobjid AS used_id, ev_type = '1' AS is_query
   FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid

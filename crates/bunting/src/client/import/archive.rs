@@ -3,6 +3,7 @@
 //! The archive starts with its table of contents, which holds every definition. Only that prefix is
 //! stored in a file, from which `pg_restore` can restore any entry that has no rows.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Output;
@@ -12,6 +13,7 @@ use tempfile::NamedTempFile;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdout, Command};
 
+use super::definitions::edit_definitions;
 use super::programs::{build_command, check_output, find_server_error, spawn_command};
 use super::progress::Progress;
 use crate::output::escape_controls;
@@ -88,8 +90,14 @@ impl Entry {
     }
 
     pub fn is_table(&self) -> bool {
+        self.has_type("TABLE")
+    }
+
+    /// `entry_type` is `ACL` or a type of relation. The catalog distinguishes `TABLE` from `TABLE DATA`.
+    fn has_type(&self, entry_type: &str) -> bool {
         const RELATION_CATALOG_ID: u32 = 1259;
-        self.catalog_id == RELATION_CATALOG_ID && self.text.starts_with("TABLE ")
+        (self.catalog_id == RELATION_CATALOG_ID || self.kind == EntryKind::Privileges)
+            && self.text.starts_with(entry_type)
     }
 
     /// Returns the type, the schema and the name.
@@ -110,7 +118,7 @@ impl Archive {
     /// Reads `stream` to the end of the table of contents, or slightly further.
     pub async fn read_contents(
         restore_program: PathBuf,
-        stream: &mut ChildStdout,
+        stream: &mut (impl tokio::io::AsyncRead + Unpin),
         target_url: &str,
     ) -> anyhow::Result<Self> {
         let mut prefix_file = NamedTempFile::new()?;
@@ -119,11 +127,29 @@ impl Archive {
         let output =
             relay_input(&mut command, stream, |bytes| prefix_file.write_all(bytes)).await?;
         let entries = parse_listing(&String::from_utf8_lossy(&check_output(output)?))?;
+        let mut prefix = std::fs::read(&prefix_file)?;
+        for entry_type in ["TABLE", "MATERIALIZED VIEW", "ACL"] {
+            let matches = entries.iter().filter(|entry| entry.has_type(entry_type));
+            edit_definitions(&mut prefix, entry_type, matches.count())?;
+        }
+        std::fs::write(&prefix_file, prefix)?;
         Ok(Self {
             restore_program,
             prefix_file,
             entries,
         })
+    }
+
+    /// Opens a complete archive, from which `restore_definitions` can also restore rows.
+    pub async fn open_file(
+        restore_program: PathBuf,
+        file: NamedTempFile,
+        target_url: &str,
+    ) -> anyhow::Result<Self> {
+        let mut stream = tokio::fs::File::from(file.reopen()?);
+        let mut archive = Self::read_contents(restore_program, &mut stream, target_url).await?;
+        archive.prefix_file = file;
+        Ok(archive)
     }
 
     /// Restores the rows, indexes, constraints and triggers among `entries`. `stream` is the rest of
@@ -168,20 +194,25 @@ impl Archive {
         .map(drop)
     }
 
-    /// Restores `entries`, and returns the ID and the error of each one that the server rejected.
+    /// Restores `entries`. Returns the ID and the error of each one that the server rejected, and the
+    /// server's warnings.
     pub async fn try_definitions(
         &self,
         target_url: &str,
         entries: &[&Entry],
         options: &[&str],
-    ) -> anyhow::Result<Vec<(u32, String)>> {
+    ) -> anyhow::Result<(Vec<(u32, String)>, BTreeSet<String>)> {
         let options = [options, &["--verbose"]].concat();
         let output = self.restore_prefix(target_url, entries, &options).await?;
-        if output.status.success() {
-            return Ok(Vec::new());
-        }
-        parse_failures(&String::from_utf8_lossy(&output.stderr))
-            .with_context(|| format!("pg_restore failed ({})", output.status))
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let failures = if output.status.success() {
+            Vec::new()
+        } else {
+            parse_failures(&stderr)
+                .with_context(|| format!("pg_restore failed ({})", output.status))?
+        };
+        let parse_warning = |line: &str| Some(escape_controls(line.split_once("WARNING:  ")?.1));
+        Ok((failures, stderr.lines().filter_map(parse_warning).collect()))
     }
 
     async fn restore_prefix(

@@ -3,10 +3,12 @@
 
 use anyhow::{Context, anyhow, bail, ensure};
 
-use super::programs::run_psql;
+use super::programs::{query_lines, run_psql};
 use crate::output::escape_controls;
 
 const UTF8: &str = "UTF8";
+
+const NAME_BYTES_MAX: usize = 63;
 
 const ENCODING_HINT: &str =
     "name the encoding of its text with --source-encoding, such as LATIN1 or WIN1252";
@@ -106,6 +108,27 @@ impl SourceEncoding {
                  if the source mixes encodings, first update its rows to one of them"
             ),
         }
+    }
+
+    /// Refuses identifiers, `roles` and values of the type `name` that PostgreSQL would silently
+    /// truncate after their conversion.
+    pub async fn check_name_lengths(&self, url: &str, roles: &[String]) -> anyhow::Result<()> {
+        if self.text_encoding == UTF8 {
+            return Ok(());
+        }
+        let variables = [("encoding", self.text_encoding.as_str())];
+        let mut columns = query_lines(url, include_str!("long_names.sql"), &variables).await?;
+        columns.dedup();
+        if roles.iter().any(|role| role.len() > NAME_BYTES_MAX) {
+            columns.push("pg_catalog.pg_roles.rolname".to_owned());
+        }
+        ensure!(
+            columns.is_empty(),
+            "names in {} exceed {NAME_BYTES_MAX} bytes in UTF-8, and would be truncated; \
+             shorten them, or change the type name to text",
+            columns.join(", ")
+        );
+        Ok(())
     }
 
     /// Explains an error for a name, comment or definition that is not UTF-8. The server's message

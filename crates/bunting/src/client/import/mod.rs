@@ -4,12 +4,16 @@
 //! the tenant. The service never learns the source's address or password.
 
 mod archive;
+mod definitions;
 mod encoding;
+mod extension_tables;
 mod locale;
 mod omissions;
 mod programs;
 mod progress;
+mod roles;
 mod rollback;
+mod signals;
 mod source;
 mod target;
 
@@ -19,29 +23,19 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use api::ErrorCode;
 use reqwest::Method;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::SignalKind;
 use types::{MajorVersion, names::DEFAULT_DATABASE};
 
 use super::{Service, branches::print_branch};
 use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
+use extension_tables::ExtensionTables;
 use omissions::Omissions;
-use programs::{
-    build_command, check_output, find_dump_directory, run_psql, spawn_command, try_script,
-};
+use programs::{check_output, find_dump_directory, run_psql, spawn_command, try_script};
 use progress::Progress;
-use source::{Source, inspect_source};
+use signals::Signals;
+use source::{Source, inspect_source, read_catalogs};
 use target::TargetDatabase;
-
-const CREATE_ROLES: &str = "
-SELECT format('CREATE ROLE %I NOLOGIN %s', name, CASE WHEN :'noinherit_roles'::jsonb ? name THEN 'NOINHERIT' END)
-FROM json_object_keys(:'roles') name WHERE name NOT IN (SELECT rolname FROM pg_roles) \\gexec
-SELECT format('GRANT %I TO %I %s', parent.rolname, member.rolname, (
-  SELECT format('WITH INHERIT %s, SET %s', item -> 2, item -> 3) FROM jsonb_array_elements(:'membership_options') item
-  WHERE item ->> 0 = member.rolname AND item ->> 1 = parent.rolname))
-FROM json_each(:'roles') roles, json_array_elements_text(roles.value) parent_name, pg_roles parent, pg_roles member
-WHERE parent.rolname = parent_name AND member.rolname = roles.key AND NOT (parent.rolsuper OR member.rolsuper)
-  AND parent.rolname <> current_user \\gexec";
 
 /// Only the listed privilege names reach the statement, because the source supplies `privileges`.
 const COPY_DATABASE_PRIVILEGES: &str = "
@@ -56,8 +50,6 @@ SELECT format('REVOKE ALL ON %s %s FROM PUBLIC', kind, identity) FROM (
   SELECT 'ROUTINE', tableoid, oid, proowner FROM pg_proc UNION ALL SELECT 'SCHEMA', tableoid, oid, nspowner FROM pg_namespace
 ) objects (kind, catalog_id, id, role_id), pg_identify_object(catalog_id, id, 0)
 WHERE pg_has_role(role_id, 'USAGE') AND :'names'::jsonb ? replace(identity, '\"', '') \\gexec";
-/// Keeps an argument of psql below the kernel's limit of 128 KiB.
-const NAMES_PER_SCRIPT_MAX: usize = 100;
 
 /// `FROM CURRENT` keeps the quoting of a list such as `search_path`.
 const COPY_SETTING: &str = "
@@ -105,18 +97,15 @@ pub async fn import_tenant(
                 .with_message("--from must be a URL such as postgresql://USER@HOST/DATABASE")
         );
     }
-    let source = inspect_source(source_url, options.source_encoding.as_deref())
+    let mut source = inspect_source(source_url, options.source_encoding.as_deref())
         .await
         .context("cannot read the source")?;
     let locale = source
         .locale
         .choose_target(&source.encoding.text_encoding, options.collation.as_deref())?;
-    let (mut interrupt, mut terminate) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
+    let signals = Signals::install_handlers()?;
     let (branch, is_new_tenant) = open_branch(service, &options).await?;
-    let target = TargetDatabase::new(
+    let mut target = TargetDatabase::new(
         &branch,
         options.database.as_deref().unwrap_or(DEFAULT_DATABASE),
     )?;
@@ -130,6 +119,10 @@ pub async fn import_tenant(
         );
         let program_directory = find_dump_directory(source_version..=target_version)?;
         let target_url = target.create_staging_database(&locale).await?;
+        if let Some(roles) = roles::read_inherited_roles(&target_url).await? {
+            let encoding = std::mem::take(&mut source.encoding);
+            source = read_catalogs(source_url, encoding, &roles).await?;
+        }
         copy_database(
             source_url,
             &source,
@@ -140,20 +133,20 @@ pub async fn import_tenant(
         )
         .await
     };
-    let mut result = tokio::select! {
-        result = copy => result,
-        _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
-        _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
-    };
+    let mut result = signals.run_cancellable(copy).await;
     progress.bar.finish_and_clear();
     if let Ok(notes) = &mut result {
         let publish = async {
             rollback::check_same_branch(service, &branch).await?;
+            target.check_same_server().await?;
             target.publish_copy().await
         };
         match publish.await {
             Ok(note) => notes.extend(note),
-            Err(error) if is_new_tenant => result = Err(error),
+            Err(error) if is_new_tenant || target.check_same_server().await.is_err() => {
+                result = Err(error)
+            }
+            // The copy is complete, and the user can rename it.
             Err(error) => return Err(error),
         }
     }
@@ -166,16 +159,27 @@ pub async fn import_tenant(
             print_branch(&branch, output)
         }
         Err(error) if is_new_tenant => {
-            let outcome = rollback::delete_new_tenant(service, &branch, &target).await;
+            let outcome =
+                rollback::delete_new_tenant(service, &branch, &mut target, &source.roles).await;
             Err(error.context(format!("the import failed, and {outcome}")))
         }
-        Err(error) => Err(error.context(match target.drop_staging_database().await {
-            Ok(()) => "the import failed".to_owned(),
-            Err(cause) => {
-                format!("the import failed, and its database import_* may remain ({cause})")
-            }
-        })),
+        Err(error) => {
+            let removal = async {
+                target.drop_staging_database().await?;
+                rollback::check_same_branch(service, &branch).await
+            };
+            Err(error.context(match removal.await {
+                Ok(()) => "the import failed".to_owned(),
+                Err(cause) => {
+                    format!("the import failed, and its database import_* may remain ({cause})")
+                }
+            }))
+        }
     }
+}
+
+fn format_note(message: &str, items: &[String]) -> Option<String> {
+    (!items.is_empty()).then(|| format!("{message}: {}", escape_controls(&items.join(", "))))
 }
 
 /// Returns the target branch, and whether this call has created its tenant.
@@ -214,29 +218,7 @@ async fn copy_database(
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<Vec<String>> {
-    let mut notes = Vec::new();
-    if !source.roles.is_empty() {
-        run_psql(
-            target_url,
-            CREATE_ROLES,
-            &[
-                (
-                    "membership_options",
-                    &serde_json::to_string(&source.membership_options)?,
-                ),
-                ("roles", &serde_json::to_string(&source.roles)?),
-                (
-                    "noinherit_roles",
-                    &serde_json::to_string(&source.noinherit_roles)?,
-                ),
-            ],
-        )
-        .await?;
-        let roles = escape_controls(&Vec::from_iter(source.roles.keys().cloned()).join(", "));
-        notes.push(format!(
-            "these roles, where missing, were created without LOGIN or a password: {roles}"
-        ));
-    }
+    let mut notes = roles::copy_roles(source, target_url).await?;
     let privileges = serde_json::to_string(&source.database_privileges)?;
     run_psql(
         target_url,
@@ -251,11 +233,10 @@ async fn copy_database(
         program_directory,
         skip_unsupported,
         progress,
+        &mut notes,
     )
     .await?;
     progress.start_step("Analyzing tables");
-    // Index expressions and materialized views can depend on `search_path` and `TimeZone`.
-    notes.extend(copy_settings(source, target_url).await?);
     run_psql(target_url, "ANALYZE", &[]).await?;
     if !source.materialized_views.is_empty() {
         progress.start_step("Refreshing materialized views");
@@ -267,13 +248,16 @@ async fn copy_database(
     archive.restore_definitions(target_url, &entries).await?;
     // The owner role may not make every grant, such as one on a system function.
     let entries = omissions.select_entries(&archive, &[EntryKind::Privileges]);
-    let failures = archive.try_definitions(target_url, &entries, &[]).await?;
+    let (failures, warnings) = archive.try_definitions(target_url, &entries, &[]).await?;
     omissions.add_entries(&archive, failures);
+    notes.extend(format_note(
+        "owner cannot change the privileges on objects of PostgreSQL or of an extension",
+        &Vec::from_iter(warnings),
+    ));
     // An omitted or rejected entry also holds the object's REVOKE statements.
-    for names in source.private_objects.chunks(NAMES_PER_SCRIPT_MAX) {
-        let names = serde_json::to_string(names)?;
-        run_psql(target_url, REVOKE_FROM_PUBLIC, &[("names", &names)]).await?;
-    }
+    let names = serde_json::to_string(&source.private_objects)?;
+    run_psql(target_url, REVOKE_FROM_PUBLIC, &[("names", &names)]).await?;
+    notes.extend(roles::extend_restrictive_policies(source, target_url).await?);
     notes.extend(source.list_differences());
     notes.extend(omissions.format_note(&archive));
     Ok(notes)
@@ -300,15 +284,15 @@ async fn copy_objects(
     program_directory: &Path,
     skip_unsupported: bool,
     progress: &mut Progress,
+    notes: &mut Vec<String>,
 ) -> anyhow::Result<(Archive, Omissions)> {
-    let mut dump = spawn_command(
-        build_command(&program_directory.join("pg_dump"), source_url)
-            .args(["--format=custom", "--compress=0", "--no-subscriptions"])
-            .arg(format!(
-                "--encoding={}",
-                source.encoding.get_dump_encoding()
-            )),
-    )?;
+    let extension_tables =
+        ExtensionTables::dump_rows(source_url, source, target_url, program_directory).await?;
+    let session = extension_tables
+        .as_ref()
+        .map(|tables| &tables.snapshot_session);
+    let mut dump =
+        spawn_command(&mut source.build_dump_command(program_directory, source_url, session))?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
     let restore = async move {
         let archive = Archive::read_contents(
@@ -324,7 +308,7 @@ async fn copy_objects(
             EntryKind::Comment,
         ];
         let entries = omissions.select_entries(&archive, &kinds);
-        let failures = archive
+        let (failures, _) = archive
             .try_definitions(target_url, &entries, &["--section=pre-data"])
             .await?;
         omissions.add_entries(&archive, failures);
@@ -334,7 +318,13 @@ async fn copy_objects(
         } else {
             omissions.check_essential_entries(&archive)?;
         }
-        let entries = omissions.select_entries(&archive, &kinds);
+        roles::check_system_privileges(source, target_url).await?;
+        // A function in a generated column, an index or a materialized view can depend on the settings.
+        notes.extend(copy_settings(source, target_url).await?);
+        let mut entries = omissions.select_entries(&archive, &kinds);
+        if let Some(tables) = extension_tables {
+            tables.restore_rows(target_url, &mut entries).await?;
+        }
         archive
             .restore_data(target_url, &entries, stream, progress)
             .await?;

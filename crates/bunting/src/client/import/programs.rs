@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::LazyLock;
 
-use anyhow::{Context, ensure};
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
+use anyhow::{Context, bail, ensure};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, Command};
 
 use crate::client::psql::{build_client_command, find_psql};
 use crate::output::escape_controls;
@@ -23,8 +23,7 @@ pub fn find_dump_directory(versions: RangeInclusive<u32>) -> anyhow::Result<Path
         let version = pg_installation::read_major_version(&directory.join("pg_dump")).ok()?;
         versions.contains(&version).then_some((version, directory))
     });
-    // A later major version may predate the source's minor version: pg_dump 18.6 copies the reserved
-    // column option `pg_attver` of 15.20, which PostgreSQL 18 rejects.
+    // A later major version may predate the source's minor version.
     let oldest = candidates.min_by_key(|(version, _)| *version);
     let (first, last) = versions.into_inner();
     oldest.map(|(_, directory)| directory).with_context(|| {
@@ -45,7 +44,7 @@ pub fn build_command(program: &Path, url: &str) -> Command {
     command
 }
 
-pub fn spawn_command(command: &mut Command) -> anyhow::Result<tokio::process::Child> {
+pub fn spawn_command(command: &mut Command) -> anyhow::Result<Child> {
     command
         .spawn()
         .with_context(|| format!("cannot run {}", command.as_std().get_program().display()))
@@ -71,11 +70,8 @@ pub fn format_failure(output: &std::process::Output) -> String {
     }
 }
 
-pub async fn run_psql(
-    url: &str,
-    script: &str,
-    variables: &[(&str, &str)],
-) -> anyhow::Result<Vec<u8>> {
+/// psql exits when its standard input is closed, or at the first error.
+async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Child> {
     static PSQL: LazyLock<PathBuf> = LazyLock::new(|| find_psql(None));
     let mut command = build_command(&PSQL, url);
     command
@@ -83,21 +79,64 @@ pub async fn run_psql(
         .env("PGCLIENTENCODING", "UTF8")
         .env_remove("PGTZ")
         .env_remove("PGDATESTYLE");
-    let mut child = spawn_command(
-        command.args(
-            variables
-                .iter()
-                .map(|(name, value)| format!("--set={name}={value}")),
-        ),
-    )?;
+    let mut child = spawn_command(&mut command)?;
+    // A value can exceed the kernel's limit of 128 KiB for an argument.
+    let mut input = String::new();
+    for (name, value) in variables {
+        let value = value
+            .replace('\\', r"\\")
+            .replace('\'', "''")
+            .replace('\n', r"\n");
+        input += &format!("\\set {name} '{value}'\n");
+    }
+    input += script;
+    let stdin = child.stdin.as_mut().expect("stdin is piped");
     // If psql cannot connect, it has exited, and its own message says why.
-    let _ = child
-        .stdin
-        .take()
-        .expect("stdin is piped")
-        .write_all(script.as_bytes())
-        .await;
+    let _ = stdin.write_all(input.as_bytes()).await;
+    Ok(child)
+}
+
+pub async fn run_psql(
+    url: &str,
+    script: &str,
+    variables: &[(&str, &str)],
+) -> anyhow::Result<Vec<u8>> {
+    let child = start_psql(url, script, variables).await?;
     check_output(child.wait_with_output().await?)
+}
+
+/// Returns the lines that `script` prints, with control characters escaped.
+pub async fn query_lines(
+    url: &str,
+    script: &str,
+    variables: &[(&str, &str)],
+) -> anyhow::Result<Vec<String>> {
+    let output = run_psql(url, script, variables).await?;
+    Ok(String::from_utf8_lossy(&output)
+        .lines()
+        .map(escape_controls)
+        .collect())
+}
+
+/// A connection that stays open until this value is dropped.
+pub struct Session {
+    _process: Child,
+    /// The first line that the script has printed.
+    pub output: String,
+}
+
+impl Session {
+    pub async fn open(url: &str, script: &str) -> anyhow::Result<Self> {
+        let mut process = start_psql(url, &format!("{script};\n"), &[]).await?;
+        let stdout = process.stdout.as_mut().expect("stdout is piped");
+        let Some(output) = BufReader::new(stdout).lines().next_line().await? else {
+            bail!(format_failure(&process.wait_with_output().await?));
+        };
+        Ok(Self {
+            _process: process,
+            output,
+        })
+    }
 }
 
 /// Returns the server's message for a rejected statement. A lost connection has none.

@@ -1,6 +1,6 @@
 //! Reports the progress of an import on stderr.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
@@ -34,7 +34,8 @@ impl Progress {
 
     fn print_line(&self, line: &str) {
         if self.last_line_at.is_some() {
-            eprintln!("{line}");
+            // A panic on a closed pipe would skip the cleanup.
+            let _ = writeln!(std::io::stderr(), "{line}");
         }
     }
 

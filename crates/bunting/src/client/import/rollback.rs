@@ -23,18 +23,38 @@ pub async fn check_same_branch(service: &Service, branch: &api::Branch) -> anyho
 pub async fn delete_new_tenant(
     service: &Service,
     branch: &api::Branch,
-    target: &TargetDatabase,
+    target: &mut TargetDatabase,
+    copied_roles: &[String],
 ) -> String {
     let name = &branch.tenant;
-    let is_used =
-        tokio::time::timeout(INSPECTION_TIMEOUT, has_other_data(service, name, target)).await;
-    if matches!(is_used, Ok(Ok(true))) {
+    let mut is_renamed = false;
+    let is_used = async {
+        if run_with_timeout(has_other_data(service, branch, target, copied_roles)).await? {
+            return Ok(true);
+        }
+        // A client can commit after that check, but not after the rename.
+        run_with_timeout(target.exchange_names()).await?;
+        is_renamed = true;
+        run_with_timeout(has_other_data(service, branch, target, copied_roles)).await
+    }
+    .await;
+    // Without proof that the tenant is unused, its deletion is recoverable.
+    let purge = matches!(is_used, Ok(false));
+    let mut restore_name = async || {
+        if is_renamed && let Err(cause) = run_with_timeout(target.exchange_names()).await {
+            return format!("; its database app is named replaced_* ({cause})");
+        }
+        String::new()
+    };
+    let mut remark = String::new();
+    if !purge {
+        remark = restore_name().await;
+    }
+    if matches!(is_used, Ok(true)) {
         return format!(
-            "tenant {name} remains, with any database import_*, because another client has used it"
+            "tenant {name} remains, with any database import_*, because another client has used it{remark}"
         );
     }
-    // Without proof that the tenant is unused, its deletion is recoverable.
-    let purge = matches!(is_used, Ok(Ok(false)));
     let tenant_id = Some(branch.tenant_id.clone());
     match service
         .delete_tenant(name, tenant_id, api::DeleteTenant { purge })
@@ -42,17 +62,33 @@ pub async fn delete_new_tenant(
     {
         Ok(_) if purge => format!("tenant {name} was deleted again"),
         Ok(_) => format!(
-            "tenant {name} was deleted again; `bunting tenant delete {name} --purge` frees its name"
+            "tenant {name} was deleted again; `bunting tenant delete {name} --purge` frees its name{remark}"
         ),
-        Err(cause) => format!("its tenant {name} was not deleted ({cause})"),
+        Err(cause) => {
+            if purge {
+                remark = restore_name().await;
+            }
+            format!("its tenant {name} was not deleted ({cause}){remark}")
+        }
     }
+}
+
+async fn run_with_timeout<T>(step: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::time::timeout(INSPECTION_TIMEOUT, step).await?
 }
 
 async fn has_other_data(
     service: &Service,
-    name: &str,
+    branch: &api::Branch,
     target: &TargetDatabase,
+    copied_roles: &[String],
 ) -> anyhow::Result<bool> {
-    let tenant: api::Tenant = service.get_resource(&["tenants", name]).await?;
-    Ok(target.has_other_data().await? || tenant.branch_count > 1)
+    if target.has_other_data(copied_roles).await? {
+        return Ok(true);
+    }
+    let tenant: api::Tenant = service.get_resource(&["tenants", &branch.tenant]).await?;
+    if tenant.branch_count > 1 {
+        return Ok(true);
+    }
+    check_same_branch(service, branch).await.map(|()| false)
 }

@@ -1,13 +1,16 @@
 //! Reads the properties of the source database, and refuses one that cannot be copied exactly.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use anyhow::ensure;
 use serde::Deserialize;
+use tokio::process::Command;
 
 use super::encoding::SourceEncoding;
 use super::locale::SourceLocale;
-use super::programs::run_psql;
+use super::programs::{Session, build_command, run_psql};
+use super::roles::list_system_privileges;
 use crate::output::escape_controls;
 
 /// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
@@ -24,10 +27,12 @@ pub struct Source {
     pub settings: BTreeMap<String, String>,
     omitted_settings: Vec<String>,
     pub estimated_row_count: u64,
-    /// Each role to create, with those among them that it is a member of.
-    pub roles: BTreeMap<String, Vec<String>>,
-    /// From version 16 on, each membership's member, role, `INHERIT` option and `SET` option.
-    pub membership_options: Vec<(String, String, bool, bool)>,
+    /// The roles to create.
+    pub roles: Vec<String>,
+    /// The records that `roles.sql` reads.
+    pub memberships: Vec<serde_json::Value>,
+    /// For each role that a restrictive policy names, those of `roles` that inherit from it.
+    pub restricted_members: BTreeMap<String, Vec<String>>,
     /// A role, or `None` for `PUBLIC`, with one of its privileges on the database.
     pub database_privileges: Vec<(Option<String>, String)>,
     pub noinherit_roles: Vec<String>,
@@ -42,15 +47,24 @@ pub struct Source {
     pub materialized_views: BTreeMap<u32, String>,
     /// The relations and functions that may reach more rows under the owner role (`access.sql`).
     pub unproven_object_ids: BTreeSet<u32>,
+    /// The names of the relations among them.
+    pub unproven_relations: Vec<String>,
+    /// The extension's name for each quoted, qualified name of a configuration table.
+    pub extension_tables: BTreeMap<String, String>,
     /// The extension's OID for each "SCHEMA NAME OWNER" of a configuration table or sequence.
     pub extension_relations: BTreeMap<String, u32>,
     forced_policy_tables: Vec<String>,
     /// The tables whose policies apply to the source URL's role.
     unreadable_tables: Vec<String>,
+    /// The unlogged tables and sequences, if the source is a standby.
+    unreplicated_relations: Vec<String>,
     subscriptions: Vec<String>,
     tablespaces: Vec<String>,
     #[serde(skip)]
     pub encoding: SourceEncoding,
+    /// The lines of `system_privileges.sql` for the privileges that `PUBLIC` lacks.
+    #[serde(skip)]
+    pub denied_system_privileges: Vec<String>,
 }
 
 impl Source {
@@ -83,15 +97,46 @@ impl Source {
         ];
         lists
             .iter()
-            .filter(|(_, names)| !names.is_empty())
-            .map(|(message, names)| format!("{message}: {}", escape_controls(&names.join(", "))))
+            .filter_map(|(message, names)| super::format_note(message, names))
             .collect()
+    }
+
+    pub fn build_dump_command(
+        &self,
+        program_directory: &Path,
+        url: &str,
+        snapshot_session: Option<&Session>,
+    ) -> Command {
+        let mut command = build_command(&program_directory.join("pg_dump"), url);
+        command
+            .args(["--format=custom", "--compress=0", "--no-subscriptions"])
+            .arg(format!("--encoding={}", self.encoding.get_dump_encoding()))
+            .args(snapshot_session.map(|session| format!("--snapshot={}", session.output)));
+        command
     }
 }
 
 pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyhow::Result<Source> {
     let encoding = SourceEncoding::read_from(url, declared_encoding).await?;
-    let variables = [("encoding", encoding.text_encoding.as_str())];
+    let source = read_catalogs(url, encoding, "[]").await?;
+    source.encoding.check_columns(url).await?;
+    source
+        .encoding
+        .check_name_lengths(url, &source.roles)
+        .await?;
+    Ok(source)
+}
+
+/// `inherited_roles` is a JSON array of the roles that the tenant has granted to its owner role.
+pub async fn read_catalogs(
+    url: &str,
+    encoding: SourceEncoding,
+    inherited_roles: &str,
+) -> anyhow::Result<Source> {
+    let variables = [
+        ("encoding", encoding.text_encoding.as_str()),
+        ("inherited_roles", inherited_roles),
+    ];
     let script = include_str!("source.sql").replace("{access.sql}", include_str!("access.sql"));
     let output = run_psql(url, &script, &variables).await;
     let mut source: Source =
@@ -103,7 +148,12 @@ pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyho
          or the tables' owner after ALTER TABLE ... NO FORCE ROW LEVEL SECURITY",
         escape_controls(&source.unreadable_tables.join(", "))
     );
-    encoding.check_columns(url).await?;
+    ensure!(
+        source.unreplicated_relations.is_empty(),
+        "it is a standby, which lacks the contents of the unlogged relations {}; name the primary in --from",
+        escape_controls(&source.unreplicated_relations.join(", "))
+    );
+    source.denied_system_privileges = list_system_privileges(url, false).await?;
     source.encoding = encoding;
     Ok(source)
 }

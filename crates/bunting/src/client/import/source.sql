@@ -1,19 +1,31 @@
--- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text.
+-- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text,
+-- and `inherited_roles` is for access.sql.
 -- The caller replaces the file name in braces with that file's text.
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
-       current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later,
-       current_setting('server_version_num')::int >= 160000 AS has_membership_options \gset
+       current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later \gset
 
 WITH RECURSIVE source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
--- The settings that change the results of queries.
+-- The settings that change the results of queries. A tenant's defaults differ from PostgreSQL's.
 copied_settings AS (
-  SELECT name, setting FROM pg_settings WHERE source <> 'default' AND name IN (
+  SELECT name, setting FROM pg_settings WHERE name IN (
     'search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output',
     'standard_conforming_strings', 'default_text_search_config', 'default_transaction_isolation')),
 -- The roles that privileges and policies name, including an owner that lacks one of its default privileges.
 named_roles AS (
   SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
-  WHERE deptype IN ('a', 'r') AND dbid = (SELECT id FROM source)
+  WHERE deptype IN ('a', 'r') AND (SELECT id FROM source) = CASE classid WHEN 'pg_database'::regclass THEN objid ELSE dbid END
+  UNION
+  -- pg_shdepend has no such row for the bootstrap superuser, or for an object's owner.
+  SELECT rolname FROM (
+    SELECT relowner, relacl FROM pg_class UNION ALL SELECT 0, attacl FROM pg_attribute WHERE NOT attisdropped
+    UNION ALL SELECT proowner, proacl FROM pg_proc UNION ALL SELECT nspowner, nspacl FROM pg_namespace
+    UNION ALL SELECT typowner, typacl FROM pg_type UNION ALL SELECT lomowner, lomacl FROM pg_largeobject_metadata
+    UNION ALL SELECT datdba, datacl FROM source
+  ) lists (role_id, acl), aclexplode(acl) JOIN pg_roles r ON r.oid = grantee
+  WHERE acl IS NOT NULL AND (grantee <> role_id OR is_grantable) AND rolname !~ '^pg_'
+\if :has_row_security
+  UNION SELECT rolname FROM pg_policy JOIN pg_roles r ON r.oid = ANY (polroles)
+\endif
   UNION
   SELECT pg_get_userbyid(role_id) FROM (
     SELECT oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
@@ -26,12 +38,13 @@ named_roles AS (
 copied_roles AS (
   SELECT oid AS id, rolname FROM pg_roles JOIN named_roles USING (rolname) WHERE rolname <> 'pg_bunting_service'
   UNION
-  SELECT r.oid, r.rolname FROM copied_roles JOIN pg_auth_members ON member = id JOIN pg_roles r ON r.oid = roleid
-  WHERE r.rolname !~ '^pg_'),
+  SELECT r.oid, r.rolname FROM copied_roles JOIN pg_auth_members ON member = id JOIN pg_roles r ON r.oid = roleid),
+created_roles AS (SELECT * FROM copied_roles WHERE rolname !~ '^pg_'),
 relations AS (
   SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name, nspname, c.*
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence <> 't'),
-{access.sql}
+{access.sql},
+unproven_relations AS (SELECT name FROM relations JOIN unproven_objects USING (id))
 SELECT convert_from(convert(convert_to(json_build_object(
 \if :has_row_security
   'forced_policy_tables', ARRAY(SELECT name FROM relations WHERE relrowsecurity AND relforcerowsecurity ORDER BY 1),
@@ -44,13 +57,20 @@ SELECT convert_from(convert(convert_to(json_build_object(
 \endif
 \if :is_version_10_or_later
   'restrictive_policy_ids', ARRAY(SELECT oid::bigint FROM pg_policy WHERE NOT polpermissive),
+  'restricted_members', (
+    SELECT coalesce(json_object_agg(parent.rolname, ARRAY(
+      SELECT rolname FROM created_roles JOIN pg_roles USING (rolname) WHERE NOT rolsuper AND pg_has_role(id, parent.oid, 'USAGE'))), '{}')
+    FROM pg_roles parent WHERE oid IN (SELECT unnest(polroles) FROM pg_policy WHERE NOT polpermissive)),
   'subscriptions', ARRAY(SELECT subname FROM pg_subscription JOIN source ON subdbid = id ORDER BY 1),
 \endif
-\if :has_membership_options
-  'membership_options', ARRAY(
-    SELECT json_build_array(rolname, pg_get_userbyid(roleid), bool_or(inherit_option), bool_or(set_option))
-    FROM copied_roles JOIN pg_auth_members ON member = id GROUP BY rolname, roleid),
-\endif
+  'memberships', ARRAY(
+    SELECT json_build_object('member_name', rolname, 'parent_name', parent_name, 'has_admin', bool_or(admin_option),
+      -- These two are null before version 16.
+      'has_inherit', bool_or((to_json(m) ->> 'inherit_option')::boolean), 'has_set', bool_or((to_json(m) ->> 'set_option')::boolean),
+      -- Such a member would need none of the omitted grants.
+      'is_unproven', parent_name IN ('pg_read_all_data', 'pg_write_all_data') AND rolname <> 'owner' AND EXISTS (TABLE unproven_relations))
+    FROM copied_roles JOIN pg_auth_members m ON member = id, pg_get_userbyid(roleid) parent_name
+    WHERE parent_name <> 'owner' GROUP BY rolname, parent_name),
   'major_version', current_setting('server_version_num')::int / 10000,
   'locale', (
     SELECT json_build_object('collation', datcollate, 'character_type', datctype, 'icu_rules', fields ->> 'daticurules',
@@ -58,6 +78,9 @@ SELECT convert_from(convert(convert_to(json_build_object(
       coalesce(fields ->> 'datlocale', fields ->> 'daticulocale'))
     FROM source, to_json(source) fields),
   'unproven_object_ids', ARRAY(SELECT id::bigint FROM unproven_objects),
+  'unproven_relations', ARRAY(TABLE unproven_relations ORDER BY 1),
+  'unreplicated_relations', ARRAY(
+    SELECT name FROM relations WHERE relpersistence = 'u' AND relkind IN ('r', 'S') AND pg_is_in_recovery() ORDER BY 1),
   'money_sample', (
     SELECT (-1234.5)::money::text
     WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
@@ -73,6 +96,8 @@ SELECT convert_from(convert(convert_to(json_build_object(
     FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),
   'tablespaces', ARRAY(SELECT DISTINCT spcname FROM relations JOIN pg_tablespace t ON t.oid = reltablespace WHERE NOT relisshared ORDER BY 1),
   'materialized_views', (SELECT coalesce(json_object_agg(id, name), '{}') FROM relations WHERE relkind = 'm'),
+  'extension_tables', (
+    SELECT coalesce(json_object_agg(name, extname), '{}') FROM pg_extension JOIN relations ON id = ANY (extconfig) AND relkind = 'r'),
   'extension_relations', (
     SELECT coalesce(json_object_agg(concat_ws(' ', nspname, relname, pg_get_userbyid(relowner)), e.oid::bigint), '{}')
     FROM pg_extension e JOIN relations ON id = ANY (extconfig)),
@@ -87,14 +112,11 @@ SELECT convert_from(convert(convert_to(json_build_object(
   -- Each privilege on the database that a copied role has, or PUBLIC, whose name is null.
   'database_privileges', ARRAY(
     SELECT json_build_array(rolname, privilege)
-    FROM (SELECT rolname FROM copied_roles UNION ALL SELECT NULL) roles, unnest(ARRAY['CONNECT', 'TEMPORARY', 'CREATE']) privilege
+    FROM (SELECT rolname FROM created_roles UNION ALL SELECT NULL) roles, unnest(ARRAY['CONNECT', 'TEMPORARY', 'CREATE']) privilege
     WHERE has_database_privilege(coalesce(rolname, 'public'), current_database(), privilege)
       AND (rolname IS NULL OR NOT has_database_privilege('public', current_database(), privilege))),
   'noinherit_roles', ARRAY(SELECT rolname FROM copied_roles JOIN pg_roles USING (rolname) WHERE NOT rolinherit),
   'owner_members', ARRAY(
     SELECT rolname FROM copied_roles JOIN pg_auth_members ON member = id WHERE pg_get_userbyid(roleid) = 'owner' ORDER BY 1),
-  'roles', (
-    SELECT coalesce(json_object_agg(rolname, ARRAY(
-      SELECT pg_get_userbyid(roleid) FROM pg_auth_members WHERE member = id INTERSECT SELECT rolname FROM copied_roles)), '{}')
-    FROM copied_roles WHERE rolname !~ '^pg_')
+  'roles', ARRAY(SELECT rolname FROM created_roles ORDER BY 1)
 )::text, getdatabaseencoding()), :'encoding', 'UTF8'), 'UTF8')

@@ -7,7 +7,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
 
 use super::locale::TargetLocale;
-use super::programs::run_psql;
+use super::programs::{Session, run_psql};
 use crate::client::psql::override_environment;
 use crate::output::escape_controls;
 
@@ -26,55 +26,106 @@ SELECT type || ' ' || identity FROM (
   UNION ALL SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND objid >= 16384
 ) objects, pg_identify_object(classid, objid, 0) WHERE coalesce(schema, '') !~ '^pg_|^information_schema$' LIMIT 1";
 
-const FIND_OTHER_DATABASE: &str = "SELECT datname FROM pg_database
-WHERE datname NOT IN ('postgres', 'template0', 'template1', :'database', :'staging') LIMIT 1";
+/// An import creates only `roles`, and without `LOGIN`.
+const FIND_DATABASE_OR_ROLE: &str = "SELECT datname FROM pg_database
+WHERE datname NOT IN ('postgres', 'template0', 'template1', :'database', :'staging')
+UNION ALL SELECT rolname FROM pg_roles
+WHERE NOT rolsuper AND rolname !~ '^pg_' AND rolname <> current_user AND (rolcanlogin OR NOT :'roles'::jsonb ? rolname) LIMIT 1";
 
-/// A database with sessions cannot be renamed.
-const SWAP_DATABASES: &str = r#"
+const READ_START_TIME: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())";
+
+/// Follows `READ_START_TIME`.
+const CHECK_START_TIME: &str = r" <> :'start_time' AS is_restarted \gset
+\if :is_restarted
+  \set VERBOSITY terse
+  DO $$BEGIN RAISE 'the compute was restarted or replaced during the import, so the copy may be incomplete'; END$$;
+\endif
+";
+
+/// Begins a transaction that renames `database` to `replaced`. A database with sessions cannot be
+/// renamed, and one message holds the last three statements, which leaves a client no time to reconnect.
+const RENAME_TARGET: &str = r#"
 SELECT EXISTS (SELECT FROM pg_database WHERE datname = :'database') AS exists \gset
 BEGIN;
 \if :exists
-  SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE datname = :'database' AND pg_has_role(usesysid, 'USAGE');
+  SAVEPOINT before_grant;
+  SELECT concat('GRANT pg_signal_backend TO CURRENT_USER',
+    CASE WHEN current_setting('server_version_num')::int >= 160000 THEN ' WITH INHERIT true' END) \gexec
+  SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity JOIN pg_roles ON oid = usesysid
+  WHERE datname = :'database' AND NOT rolsuper \;
+  ROLLBACK TO before_grant \;
   ALTER DATABASE :"database" RENAME TO :"replaced";
 \endif
-ALTER DATABASE :"staging" RENAME TO :"database";
-COMMIT"#;
+"#;
+
+/// A session that was still starting is not terminated, and fails the attempt after 5 s.
+const RENAME_ATTEMPT_COUNT: u32 = 10;
+
+/// The server continues a statement, such as `CREATE DATABASE`, after its client was killed.
+const TERMINATE_IMPORT_SESSIONS: &str =
+    "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+WHERE application_name = :'staging' AND usename = current_user AND pid <> pg_backend_pid();";
+
+const DROP_DATABASE: &str = r#"DROP DATABASE IF EXISTS :"database" WITH (FORCE)"#;
 
 pub struct TargetDatabase {
     branch_url: Url,
     name: String,
     staging_name: String,
     replaced_name: String,
+    /// Prevents the compute's suspension. Its output is the server's start time.
+    session: Option<Session>,
 }
 
 impl TargetDatabase {
     pub fn new(branch: &api::Branch, name: &str) -> anyhow::Result<Self> {
         let id: u32 = rand::random();
+        let staging_name = format!("import_{id:08x}");
+        let parameters = [("application_name", &staging_name)];
         Ok(Self {
-            branch_url: override_environment(&branch.url)?.parse()?,
+            branch_url: Url::parse_with_params(&override_environment(&branch.url)?, parameters)?,
             name: name.to_owned(),
-            staging_name: format!("import_{id:08x}"),
+            staging_name,
             replaced_name: format!("replaced_{id:08x}"),
+            session: None,
         })
     }
 
     /// Returns the staging database's URL. Fails unless the target is missing or empty.
-    pub async fn create_staging_database(&self, locale: &TargetLocale) -> anyhow::Result<String> {
-        self.check_emptiness(&self.name).await?;
+    pub async fn create_staging_database(
+        &mut self,
+        locale: &TargetLocale,
+    ) -> anyhow::Result<String> {
         let url = self.format_url(MAINTENANCE_DATABASE);
+        self.session = Some(Session::open(&url, READ_START_TIME).await?);
+        self.check_emptiness(&self.name).await?;
         locale.create_database(&url, &self.staging_name).await?;
         Ok(self.format_url(&self.staging_name))
     }
 
     pub async fn drop_staging_database(&self) -> anyhow::Result<()> {
-        self.drop_database(&self.staging_name).await
+        let script = [TERMINATE_IMPORT_SESSIONS, DROP_DATABASE].concat();
+        self.run_script(&script, &self.staging_name).await.map(drop)
+    }
+
+    /// Fails unless one server has run since the staging database's creation. Each step has its own
+    /// connection, a crash empties unlogged tables, and a promotion gives the URL to another server.
+    pub async fn check_same_server(&self) -> anyhow::Result<()> {
+        self.run_on_same_server("", &self.name).await
     }
 
     /// Returns a note if the replaced database has to be kept.
     pub async fn publish_copy(&self) -> anyhow::Result<Option<String>> {
         let swap = async {
             self.check_emptiness(&self.name).await?;
-            self.run_script(SWAP_DATABASES, &self.name).await
+            let rename_copy = r#"ALTER DATABASE :"staging" RENAME TO :"database"; COMMIT"#;
+            let script = [
+                READ_START_TIME,
+                CHECK_START_TIME,
+                RENAME_TARGET,
+                rename_copy,
+            ];
+            self.run_rename_script(&script.concat()).await
         };
         swap.await.with_context(|| {
             format!(
@@ -85,7 +136,8 @@ impl TargetDatabase {
         // A session may have committed between the check and the swap.
         let removal = async {
             self.check_emptiness(&self.replaced_name).await?;
-            self.drop_database(&self.replaced_name).await
+            self.run_on_same_server(DROP_DATABASE, &self.replaced_name)
+                .await
         };
         Ok(removal.await.err().map(|error| {
             format!(
@@ -95,10 +147,25 @@ impl TargetDatabase {
         }))
     }
 
-    /// Returns whether a new tenant has any object outside the staging database.
-    pub async fn has_other_data(&self) -> anyhow::Result<bool> {
-        let mut names = self.run_script(FIND_OTHER_DATABASE, &self.name).await?;
-        names.extend(run_psql(&self.format_url(&self.name), FIND_OBJECT, &[]).await?);
+    /// Ends the target's sessions and renames it, so that no client of its URL commits any more.
+    /// A second call reverses the rename.
+    pub async fn exchange_names(&mut self) -> anyhow::Result<()> {
+        self.run_rename_script(&[RENAME_TARGET, "COMMIT"].concat())
+            .await?;
+        std::mem::swap(&mut self.name, &mut self.replaced_name);
+        Ok(())
+    }
+
+    /// Returns whether a new tenant has any object besides the staging database and `copied_roles`.
+    pub async fn has_other_data(&self, copied_roles: &[String]) -> anyhow::Result<bool> {
+        let mut names = run_psql(&self.format_url(&self.name), FIND_OBJECT, &[]).await?;
+        let variables = [
+            ("database", self.name.as_str()),
+            ("staging", &self.staging_name),
+            ("roles", &serde_json::to_string(copied_roles)?),
+        ];
+        let script = [FIND_OBJECT, FIND_DATABASE_OR_ROLE].join(";");
+        names.extend(run_psql(&self.format_url(MAINTENANCE_DATABASE), &script, &variables).await?);
         Ok(!names.trim_ascii().is_empty())
     }
 
@@ -122,9 +189,19 @@ impl TargetDatabase {
         )))
     }
 
-    async fn drop_database(&self, name: &str) -> anyhow::Result<()> {
-        let script = r#"DROP DATABASE IF EXISTS :"database" WITH (FORCE)"#;
-        self.run_script(script, name).await.map(drop)
+    async fn run_rename_script(&self, script: &str) -> anyhow::Result<()> {
+        for _ in 1..RENAME_ATTEMPT_COUNT {
+            match self.run_script(script, &self.name).await {
+                Err(error) if error.to_string().contains("accessed by other users") => {}
+                result => return result.map(drop),
+            }
+        }
+        self.run_script(script, &self.name).await.map(drop)
+    }
+
+    async fn run_on_same_server(&self, script: &str, database: &str) -> anyhow::Result<()> {
+        let script = [READ_START_TIME, CHECK_START_TIME, script].concat();
+        self.run_script(&script, database).await.map(drop)
     }
 
     async fn run_script(&self, script: &str, database: &str) -> anyhow::Result<Vec<u8>> {
@@ -132,6 +209,10 @@ impl TargetDatabase {
             ("database", database),
             ("staging", &self.staging_name),
             ("replaced", &self.replaced_name),
+            (
+                "start_time",
+                self.session.as_ref().map_or("", |session| &session.output),
+            ),
         ];
         run_psql(&self.format_url(MAINTENANCE_DATABASE), script, &variables).await
     }

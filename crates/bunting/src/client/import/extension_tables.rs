@@ -1,0 +1,82 @@
+//! Copies the rows of extensions' configuration tables before all others. A generated column or a
+//! constraint can read them, as `ST_Transform` reads `spatial_ref_sys`, and `pg_dump` sorts by name.
+
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+use super::archive::{Archive, Entry};
+use super::programs::{Session, check_output, query_lines, spawn_command};
+use super::source::Source;
+
+const LIST_EXTENSIONS: &str = "SELECT name FROM pg_available_extensions";
+
+const EXPORT_SNAPSHOT: &str = r"
+SELECT count(set_config(name, '0', false)) FROM pg_settings
+WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout') \gset
+BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+SELECT pg_export_snapshot()";
+
+pub struct ExtensionTables {
+    /// Its output is the ID of the archive's snapshot, which the main dump must use too.
+    pub snapshot_session: Session,
+    archive: Archive,
+}
+
+impl ExtensionTables {
+    /// Returns `None` if no extension that the tenant can have has such a table.
+    pub async fn dump_rows(
+        source_url: &str,
+        source: &Source,
+        target_url: &str,
+        program_directory: &Path,
+    ) -> anyhow::Result<Option<Self>> {
+        let extensions = query_lines(target_url, LIST_EXTENSIONS, &[]).await?;
+        let arguments: Vec<String> = source
+            .extension_tables
+            .iter()
+            .filter(|(_, extension)| extensions.contains(extension))
+            .map(|(table, _)| format!("--table={table}"))
+            .collect();
+        if arguments.is_empty() {
+            return Ok(None);
+        }
+        let snapshot_session = Session::open(source_url, EXPORT_SNAPSHOT).await?;
+        let file = NamedTempFile::new()?;
+        let mut command =
+            source.build_dump_command(program_directory, source_url, Some(&snapshot_session));
+        command.args(arguments).args(["--data-only", "--file"]);
+        check_output(
+            spawn_command(command.arg(file.path()))?
+                .wait_with_output()
+                .await?,
+        )?;
+        let archive = Archive::open_file(program_directory.join("pg_restore"), file, target_url);
+        Ok(Some(Self {
+            snapshot_session,
+            archive: archive.await?,
+        }))
+    }
+
+    /// Restores those of the main archive's `entries` that this archive has too, and removes them.
+    pub async fn restore_rows(
+        self,
+        target_url: &str,
+        entries: &mut Vec<&Entry>,
+    ) -> anyhow::Result<()> {
+        let mut selected = Vec::new();
+        for entry in &self.archive.entries {
+            let is_same =
+                |other: &&Entry| other.object_id == entry.object_id && other.text == entry.text;
+            if let Some(index) = entries.iter().position(is_same)
+                && entry.text.starts_with("TABLE DATA ")
+            {
+                entries.remove(index);
+                selected.push(entry);
+            }
+        }
+        self.archive
+            .restore_definitions(target_url, &selected)
+            .await
+    }
+}

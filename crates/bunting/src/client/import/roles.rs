@@ -1,0 +1,104 @@
+//! Copies roles and memberships, and compares the limits on their access with the source's.
+
+use anyhow::ensure;
+
+use super::programs::{query_lines, run_psql};
+use super::source::Source;
+
+const CREATE_ROLES: &str = include_str!("roles.sql");
+
+const LIST_INHERITED_ROLES: &str = "SELECT json_agg(rolname) FROM pg_roles
+WHERE pg_has_role(oid, 'USAGE') AND rolname NOT IN (current_user, 'pg_database_owner')";
+
+const LIST_ALL_DATA_MEMBERS: &str = "SELECT rolname FROM pg_roles
+WHERE rolname !~ '^pg_' AND NOT pg_has_role(oid, current_user, 'MEMBER')
+  AND (pg_has_role(oid, 'pg_read_all_data', 'MEMBER') OR pg_has_role(oid, 'pg_write_all_data', 'MEMBER')) ORDER BY 1";
+
+/// Prints each changed policy with the roles that it adds.
+const EXTEND_POLICIES: &str = r"
+SET search_path = pg_catalog;
+SELECT coalesce(json_agg(changes), '[]') AS changes FROM (
+  SELECT format('%I ON %s', polname, polrelid::regclass) AS policy, array_to_string(polroles::regrole[], ', ') AS roles,
+    string_agg(DISTINCT quote_ident(member), ', ') AS added_roles
+  FROM pg_policy, unnest(polroles) role_id, jsonb_array_elements_text(:'members'::jsonb -> pg_get_userbyid(role_id)::text) member
+  WHERE NOT polpermissive AND NOT EXISTS (SELECT FROM unnest(polroles) id WHERE pg_has_role(member, id, 'USAGE'))
+  GROUP BY 1, 2) changes \gset
+SELECT format('ALTER POLICY %s TO %s, %s', item ->> 'policy', item ->> 'roles', item ->> 'added_roles')
+FROM json_array_elements(:'changes') item \gexec
+SELECT format('%s (%s)', item ->> 'policy', item ->> 'added_roles') FROM json_array_elements(:'changes') item ORDER BY 1";
+
+/// Returns the roles that the tenant has granted to its owner role as a JSON array, if it has any.
+pub async fn read_inherited_roles(target_url: &str) -> anyhow::Result<Option<String>> {
+    let roles = String::from_utf8(run_psql(target_url, LIST_INHERITED_ROLES, &[]).await?)?;
+    Ok((!roles.trim().is_empty()).then_some(roles))
+}
+
+/// Returns notes on the created roles, and on the memberships that the tenant lacks afterwards.
+pub async fn copy_roles(source: &Source, target_url: &str) -> anyhow::Result<Vec<String>> {
+    if !source.unproven_relations.is_empty() {
+        let members = query_lines(target_url, LIST_ALL_DATA_MEMBERS, &[]).await?;
+        ensure!(
+            members.is_empty(),
+            "{:?} may reach more rows than in the source, and these roles of the tenant need no grant to use them: {}; \
+             revoke their pg_read_all_data and pg_write_all_data until you have set the objects' owners",
+            source.unproven_relations,
+            members.join(", ")
+        );
+    }
+    if source.roles.is_empty() {
+        return Ok(Vec::new());
+    }
+    let roles = serde_json::to_string(&source.roles)?;
+    let noinherit_roles = serde_json::to_string(&source.noinherit_roles)?;
+    let memberships = serde_json::to_string(&source.memberships)?;
+    let variables = [
+        ("roles", roles.as_str()),
+        ("noinherit_roles", &noinherit_roles),
+        ("memberships", &memberships),
+    ];
+    let missing = query_lines(target_url, CREATE_ROLES, &variables).await?;
+    let notes = [
+        super::format_note(
+            "these roles, where missing, were created without LOGIN or a password",
+            &source.roles,
+        ),
+        super::format_note(
+            "these memberships were not copied, because owner may not grant them or they may reach more rows than in the source",
+            &missing,
+        ),
+    ];
+    Ok(notes.into_iter().flatten().collect())
+}
+
+/// Adds each role to the restrictive policies that apply to it only in the source, where it owns the
+/// database or has a membership that was not copied. Returns a note on the changes.
+pub async fn extend_restrictive_policies(
+    source: &Source,
+    target_url: &str,
+) -> anyhow::Result<Option<String>> {
+    let members = serde_json::to_string(&source.restricted_members)?;
+    let policies = query_lines(target_url, EXTEND_POLICIES, &[("members", &members)]).await?;
+    Ok(super::format_note(
+        "these restrictive policies now name the roles that they limit through a membership in the source",
+        &policies,
+    ))
+}
+
+pub async fn list_system_privileges(url: &str, is_granted: bool) -> anyhow::Result<Vec<String>> {
+    let script = include_str!("system_privileges.sql");
+    query_lines(url, script, &[("is_granted", &is_granted.to_string())]).await
+}
+
+/// Fails if `PUBLIC` reaches rows of a catalog or an extension that it does not reach in the source.
+/// Those objects belong to the superuser, so the owner role cannot revoke a privilege on them.
+pub async fn check_system_privileges(source: &Source, target_url: &str) -> anyhow::Result<()> {
+    let mut gained = list_system_privileges(target_url, true).await?;
+    gained.retain(|privilege| source.denied_system_privileges.contains(privilege));
+    ensure!(
+        gained.is_empty(),
+        "no rows were copied, because PUBLIC lacks these privileges in the source, and a tenant cannot revoke them: {}. \
+         Grant them to PUBLIC in the source",
+        gained.join("; ")
+    );
+    Ok(())
+}

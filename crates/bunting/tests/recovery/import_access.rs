@@ -1,0 +1,131 @@
+//! Each role reaches the same rows after an import, or fewer with a note.
+
+use test_cluster::{TestCluster, connect_client, query_rows, query_text};
+
+use crate::import::{expect_equal_results, expect_refusal, run_import, start_source};
+
+#[tokio::test]
+async fn keeps_memberships_grants_and_restrictive_policies_of_special_roles() {
+    let (source, url) = start_source(
+        "CREATE ROLE analyst IN ROLE pg_read_all_data; CREATE ROLE loader IN ROLE pg_read_server_files;
+         CREATE ROLE owner; CREATE ROLE customer IN ROLE owner; CREATE ROLE manager; CREATE ROLE deputy;
+         ALTER DATABASE source OWNER TO manager; GRANT deputy TO manager WITH ADMIN OPTION;
+         CREATE ROLE \"it's a\\n\n`creator`\"; GRANT CREATE ON DATABASE source TO \"it's a\\n\n`creator`\";
+         CREATE ROLE application; CREATE TABLE orders AS SELECT generate_series(1, 10) id;
+         ALTER TABLE orders OWNER TO application, ENABLE ROW LEVEL SECURITY;
+         GRANT SELECT ON orders TO analyst, loader, customer, manager WITH GRANT OPTION;
+         GRANT INSERT ON orders TO postgres; GRANT UPDATE (id) ON orders TO application, loader;
+         CREATE POLICY visible ON orders USING (true); CREATE POLICY maintenance ON orders TO postgres USING (true);
+         CREATE POLICY analysts ON orders AS RESTRICTIVE TO pg_read_all_data USING (id <= 1);
+         CREATE POLICY loaders ON orders AS RESTRICTIVE TO pg_read_server_files USING (id <= 2);
+         CREATE POLICY customers ON orders AS RESTRICTIVE TO owner USING (id <= 3);
+         CREATE POLICY managers ON orders AS RESTRICTIVE TO pg_database_owner USING (id <= 4);
+         CREATE TABLE products AS TABLE orders;
+         CREATE EXTENSION pgcrypto; REVOKE ALL ON FUNCTION crypt FROM PUBLIC;
+         SET ROLE manager; GRANT SELECT ON orders TO deputy",
+    );
+    let cluster = TestCluster::start().await;
+    let expected_notes = [
+        "than in the source: loader in pg_read_server_files\n",
+        "customers ON public.orders (customer), loaders ON public.orders (loader), managers ON public.orders (manager)\n",
+        "no privileges could be revoked for \"crypt\"",
+    ];
+    let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
+    let queries = [
+        "SELECT has_table_privilege('analyst', 'products', 'SELECT')",
+        "SELECT has_column_privilege('loader', 'orders', 'id', 'UPDATE')",
+        "SELECT has_table_privilege('postgres', 'orders', 'INSERT')",
+        "SELECT admin_option FROM pg_auth_members WHERE member = 'manager'::regrole",
+        "SELECT (rolname, has_database_privilege(oid, current_database(), 'CREATE')) FROM pg_roles WHERE rolname ~ 'creator'",
+    ];
+    expect_equal_results(&source, &client, &queries).await;
+    for role in ["analyst", "loader", "customer", "manager", "deputy"] {
+        query_rows(&client, &format!("RESET ROLE; GRANT {role} TO owner")).await;
+        let query = format!("SET ROLE {role}; SELECT count(*) FROM orders");
+        expect_equal_results(&source, &client, &[&query]).await;
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_revocation_that_a_tenant_cannot_repeat() {
+    let (source, url) = start_source("CREATE EXTENSION pg_stat_statements");
+    let cluster = TestCluster::start().await;
+    for (privilege, expected) in [
+        ("SELECT ON pg_proc", "SELECT ON table pg_catalog.pg_proc"),
+        (
+            "SELECT ON pg_stat_statements",
+            "SELECT ON view public.pg_stat_statements",
+        ),
+        (
+            "EXECUTE ON FUNCTION pg_lock_status",
+            "EXECUTE ON function pg_catalog.pg_lock_status()",
+        ),
+        (
+            "USAGE ON SCHEMA information_schema",
+            "USAGE ON schema information_schema",
+        ),
+    ] {
+        source.run_sql(&format!("\\c source\nREVOKE {privilege} FROM PUBLIC"));
+        let expected = format!("cannot revoke them: {expected}. ");
+        expect_refusal(
+            &cluster,
+            &["--from", &url, "--skip-unsupported"],
+            &[&expected],
+        )
+        .await;
+        source.run_sql(&format!("\\c source\nGRANT {privilege} TO PUBLIC"));
+    }
+}
+
+#[tokio::test]
+async fn omits_grants_that_would_lend_the_memberships_or_large_objects_of_owner() {
+    let (source, url) = start_source(
+        "CREATE ROLE staff; CREATE ROLE auditors; CREATE ROLE owner IN ROLE staff; CREATE ROLE application;
+         CREATE ROLE web; CREATE ROLE analyst IN ROLE pg_read_all_data; SELECT lo_from_bytea(70000, 'private');
+         GRANT SELECT ON LARGE OBJECT 70000 TO reader; GRANT CREATE ON SCHEMA public TO application, owner, analyst;
+         SET ROLE application;
+         CREATE FUNCTION read_file() RETURNS bytea SECURITY DEFINER LANGUAGE sql AS 'SELECT lo_get(70000)';
+         SELECT format('CREATE TABLE %1$s AS SELECT 1 id; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+           CREATE POLICY visible ON %1$s TO %1$s USING (true); CREATE VIEW %1$s_view AS TABLE %1$s;
+           GRANT SELECT ON %1$s_view TO web', name) FROM unnest('{staff,auditors,web}'::text[]) name \\gexec",
+    );
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let sql = "CREATE ROLE auditors; GRANT auditors TO owner;
+        CREATE ROLE backup LOGIN PASSWORD 'example' IN ROLE pg_read_all_data";
+    query_rows(&client, sql).await;
+    let arguments = ["--from", &url, "--database=app"];
+    expect_refusal(
+        &cluster,
+        &arguments,
+        &["need no grant to use them: backup;"],
+    )
+    .await;
+    query_rows(&client, "REVOKE pg_read_all_data FROM backup").await;
+
+    // The import must also end the session of a role other than the owner.
+    let _idle_client = connect_client(&main.format_role_url("backup", "example")).await;
+    let client = run_import(&cluster, &arguments, &["analyst in pg_read_all_data"]).await;
+    for (check, expected) in [
+        ("has_table_privilege('web', 'staff_view', 'SELECT')", "f"),
+        ("has_table_privilege('web', 'auditors_view', 'SELECT')", "f"),
+        (
+            "has_table_privilege('analyst', 'staff_view', 'SELECT')",
+            "f",
+        ),
+        (
+            "has_function_privilege('web', 'read_file()', 'EXECUTE')",
+            "f",
+        ),
+        ("has_table_privilege('web', 'web_view', 'SELECT')", "t"),
+    ] {
+        assert_eq!(
+            query_text(&client, &format!("SELECT {check}")).await,
+            expected,
+            "{check}"
+        );
+    }
+    let query = "SELECT pg_has_role('owner', 'pg_signal_backend', 'USAGE')";
+    expect_equal_results(&source, &client, &[query]).await;
+}

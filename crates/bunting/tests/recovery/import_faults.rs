@@ -1,0 +1,106 @@
+//! An import succeeds only with a complete copy, and cleans up after a signal.
+
+use rustix::process::{Pid, Signal, kill_process};
+use test_cluster::{
+    Branch, Client, TestCluster, connect_client, query_i64, query_rows, query_text, wait_until,
+};
+use tokio::process::{Child, Command};
+
+use crate::import::start_source;
+
+/// The index's creation follows the rows, and waits for an advisory lock.
+const SOURCE: &str = "CREATE UNLOGGED TABLE visits AS SELECT generate_series(1, 10) id;
+    CREATE FUNCTION wait_for_lock(id int) RETURNS int IMMUTABLE LANGUAGE sql
+      AS 'SELECT id FROM pg_advisory_xact_lock(1)';
+    CREATE INDEX ON visits (wait_for_lock(id))";
+
+const COUNT_TABLES: &str = "SELECT count(*) FROM pg_tables WHERE tablename = 'visits'";
+
+pub async fn wait_for_blocked_session(client: &Client) {
+    let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    wait_until("a session waits", async || query_i64(client, sql).await > 0).await;
+}
+
+/// Returns once `pg_dump` waits for the open transaction of `source`.
+async fn start_blocked_import(command: &mut Command, source: &Client, url: &str) -> Child {
+    query_rows(source, "BEGIN; LOCK visits").await;
+    let import = command.args(["--from", url]).spawn().unwrap();
+    wait_for_blocked_session(source).await;
+    import
+}
+
+fn send_signal(import: &Child, signal: Signal) {
+    kill_process(Pid::from_raw(import.id().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+#[tokio::test]
+async fn import_fails_if_its_server_changes_between_two_steps() {
+    let cluster = TestCluster::start().await;
+    let (_server, url) = start_source(&format!("{SOURCE}; ALTER TABLE visits OWNER TO reader"));
+    let source = connect_client(&url).await;
+    for (name, is_promoted) in [("crashed", false), ("promoted", true)] {
+        let main = cluster.create_tenant(name).await;
+        let mut command = cluster.build_command();
+        command.args(["tenant", "import", name, "--database=app"]);
+        let mut import = start_blocked_import(&mut command, &source, &url).await;
+        let mut fault = format!("compute restart {name} main --kill");
+        if is_promoted {
+            cluster.create_branch(&main, "copy").await;
+            let promotion = cluster
+                .run_command(&["branch", "promote", name, "copy"])
+                .await;
+            let previous = Branch::from(promotion["previous"].clone());
+            fault = format!("branch promote {name} {}", previous.name);
+        }
+        let sql = "SELECT '/' || datname FROM pg_database WHERE datname ^@ 'import_'";
+        let path = query_text(&main.wait_for_connection().await, sql).await;
+        let staging = connect_client(&main.url.replace("/app", &path)).await;
+        query_rows(&staging, "SELECT pg_advisory_lock(1)").await;
+        query_rows(&source, "COMMIT").await;
+        wait_for_blocked_session(&staging).await;
+        let pid = query_text(&staging, "SELECT pid FROM pg_locks WHERE NOT granted").await;
+
+        send_signal(&import, Signal::STOP);
+        query_rows(&staging, "SELECT pg_advisory_unlock(1)").await;
+        let sql = format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {pid}");
+        wait_until("pg_restore has ended", async || {
+            query_i64(&staging, &sql).await == 0
+        })
+        .await;
+        cluster.run_command(&Vec::from_iter(fault.split(' '))).await;
+        let client = main.wait_for_connection().await;
+        send_signal(&import, Signal::CONT);
+
+        assert_eq!(import.wait().await.unwrap().code(), Some(1), "{name}");
+        assert_eq!(query_i64(&client, COUNT_TABLES).await, 0);
+        let sql = "SELECT count(*) FROM pg_database WHERE datname ^@ 'import_'";
+        assert_eq!(query_i64(&client, sql).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn hangup_deletes_the_new_tenant_unless_it_is_ignored() {
+    let cluster = TestCluster::start().await;
+    let (_server, url) = start_source("CREATE TABLE visits (); ALTER TABLE visits OWNER TO reader");
+    let source = connect_client(&url).await;
+    // The second import needs the first one's name.
+    for (disposition, exit_code) in [("--default-signal=HUP", 1), ("--ignore-signal=HUP", 0)] {
+        let template = cluster.build_command().into_std();
+        let mut command = Command::new("env");
+        for (name, value) in template.get_envs() {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        command
+            .kill_on_drop(true)
+            .arg(disposition)
+            .arg(template.get_program());
+        command.args(["tenant", "import", "shop"]);
+        let mut import = start_blocked_import(&mut command, &source, &url).await;
+        send_signal(&import, Signal::HUP);
+        query_rows(&source, "COMMIT").await;
+        assert_eq!(import.wait().await.unwrap().code(), Some(exit_code));
+    }
+}
