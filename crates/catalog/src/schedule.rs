@@ -36,16 +36,24 @@ impl Catalog {
             .await?)
     }
 
-    /// Returns the earliest jobs that are due at `now`.
+    /// Returns the jobs that are due at `now`, earliest first.
     pub async fn list_due_jobs(&self, now: Timestamp) -> Result<Vec<MaintenanceJob>, Error> {
-        let objects = self
-            .objects
-            .list_page(PREFIX, None, LISTED_JOBS_MAX)
-            .await?;
-        let jobs = objects
-            .iter()
-            .filter_map(|object| MaintenanceJob::parse_key(&object.key));
-        Ok(jobs.take_while(|job| job.due_at <= now).collect())
+        let mut due_jobs = Vec::<MaintenanceJob>::new();
+        loop {
+            let (last_key, known_count) =
+                (due_jobs.last().map(MaintenanceJob::get_key), due_jobs.len());
+            let objects = self
+                .objects
+                .list_page(PREFIX, last_key.as_deref(), LISTED_JOBS_MAX)
+                .await?;
+            let jobs = objects
+                .iter()
+                .filter_map(|object| MaintenanceJob::parse_key(&object.key));
+            due_jobs.extend(jobs.take_while(|job| job.due_at <= now));
+            if due_jobs.len() - known_count < LISTED_JOBS_MAX {
+                return Ok(due_jobs);
+            }
+        }
     }
 
     pub async fn remove_job(&self, job: &MaintenanceJob) -> Result<(), Error> {

@@ -30,6 +30,7 @@ use std::{
     sync::Arc,
     time::Instant,
 };
+use tokio_util::task::TaskTracker;
 use types::{BranchKey, ComputeSpec, MajorVersion, TenantId};
 
 pub struct Host {
@@ -50,6 +51,7 @@ pub struct Host {
     pub computes_directory: PathBuf,
     pub load: LoadReporter,
     pub buffer_budget: BufferBudget,
+    pub metering_tasks: TaskTracker,
     registry: Mutex<ComputeRegistry>,
 }
 
@@ -106,6 +108,7 @@ impl Host {
             computes_directory,
             buffer_budget: BufferBudget::new(load.capacity.memory_bytes),
             load,
+            metering_tasks: TaskTracker::new(),
             registry: Mutex::default(),
             options,
             node,

@@ -34,6 +34,9 @@ pub use options::{ComputeOptions, Options};
 use host::Host;
 use node::{Node, Role};
 
+/// An outage of the object store must not keep the host from exiting.
+const USAGE_UPLOAD_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// Serves until SIGTERM or SIGINT, and then suspends every compute.
 pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::ComputeHost, options.node).await?;
@@ -48,5 +51,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     );
     node.serve_requests(router, None).await?;
     tokio::join!(host.suspend_all(), host.succession.wait_for_retirements());
+    host.metering_tasks.close();
+    let _ = tokio::time::timeout(USAGE_UPLOAD_TIMEOUT, host.metering_tasks.wait()).await;
     Ok(())
 }

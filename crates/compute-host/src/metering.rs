@@ -15,6 +15,7 @@ use types::{
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(300);
 /// A sample counts as at most two intervals, so a paused host does not count the pause.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// Meters a run until `ended`. `count_log_bytes` returns the log that it has made durable so far.
@@ -59,7 +60,8 @@ pub async fn meter_run(
     let upload = async move {
         let (prefix, run_id) = (format_usage_prefix(key.tenant), rand::random::<u64>());
         let mut stored_hour = Timestamp::ZERO;
-        while receiver.changed().await.is_ok() {
+        let mut has_failed = false;
+        while std::mem::take(&mut has_failed) || receiver.changed().await.is_ok() {
             let hours = Vec::from_iter(
                 receiver
                     .borrow_and_update()
@@ -76,7 +78,9 @@ pub async fn meter_run(
                     .put_object(&name, USAGE_FORMAT.encode(&usage).into())
                     .await
                 {
-                    tracing::info!(name, %error, "cannot store the usage");
+                    tracing::info!(name, %error, "cannot store the usage yet");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    has_failed = true;
                     break;
                 }
                 stored_hour = hour;

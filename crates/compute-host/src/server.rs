@@ -148,7 +148,7 @@ impl Server {
                 .get_durable_lsn()
                 .saturating_sub(checkpoint_end.0)
         };
-        tokio::spawn(crate::metering::meter_run(
+        host.metering_tasks.spawn(crate::metering::meter_run(
             host.node.objects.clone(),
             spec.branch.log.key,
             count_log_bytes,

@@ -7,7 +7,7 @@ use crate::{
     Environment, assignments,
     calls::call_while_up,
     error::{Error, Result},
-    fences, fork, logs,
+    fork, logs,
     records::{is_purging, iter_shards, map_branches},
     window::Retention,
 };
@@ -59,18 +59,13 @@ pub async fn read_cleanup_time(environment: &impl Environment) -> Result<Cleanup
     Ok(CleanupTime { now, horizon_time })
 }
 
-/// Deletes the expired branches, and publishes each branch's new horizon.
+/// Publishes each branch's new horizon.
 pub async fn advance_horizons(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
     CleanupTime { now, horizon_time }: CleanupTime,
 ) -> Result<HorizonAdvance> {
-    let mut tenant = assignments::fail_over(environment, tenant, None).await?;
-    for branch in tenant.clone().iter_branches() {
-        if branch.state == BranchState::Live && branch.expires_at.is_some_and(|time| time <= now) {
-            tenant = expire_branch(environment, &tenant, branch, now).await?;
-        }
-    }
+    let tenant = assignments::fail_over(environment, tenant, None).await?;
     let kept = tenant.iter_branches().filter(|branch| !is_purging(branch));
     let results = map_branches(kept, |branch| {
         find_horizon(environment, &tenant, branch, horizon_time)
@@ -89,25 +84,29 @@ pub async fn advance_horizons(
     })
 }
 
-async fn expire_branch(
+/// Deletes the branches that have expired by `now`. The caller completes their fences.
+pub async fn expire_branches(
     environment: &impl Environment,
-    tenant: &TenantRecord,
-    branch: &BranchRecord,
+    tenant: Arc<TenantRecord>,
     now: Timestamp,
 ) -> Result<Arc<TenantRecord>> {
-    let (id, deleted_at) = (branch.id, environment.get_wall_time());
-    let update = environment.update_tenant(tenant, move |record| {
-        // The user may have moved the expiry since the record was read.
-        match record.get_branch(id)?.expires_at {
-            Some(time) if time <= now => record.delete_branch(id, deleted_at),
-            _ => Ok(()),
-        }
-    });
-    let tenant = update.await?;
-    if tenant.get_live_branch(id).is_err() {
-        fences::revoke_writer(environment, &tenant, id).await?;
+    let list_expired = move |record: &TenantRecord| {
+        let expired = record.iter_branches().filter(|branch| {
+            branch.state == BranchState::Live && branch.expires_at.is_some_and(|time| time <= now)
+        });
+        Vec::from_iter(expired.map(|branch| branch.id))
+    };
+    if list_expired(&tenant).is_empty() {
+        return Ok(tenant);
     }
-    Ok(tenant)
+    let deleted_at = environment.get_wall_time().max(now);
+    let update = environment.update_tenant(&tenant, move |record| {
+        // The user may have moved an expiry since the record was read.
+        list_expired(record)
+            .into_iter()
+            .try_for_each(|id| record.delete_branch(id, deleted_at))
+    });
+    Ok(update.await?)
 }
 
 async fn find_horizon(

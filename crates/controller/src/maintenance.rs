@@ -4,21 +4,34 @@ use crate::{Controller, maintenance_job, purge::record_purge_failure, tenant_del
 use api::ErrorCode;
 use catalog::MaintenanceJob;
 use control_protocol::{
-    Clock, ClusterView, Storage, computes, error::Result, placement::compute_hash,
+    Clock, ClusterView, Storage, computes,
+    error::{Error, Result},
+    placement::compute_hash,
 };
 use futures::StreamExt;
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
     time::Duration,
 };
+use tokio::sync::Semaphore;
 use types::Timestamp;
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const CONCURRENT_JOBS_MAX: usize = 32;
+const CONCURRENT_URGENT_JOBS_MAX: usize = 128;
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
+
+/// Expiries, fences, promotions and deletions are urgent, and wait for no cleanup.
+struct JobQueue {
+    started_jobs: Mutex<HashSet<MaintenanceJob>>,
+    /// The tenants whose cleanup runs or waits for a permit.
+    cleaned_tenants: Mutex<BTreeSet<String>>,
+    urgent_permits: Semaphore,
+    cleanup_permits: Semaphore,
+}
 
 pub async fn run_maintenance(controller: Arc<Controller>) {
     tasks::spawn_critical_loop(
@@ -29,23 +42,31 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
         "the purge loop",
         crate::purge::purge_deleted_tenants(controller.clone()),
     );
-    let running_tenants = Arc::new(Mutex::new(BTreeSet::new()));
+    let queue = Arc::new(JobQueue {
+        started_jobs: Mutex::default(),
+        cleaned_tenants: Mutex::default(),
+        urgent_permits: Semaphore::new(CONCURRENT_URGENT_JOBS_MAX),
+        cleanup_permits: Semaphore::new(CONCURRENT_JOBS_MAX),
+    });
     loop {
         let interval = controller.get_retention().get_cleanup_interval();
         tokio::time::sleep(interval.min(POLL_INTERVAL_MAX)).await;
-        for (name, jobs) in find_due_jobs(&controller).await {
-            let mut running = running_tenants.lock();
-            if running.len() < CONCURRENT_JOBS_MAX && running.insert(name.clone()) {
-                let (controller, running_tenants) = (controller.clone(), running_tenants.clone());
-                tokio::spawn(async move {
-                    // After a panic, too, the tenant must leave `running_tenants`.
-                    let job = complete_jobs(&controller, &name, &jobs);
-                    if let Ok(Err(error)) = tasks::catch_panic("a maintenance job", job).await {
-                        tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
-                    }
-                    running_tenants.lock().remove(&name);
-                });
+        for (name, mut jobs) in find_due_jobs(&controller).await {
+            jobs.retain(|job| queue.started_jobs.lock().insert(job.clone()));
+            if jobs.is_empty() {
+                continue;
             }
+            let (controller, queue) = (controller.clone(), queue.clone());
+            tokio::spawn(async move {
+                // After a panic, too, the jobs must leave `started_jobs`.
+                let job = complete_jobs(&controller, &queue, &name, &jobs);
+                if let Ok(Err(error)) = tasks::catch_panic("a maintenance job", job).await {
+                    tracing::warn!(tenant = name, %error, "cannot reschedule maintenance");
+                }
+                for job in &jobs {
+                    queue.started_jobs.lock().remove(job);
+                }
+            });
         }
     }
 }
@@ -173,13 +194,24 @@ async fn find_due_jobs(controller: &Controller) -> BTreeMap<String, Vec<Maintena
 }
 
 /// The next job is stored before the due ones are removed, so a crash loses none.
-async fn complete_jobs(controller: &Controller, name: &str, jobs: &[MaintenanceJob]) -> Result<()> {
-    let retry_delay = controller
-        .get_retention()
-        .get_cleanup_interval()
-        .min(RETRY_DELAY_MAX);
+async fn complete_jobs(
+    controller: &Controller,
+    queue: &JobQueue,
+    name: &str,
+    jobs: &[MaintenanceJob],
+) -> Result<()> {
+    let permit = queue.urgent_permits.acquire().await;
     let result = match controller.get_current_tenant(name).await {
-        Ok(tenant) => maintenance_job::apply_retention(controller, tenant).await,
+        Ok(tenant) => {
+            // The clock may have stepped back since the jobs fell due.
+            let due_times = jobs.iter().map(|job| job.due_at);
+            let now = due_times.chain(controller.get_trusted_time()).max();
+            let now = now.expect("jobs must not be empty");
+            let result = maintenance_job::complete_urgent_work(controller, tenant, now).await;
+            schedule_next_job(controller, name, result.map(|()| None)).await?;
+            drop(permit);
+            run_cleanup(controller, queue, name).await
+        }
         Err(error) if error.0.code == ErrorCode::NotFound => {
             // The due jobs remain after a failure, so the next poll repeats the deletion.
             let delay = tenant_deletion::expire_deletion(controller, name).await?;
@@ -191,16 +223,52 @@ async fn complete_jobs(controller: &Controller, name: &str, jobs: &[MaintenanceJ
         Err(error) if error.0.code == ErrorCode::Unavailable => return Err(error),
         Err(error) => Err(error),
     };
-    let next_delay = result.unwrap_or_else(|error| {
-        metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
-        tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
-        Some(retry_delay)
-    });
-    if let Some(delay) = next_delay {
-        controller.schedule_maintenance_after(name, delay).await?;
-    }
+    schedule_next_job(controller, name, result).await?;
     for job in jobs {
         controller.catalog.remove_job(job).await?;
     }
     Ok(())
+}
+
+/// Returns the delay until the next job, if one is needed.
+async fn run_cleanup(
+    controller: &Controller,
+    queue: &JobQueue,
+    name: &str,
+) -> Result<Option<Duration>> {
+    if !queue.cleaned_tenants.lock().insert(name.to_owned()) {
+        return Ok(Some(get_retry_delay(controller)));
+    }
+    let cleanup = async {
+        let _permit = queue.cleanup_permits.acquire().await;
+        match controller.get_current_tenant(name).await {
+            // The deletion has a job of its own.
+            Err(error) if error.0.code == ErrorCode::NotFound => Ok(None),
+            tenant => maintenance_job::apply_retention(controller, tenant?).await,
+        }
+    };
+    let result = tasks::catch_panic("a cleanup", cleanup).await;
+    queue.cleaned_tenants.lock().remove(name);
+    result.map_err(|panic| Error::new(ErrorCode::Internal, panic))?
+}
+
+fn get_retry_delay(controller: &Controller) -> Duration {
+    let interval = controller.get_retention().get_cleanup_interval();
+    interval.min(RETRY_DELAY_MAX)
+}
+
+async fn schedule_next_job(
+    controller: &Controller,
+    name: &str,
+    result: Result<Option<Duration>>,
+) -> Result<()> {
+    let next_delay = result.unwrap_or_else(|error| {
+        metrics::counter!("bunting_controller_maintenance_failures_total").increment(1);
+        tracing::warn!(tenant = name, %error, "maintenance failed and will be retried");
+        Some(get_retry_delay(controller))
+    });
+    match next_delay {
+        Some(delay) => controller.schedule_maintenance_after(name, delay).await,
+        None => Ok(()),
+    }
 }

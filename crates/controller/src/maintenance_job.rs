@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use types::{BranchKey, Lsn};
+use types::{BranchKey, Lsn, Timestamp};
 
 const WINDOWS_PER_IDLE_COLLECTION: u32 = 4;
 const TRACKED_COLLECTIONS_MAX: usize = 200_000;
@@ -37,18 +37,27 @@ impl Default for Collections {
     }
 }
 
+/// Deletes the branches that have expired by `now`, and completes promotions and fences.
+pub async fn complete_urgent_work(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    now: Timestamp,
+) -> Result<()> {
+    let tenant = retention::expire_branches(controller, tenant, now).await?;
+    let fenced = fences::complete_fences(controller, &tenant).await;
+    promotion::complete_promotions(controller, &tenant)
+        .await
+        .and(fenced)
+}
+
 /// Returns the delay until the next job, if one is needed.
 pub async fn apply_retention(
     controller: &Controller,
     tenant: Arc<TenantRecord>,
 ) -> Result<Option<Duration>> {
     let time = retention::read_cleanup_time(controller).await?;
-    let promoted = promotion::complete_promotions(controller, &tenant).await;
-    let fenced = fences::complete_fences(controller, &tenant)
-        .await
-        .and(promoted);
     let advance = retention::advance_horizons(controller, tenant, time).await?;
-    let (tenant, mut failure) = (advance.tenant, advance.failure.or(fenced.err()));
+    let (tenant, mut failure) = (advance.tenant, advance.failure);
     let (_, purged) = tokio::join!(
         collect_branches(controller, &tenant, &mut failure),
         purge::purge_branches(controller, &tenant)

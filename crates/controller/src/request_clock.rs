@@ -10,13 +10,16 @@ use control_protocol::{
     clock::RequestClock,
     error::{Error, Result},
     log_clocks::CONFIRMING_NODE_COUNT,
+    placement::{NodeView, Topology},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use node::{Ping, Role};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use types::{CLOCK_SKEW_MAX, Timestamp};
 
-const WITNESS_COUNT: usize = 3;
+pub const WITNESS_COUNT: usize = 3;
+/// A clock that differs by less agrees with this controller's.
+const AGREEMENT_TOLERANCE: Duration = Duration::from_millis(1);
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Controller {
@@ -45,16 +48,14 @@ impl Controller {
         }
     }
 
-    /// Uses this controller's clock once two log nodes agree with it, and otherwise the lower median
-    /// of all clocks. Also returns whether several log nodes have answered, of which no two agree.
+    /// Uses this controller's clock once two log nodes agree with it, and otherwise the median of
+    /// three log nodes' clocks, for one of which its own can stand in. Also returns whether several log
+    /// nodes have answered, of which no two agree.
     pub async fn compare_clocks(&self) -> (RequestClock, bool) {
         let (own_time, origin) = (Timestamp::now(), self.get_monotonic_time());
         let topology = self.get_topology();
-        let witnesses = topology
-            .iter_role(Role::LogNode)
-            .filter(|node| node.is_answering);
         let mut pings = FuturesUnordered::new();
-        for node in witnesses.take(WITNESS_COUNT) {
+        for node in choose_witnesses(&topology) {
             let address = &node.record.node.address;
             pings.push(
                 self.node
@@ -69,9 +70,9 @@ impl Controller {
         let mut agreeing_count = 0;
         while let Some(response) = pings.next().await {
             let Ok(status) = response else { continue };
-            let latest_time = clocks[0].get_current_time(self) + CLOCK_SKEW_MAX;
-            if (own_time - CLOCK_SKEW_MAX..=latest_time).contains(&status.clock) {
-                // Within the tolerated skew, `own_time` can still be in that node's future.
+            let latest_time = clocks[0].get_current_time(self) + AGREEMENT_TOLERANCE;
+            if (own_time - AGREEMENT_TOLERANCE..=latest_time).contains(&status.clock) {
+                // Within the tolerance, `own_time` can still be in that node's future.
                 if status.clock < own_time {
                     tokio::time::sleep(own_time.duration_since(status.clock)).await;
                 }
@@ -93,12 +94,26 @@ impl Controller {
             && log_times
                 .windows(2)
                 .all(|pair| pair[0] + CLOCK_SKEW_MAX < pair[1]);
+        if log_times.len() == WITNESS_COUNT {
+            clocks.swap_remove(0);
+        }
         clocks.sort_by_key(|clock| clock.received_at);
         let clock = clocks[(clocks.len() - 1) / 2];
-        if clock.received_at != own_time {
+        if !(own_time - CLOCK_SKEW_MAX..=own_time + CLOCK_SKEW_MAX).contains(&clock.received_at) {
             metrics::counter!("bunting_controller_clock_corrections_total").increment(1);
             tracing::warn!(%own_time, log_time = %clock.received_at, "this clock differs from the log nodes' clocks");
         }
         (clock, is_disputed)
     }
+}
+
+/// With three zones, chooses at most one node of each: a zone can share a wrong source of time.
+fn choose_witnesses(topology: &Topology) -> Vec<&NodeView> {
+    let list_nodes = || topology.iter_role(Role::LogNode);
+    let mut zones = BTreeSet::from_iter(list_nodes().map(|node| &node.record.zone));
+    let has_few_zones = zones.len() < WITNESS_COUNT;
+    list_nodes()
+        .filter(|node| node.is_answering && (has_few_zones || zones.remove(&node.record.zone)))
+        .take(WITNESS_COUNT)
+        .collect()
 }

@@ -7,6 +7,7 @@ mod branch_access;
 mod certificates;
 mod cut_rule;
 mod erased_branches;
+mod expiries;
 mod fixture;
 mod fleet;
 mod invalid_input;

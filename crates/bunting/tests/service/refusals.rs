@@ -248,3 +248,22 @@ async fn one_log_node_does_not_confirm_a_wrong_clock() {
         "{failure:?}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn present_of_a_lagging_controller_holds_every_acknowledged_commit() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = create_source(&cluster).await;
+    clock.set_offset(jiff::SignedDuration::from_millis(-450));
+    cluster.stop_node("controller-1").await;
+    cluster
+        .start_node_with_environment("controller-1", &clock.get_environment())
+        .await;
+    cluster.show_branch(&main).await;
+    main.connect_client()
+        .await
+        .batch_execute("DELETE FROM items")
+        .await
+        .unwrap();
+    let copy = cluster.restore_branch(&main, "now").await;
+    assert_eq!(query_i64(&copy.connect_client().await, COUNT).await, 0);
+}

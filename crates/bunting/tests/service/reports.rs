@@ -296,3 +296,31 @@ async fn change_needs_its_audit_record_which_names_the_token() {
         2
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn usage_of_a_stopped_compute_outlasts_failed_uploads() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE TABLE orders AS SELECT generate_series(1, 100000)";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    cluster
+        .inject_faults(&["--denial-rate=1", "--prefix=usage/"])
+        .await;
+    cluster.suspend_compute(&main).await;
+    test_cluster::wait_until("an upload has failed", async || {
+        cluster
+            .read_log("compute-1")
+            .contains("cannot store the usage")
+    })
+    .await;
+    cluster.clear_faults().await;
+    test_cluster::wait_until("the log is counted", async || {
+        cluster.run_command(&["tenant", "usage", "shop"]).await["log_bytes"].as_u64()
+            > Some(1_000_000)
+    })
+    .await;
+}

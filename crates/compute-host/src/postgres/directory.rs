@@ -76,7 +76,7 @@ impl Drop for DataDirectory {
     fn drop(&mut self) {
         let (path, account) = (std::mem::take(&mut self.path), self.account.take());
         let remove = move || {
-            if let Err(error) = std::fs::remove_dir_all(&path) {
+            if let Err(error) = remove_directory(&path) {
                 tracing::warn!(%error, path = %path.display(), "cannot remove a data directory");
             }
             // The user ID is free only once it owns no files.
@@ -89,7 +89,44 @@ impl Drop for DataDirectory {
     }
 }
 
+/// The processes of a killed server, and the host's own file operations, can still add files for a
+/// moment. They cannot once the directory is gone.
+fn remove_directory(path: &Path) -> io::Result<()> {
+    const RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(20);
+    loop {
+        match std::fs::remove_dir_all(path) {
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
+}
+
 fn create_private_directory(path: &Path, owner_id: Option<u32>) -> io::Result<()> {
     DirBuilder::new().mode(0o700).create(path)?;
     chown(path, owner_id, owner_id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_is_removed_although_files_are_still_added() {
+        let parent = tempfile::tempdir().unwrap();
+        let account = crate::postgres::Accounts::Inherited.get_named_account();
+        let directory = DataDirectory::create(parent.path(), "test", account).unwrap();
+        let path = directory.get_path().to_owned();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                (0..5000).try_for_each(|index| std::fs::write(path.join(index.to_string()), ""))
+            });
+            while !path.join("2000").exists() {
+                std::thread::yield_now();
+            }
+            drop(directory);
+        });
+        assert!(!path.exists());
+    }
 }

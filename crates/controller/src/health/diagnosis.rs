@@ -1,5 +1,6 @@
 //! Decides from the replies to pings whether a node can do its work. No I/O.
 
+use crate::request_clock::WITNESS_COUNT;
 use node::{NodeRecord, NodeStatus, Role};
 use std::{
     collections::BTreeMap,
@@ -145,12 +146,25 @@ impl Observations {
 
     /// Returns the median of the log nodes' clocks minus ours, in microseconds.
     pub fn find_median_offset(&self) -> Option<i64> {
-        let mut offsets: Vec<i64> = self
-            .iter_responsive(Role::LogNode)
-            .map(|(node, _)| node.clock_offset.0.midpoint(node.clock_offset.1))
-            .collect();
-        offsets.sort_unstable();
-        offsets.get(offsets.len().saturating_sub(1) / 2).copied()
+        find_lower_median(self.list_clock_votes())
+    }
+
+    /// Returns each log node's offset or, with three zones, each zone's: its nodes can share a
+    /// wrong source of time.
+    fn list_clock_votes(&self) -> Vec<i64> {
+        let log_nodes = self
+            .0
+            .values()
+            .filter(|node| node.record.role == Role::LogNode);
+        let mut zones = BTreeMap::from_iter(log_nodes.map(|node| (&node.record.zone, Vec::new())));
+        for (node, _) in self.iter_responsive(Role::LogNode) {
+            let offset = node.clock_offset.0.midpoint(node.clock_offset.1);
+            zones.entry(&node.record.zone).or_default().push(offset);
+        }
+        if zones.len() < WITNESS_COUNT {
+            return zones.into_values().flatten().collect();
+        }
+        zones.into_values().filter_map(find_lower_median).collect()
     }
 
     fn iter_responsive(&self, role: Role) -> impl Iterator<Item = (&Observation, &NodeStatus)> {
@@ -172,9 +186,10 @@ impl Observations {
         let far_count = others
             .filter(|(lower, upper)| is_far(*lower) && is_far(*upper))
             .count();
+        let votes = self.list_clock_votes();
         matches!(node.record.role, Role::ComputeHost | Role::LogNode)
             && far_count >= 2
-            && self.find_median_offset().is_some_and(is_far)
+            && votes.iter().filter(|vote| is_far(**vote)).count() * 2 > votes.len()
     }
 
     fn is_unreachable_for_most_hosts(&self, node: &Observation) -> bool {
@@ -205,6 +220,11 @@ impl Observations {
                 && (node.record.role == Role::PageNode || lacks_quorum)
         })
     }
+}
+
+fn find_lower_median(mut values: Vec<i64>) -> Option<i64> {
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) / 2).copied()
 }
 
 #[cfg(test)]
@@ -350,6 +370,27 @@ mod tests {
                 "{reports:?}"
             );
         }
+    }
+
+    #[test]
+    fn zone_with_half_of_the_log_nodes_has_one_vote_on_the_time() {
+        let mut nodes = observe_cluster();
+        nodes.0.get_mut("page-1").unwrap().record.role = Role::LogNode;
+        for (name, zone) in [
+            ("log-1", "a"),
+            ("page-1", "a"),
+            ("log-2", "b"),
+            ("log-3", "c"),
+        ] {
+            let node = nodes.0.get_mut(name).unwrap();
+            node.record.zone = zone.into();
+            node.clock_offset = if zone == "a" {
+                (-30_000_100, -30_000_000)
+            } else {
+                (0, 0)
+            };
+        }
+        assert_eq!(list_faulty(&nodes, Fault::ClockSkew), "log-1 page-1");
     }
 
     #[test]

@@ -40,7 +40,10 @@ impl Health {
     pub fn get_trusted_time(&self) -> Option<Timestamp> {
         let offset = self.nodes.lock().find_median_offset()?;
         let (mut clock, now) = (self.cleanup_clock.lock(), Timestamp::now());
-        let time = clock.limit_time(Timestamp(now.0 + offset.min(0)), Instant::now());
+        // The limit follows only the log nodes, so a correction of this clock leaves no lag.
+        let time = clock
+            .limit_time(Timestamp(now.0 + offset), Instant::now())
+            .min(now);
         metrics::gauge!("bunting_controller_cleanup_clock_lag_seconds")
             .set(now.duration_since(time));
         Some(time)
