@@ -16,6 +16,8 @@ use types::names::{CLOSED_DATABASE_OPTION, SERVICE_ROLE};
 use types::{BranchId, ComputeSpec, Lsn};
 
 const RELAY_BUFFER_BYTES: usize = 256 << 10;
+/// An undo's sessions on a snapshot compute do not depend on the tenant's limit.
+const SNAPSHOT_CONNECTION_COUNT_MIN: u32 = 20;
 
 /// One database of a server in which the service role is set up. A snapshot compute runs until this
 /// value and its sessions are dropped.
@@ -62,6 +64,9 @@ impl Controller {
             let mut lineage = tenant.iter_lineage(branch);
             let segment = lineage.find(|segment| segment.start.lsn <= lsn);
             let mut spec = tenant.build_compute_spec(segment.ok_or(Refusal::BelowHorizon)?);
+            if let Some(count) = &mut spec.settings.max_connections {
+                *count = SNAPSHOT_CONNECTION_COUNT_MIN.max(*count);
+            }
             let topology = self
                 .get_topology()
                 .require_version(tenant.postgres_major_version)?;

@@ -78,6 +78,10 @@ async fn a_selection_reverses_no_other_change() {
             Refuse("0 --only delete", "irreversible", "rows moved"), Refuse("0 --table low", "irreversible", "rows moved"),
             Undo("0"), Expect("SELECT id FROM t", "1 13 2"),
         ]),
+        ("skipped-move", &[
+            PARTITIONS, Mistake("UPDATE t SET id = 11 WHERE id = 1\nVACUUM FULL t"), Commit("UPDATE t SET n = 0"),
+            Refuse("0", "irreversible", "rows moved"),
+        ]),
         ("rewritten-table", &[
             USERS, KEYLESS, Mistake("INSERT INTO t VALUES (9); UPDATE t SET id = 4 WHERE id = 1\nVACUUM FULL t"),
             Undo("0 --only insert"), Expect("SELECT id FROM t", "2 3 4"), Undo("0"), ORIGINAL_USERS,
@@ -387,6 +391,18 @@ async fn a_row_that_reuses_a_key_is_another_row() {
         ("restored-child", &[
             USERS, ORDERS, REPLACE, LATER_ORDER, Mistake("DELETE FROM orders"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "8|new"),
         ]),
+        ("removed-parent", &[USERS, ORDERS, REPLACE, LATER_ORDER, Mistake("DELETE FROM t"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "7|ann")]),
+        ("updated-parent", &[
+            USERS, ORDERS, Mistake("UPDATE t SET name = ''"), LATER_ORDER, Mistake("DELETE FROM t"), Undo("0,1"), Expect(OWNERS, "7|ann 8|ann"),
+        ]),
+        ("returned-key", &[
+            USERS, ORDERS, Mistake("UPDATE t SET id = 4 WHERE id = 2; INSERT INTO t VALUES (2, 'new')"),
+            Commit("INSERT INTO orders VALUES (8, 2)"), Undo("0 --skip-conflicts"), Expect(OWNERS, "7|ann 8|new"),
+        ]),
+        ("skipped-child", &[
+            USERS, ORDERS, REPLACE, Mistake("INSERT INTO orders VALUES (8, 1)"),
+            Commit("CREATE TABLE items (id int REFERENCES orders); INSERT INTO items VALUES (8)"), Undo("0..1 --skip-conflicts"), Expect(OWNERS, "8|new"),
+        ]),
         ("reloaded-child", &[
             USERS, ORDERS, Mistake("TRUNCATE t, orders; INSERT INTO t VALUES (1, 'new'); INSERT INTO orders VALUES (7, 1)"),
             Undo("0"), Expect(OWNERS, "7|ann"),
@@ -513,9 +529,10 @@ async fn a_sequence_repeats_no_value() {
             "used-in-period",
             &[
                 SERIAL,
+                Mistake("INSERT INTO t DEFAULT VALUES"),
                 Mistake(FILL),
                 Mistake("DROP TABLE t"),
-                Undo("0..1"),
+                Undo("0..2"),
                 IS_ADVANCED,
             ],
         ),

@@ -29,8 +29,14 @@ async fn recovery_commands_need_no_connection_of_the_tenant() {
         .await;
     cluster.suspend_compute(&main).await;
     run_transactions(&main, SCHEMA).await;
+    // A snapshot compute needs more than 5 sessions for this many rows.
+    run_transactions(
+        &main,
+        "CREATE TABLE views AS SELECT generate_series(1, 100000)",
+    )
+    .await;
     cluster.create_branch(&main, "copy").await;
-    let undo = run_mistake(&main, "DELETE FROM users").await;
+    let undo = run_mistake(&main, "DELETE FROM users; DELETE FROM views").await;
     let mut pool = Vec::new();
     for _ in 0..5 {
         pool.push(main.wait_for_connection().await);

@@ -3,6 +3,7 @@
 mod crashes;
 mod definitions;
 mod exactness;
+mod known_issues;
 mod limits;
 mod scenario;
 mod service_role;

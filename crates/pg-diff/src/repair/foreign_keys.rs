@@ -104,6 +104,15 @@ impl<'a> Side<'a> {
         })
     }
 
+    fn select_old_versions(&self) -> Option<String> {
+        self.unite_queries(|it| {
+            Some(format!(
+                "SELECT id, old_version FROM {} WHERE old_version IS NOT NULL",
+                it.staging
+            ))
+        })
+    }
+
     /// Selects the current rows that are deleted or get another key.
     fn select_removed(&self) -> Option<String> {
         self.unite_queries(|target| {
@@ -282,17 +291,41 @@ JOIN {children} child ON {is_reference}{join}"
             "",
         ),
     }];
-    let versions = child.unite_queries(|it| {
-        Some(format!(
-            "SELECT id, old_version FROM {} WHERE old_version IS NOT NULL",
-            it.staging
-        ))
-    });
-    if let Some((added, versions)) = child.select_added().zip(versions) {
+    if let Some((added, versions)) = child.select_added().zip(child.select_old_versions()) {
         let join = format!("\nJOIN {versions} s ON s.id = child.id");
         queries.push(select_children(&added, "s.old_version, NULL, s.id", &join));
     }
     Some(join_with("\nUNION ALL ", queries))
+}
+
+/// As `select_replaced_references`, for each restored child (`id`) whose key only a restored parent has.
+/// `step_index` is the step in which that parent lost the key.
+pub(super) fn select_restored_references(key: &ForeignKey, targets: &[Target]) -> Option<String> {
+    let (child, parent) = (
+        Side::new(&key.child, targets),
+        Side::new(&key.parent, targets),
+    );
+    let (children, parents) = (child.select_added()?, parent.select_added()?);
+    let steps = parent.unite_queries(|target| {
+        let key_step = if target.batches.len() > 1 { "key_step" } else { "NULL" };
+        Some(format!(
+            "SELECT id, coalesce({key_step}, id >> {STEP_SHIFT}) AS step_index FROM {} WHERE old_version IS NOT NULL",
+            target.staging
+        ))
+    })?;
+    let (versions, current, reason) = (
+        child.select_old_versions()?,
+        parent.select_current(),
+        format_child_reason(key),
+    );
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
+    Some(format!(
+        "SELECT child.id, NULL::int8 AS successor_id, step_index, {reason} AS reason, s.old_version AS version,
+  NULL::int8 AS removal_id, NULL::int8 AS restoration_id
+FROM {children} child JOIN {versions} s ON s.id = child.id
+JOIN {parents} parent ON {is_reference} JOIN {steps} steps ON steps.id = parent.id
+WHERE NOT EXISTS (SELECT FROM {current} parent WHERE {is_reference})"
+    ))
 }
 
 /// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row

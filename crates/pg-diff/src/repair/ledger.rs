@@ -183,6 +183,17 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
         Ok(is_new)
     }
 
+    /// Keeps the children `orphan_ids` a conflict in a repetition, which finds a row with their parent's key.
+    /// Both parameters are queries.
+    pub(super) fn record_orphans(&self, orphan_ids: &str, staged_ids: &str) -> String {
+        let fields = format!("{}, 0, 'orphans'", self.format_commits());
+        format!(
+            "INSERT INTO {CONFLICTS} SELECT change_id, 'another row has the key of the row that it referred to'
+FROM {LEDGER}, unnest(skipped_ids) change_id WHERE (commits, table_oid, kind) = ({fields}) AND change_id IN ({staged_ids});
+INSERT INTO {LEDGER} SELECT gen_random_uuid(), {fields}, false, ARRAY({orphan_ids}) WHERE EXISTS ({orphan_ids})"
+        )
+    }
+
     /// Without a key, nothing else tells whether an undo of overlapping commits has restored a row.
     /// One that is among the named commits is exempt, unless `selects_kind` keeps its inserts.
     pub(super) fn check_overlap(

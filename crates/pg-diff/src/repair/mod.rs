@@ -71,6 +71,8 @@ pub(crate) struct Repair {
     pub histories: BTreeMap<Identity<u32>, TableHistory>,
     /// The roles that the statements of `schema_reversals` and `large_objects` name.
     pub role_names: BTreeSet<roles::RoleName>,
+    /// The OID of a partitioned table, and a step in which the halves of its moves may have different IDs.
+    pub unpaired_moves: BTreeSet<(u32, u64)>,
     pub large_objects: Option<LargeObjects>,
     pub ledger: Option<Ledger>,
     pub reports_progress: bool,
@@ -87,6 +89,7 @@ impl Repair {
             tables: BTreeMap::new(),
             histories: BTreeMap::new(),
             role_names: BTreeSet::new(),
+            unpaired_moves: BTreeSet::new(),
             large_objects: None,
             ledger: None,
             reports_progress: false,
@@ -222,7 +225,7 @@ impl Repair {
         let change_count = targets.iter().map(Target::count_changes).sum();
         report_progress("loading changes", change_count);
         let merges_columns = self.options.merges_columns;
-        stage::stage_changes(transaction, &targets, tracing.as_ref(), merges_columns).await?;
+        stage::stage_changes(transaction, &targets, tracing.as_mut(), merges_columns).await?;
         if let Some(objects) = &self.large_objects {
             objects.stage_changes(transaction).await?;
         }
@@ -259,6 +262,11 @@ impl Repair {
             if is_refilled(target) {
                 tracing::check_refills(transaction, target).await?;
             }
+        }
+        if let Some(tracing) = tracing.filter(|_| self.options.skips_conflicts) {
+            tracing
+                .check_moves(transaction, &targets, &self.unpaired_moves)
+                .await?;
         }
         let mut listed_ids = Vec::new();
         let has_conflicts = report::count_conflicts(session, &mut result).await? > 0;
@@ -419,8 +427,7 @@ impl Repair {
         }
         transaction.run_statements(checks).await?;
         if let Some((snapshots, ledger)) = snapshots.zip(self.ledger.as_ref()) {
-            replacements::check_children(transaction, snapshots, &ledger.commits, keys, targets)
-                .await?;
+            replacements::check_children(transaction, snapshots, ledger, keys, targets).await?;
         }
         if !is_optimistic || constraints::has_conflicts(transaction.session).await? {
             for target in targets {

@@ -5,7 +5,8 @@
 
 use super::catalog::ForeignKey;
 use super::constraints::CONFLICTS;
-use super::foreign_keys::select_replaced_references;
+use super::foreign_keys::{select_replaced_references, select_restored_references};
+use super::ledger::Ledger;
 use super::plan::ID;
 use super::target::Target;
 use super::transaction::Transaction;
@@ -13,8 +14,6 @@ use crate::Result;
 use crate::sql::{join_list, join_with};
 use crate::undo::Snapshots;
 use crate::undo::sessions::open_session;
-use std::ops::Range;
-use types::Lsn;
 
 /// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
 pub(super) const REPLACEMENTS: &str = "pg_temp.undo_replacements";
@@ -40,20 +39,28 @@ pub(super) fn format_is_replacement(target: &Target) -> String {
 pub(super) async fn check_children(
     transaction: &mut Transaction<'_>,
     snapshots: &dyn Snapshots,
-    steps: &[Range<Lsn>],
+    ledger: &Ledger,
     keys: &[ForeignKey],
     targets: &[Target<'_>],
 ) -> Result<()> {
+    let steps = &ledger.commits;
     let queries = keys
         .iter()
         .filter_map(|key| select_replaced_references(key, targets));
-    let query = join_with("\nUNION ALL ", queries);
+    // With one step, every restored child is older than the step.
+    let later_queries = keys
+        .iter()
+        .filter(|_| steps.len() > 1)
+        .filter_map(|key| select_restored_references(key, targets));
+    let query = join_with("\nUNION ALL ", queries.chain(later_queries));
     if query.is_empty() {
         return Ok(());
     }
     transaction.create_table_as(REFERENCES, &query).await?;
     for (index, step) in steps.iter().enumerate() {
-        let references = format!("FROM {REFERENCES} WHERE step_index = {index}");
+        // A child whose reference the undo removes got it from the named commits.
+        let references =
+            format!("FROM {REFERENCES} WHERE step_index = {index} AND removal_id IS NULL");
         let query = format!("SELECT DISTINCT version::text::int8 {references}");
         let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
         if xids.is_empty() {
@@ -69,5 +76,14 @@ pub(super) async fn check_children(
         "DELETE FROM {CONFLICTS} c USING {REFERENCES} r WHERE (c.id, c.required_id) = (r.restoration_id, r.successor_id);
 INSERT INTO {CONFLICTS} SELECT id, CASE WHEN removal_id IS NULL THEN reason END, removal_id FROM {REFERENCES}"
     );
-    transaction.run_statement(statements).await
+    transaction.run_statement(statements).await?;
+    if steps.len() > 1 {
+        let orphan_ids = format!("SELECT id FROM {REFERENCES} WHERE successor_id IS NULL");
+        let staged_ids = targets
+            .iter()
+            .map(|it| format!("SELECT id FROM {}", it.staging));
+        let statements = ledger.record_orphans(&orphan_ids, &join_with(" UNION ALL ", staged_ids));
+        transaction.run_statement(statements).await?;
+    }
+    Ok(())
 }

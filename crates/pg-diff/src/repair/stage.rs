@@ -1,7 +1,8 @@
 //! Loads the changes into temporary tables, and reduces them to one net change per row.
 //!
 //! A staging table has the columns that `input.rs` describes. A row that moved to another partition
-//! is a delete and an insert with the same ID.
+//! is a delete and an insert with the same ID. In a change that joins several steps, `key_step` is the last
+//! of them before which the row had its old key.
 
 use super::input::{REFILL_BIT, STEP_SHIFT};
 use super::plan::select_locked_row;
@@ -21,14 +22,14 @@ const LINKS: &str = "pg_temp.undo_links";
 pub(super) async fn stage_changes(
     transaction: &mut Transaction<'_>,
     targets: &[Target<'_>],
-    tracing: Option<&Tracing<'_>>,
+    mut tracing: Option<&mut Tracing<'_>>,
     merges_columns: bool,
 ) -> Result<()> {
     let mut earlier_steps = BTreeSet::new();
     let mut partitions = Vec::new();
     for target in targets {
         load_changes(transaction, target).await?;
-        if let Some(tracing) = tracing {
+        if let Some(tracing) = &mut tracing {
             tracing.link_steps(transaction, target).await?;
         }
         set_initial_values(transaction, target).await?;
@@ -113,6 +114,9 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
     {
         let type_name = format!("{}{}", definition.base_type, definition.collation_clause);
         definitions += &format!(",\n  {old} {type_name}, {new} {type_name}");
+    }
+    if target.batches.len() > 1 {
+        definitions += ", key_step int8";
     }
     if target.is_traced {
         definitions += &format!(",\n  {}", tracing::COLUMNS);
@@ -248,6 +252,9 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
         let (old, is_kept) = (&column.old, column.format_is_kept("e"));
         format!("\n    {old} = CASE WHEN {is_kept} THEN l.{old} ELSE e.{old} END")
     }));
+    let keeps_key = target
+        .format_key_match(|column| [&column.old, &column.new].map(|it| format!("e.{it}")))
+        .unwrap_or("true".to_owned());
     format!(
         "WITH pairs AS (
   SELECT DISTINCT ON (e.ctid) e.*, e.ctid AS earlier_tid, l.ctid AS later_tid, l.id AS later_id, {is_joined} AS is_joined
@@ -256,7 +263,8 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
     AND e.new_version IS NOT NULL AND l.old_version IS NOT NULL
   ORDER BY e.ctid, l.id
 ), updated AS (
-  UPDATE {staging} l SET id = e.id & (l.id | ~{REFILL_BIT}), old_tid = e.old_tid, old_version = e.old_version{assignments}
+  UPDATE {staging} l SET id = e.id & (l.id | ~{REFILL_BIT}), old_tid = e.old_tid, old_version = e.old_version,
+    key_step = CASE WHEN {keeps_key} THEN coalesce(l.key_step, l.id >> {STEP_SHIFT}) END{assignments}
   FROM pairs e WHERE l.ctid = later_tid AND is_joined
 ), deleted AS (DELETE FROM {staging} e USING pairs WHERE e.ctid = earlier_tid AND is_joined)
 INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_joined"

@@ -10,17 +10,20 @@
 //! | `traced_version` | The `xmin` of the row's current version, if that has the key of the new version |
 
 use super::catalog::find_table;
+use super::constraints::SKIPPED;
 use super::input::{REFILL_BIT, STEP_SHIFT, TableHistory};
 use super::plan::{CONFLICT, ID};
+use super::replacements::REPLACEMENTS;
 use super::target::Target;
 use super::transaction::Transaction;
 use super::{Repair, ledger, plan};
 use crate::spool::Spool;
 use crate::sql::continue_list;
 use crate::undo::lineage::{Absence, Cut, PositionMap, RowTracer};
+use crate::undo::step::refuse_moves;
 use crate::undo::{Snapshots, refuse_reversal};
 use crate::{Result, Session};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use types::RelationId;
 
@@ -35,6 +38,8 @@ pub(super) struct Tracing<'a> {
     selects_kind: bool,
     /// By table OID. Each has started after the table's last step.
     tracers: HashMap<u32, RowTracer<'a>>,
+    /// The OID of a table, and a step that truncated and filled it.
+    truncations: BTreeSet<(u32, u64)>,
 }
 
 impl<'a> Tracing<'a> {
@@ -49,6 +54,7 @@ impl<'a> Tracing<'a> {
             spool: &repair.spool,
             selects_kind: repair.options.only.is_some(),
             tracers: HashMap::new(),
+            truncations: BTreeSet::new(),
         };
         for history in repair.histories.values() {
             if history.is_refilled() || repair.options.merges_columns {
@@ -99,7 +105,7 @@ impl<'a> Tracing<'a> {
 
     /// Makes one update of each row that a step's rewrite copied, and sets `successor_id`.
     pub async fn link_steps(
-        &self,
+        &mut self,
         transaction: &mut Transaction<'_>,
         target: &Target<'_>,
     ) -> Result<()> {
@@ -132,6 +138,13 @@ WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s
                 tracer.earlier_undos.clear();
                 let filenode = batch.new_filenode.unwrap_or_default();
                 tracer.advance_to(step.cuts.end, filenode).await?;
+                if tracer
+                    .maps
+                    .iter()
+                    .any(|map| matches!(map, PositionMap::AllRows(Absence::Deleted)))
+                {
+                    self.truncations.insert((history.oid, index));
+                }
                 self.pair_copies(transaction, target, index, &tracer.maps)
                     .await?;
             }
@@ -167,6 +180,41 @@ FROM copies i WHERE d.ctid = delete_tid;
 UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
         );
         transaction.run_statement(statements).await
+    }
+
+    /// Fails if a skipped change may be one half of a move, whose other half would duplicate or lose the row.
+    pub async fn check_moves(
+        &self,
+        transaction: &mut Transaction<'_>,
+        targets: &[Target<'_>],
+        unpaired_moves: &BTreeSet<(u32, u64)>,
+    ) -> Result<()> {
+        for &(root_oid, step_index) in unpaired_moves {
+            let partitions = Vec::from_iter(targets.iter().filter(|it| {
+                it.history
+                    .is_some_and(|history| history.root_oid == root_oid)
+            }));
+            let may_have_moved_rows = partitions.iter().any(|target| {
+                !self.truncations.contains(&(target.table.oid, step_index))
+                    && target
+                        .batches
+                        .iter()
+                        .any(|it| it.step_index == step_index && it.changes.insert_count > 0)
+            });
+            if !may_have_moved_rows {
+                continue;
+            }
+            for Target { staging, table, .. } in partitions {
+                let query = format!(
+                    "SELECT FROM {staging} JOIN {SKIPPED} USING (id) \
+                     WHERE num_nulls(old_version, new_version) = 1 OR id IN (SELECT id FROM {REPLACEMENTS})"
+                );
+                transaction
+                    .refuse_rows(&query, refuse_moves(&table.root_name))
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Follows the selected changes to the current versions of their rows. A script gets the result as

@@ -12,7 +12,7 @@ mod refill;
 pub(crate) mod restored_rows;
 pub(crate) mod rewrites;
 pub(crate) mod sessions;
-mod step;
+pub(crate) mod step;
 mod versions;
 
 pub use crate::repair::ledger::OpenPeriod;

@@ -137,10 +137,10 @@ fn has_unpaired_moves(commits: &[Commit]) -> bool {
     })
 }
 
-fn refuse_moves(table: &str) -> api::ApiError {
+pub(crate) fn refuse_moves(table: &str) -> api::ApiError {
     refuse_reversal(format!(
         "a part of the changes of {table}, because rows moved to or from a partition that the commits also \
-         rewrote or dropped; select the whole table, without --only"
+         rewrote or dropped; select the whole table, without --only and --skip-conflicts"
     ))
 }
 
@@ -267,7 +267,7 @@ impl StepReader<'_> {
                 continue;
             }
             let mut changes = files.remove(&table.filenode).unwrap_or_default();
-            if versions.has_other_file() && partly_selected_roots.contains(&table.root_oid) {
+            if versions.has_other_file() && table.root_oid != table.oid {
                 let new_changes = versions.tables[1]
                     .as_ref()
                     .and_then(|it| files.get(&it.filenode));
@@ -277,7 +277,12 @@ impl StepReader<'_> {
                 if has_unpaired_moves
                     || !pairs_moves && all_changes.any(|it| it.other_filenode.is_some())
                 {
-                    return Err(refuse_moves(&table.root_name));
+                    if partly_selected_roots.contains(&table.root_oid) {
+                        return Err(refuse_moves(&table.root_name));
+                    }
+                    self.repair
+                        .unpaired_moves
+                        .insert((table.root_oid, step_index));
                 }
             }
             let is_refilled = refilled_tables.contains(oid);

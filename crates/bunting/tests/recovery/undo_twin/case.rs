@@ -104,12 +104,15 @@ pub async fn check_case(
     transcript: &RefCell<String>,
 ) -> Vec<(&'static str, usize)> {
     let mut random = StdRng::seed_from_u64(seed);
-    let options = Options {
+    let mut options = Options {
         is_interleaved: random.random_bool(0.5),
         merges_columns: random.random_bool(0.35),
         uses_script: random.random_bool(0.3),
         has_concurrent_writer: random.random_bool(0.35),
     };
+    // A period with a rewrite and a move to another partition cannot skip a conflict.
+    let may_be_refused = has_rewrites && !options.is_interleaved;
+    options.has_concurrent_writer &= !may_be_refused;
     *transcript.borrow_mut() += &format!("-- {options:?}\n");
     let schema = &Schema::generate(&mut random);
     let generator = StatementGenerator { schema, random };
@@ -151,6 +154,13 @@ pub async fn check_case(
     let skips_conflicts = result["conflict_count"] != 0;
     if skips_conflicts {
         command.arguments.push("--skip-conflicts".to_owned());
+    }
+    if may_be_refused && let Err(failure) = cluster.try_run(&command.list_arguments(&[])).await {
+        assert!(
+            skips_conflicts && failure.get_message().contains("rows moved"),
+            "{failure:?}"
+        );
+        return vec![("refusals", 1)];
     }
     let mut script = None;
     if options.uses_script {
