@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::configuration::Configuration;
 use crate::ports::check_port;
@@ -22,6 +22,17 @@ use crate::{
 
 /// How long a node that was just killed may take to exit before it counts as running.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns the nodes that do not run, and those that do.
+fn partition_missing_nodes(
+    cluster: &LocalCluster,
+) -> (Vec<NodeConfiguration>, Vec<NodeConfiguration>) {
+    let deadline = Instant::now() + EXIT_TIMEOUT / 10;
+    cluster.get_nodes().iter().cloned().partition(|node| {
+        let process = cluster.find_process(&node.name);
+        process.is_none_or(|process| process.wait_for_exit(deadline))
+    })
+}
 
 /// Starts nodes from one `bunting` binary.
 #[derive(Clone, Debug)]
@@ -107,13 +118,17 @@ impl Launcher {
     }
 
     async fn start_missing_nodes(&self, cluster: &LocalCluster) -> anyhow::Result<()> {
-        let mut nodes = cluster.get_nodes().to_vec();
-        let deadline = Instant::now() + EXIT_TIMEOUT / 10;
-        nodes.retain(|node| {
-            let process = cluster.find_process(&node.name);
-            process.is_none_or(|process| process.wait_for_exit(deadline))
-        });
-        self.start_nodes(cluster, &nodes, true).await
+        let (mut missing, running) = partition_missing_nodes(cluster);
+        let hosts = Vec::from_iter(running.iter().filter(|it| it.role == Role::ComputeHost));
+        // After a failed `down`, a compute host exits once the storage nodes are back.
+        if !hosts.is_empty() && missing.iter().any(|node| node.role == Role::Controller) {
+            missing.retain(|node| node.role != Role::Controller);
+            self.start_nodes(cluster, &missing, true).await?;
+            let waiter = Waiter::new(cluster, &[])?;
+            join_all(hosts.iter().map(|host| waiter.wait_for_node(host, false))).await;
+            (missing, _) = partition_missing_nodes(cluster);
+        }
+        self.start_nodes(cluster, &missing, true).await
     }
 
     /// Starts the node `name` on whatever its data directory holds, and returns once it serves.

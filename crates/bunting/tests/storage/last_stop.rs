@@ -114,8 +114,6 @@ async fn down_fails_instead_of_killing_a_host_with_unlogged_tables() {
     cluster.kill_node("log-2");
     let failure = cluster.expect_failure(&["down"]).await;
     assert!(failure.get_message().contains("--kill"), "{failure:?}");
-    cluster.start_node("log-1").await;
-    cluster.run_command(&["down"]).await;
     cluster.start_all_nodes().await;
     check_rows(&main).await;
 }
