@@ -107,6 +107,7 @@ impl BranchCore {
 
         let byte_count: u64 = activity.runs.iter().map(CurrentRun::get_byte_count).sum();
         let priority = if activity.is_coverage_required
+            || self.is_standby
             || self.parent.is_none()
             || lsn.bytes_since(self.start_lsn) >= WRITER_LOG_BYTES_MIN
         {

@@ -6,19 +6,25 @@
 
 use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use types::envelope::Format;
 
-use super::BranchCore;
 use super::publish::StoredManifest;
-use crate::Result;
+use super::{BranchCore, RETRY_DELAY};
 use crate::manifest::{MANIFEST_FORMAT, Manifest};
+use crate::{Error, Result};
 
 const LOCAL_MANIFEST_FORMAT: Format = Format {
     name: "local layer manifest",
     magic: *b"BLML",
     version: MANIFEST_FORMAT.version,
+};
+const ABSENCE_FORMAT: Format = Format {
+    name: "local record of an absent manifest",
+    magic: *b"BLMA",
+    version: 1,
 };
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -36,11 +42,35 @@ impl BranchCore {
         manifest: &Manifest,
         version: &object_client::Version,
     ) {
+        self.write_local_file(LOCAL_MANIFEST_FORMAT.encode(&(manifest, version)))
+            .await;
+    }
+
+    /// Records that neither this shard nor one that it was split from has a manifest.
+    pub(super) async fn save_local_absence(&self) {
+        self.write_local_file(ABSENCE_FORMAT.encode(&self.assignment_generation))
+            .await;
+    }
+
+    /// Fences this handle if the object store, once it answers, has another writer's manifest.
+    pub(super) async fn confirm_absence(self: Arc<Self>) {
+        let stored = loop {
+            match self.fetch_manifest(self.shard).await {
+                Err(Error::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
+                result => break result,
+            }
+        };
+        if let Ok(Some((manifest, version))) = stored
+            && manifest.writer_id != self.writer_id
+        {
+            self.save_local_manifest(&manifest, &version).await;
+            self.mark_fenced();
+        }
+    }
+
+    async fn write_local_file(&self, bytes: Vec<u8>) {
         if self.store.cache.disk.get_capacity() > 0 {
-            let (path, bytes) = (
-                self.get_local_manifest_path(),
-                LOCAL_MANIFEST_FORMAT.encode(&(manifest, version)),
-            );
+            let path = self.get_local_manifest_path();
             let write = move || {
                 std::fs::create_dir_all(path.parent().expect("the path must have a directory"))?;
                 std::fs::write(path, bytes)
@@ -58,7 +88,7 @@ impl BranchCore {
             Err(_) => match self.read_local_manifest() {
                 Some(local) => {
                     tracing::warn!(branch = %self.key, "using the local manifest, because the object store does not answer");
-                    return Ok((Some(local), true));
+                    return Ok((local, true));
                 }
                 None => fetch.await?,
             },
@@ -69,9 +99,13 @@ impl BranchCore {
         Ok((stored, false))
     }
 
-    fn read_local_manifest(&self) -> Option<StoredManifest> {
+    /// The inner `None` is a recorded absence.
+    fn read_local_manifest(&self) -> Option<Option<StoredManifest>> {
         let bytes = std::fs::read(self.get_local_manifest_path()).ok()?;
+        if ABSENCE_FORMAT.decode(&bytes).ok() == Some(self.assignment_generation) {
+            return Some(None);
+        }
         let local: StoredManifest = LOCAL_MANIFEST_FORMAT.decode(&bytes).ok()?;
-        (local.0.generation.assignment == self.assignment_generation).then_some(local)
+        (local.0.generation.assignment == self.assignment_generation).then_some(Some(local))
     }
 }

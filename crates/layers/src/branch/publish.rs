@@ -46,8 +46,15 @@ impl BranchCore {
         let (initial, is_local) = self.fetch_initial_manifest().await?;
         let (stored, version) = match initial {
             Some((manifest, version)) => (Some(manifest), Some(version)),
+            None if is_local => {
+                self.spawn_task(self.clone().confirm_absence());
+                (None, None)
+            }
             None => (self.adopt_parent_shard().await?, None),
         };
+        if stored.is_none() && !is_local {
+            self.save_local_absence().await;
+        }
         let mut stored_version = self.stored_version.lock().await;
         *stored_version = version;
         let previous = stored

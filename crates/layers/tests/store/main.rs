@@ -9,6 +9,7 @@ mod faulty_store;
 mod fixture;
 mod harness;
 mod model;
+mod outage;
 mod retention;
 mod values;
 mod verification;

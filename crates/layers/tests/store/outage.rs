@@ -1,0 +1,48 @@
+//! What a node prepares, so that it can serve without the object store.
+
+use std::time::Duration;
+
+use layers::Error;
+use types::ShardId;
+
+use crate::faults::create_history;
+use crate::harness::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_of_a_copy_covers_the_runs_that_it_inherits() {
+    let mut node = create_history()
+        .await
+        .0
+        .start_node(1, create_small_options());
+    node.is_standby = true;
+    let root = node.open_root();
+    let lsn = root.get_checkpoint().await.unwrap().lsn;
+    let copy = node.open_shard(1, ShardId { index: 0, count: 1 }, lsn, Some(root));
+    copy.get_checkpoint().await.unwrap();
+    copy.record_request(0);
+    let usage = node.store.update_coverage().shards[0];
+    assert!(usage.is_covered && usage.current_bytes > 0, "{usage:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_without_a_manifest_opens_in_an_outage_and_is_fenced_if_one_exists() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let [node, other_node] =
+        [1, 1].map(|generation| bucket.start_node(generation, create_small_options()));
+    node.open_root().get_checkpoint().await.unwrap();
+    let node = node.restart_store(create_small_options());
+    node.connection.faults.lock().paused_prefix = Some("GET manifests/");
+    let branch = node.open_root();
+    let checkpoint = tokio::time::timeout(Duration::from_secs(20), branch.get_checkpoint());
+    assert_eq!(checkpoint.await.unwrap().unwrap().lsn, START_LSN);
+
+    let writer = other_node.open_root();
+    log.push_deltas(&mut rand::SeedableRng::seed_from_u64(0), [0]);
+    log.ingest_records(&writer, 1).await.unwrap();
+    writer.flush_memtables().await.unwrap();
+    node.connection.faults.lock().paused_prefix = None;
+    wait_until("the handle is fenced", async || {
+        matches!(branch.get_checkpoint().await, Err(Error::Fenced { .. }))
+    })
+    .await;
+}
