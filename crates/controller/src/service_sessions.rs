@@ -126,6 +126,17 @@ impl ServiceDatabase {
         database: &str,
         closed_oid: Option<u32>,
     ) -> Result<Session> {
+        self.open_session_through(database, closed_oid, |stream| stream)
+            .await
+    }
+
+    /// Like [`Self::open_session_in`]. `adapt_stream` gets the server's stream, and returns the session's.
+    pub async fn open_session_through(
+        &self,
+        database: &str,
+        closed_oid: Option<u32>,
+        adapt_stream: fn(DuplexStream) -> DuplexStream,
+    ) -> Result<Session> {
         let login = ServiceLogin {
             snapshot: self.snapshot,
             setup: None,
@@ -143,7 +154,8 @@ impl ServiceDatabase {
             .dbname(database)
             .application_name("bunting undo")
             .options(&options);
-        Ok(Session::connect(&self.label, &config, self.relay_until_silent(stream)).await?)
+        let stream = adapt_stream(self.relay_until_silent(stream));
+        Ok(Session::connect(&self.label, &config, stream).await?)
     }
 
     /// A paused host closes no stream, so a statement would wait for as long as the pause lasts.

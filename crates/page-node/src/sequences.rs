@@ -1,9 +1,9 @@
-//! The handlers of `ListPastSequences` and `GetSequenceExtrema`.
+//! The handlers of `ListPastSequences`, `ListPastNames` and `GetSequenceExtrema`.
 
 use crate::registry::BranchRegistry;
-use rpc::lineage::{GetSequenceExtrema, ListPastSequences};
-use std::sync::Arc;
-use types::sequences::{SequenceCatalog, SequenceExtrema};
+use rpc::lineage::{GetSequenceExtrema, ListPastNames, ListPastSequences};
+use std::{collections::BTreeSet, sync::Arc};
+use types::sequences::{NameVersion, SequenceCatalog, SequenceExtrema};
 
 pub(crate) async fn list_past_sequences(
     registry: Arc<BranchRegistry>,
@@ -31,4 +31,24 @@ pub(crate) async fn get_sequence_extrema(
             .read_sequence_extrema(&files, range.after, range.through_lsn)
     };
     branch.run_with_repair(read).await
+}
+
+pub(crate) async fn list_past_names(
+    registry: Arc<BranchRegistry>,
+    request: ListPastNames,
+) -> rpc::Result<BTreeSet<NameVersion>> {
+    let (range, files) = (&request.range, &request.catalog_files);
+    let branch = registry.open_branch(&range.spec, range.shard).await?;
+    branch.wait_until_readable(range.through_lsn).await?;
+    let reader = &branch.reader;
+    let list = || {
+        reader.list_past_names(
+            request.catalog,
+            files,
+            &request.objects,
+            range.after,
+            range.through_lsn,
+        )
+    };
+    branch.run_with_repair(list).await
 }

@@ -1,10 +1,11 @@
 //! Requests for the history and the row changes of a branch's lineage, which page nodes serve.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use types::changes::{ChangeQuery, ChangeSet};
 use types::history::{Activity, EventFilter, EventPage};
-use types::sequences::{SequenceCatalog, SequenceExtrema};
+use types::sequences::{NameCatalog, NameVersion, SequenceCatalog, SequenceExtrema};
 use types::{BranchSpec, Lsn, RelationId, ShardId, Timestamp};
 
 crate::define_requests! {
@@ -12,6 +13,7 @@ crate::define_requests! {
     ListChangedBlocks => Vec<Range<u32>>,
     ListPastSequences => SequenceCatalog,
     GetSequenceExtrema => Vec<SequenceExtrema>,
+    ListPastNames => BTreeSet<NameVersion>,
     ListEvents => EventPage,
     GetActivity => Activity,
 }
@@ -50,6 +52,17 @@ pub struct ListPastSequences {
 pub struct GetSequenceExtrema {
     pub range: ListPastSequences,
     pub files: Vec<RelationId>,
+}
+
+/// Sent to every shard. Returns the versions within `range` of the rows of `objects` in `catalog`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPastNames {
+    pub range: ListPastSequences,
+    pub catalog: NameCatalog,
+    /// From `SequenceCatalog`.
+    pub catalog_files: BTreeSet<(NameCatalog, RelationId)>,
+    /// The OIDs of a database and of an object in it.
+    pub objects: BTreeSet<(u32, u32)>,
 }
 
 /// Returns the newest events of the lineage up to the committed position `through_lsn`.

@@ -10,6 +10,31 @@ pub struct SequenceCatalog {
     /// The OID and a name of each database.
     pub databases: BTreeSet<(u32, String)>,
     pub sequences: BTreeSet<SequenceVersion>,
+    /// The files of the catalogs that no relation map names.
+    #[serde(default)]
+    pub catalog_files: BTreeSet<(NameCatalog, RelationId)>,
+}
+
+/// A catalog that leads from a sequence to the names of its column and its schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NameCatalog {
+    /// The rows of `pg_depend` that give a relation its owning column.
+    Dependency,
+    Class,
+    Attribute,
+    Namespace,
+}
+
+/// A row version of a `NameCatalog`. A field that the catalog lacks is zero or empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NameVersion {
+    pub database: u32,
+    /// Of the object, or of a column's table.
+    pub oid: u32,
+    /// A dependency's table, or a relation's schema.
+    pub parent_oid: u32,
+    pub column_number: i16,
+    pub name: String,
 }
 
 /// A version of a logged sequence's row in `pg_class`.

@@ -1,5 +1,7 @@
 //! A promoted branch issues no sequence value that the replaced branch has issued.
 
+use std::{ffi::OsString, os::unix::ffi::OsStringExt};
+
 use test_cluster::{Branch, TestCluster, connect_client, query_i64, query_text, wait_until};
 
 use crate::run_sql;
@@ -310,4 +312,162 @@ async fn first_client_gets_new_values_after_the_controller_dies_during_a_promoti
         values.sort_unstable();
         assert_eq!(values, Vec::from_iter(value + 1..=value + 8));
     }
+}
+
+const PROMOTE_COPY: [&str; 4] = ["branch", "promote", "shop", "copy"];
+
+async fn query_value(branch: &Branch, sql: &str) -> i64 {
+    query_i64(&branch.wait_for_connection().await, sql).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_sequence_is_matched_by_its_past_column_and_schema() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster
+        .run_command(&["tenant", "split", "shop", "--shards=2"])
+        .await;
+    run_sql(&main, "CREATE TABLE orders (id serial, unrelated serial)").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    // After a crash, `billing` gets the OID that `audit` has on the copy.
+    cluster
+        .run_command(&["compute", "restart", "shop", "main", "--kill"])
+        .await;
+    let create_numbers = |schema| format!("CREATE SCHEMA {schema} CREATE SEQUENCE numbers");
+    for (branch, schema) in [(&copy, "audit"), (&copy, "billing"), (&main, "billing")] {
+        run_sql(branch, &create_numbers(schema)).await;
+    }
+    for sql in [
+        "CREATE TABLE successor (key bigserial); DROP TABLE orders; ALTER TABLE successor RENAME TO orders",
+        "ALTER TABLE orders RENAME key TO id; SELECT setval('successor_key_seq', 1000), setval('billing.numbers', 2000)",
+        "DROP TABLE orders; DROP SCHEMA billing CASCADE",
+        "VACUUM FULL pg_class, pg_attribute, pg_depend, pg_namespace",
+    ] {
+        run_sql(&main, sql).await;
+    }
+    cluster.run_command(&PROMOTE_COPY).await;
+    let sql = "SELECT array_agg(nextval(name)) FROM unnest('{orders_id_seq, orders_unrelated_seq, billing.numbers, audit.numbers}'::text[]) name";
+    assert_eq!(
+        query_text(&main.connect_client().await, sql).await,
+        "{1001,1,2001,1}"
+    );
+}
+
+/// Sends `sql` in Latin-1, and returns the output.
+async fn run_in_latin1(branch: &Branch, database: &str, sql: &str) -> String {
+    let sql = Vec::from_iter(sql.chars().map(|character| character as u8));
+    let mut command = tokio::process::Command::new(test_cluster::get_postgres_program("psql"));
+    command
+        .env("PGCLIENTENCODING", "LATIN1")
+        .arg("-XAtqc")
+        .arg(OsString::from_vec(sql));
+    let output = command
+        .arg(select_database(branch, database).url)
+        .output()
+        .await
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_advances_sequences_in_every_encoding() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let create_database = async |name: &str, encoding: &str| {
+        run_sql(
+            &main,
+            &format!("CREATE DATABASE {name} ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0"),
+        )
+        .await;
+        run_in_latin1(&main, name, "CREATE TABLE cafés (id serial)").await;
+    };
+    let encodings = ["sql_ascii", "mule_internal", "latin1"];
+    for encoding in encodings {
+        create_database(encoding, encoding).await;
+    }
+    run_in_latin1(&main, "latin1", "CREATE DATABASE café").await;
+    cluster.create_branch(&main, "copy").await;
+    run_sql(&main, "DROP DATABASE latin1 WITH (FORCE)").await;
+    create_database("latin1", "utf8").await;
+    for database in encodings {
+        run_in_latin1(&main, database, "SELECT setval('cafés_id_seq', 100)").await;
+    }
+    cluster.run_command(&PROMOTE_COPY).await;
+    for database in encodings {
+        let value = run_in_latin1(&main, database, "SELECT nextval('cafés_id_seq')").await;
+        assert_eq!(value, "101\n", "{database}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_unreadable_sequence_fails_a_promotion_and_the_names_stay() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(
+        &main,
+        "CREATE SEQUENCE ids; REVOKE SELECT, UPDATE ON ids FROM owner; CREATE SEQUENCE locked",
+    )
+    .await;
+    cluster.create_branch(&main, "copy").await;
+    let operator = connect_client(&cluster.get_operator_url(&main, "app").await).await;
+    operator
+        .batch_execute("CREATE SEQUENCE public.private")
+        .await
+        .unwrap();
+    let failure = cluster.expect_failure(&PROMOTE_COPY).await;
+    assert!(
+        failure.get_message().contains("nothing is promoted"),
+        "{failure:?}"
+    );
+    assert_eq!(
+        query_value(
+            &main,
+            "SELECT max(nextval('ids')) FROM generate_series(1, 100)"
+        )
+        .await,
+        100
+    );
+    operator
+        .batch_execute("DROP SEQUENCE public.private; ALTER DATABASE app CONNECTION LIMIT 1")
+        .await
+        .unwrap();
+
+    // The fence ends this session, which has the database's only connection and a lock.
+    operator
+        .batch_execute("BEGIN; DROP SEQUENCE public.locked")
+        .await
+        .unwrap();
+    cluster.run_command(&PROMOTE_COPY).await;
+    let sql = "SELECT nextval('ids') WHERE NOT has_sequence_privilege('ids', 'SELECT')";
+    assert_eq!(query_value(&main, sql).await, 101);
+}
+
+/// Returns whether the promotion lists an unlogged sequence that `statements` have set back, or skips its values.
+async fn is_unlogged_reset_handled(statements: &str) -> bool {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE UNLOGGED SEQUENCE ids").await;
+    cluster.create_branch(&main, "copy").await;
+    run_sql(
+        &main,
+        &format!("SELECT nextval('ids') FROM generate_series(1, 100); {statements}"),
+    )
+    .await;
+    let resets = &cluster.run_command(&PROMOTE_COPY).await["reset_sequences"];
+    resets[0]["sequence"] == "public.ids" || query_value(&main, "SELECT nextval('ids')").await > 100
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unlogged_sequence_whose_last_change_was_setval_is_listed() {
+    assert!(is_unlogged_reset_handled("SELECT setval('ids', 1)").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an unlogged sequence repeats values")]
+async fn unlogged_sequence_that_was_set_back_and_used_again_is_listed() {
+    assert!(
+        is_unlogged_reset_handled("SELECT setval('ids', 1), nextval('ids')").await,
+        "known issue: an unlogged sequence repeats values"
+    );
 }

@@ -13,6 +13,7 @@ mod depth;
 mod log_memory;
 mod outage;
 mod page_memory;
+mod promotion;
 mod purge;
 mod races;
 mod settings;

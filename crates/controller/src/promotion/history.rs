@@ -1,15 +1,18 @@
 //! The values that a replaced branch issued before it dropped, restarted or set back a sequence.
 //!
-//! The page nodes replay them from the versions of `pg_class` and of each sequence's page. A promotion
+//! The page nodes replay them from the versions of the catalogs and of each sequence's page. A promotion
 //! reads most of the log before it fences the branch, so clients wait only for the rest.
 
+use super::past_names::{self, PastName, PastNames};
 use super::sequence::Sequence;
 use crate::Controller;
+use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
-use control_protocol::{calls::call_while_up, error::Result};
+use control_protocol::{Storage, calls::call_while_up, error::Result};
 use futures::future::try_join_all;
 use rpc::lineage::{GetSequenceExtrema, ListPastSequences};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 use types::sequences::{SequenceCatalog, SequenceExtrema};
 use types::{BranchId, FileId, Fork, Lsn, RelationId, ShardId};
 
@@ -18,12 +21,12 @@ pub struct History {
     /// The replaced branch, and the position up to which its lineage has been read.
     end: Option<(BranchId, Lsn)>,
     catalog: SequenceCatalog,
+    names: PastNames,
     extrema: HashMap<RelationId, SequenceExtrema>,
 }
 
-pub struct PastSequence<'a> {
-    /// Each schema OID and unqualified name that it has had.
-    pub names: BTreeSet<(u32, &'a str)>,
+pub struct PastSequence {
+    pub names: BTreeSet<PastName>,
     /// Of the issued values that its current state, if it has one, does not imply.
     pub extrema: SequenceExtrema,
 }
@@ -41,8 +44,31 @@ pub fn find_retained_start(tenant: &TenantRecord, branch: &BranchRecord) -> Lsn 
 }
 
 impl History {
-    /// Adds the log of `replaced` from where it diverged from `promoted` up to its head.
+    /// Adds the log of the replaced branch from where it diverged up to its head. `ids` are the promoted
+    /// branch and the replaced one.
     pub async fn read_to_head(
+        &mut self,
+        controller: &Controller,
+        tenant: &Arc<TenantRecord>,
+        ids: [BranchId; 2],
+    ) -> Result<()> {
+        let mut tenant = tenant.clone();
+        loop {
+            let error = match self.read_retained_log(controller, &tenant, ids).await {
+                Err(error) if error.0.code == ErrorCode::TimeOutOfRange => error,
+                result => return result,
+            };
+            // Cleanup may have advanced the horizon since `tenant` was read.
+            let start = find_retained_start(&tenant, tenant.get_branch(ids[1])?);
+            tenant = controller.get_current_tenant(&tenant.name).await?;
+            if find_retained_start(&tenant, tenant.get_branch(ids[1])?) == start {
+                return Err(error);
+            }
+        }
+    }
+
+    /// Can be repeated after an error.
+    async fn read_retained_log(
         &mut self,
         controller: &Controller,
         tenant: &TenantRecord,
@@ -71,6 +97,23 @@ impl History {
         for catalog in try_join_all((0..count).map(list)).await? {
             self.catalog.databases.extend(catalog.databases);
             self.catalog.sequences.extend(catalog.sequences);
+            self.catalog.catalog_files.extend(catalog.catalog_files);
+        }
+        for catalog in past_names::CATALOGS {
+            let list = |index| {
+                let request = self
+                    .names
+                    .build_request(catalog, &self.catalog, build_range(index));
+                call_shard(controller, tenant, index, request)
+            };
+            let versions = match try_join_all((0..count).map(list)).await {
+                // A page node of the previous release lacks this method.
+                Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => break,
+                versions => versions?,
+            };
+            for version in versions.into_iter().flatten() {
+                self.names.add_version(catalog, version);
+            }
         }
         let mut shard_files = vec![Vec::new(); count.into()];
         for file in BTreeSet::from_iter(self.catalog.sequences.iter().map(|it| it.file)) {
@@ -108,7 +151,7 @@ impl History {
         &self,
         database: u32,
         current: &[Sequence],
-    ) -> HashMap<u32, PastSequence<'_>> {
+    ) -> HashMap<u32, PastSequence> {
         let current_files = BTreeSet::from_iter(current.iter().map(|it| it.file_number));
         let mut sequences = HashMap::new();
         for version in self
@@ -127,9 +170,7 @@ impl History {
                     names: BTreeSet::new(),
                     extrema,
                 });
-            sequence
-                .names
-                .insert((version.schema_oid, version.name.as_str()));
+            sequence.names.extend(self.names.list_names(version));
             sequence.extrema.add_extrema(extrema);
         }
         sequences

@@ -5,7 +5,9 @@
 //! alone proves nothing. Databases match in the same way.
 
 use super::{
+    encoding::decode_name,
     history::{History, PastSequence},
+    past_names::PastName,
     sequence::{Sequence, State},
     server::{self, Server},
 };
@@ -13,11 +15,14 @@ use crate::Controller;
 use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
 use control_protocol::{error::Result, logs};
 use rpc::ingress::ServiceSetup;
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 use types::{BranchId, Lsn};
 
 /// Belongs to the superuser, so a tenant can neither drop nor close it.
-const MAINTENANCE_DATABASE: &str = "postgres";
+pub(super) const MAINTENANCE_DATABASE: &str = "postgres";
 
 pub fn build_setup() -> ServiceSetup {
     ServiceSetup {
@@ -129,6 +134,24 @@ pub(super) async fn merge_sequences(
         open_server(controller, tenant, replaced),
         history.read_to_head(controller, tenant, [promoted, replaced])
     )?;
+    merge_servers(
+        controller,
+        tenant,
+        [promoted, replaced],
+        [&target, &source],
+        history,
+    )
+    .await
+}
+
+/// While the servers have clients, this only performs the reads.
+pub(super) async fn merge_servers(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    [promoted, replaced]: [BranchId; 2],
+    [target, source]: [&Server; 2],
+    history: &History,
+) -> Result<()> {
     let branches = [tenant.get_branch(promoted)?, tenant.get_branch(replaced)?];
     let mut base = Base {
         controller,
@@ -138,7 +161,7 @@ pub(super) async fn merge_sequences(
         states: HashMap::new(),
     };
     for database in &target.databases {
-        let mut candidates = history.list_databases(&database.name);
+        let mut candidates = history.list_databases(&decode_name(&database.name));
         for other in &source.databases {
             *candidates.entry(other.oid).or_default() |= other.name == database.name;
         }
@@ -149,45 +172,37 @@ pub(super) async fn merge_sequences(
             if !is_match {
                 continue;
             }
-            let (mut others, mut other_schemas) = Default::default();
+            let mut others = Vec::new();
             if let Some(other) = source.databases.iter().find(|it| it.oid == oid) {
-                let (sequences, session) = source.read_sequences(other).await?;
-                (others, other_schemas) = (sequences, server::list_schemas(&session).await?);
+                (others, _) = source.read_sequences(other).await?;
             }
             let past = history.list_sequences(oid, &others);
             if others.is_empty() && past.is_empty() {
                 continue;
             }
             let (sequences, session) = target.read_sequences(database).await?;
-            let schemas = [&server::list_schemas(&session).await?, &other_schemas];
             let mut advanced = sequences.clone();
             skip_current_values(&mut advanced, &others, &mut base, shared_oid).await?;
-            skip_past_values(
-                &mut advanced,
-                &others,
-                &past,
-                schemas,
-                &mut base,
-                shared_oid,
-            )
-            .await?;
+            skip_past_values(&mut advanced, &others, &past, &mut base, shared_oid).await?;
             let states = advanced.into_iter().map(|sequence| sequence.state);
             let mut changes = Vec::from_iter(sequences.into_iter().zip(states));
             changes.retain(|(sequence, state)| sequence.state != *state);
-            server::write_states(&session, &changes).await?;
+            if !target.has_clients {
+                server::write_states(&session, &changes).await?;
+            }
         }
     }
     Ok(())
 }
 
 /// A sequence's name has two parts and a column's three, so they cannot collide.
-struct NameIndex<'a>(HashMap<&'a str, Vec<&'a Sequence>>);
+struct NameIndex<'a>(HashMap<&'a [String], Vec<&'a Sequence>>);
 
 impl<'a> NameIndex<'a> {
     fn new(sequences: &'a [Sequence]) -> Self {
         let mut index = Self(HashMap::new());
         for sequence in sequences {
-            for name in sequence.column.iter().chain([&sequence.name]) {
+            for name in &sequence.aliases {
                 index.0.entry(name).or_default().push(sequence);
             }
         }
@@ -196,9 +211,9 @@ impl<'a> NameIndex<'a> {
 
     /// Returns the sequences with the name or the column of `sequence`.
     fn find_matches(&self, sequence: &Sequence) -> Vec<&'a Sequence> {
-        let names = sequence.column.iter().chain([&sequence.name]);
+        let names = sequence.aliases.iter();
         names
-            .filter_map(|name| self.0.get(name.as_str()))
+            .filter_map(|name| self.0.get(name.as_slice()))
             .flatten()
             .copied()
             .collect()
@@ -231,33 +246,39 @@ async fn skip_current_values(
     Ok(())
 }
 
-/// Also matches by past names. A schema that neither branch has any more matches every schema.
+/// Also matches by past names and columns.
 async fn skip_past_values(
     sequences: &mut [Sequence],
     others: &[Sequence],
-    past: &HashMap<u32, PastSequence<'_>>,
-    [schemas, other_schemas]: [&HashMap<u32, String>; 2],
+    past: &HashMap<u32, PastSequence>,
     base: &mut Base<'_>,
     database_oid: Option<u32>,
 ) -> Result<()> {
-    let (by_name, mut by_past_name) = (NameIndex::new(others), HashMap::<_, Vec<_>>::new());
+    let (by_name, mut by_past_name) = (NameIndex::new(others), BTreeMap::<_, Vec<_>>::new());
     for other in past.values() {
-        for (schema_oid, name) in &other.names {
-            let shared_schema = database_oid.and(schemas.get(schema_oid));
-            let schema = other_schemas.get(schema_oid).or(shared_schema);
-            by_past_name.entry(*name).or_default().push((schema, other));
+        for name in &other.names {
+            by_past_name.entry(name).or_default().push(other);
         }
     }
     for sequence in sequences {
         let current = by_name.find_matches(sequence).into_iter();
         let mut matches = Vec::from_iter(current.filter_map(|other| past.get(&other.oid)));
-        for (schema, other) in by_past_name
-            .get(&*sequence.unqualified_name)
-            .into_iter()
-            .flatten()
-        {
-            if schema.is_none() || *schema == schemas.get(&sequence.schema_oid) {
-                matches.push(other);
+        for parts in &sequence.aliases {
+            for schema in [None, Some(decode_name(&parts[0]))] {
+                let (relation, column) = (
+                    decode_name(&parts[1]),
+                    parts.get(2).map(|it| decode_name(it)),
+                );
+                matches.extend(
+                    by_past_name
+                        .get(&PastName {
+                            schema,
+                            relation,
+                            column,
+                        })
+                        .into_iter()
+                        .flatten(),
+                );
             }
         }
         for other in matches {

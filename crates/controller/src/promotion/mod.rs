@@ -6,8 +6,10 @@
 //!
 //! Invariant: no proxy gets a route to a branch whose promotion is pending.
 
+mod encoding;
 mod history;
 mod merge;
+mod past_names;
 pub mod resets;
 mod sequence;
 mod server;
@@ -59,7 +61,7 @@ impl Default for PromotionLocks {
     }
 }
 
-/// Fails unless both branches can be read, because a promotion admits no client until they are.
+/// Performs every read of the merge, because a promotion admits no client until those succeed.
 /// `ids` are the promoted branch and the replaced one.
 pub async fn prepare_promotion(
     controller: &Controller,
@@ -72,12 +74,19 @@ pub async fn prepare_promotion(
         }
         let open = |tenant: Arc<TenantRecord>| async move {
             let servers = ids.map(|id| merge::open_server(controller, &tenant, id));
-            for server in futures::future::try_join_all(servers).await? {
+            let mut servers = futures::future::try_join_all(servers).await?;
+            for server in &mut servers {
+                server.has_clients = true;
                 server.check_closed_databases().await?;
             }
             let lock = controller.promotion_locks.get_lock(ids[0]);
             let mut history = lock.history.lock().await;
-            history.read_to_head(controller, &tenant, ids).await
+            history.read_to_head(controller, &tenant, ids).await?;
+            let servers = [&servers[0], &servers[1]];
+            Box::pin(merge::merge_servers(
+                controller, &tenant, ids, servers, &history,
+            ))
+            .await
         };
         retry_on_computes(controller, tenant.clone(), ids, open).await
     };

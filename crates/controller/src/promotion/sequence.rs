@@ -9,16 +9,19 @@ const LOGGED_VALUE_COUNT: i128 = 32;
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Sequence {
     pub oid: u32,
-    /// Qualified and quoted.
+    /// Qualified and quoted. Names have the form that `encoding.rs` describes.
     pub name: String,
-    /// Not quoted.
-    pub unqualified_name: String,
-    pub schema_oid: u32,
+    /// `name` in UTF-8, if that differs.
+    #[serde(skip)]
+    pub converted_name: Option<String>,
+    /// The unquoted parts of its name, and those of its serial or identity column. Each is present in the
+    /// database's encoding, and in UTF-8 if it can be converted.
+    pub aliases: Vec<Vec<String>>,
+    /// The service role has the privilege `SELECT`.
+    pub is_readable: bool,
     pub is_unlogged: bool,
     /// A restart changes it, and so does a change of any parameter.
     pub file_number: u32,
-    /// The qualified name of the serial or identity column.
-    pub column: Option<String>,
     /// The quoted name of the owner, if the service role has its privileges.
     pub owner: Option<String>,
     pub increment: i64,
@@ -28,6 +31,9 @@ pub struct Sequence {
     pub is_cycling: bool,
     #[serde(skip)]
     pub state: State,
+    /// Its `log_cnt` is zero, which in an unlogged sequence means that no `nextval` set its state.
+    #[serde(skip)]
+    pub is_assigned: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -71,8 +77,10 @@ impl Sequence {
     pub fn is_reset_in(&self, later: &Self) -> bool {
         let distance = self.get_last_issued(self.state) - self.get_last_issued(later.state);
         let logged_count = LOGGED_VALUE_COUNT + i128::from(self.cache_size);
+        let is_assigned = later.is_unlogged && later.is_assigned && later.state != self.state;
         later.file_number != self.file_number
-            || (!self.is_cycling && distance / i128::from(self.increment) > logged_count)
+            || (!self.is_cycling
+                && (is_assigned || distance / i128::from(self.increment) > logged_count))
     }
 
     /// Moves by whole increments, so that interleaved sequences stay disjoint. A sequence whose range

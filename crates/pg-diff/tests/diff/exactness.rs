@@ -77,7 +77,7 @@ async fn recreates_columns_beside_renamed_objects() {
         "CREATE TYPE size AS ENUM ('s');
          CREATE TABLE users (id int PRIMARY KEY, name text, size size NOT NULL, CONSTRAINT pair UNIQUE (name, size));
          INSERT INTO users VALUES (1, 'a', 's'), (2, 'b', 's');
-         CREATE TABLE tiles (id int PRIMARY KEY, side int, area int GENERATED ALWAYS AS (side * side) STORED);
+         CREATE UNLOGGED TABLE tiles (id int PRIMARY KEY, side int, area int GENERATED ALWAYS AS (side * side) STORED);
          INSERT INTO tiles VALUES (1, 3); CREATE TABLE contacts (id int PRIMARY KEY, email text, new_email text)",
         "ALTER TABLE users DROP size; ALTER TABLE users RENAME name TO login; ALTER TABLE users ADD name text;
          DELETE FROM users WHERE id = 2; ALTER TABLE users RENAME TO accounts; ALTER TYPE size RENAME TO fit;

@@ -179,12 +179,13 @@ fn list_expected_rows(
             .find(|new| new.name == old.name)
             .or(renamed)
     };
-    let mut added_names = match_table(root).map_or(Vec::new(), |new| new.family.clone());
-    let mut differences = Vec::new();
-    for old in old_tables
+    let family = old_tables
         .iter()
-        .filter(|old| root.family.contains(&old.name))
-    {
+        .filter(|old| root.family.contains(&old.name));
+    let matches = family.clone().filter_map(match_table);
+    let mut added_names = Vec::from_iter(matches.flat_map(|new| new.family.clone()));
+    let mut differences = Vec::new();
+    for old in family {
         let new = match_table(old);
         added_names.retain(|name| new.is_none_or(|new| new.name != *name));
         compare_rows(Some(old), new, &mut differences);

@@ -154,7 +154,11 @@ pub async fn plan_restoration(
     let missing = old_entries
         .into_values()
         .filter(|entry| !present.contains(&get_name(entry)) && !renamed.contains(&entry.id));
-    let mut missing = missing.map(Change::Drop).collect();
+    let mut missing = Vec::from_iter(missing.map(|mut entry| {
+        // Unlike a snapshot, `old` has the values of an unlogged table's column.
+        entry.fields.remove("table_persistence");
+        Change::Drop(entry)
+    }));
     let is_selected = |entry: &Entry| {
         let Address { oid, sub, .. } = entry.id.address;
         entry.table_oid.is_some_and(|oid| table_oids.contains(&oid))
