@@ -6,7 +6,7 @@
 
 **Cause.** The utility hook read the statement after it had run, and the rollback had freed its plan.
 
-**Fix.** The hook classifies the statement first. Only `CREATE DATABASE`, which ends no transaction, is read
+**Fix.** The hook classifies the statement first. Only commands that end no transaction are read
 afterwards.
 
 **Rejected, and wrong guesses.** The first two versions of the test passed on the old binary with PostgreSQL 15, so

@@ -42,6 +42,12 @@ pub unsafe fn authenticate_owner(port: *mut Port) {
         if status != STATUS_OK as c_int {
             INVALID_PASSWORD.raise_error();
         }
+        // The source of `system_user`, which the method `trust` leaves unset.
+        #[cfg(feature = "v18")]
+        {
+            crate::abi::MyClientConnectionInfo.authn_id = (*port).user_name;
+            crate::abi::MyClientConnectionInfo.auth_method = crate::abi::uaSCRAM;
+        }
     }
 }
 

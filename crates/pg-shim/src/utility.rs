@@ -32,6 +32,7 @@ unsafe extern "C" fn process_utility(
         let copies_sequence = sequences::may_copy_sequence((*statement).utilityStmt);
         let runs_scripts = crate::extensions::begin_statement((*statement).utilityStmt);
         let copies_database = crate::files::begin_database_copy((*statement).utilityStmt);
+        let drops_owned = (*(*statement).utilityStmt).type_ == crate::abi::T_DropOwnedStmt;
         let is_top_level_set = context == crate::abi::PROCESS_UTILITY_TOPLEVEL
             && service_role::get_command_name((*statement).utilityStmt) == c"SET";
 
@@ -51,6 +52,9 @@ unsafe extern "C" fn process_utility(
         }
         if runs_scripts {
             crate::extensions::finish_statement();
+        }
+        if drops_owned {
+            crate::extensions::revoke_creator_grants((*statement).utilityStmt);
         }
         if adds_members {
             service_role::check_members();

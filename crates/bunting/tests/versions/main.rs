@@ -5,6 +5,7 @@ mod extension_privileges;
 mod extension_types;
 mod placement;
 mod procedures;
+mod roles;
 mod upgrade;
 
 use test_cluster::{Client, query_rows};

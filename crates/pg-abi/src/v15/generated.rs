@@ -3254,6 +3254,13 @@ pub struct CreatedbStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct DropOwnedStmt {
+    pub type_: NodeTag,
+    pub roles: *mut List,
+    pub behavior: DropBehavior,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct TupleTableSlot {
     pub type_: NodeTag,
     pub tts_flags: uint16,
@@ -6752,6 +6759,7 @@ unsafe extern "C" {
     );
     pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolename: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn get_rolespec_oid(role: *const RoleSpec, missing_ok: bool) -> Oid;
     pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
         -> AclMode;
     pub fn pg_proc_aclcheck(proc_oid: Oid, roleid: Oid, mode: AclMode) -> AclResult;

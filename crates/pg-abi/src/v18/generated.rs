@@ -3629,6 +3629,13 @@ pub struct CreatedbStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct DropOwnedStmt {
+    pub type_: NodeTag,
+    pub roles: *mut List,
+    pub behavior: DropBehavior,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct PublicationActions {
     pub pubinsert: bool,
     pub pubupdate: bool,
@@ -6468,6 +6475,12 @@ pub struct HbaLine {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct ClientConnectionInfo {
+    pub authn_id: *const ffi::c_char,
+    pub auth_method: UserAuth,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct Port {
     pub sock: pgsocket,
     pub noblock: bool,
@@ -7137,6 +7150,7 @@ unsafe extern "C" {
     ) -> ffi::c_int;
     pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolname: *const ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn get_rolespec_oid(role: *const RoleSpec, missing_ok: bool) -> Oid;
     pub fn pg_class_aclmask(table_oid: Oid, roleid: Oid, mask: AclMode, how: AclMaskHow)
         -> AclMode;
     pub fn object_aclcheck(classid: Oid, objectid: Oid, roleid: Oid, mode: AclMode) -> AclResult;
@@ -7185,6 +7199,7 @@ unsafe extern "C" {
     pub fn SPI_finish() -> ffi::c_int;
     pub fn SPI_execute(src: *const ffi::c_char, read_only: bool, tcount: ffi::c_long)
         -> ffi::c_int;
+    pub static mut MyClientConnectionInfo: ClientConnectionInfo;
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub fn pq_putemptymessage(msgtype: ffi::c_char);

@@ -131,10 +131,33 @@ pub unsafe fn finish_statement() {
     if CHANGED_EXTENSIONS.with_borrow(Vec::is_empty) {
         return;
     }
+    // SAFETY: as for this function.
+    unsafe { run_as_superuser(include_str!("completion.sql"), || CHANGED_EXTENSIONS.take()) }
+}
+
+/// Runs `revocation.sql` for each role of `statement`.
+///
+/// # Safety
+///
+/// `statement` must be a `DROP OWNED` that has just run. May raise a PostgreSQL error.
+pub unsafe fn revoke_creator_grants(statement: *const Node) {
+    // SAFETY: as for this function.
+    unsafe {
+        for role in abi::iter_list::<abi::RoleSpec>((*statement.cast::<abi::DropOwnedStmt>()).roles)
+        {
+            let oid = abi::get_rolespec_oid(role, false);
+            if !abi::superuser_arg(oid) {
+                run_as_superuser(include_str!("revocation.sql"), || vec![oid]);
+            }
+        }
+    }
+}
+
+/// Runs `template` with the result of `list_oids` in place of `{oids}`.
+unsafe fn run_as_superuser(template: &str, list_oids: impl Fn() -> Vec<Oid>) {
     let sql = COMPLETION_SQL.with_borrow_mut(|sql| {
-        let oids = format!("{:?}", CHANGED_EXTENSIONS.take());
-        let text = include_str!("completion.sql").replace("{oids}", &oids);
-        *sql = CString::new(text).expect("completion.sql must have no NUL");
+        let text = template.replace("{oids}", &format!("{:?}", list_oids()));
+        *sql = CString::new(text).expect("template must have no NUL");
         sql.as_ptr()
     });
     // SAFETY: as for this function.

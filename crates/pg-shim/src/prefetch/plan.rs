@@ -2,7 +2,7 @@
 
 use super::relations::get_row_tid;
 use crate::abi::*;
-use std::{cell::Cell, ffi::c_void};
+use std::{cell::Cell, collections::BTreeSet, ffi::c_void};
 
 /// The default has no nodes, so no lookups are found in it and no catalog is read.
 #[derive(Default)]
@@ -28,8 +28,11 @@ impl Plan {
         unsafe {
             let stack_base = set_stack_base();
             let (mut nodes, mut index) = (vec![(*query).planstate], 0);
+            let (mut children, mut visited) = (Vec::<*mut PlanState>::new(), BTreeSet::new());
             while index < nodes.len() {
-                visit_children(nodes[index], add_node, (&raw mut nodes).cast());
+                visit_children(nodes[index], add_node, (&raw mut children).cast());
+                // The scans of all partitions refer to the same subplan.
+                nodes.extend(children.drain(..).filter(|child| visited.insert(*child)));
                 index += 1;
             }
             restore_stack_base(stack_base);
