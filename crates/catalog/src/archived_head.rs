@@ -3,10 +3,13 @@
 
 use crate::{Catalog, Error, store::STORE_TIMEOUT};
 use object_client::{CasOutcome, Version};
+use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use types::{BranchKey, Lsn, Timestamp, envelope::Format};
 
+const SUGGESTED_HEADS_MAX: usize = 10_000;
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
 const FORMAT: Format = Format {
     name: "archived head",
     magic: *b"BAHD",
@@ -25,12 +28,20 @@ fn format_key(branch: BranchKey) -> String {
     format!("compute/{branch}/archived-head")
 }
 
+/// The heads that this process has stored.
+pub(crate) struct SuggestedHeads(Cache<BranchKey, ArchivedHead>);
+
+impl Default for SuggestedHeads {
+    fn default() -> Self {
+        Self(Cache::new(SUGGESTED_HEADS_MAX))
+    }
+}
+
 impl Catalog {
-    pub async fn get_archived_head(
-        &self,
-        branch: BranchKey,
-    ) -> Result<Option<ArchivedHead>, Error> {
-        Ok(self.read_archived_head(branch).await?.0)
+    /// While the store is unavailable, returns the head that this process has stored, if any.
+    pub async fn get_archived_head(&self, branch: BranchKey) -> Option<ArchivedHead> {
+        let result = self.read_archived_head(branch).await;
+        result.map_or_else(|_| self.suggested_heads.0.get(&branch), |(head, _)| head)
     }
 
     /// Keeps a stored head that is later than `head`, unless it is after `time_max` and so stems
@@ -41,10 +52,14 @@ impl Catalog {
         head: ArchivedHead,
         time_max: Timestamp,
     ) -> Result<(), Error> {
+        let is_kept = |other: ArchivedHead| (head.time..=time_max).contains(&other.time);
+        if !self.suggested_heads.0.get(&branch).is_some_and(is_kept) {
+            self.suggested_heads.0.insert(branch, head);
+        }
         let (key, deadline) = (format_key(branch), Instant::now() + STORE_TIMEOUT);
         while Instant::now() < deadline {
             let (stored, version) = self.read_archived_head(branch).await?;
-            if stored.is_some_and(|stored| (head.time..=time_max).contains(&stored.time)) {
+            if stored.is_some_and(is_kept) {
                 return Ok(());
             }
             let bytes = FORMAT.encode(&head).into();
@@ -61,7 +76,8 @@ impl Catalog {
         &self,
         branch: BranchKey,
     ) -> Result<(Option<ArchivedHead>, Option<Version>), Error> {
-        let object = self.objects.get_object(&format_key(branch)).await?;
+        let objects = self.objects.with_timeout(READ_TIMEOUT);
+        let object = objects.get_object(&format_key(branch)).await?;
         Ok(object.map_or((None, None), |object| {
             (FORMAT.decode(&object.bytes).ok(), Some(object.version))
         }))

@@ -2,6 +2,7 @@
 
 use crate::{
     OperationId, Refusal, TenantRecord,
+    archived_head::SuggestedHeads,
     stored::{self, Entry},
     update::UpdateQueues,
     version_1,
@@ -108,6 +109,7 @@ pub struct DeletedTenant {
 }
 
 pub struct Catalog {
+    pub(crate) suggested_heads: SuggestedHeads,
     pub(crate) objects: ObjectClient,
     pub(crate) update_queues: UpdateQueues,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
@@ -120,6 +122,7 @@ impl Catalog {
         Arc::new(Self {
             objects: objects.with_timeout(STORE_TIMEOUT),
             update_queues: UpdateQueues::default(),
+            suggested_heads: SuggestedHeads::default(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })

@@ -77,7 +77,7 @@ pub trait Storage {
     /// Returns the end of the archive that is contiguous from `start_lsn`. Its timeout bounds only
     /// the time without progress.
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn>;
-    async fn get_archived_head(&self, key: BranchKey) -> Result<Option<ArchivedHead>>;
+    async fn get_archived_head(&self, key: BranchKey) -> Option<ArchivedHead>;
     /// Keeps a stored head whose time is between that of `head` and `time_max`.
     async fn store_archived_head(
         &self,

@@ -300,12 +300,12 @@ async fn get_archived_range<'a>(
         return Err(unavailable.into());
     };
     // An archive that cannot be read may hold `time`.
-    let ends = futures::try_join!(
+    let (range, head) = futures::join!(
         logs::get_archived_end(environment, tenant, source),
         environment.get_archived_head(tenant.get_key(source))
     );
-    let ((mut through_lsn, mut latest), head) =
-        ends.map_err(|_| Failure::Transient(unavailable.clone()))?;
+    let (mut through_lsn, mut latest) =
+        range.map_err(|_| Failure::Transient(unavailable.clone()))?;
     let now = request.clock.get_current_time(environment);
     if let Some(head) = head.filter(|head| head.time <= now + CLOCK_SKEW_MAX) {
         (through_lsn, latest) = (through_lsn.max(head.lsn), latest.max(head.time));

@@ -127,8 +127,8 @@ impl Storage for Controller {
             .await
     }
 
-    async fn get_archived_head(&self, key: BranchKey) -> Result<Option<ArchivedHead>> {
-        Ok(self.catalog.get_archived_head(key).await?)
+    async fn get_archived_head(&self, key: BranchKey) -> Option<ArchivedHead> {
+        self.catalog.get_archived_head(key).await
     }
 
     async fn store_archived_head(

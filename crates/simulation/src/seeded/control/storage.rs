@@ -107,11 +107,10 @@ impl Storage for Controller {
             .await?)
     }
 
-    async fn get_archived_head(&self, key: BranchKey) -> Result<Option<ArchivedHead>> {
-        Ok(self
-            .store
+    async fn get_archived_head(&self, key: BranchKey) -> Option<ArchivedHead> {
+        self.store
             .run_operation(self.catalog.get_archived_head(key))
-            .await?)
+            .await
     }
 
     async fn store_archived_head(
