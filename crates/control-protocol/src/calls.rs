@@ -9,6 +9,9 @@ use types::{NodeAddress, PageShard};
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers the ping that notices a node's return.
 const RETURN_TIMEOUT: Duration = Duration::from_millis(600);
+const RETURN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+/// The failover that directly follows a failure waits for no probe.
+const RECENT_FAILURE_AGE_MAX: Duration = Duration::from_secs(2);
 const STANDBY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends `request` to `node`, and fails as soon as that node is found to be down.
@@ -71,7 +74,7 @@ pub async fn call_answering_nodes<R: rpc::Request>(
 
 /// Returns a topology that lacks one of `nodes` only if it was removed or has changed its address.
 /// Another controller may have given work to a node that this one has not listed yet.
-pub async fn get_topology_with(
+async fn discover_nodes(
     environment: &impl Environment,
     nodes: &[&NodeAddress],
 ) -> Result<Topology> {
@@ -85,9 +88,35 @@ pub async fn get_topology_with(
     Ok(topology)
 }
 
+/// Like `discover_nodes`, but also notices a compute host that has returned during a pause of this
+/// controller. A failover from that host would empty its unlogged tables.
+pub async fn get_topology_with(
+    environment: &impl Environment,
+    nodes: &[&NodeAddress],
+) -> Result<Topology> {
+    let topology = discover_nodes(environment, nodes).await?;
+    for node in nodes {
+        let may_have_returned = topology.find_node(&node.name).is_some_and(|view| {
+            view.record.role == Role::ComputeHost
+                && view.has_missed_ping
+                && view.down_time > RECENT_FAILURE_AGE_MAX
+        });
+        let request = rpc::compute::ListComputes;
+        if may_have_returned
+            && environment
+                .send_request(node, &request, RETURN_PROBE_TIMEOUT)
+                .await
+                .is_ok()
+        {
+            environment.sleep_for(RETURN_TIMEOUT).await;
+        }
+    }
+    Ok(environment.get_topology())
+}
+
 pub async fn wait_until_down(environment: &impl Environment, node: &NodeAddress) -> rpc::Error {
     environment.sleep_for(DOWN_POLL_INTERVAL).await;
-    let topology = get_topology_with(environment, &[node]).await;
+    let topology = discover_nodes(environment, &[node]).await;
     if topology.map_or(true, |topology| topology.is_down(node)) {
         environment.sleep_for(RETURN_TIMEOUT).await;
     }

@@ -1,8 +1,9 @@
 //! A controller that lags behind another: late repetitions of requests, and outdated records.
 
 use reqwest::Method;
+use rpc::controller::{BranchSelector, GetComputeSpec};
 use serde_json::{Value, json};
-use test_cluster::TestCluster;
+use test_cluster::{TestCluster, query_i64, wait_until};
 
 use crate::rest_api::send_request;
 
@@ -196,7 +197,7 @@ async fn restore_whose_write_has_taken_effect_is_not_refused() {
         call_controller(&cluster, 0, "POST /restores", &body),
         async {
             let is_published = async || get_record_size().await > published_size;
-            test_cluster::wait_until("the branch is published", is_published).await;
+            wait_until("the branch is published", is_published).await;
             cluster.pause_node("controller-1");
             cluster.clear_faults().await;
             cluster.run_command(&["tenant", "delete", "shop"]).await;
@@ -208,4 +209,63 @@ async fn restore_whose_write_has_taken_effect_is_not_refused() {
         .run_command(&["branch", "show", "shop", "restored"])
         .await;
     assert!([200, 503].contains(&response.0), "{response:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_controller_does_not_fence_a_host_that_has_returned_meanwhile() {
+    let arguments = ["--controllers", "2", "--compute-hosts", "2"];
+    let cluster = TestCluster::builder()
+        .with_arguments(arguments)
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    cluster
+        .run_command(&["compute", "move", "shop", "main", "--to", "compute-2"])
+        .await;
+    let local = cluster.open_local_cluster();
+    let client =
+        rpc::Client::new(rpc::Credentials::from_secret(local.get_cluster_secret()).unwrap());
+    let address = local
+        .get_node("controller-2")
+        .unwrap()
+        .get_internal_address()
+        .to_string();
+    let request = GetComputeSpec {
+        tenant_name: "shop".to_owned(),
+        branch: BranchSelector::Name("main".to_owned()),
+        failed_version: None,
+    };
+    // The controller now has the record and this connection.
+    client.send_request(&address, &request).await.unwrap();
+
+    let urls = local.get_api_urls();
+    let has_state = async |controller_index: usize, state: &str| {
+        let url = format!("{}/v1/nodes", urls[controller_index]);
+        let request = crate::rest_api::create_http_client()
+            .get(url)
+            .bearer_auth(local.get_api_token());
+        let (_, list) = crate::rest_api::send_request(request).await;
+        let mut nodes = list["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["name"] == "compute-2" && node["state"] == state)
+    };
+    cluster.kill_node("compute-2");
+    wait_until("the host is down", async || has_state(1, "down").await).await;
+    cluster.pause_node("controller-2");
+    cluster.start_node("compute-2").await;
+    wait_until("the host is up", async || has_state(0, "up").await).await;
+    let session = main.connect_client().await;
+    session
+        .batch_execute("CREATE UNLOGGED TABLE carts AS SELECT 1")
+        .await
+        .unwrap();
+    let host = cluster.show_branch(&main).await["compute"]["host"].clone();
+
+    // The request races the first ping after the pause.
+    cluster.inject_faults(&["--latency-ms", "0"]).await;
+    let (spec, ()) = tokio::join!(client.send_request(&address, &request), async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        cluster.resume_node("controller-2");
+    });
+    assert_eq!(host, spec.unwrap().host.name);
+    assert_eq!(query_i64(&session, "SELECT count(*) FROM carts").await, 1);
 }
