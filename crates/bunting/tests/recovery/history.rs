@@ -314,3 +314,30 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     );
     assert_eq!(events[1]["lsn"], migration["lsn"]);
 }
+
+#[tokio::test]
+async fn a_copy_inside_a_burst_lists_all_of_its_inherited_commits() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, CREATE_ORDERS).await;
+    // Asynchronous commits reach ingest in few batches.
+    let sql = "DO $$ BEGIN FOR i IN 1..900 LOOP
+          SET LOCAL synchronous_commit = off; DELETE FROM orders WHERE id = i; COMMIT;
+        END LOOP; INSERT INTO orders VALUES (0); END $$";
+    run_sql(&main, sql).await;
+    let commits = cluster
+        .run_command(&["history", "shop", "--all-commits", "--limit", "1000"])
+        .await;
+    let times = list_fields(&commits["events"], "commit_time");
+    for delete_count in [60, 333, 899] {
+        let copy = cluster
+            .restore_branch(&main, &times[900 - delete_count])
+            .await;
+        let history = cluster
+            .run_command(&["history", "shop", "--branch", &copy.name])
+            .await;
+        let burst = &history["events"][0];
+        assert_eq!(burst["row_count"], delete_count, "{burst}");
+        assert_eq!(burst["undo"]["until"], times[900 - delete_count]);
+    }
+}

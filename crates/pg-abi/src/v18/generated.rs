@@ -918,6 +918,7 @@ pub const XLOG_OVERWRITE_CONTRECORD: u32 = 208;
 pub const XLOG_CHECKPOINT_REDO: u32 = 224;
 pub const PG_CONTROL_FILE_SIZE: u32 = 8192;
 pub const DEFAULT_COLLATION_OID: u32 = 100;
+pub const ConstraintRelationId: u32 = 2606;
 pub const DatabaseRelationId: u32 = 1262;
 pub const PostgresDbOid: u32 = 5;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
@@ -927,6 +928,7 @@ pub const LargeObjectMetadataRelationId: u32 = 2995;
 pub const NamespaceRelationId: u32 = 2615;
 pub const TEXT_PATTERN_BTREE_FAM_OID: u32 = 2095;
 pub const BPCHAR_PATTERN_BTREE_FAM_OID: u32 = 2097;
+pub const PolicyRelationId: u32 = 3256;
 pub const ProcedureRelationId: u32 = 1255;
 pub const Anum_pg_proc_proname: u32 = 2;
 pub const Anum_pg_proc_proowner: u32 = 4;
@@ -935,9 +937,11 @@ pub const Anum_pg_proc_prosrc: u32 = 26;
 pub const PROVOLATILE_IMMUTABLE: u8 = 105u8;
 pub const PROVOLATILE_STABLE: u8 = 115u8;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
+pub const RewriteRelationId: u32 = 2618;
 pub const TableSpaceRelationId: u32 = 1213;
 pub const DEFAULTTABLESPACE_OID: u32 = 1663;
 pub const GLOBALTABLESPACE_OID: u32 = 1664;
+pub const TriggerRelationId: u32 = 2620;
 pub const TRIGGER_TYPE_INSERT: u32 = 4;
 pub const TRIGGER_TYPE_DELETE: u32 = 8;
 pub const XLOG_SMGR_CREATE: u32 = 16;
@@ -4682,6 +4686,30 @@ pub struct ControlFileData {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct FormData_pg_constraint {
+    pub oid: Oid,
+    pub conname: NameData,
+    pub connamespace: Oid,
+    pub contype: ffi::c_char,
+    pub condeferrable: bool,
+    pub condeferred: bool,
+    pub conenforced: bool,
+    pub convalidated: bool,
+    pub conrelid: Oid,
+    pub contypid: Oid,
+    pub conindid: Oid,
+    pub conparentid: Oid,
+    pub confrelid: Oid,
+    pub confupdtype: ffi::c_char,
+    pub confdeltype: ffi::c_char,
+    pub confmatchtype: ffi::c_char,
+    pub conislocal: bool,
+    pub coninhcount: int16,
+    pub connoinherit: bool,
+    pub conperiod: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct FormData_pg_database {
     pub oid: Oid,
     pub datname: NameData,
@@ -5098,6 +5126,15 @@ pub const ACLCHECK_NO_PRIV: AclResult = 1;
 pub const ACLCHECK_NOT_OWNER: AclResult = 2;
 pub type AclResult = ffi::c_uint;
 #[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_policy {
+    pub oid: Oid,
+    pub polname: NameData,
+    pub polrelid: Oid,
+    pub polcmd: ffi::c_char,
+    pub polpermissive: bool,
+}
+#[repr(C)]
 pub struct FormData_pg_proc {
     pub oid: Oid,
     pub proname: NameData,
@@ -5119,6 +5156,34 @@ pub struct FormData_pg_proc {
     pub pronargdefaults: int16,
     pub prorettype: Oid,
     pub proargtypes: oidvector,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_rewrite {
+    pub oid: Oid,
+    pub rulename: NameData,
+    pub ev_class: Oid,
+    pub ev_type: ffi::c_char,
+    pub ev_enabled: ffi::c_char,
+    pub is_instead: bool,
+}
+#[repr(C)]
+pub struct FormData_pg_trigger {
+    pub oid: Oid,
+    pub tgrelid: Oid,
+    pub tgparentid: Oid,
+    pub tgname: NameData,
+    pub tgfoid: Oid,
+    pub tgtype: int16,
+    pub tgenabled: ffi::c_char,
+    pub tgisinternal: bool,
+    pub tgconstrrelid: Oid,
+    pub tgconstrindid: Oid,
+    pub tgconstraint: Oid,
+    pub tgdeferrable: bool,
+    pub tginitdeferred: bool,
+    pub tgnargs: int16,
+    pub tgattr: int2vector,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]

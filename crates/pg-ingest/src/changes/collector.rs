@@ -36,6 +36,8 @@ pub(super) struct Collector {
     selected_relations: Option<FxHashSet<RelationId>>,
     commits: Vec<CollectedCommit>,
     pub incomplete_commits: Vec<IncompleteCommit>,
+    /// The `after` of each commit that may have changes from before the horizon.
+    pub expired_lsns: FxHashSet<Lsn>,
     change_count: usize,
     counts: RowCounts,
 }
@@ -139,6 +141,11 @@ impl Collector {
         check_limit(self.change_count, CHANGE_COUNT_MAX, "ranges of rows")
     }
 
+    pub fn mark_expired(&mut self, indexes: impl Iterator<Item = usize>) {
+        let lsns = indexes.map(|index| self.commits[index].commit.after);
+        self.expired_lsns.extend(lsns);
+    }
+
     /// No commit may be incomplete, because this changes their indexes.
     pub fn remove_empty_commits(&mut self) {
         if self.selected_relations.is_some() {
@@ -147,7 +154,10 @@ impl Collector {
     }
 
     pub fn list_counted_commits(mut self) -> Vec<(Commit, RowCounts)> {
-        self.commits.retain(|it| !it.counts.is_empty());
+        let keeps_expired = self.selected_relations.is_none();
+        self.commits.retain(|it| {
+            !it.counts.is_empty() || (keeps_expired && self.expired_lsns.contains(&it.commit.after))
+        });
         self.commits.sort_unstable_by_key(|it| it.commit.after);
         let commits = self.commits.into_iter();
         commits.map(|it| (it.commit, it.counts)).collect()

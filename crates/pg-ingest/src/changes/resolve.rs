@@ -5,7 +5,7 @@ use super::collector::{Collector, RowCounts};
 use super::scanner::{LogSource, Scanner};
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, Error, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
@@ -14,8 +14,10 @@ use types::{Lsn, RelationId, Timestamp};
 const SLICE_WAL_BYTES: u64 = 16 << 20;
 
 pub(crate) struct CountedSlice {
-    /// In log order. Each has counts.
+    /// In log order. Each has counts, unless it has expired and all files are counted.
     pub commits: Vec<(Commit, RowCounts)>,
+    /// The commits whose counts lack the rows from before the horizon.
+    pub expired_lsns: FxHashSet<Lsn>,
     /// If earlier commits may be selected too, where they end and their latest stamp.
     pub earlier: Option<(Lsn, Timestamp)>,
 }
@@ -81,8 +83,33 @@ impl<'a> ChangeIndex<'a> {
             Err(Error::TransactionExpired(_)) => {}
             result => result?,
         }
+        let expired_lsns = collector.expired_lsns.clone();
         let commits = collector.list_counted_commits();
-        Ok(CountedSlice { commits, earlier })
+        Ok(CountedSlice {
+            commits,
+            expired_lsns,
+            earlier,
+        })
+    }
+
+    /// Like [`Self::count_rows`], for all slices above the horizon. The commits are in log order.
+    pub async fn count_retained_rows(
+        self,
+        lsn: Lsn,
+        times: RangeInclusive<Timestamp>,
+        relations: Option<&[RelationId]>,
+    ) -> Result<Vec<(Commit, RowCounts)>> {
+        let (mut commits, mut next) = (Vec::new(), Some(lsn));
+        while let Some(lsn) = next {
+            let slice = match self.count_rows(lsn, times.clone(), relations).await {
+                Err(Error::Layers(layers::Error::BelowHorizon { .. })) => break,
+                result => result?,
+            };
+            commits.extend(slice.commits.into_iter().rev());
+            next = slice.earlier.map(|(lsn, _)| lsn);
+        }
+        commits.reverse();
+        Ok(commits)
     }
 
     fn open_scanner(self, part: Part) -> Scanner<'a> {
@@ -173,6 +200,7 @@ impl<'a> ChangeIndex<'a> {
         let mut scanner = self.open_scanner(Part::OpenTransactions);
         while let Some(mut lsn) = waiting.last().map(|commit| commit.segment_lsn) {
             let (mut commit_indexes, mut oldest_xid) = (FxHashMap::default(), u64::MAX);
+            let mut next_full_xid = u64::MAX;
             loop {
                 while let Some(commit) = waiting.pop_if(|commit| commit.segment_lsn == lsn) {
                     for full_xid in commit.full_xids {
@@ -183,6 +211,9 @@ impl<'a> ChangeIndex<'a> {
                 let floor = waiting.last().map_or(Lsn::ZERO, |next| next.segment_lsn);
                 let segment = match scanner.read_exact_segment(floor..lsn).await {
                     Err(Error::Layers(layers::Error::BelowHorizon { .. })) => {
+                        let started = commit_indexes.into_iter().filter(|it| it.0 < next_full_xid);
+                        collector.mark_expired(started.map(|(_, index)| index));
+                        collector.mark_expired(waiting.iter().map(|commit| commit.index));
                         return Err(Error::TransactionExpired(oldest_xid));
                     }
                     result => result?,
@@ -194,7 +225,8 @@ impl<'a> ChangeIndex<'a> {
                         None => Ok(()),
                     }
                 })?;
-                if segment.header.next_full_xid <= oldest_xid {
+                next_full_xid = segment.header.next_full_xid;
+                if next_full_xid <= oldest_xid {
                     break;
                 }
                 lsn = segment.header.start_lsn;

@@ -63,6 +63,9 @@ pub(super) struct BurstDetector {
     trackers: FxHashMap<Target, Tracker>,
     #[serde(skip)]
     pending: BTreeMap<(Lsn, Target), CommitRun>,
+    /// The first extent that each of `pending` had in this batch, in log order.
+    #[serde(skip)]
+    first_extents: Vec<Burst>,
 }
 
 impl CommitRun {
@@ -79,7 +82,7 @@ impl CommitRun {
         }
     }
 
-    fn append_run(&mut self, next: &Self) {
+    pub fn append_run(&mut self, next: &Self) {
         if self.commit_count == 0 {
             return *self = *next;
         }
@@ -155,8 +158,8 @@ impl BurstDetector {
             || (run.commit_count >= COMMIT_COUNT_MIN
                 && run.unlisted_row_count >= ROW_COUNT_MIN
                 && admit(run.unlisted_row_count));
-        if tracker.is_listed {
-            self.pending.insert((run.first_lsn, target), run);
+        if tracker.is_listed && self.pending.insert((run.first_lsn, target), run).is_none() {
+            self.first_extents.push(Burst { target, run });
         }
     }
 
@@ -172,15 +175,20 @@ impl BurstDetector {
         });
     }
 
-    /// Stores the current extent of each burst that has grown, up to the commit that ends at `lsn`.
-    pub fn push_bursts(&mut self, lsn: Lsn, batch: &mut Batch) {
-        for ((_, target), run) in std::mem::take(&mut self.pending) {
-            let encode = |output: &mut Vec<u8>| encode_entry(&Burst { target, run }, output);
+    /// Stores the first and the last extent that each burst had in this batch, each at the commit
+    /// that it ends with. A branch that starts between the two inherits the first.
+    pub fn push_bursts(&mut self, batch: &mut Batch) {
+        let mut bursts = std::mem::take(&mut self.first_extents);
+        let pending = std::mem::take(&mut self.pending).into_iter();
+        bursts.extend(pending.map(|((_, target), run)| Burst { target, run }));
+        bursts.sort_by_key(|burst| (burst.run.last_lsn, burst.target));
+        bursts.dedup_by_key(|burst| (burst.run.last_lsn, burst.target));
+        for burst in bursts {
             batch.push_with(
-                BURSTS.build_key(run.first_second),
-                lsn,
+                BURSTS.build_key(burst.run.first_second),
+                burst.run.last_lsn,
                 VersionKind::Delta,
-                encode,
+                |output| encode_entry(&burst, output),
             );
         }
     }

@@ -3,6 +3,7 @@
 use pg_abi::{MajorVersion, with_version};
 use serde::{Deserialize, Serialize};
 use std::mem::offset_of;
+use types::RelationId;
 
 /// Objects below this OID, and files below this number, come from `initdb`.
 pub(super) const FIRST_USER_OID: u32 = pg_abi::FirstNormalObjectId;
@@ -11,6 +12,12 @@ pub(super) const FIRST_USER_OID: u32 = pg_abi::FirstNormalObjectId;
 pub(super) const LARGE_OBJECTS_OID: u32 = pg_abi::LargeObjectMetadataRelationId;
 
 const NAME_BYTES: usize = pg_abi::NAMEDATALEN as usize;
+
+/// Returns false for the files of the catalogs whose rows are no user data.
+#[inline]
+pub(super) fn is_counted_file(file: RelationId) -> bool {
+    matches!(file.file_number, LARGE_OBJECTS_OID | FIRST_USER_OID..)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Catalog {
@@ -22,6 +29,10 @@ pub(super) enum Catalog {
     Index,
     DatabaseSetting,
     Inheritance,
+    Constraint,
+    Trigger,
+    Policy,
+    Rule,
 }
 
 impl Catalog {
@@ -34,6 +45,9 @@ impl Catalog {
         Self::DatabaseSetting,
     ];
 
+    /// The catalogs whose rows are further parts of a table's or a view's definition.
+    pub const DEFINITIONS: [Self; 4] = [Self::Constraint, Self::Trigger, Self::Policy, Self::Rule];
+
     pub fn get_oid(self) -> u32 {
         match self {
             Self::Class => pg_abi::RelationRelationId,
@@ -44,6 +58,10 @@ impl Catalog {
             Self::Index => pg_abi::IndexRelationId,
             Self::DatabaseSetting => pg_abi::DbRoleSettingRelationId,
             Self::Inheritance => pg_abi::InheritsRelationId,
+            Self::Constraint => pg_abi::ConstraintRelationId,
+            Self::Trigger => pg_abi::TriggerRelationId,
+            Self::Policy => pg_abi::PolicyRelationId,
+            Self::Rule => pg_abi::RewriteRelationId,
         }
     }
 }
@@ -137,6 +155,36 @@ impl CatalogRow {
     pub fn get_rewritten_relation(&self) -> Option<u32> {
         Some(self.read_u32(locate_column!(self, FormData_pg_class, relrewrite)))
             .filter(|oid| *oid != 0)
+    }
+
+    /// `relowner`, the five flags from `relrowsecurity` through `relispartition`, and the columns of
+    /// variable length: privileges, options and the partition bound.
+    pub fn get_relation_settings(&self) -> (u32, [u8; 5], Option<&[u8]>) {
+        let fixed_bytes = locate_column!(self, FormData_pg_class, relminmxid) + size_of::<u32>();
+        (
+            self.read_u32(locate_column!(self, FormData_pg_class, relowner)),
+            self.read_array(locate_column!(self, FormData_pg_class, relrowsecurity)),
+            self.data.get(fixed_bytes..),
+        )
+    }
+
+    /// Returns the relation that this row of `catalog` belongs to, and whether PostgreSQL derived
+    /// the row from a constraint, which can be another table's.
+    pub fn get_defined_relation(&self, catalog: Catalog) -> Option<(u32, bool)> {
+        let (offset, is_derived) = match catalog {
+            Catalog::Constraint => (
+                locate_column!(self, FormData_pg_constraint, conrelid),
+                self.read_u32(locate_column!(self, FormData_pg_constraint, conparentid)) != 0,
+            ),
+            Catalog::Trigger => (
+                locate_column!(self, FormData_pg_trigger, tgrelid),
+                self.read_array(locate_column!(self, FormData_pg_trigger, tgisinternal)) != [0],
+            ),
+            Catalog::Policy => (locate_column!(self, FormData_pg_policy, polrelid), false),
+            Catalog::Rule => (locate_column!(self, FormData_pg_rewrite, ev_class), false),
+            _ => return None,
+        };
+        Some((self.read_u32(offset), is_derived))
     }
 
     pub fn get_column_number(&self) -> i16 {

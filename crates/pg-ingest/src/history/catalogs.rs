@@ -3,9 +3,10 @@
 use super::catalog_rows::{Catalog, CatalogRow};
 use super::relation_versions::RelationVersions;
 use super::summary::{CommitSummary, RowPosition};
+use crate::changes::ChangeIndex;
 use crate::databases::Databases;
 use crate::slru::TransactionStatus;
-use crate::{BranchReader, Error, Result, directory, heap};
+use crate::{Error, Result, directory, heap};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use rustc_hash::FxHashMap;
@@ -72,19 +73,19 @@ impl<K: Hash + Eq, V> Memo<K, V> {
 
 /// The catalogs at the head of a branch, which one query shares among all of its commits.
 pub(super) struct HeadCatalogs<'a> {
-    reader: &'a BranchReader,
+    pub index: ChangeIndex<'a>,
     pages: &'a dyn PageSource,
     snapshot: Snapshot,
     /// The block that held a row at a position. The next hint after a lookup's position is right
     /// unless the row has moved in between, so this spares most scans.
     block_hints: Mutex<BTreeMap<(CatalogId, RowKey, Lsn), u32>>,
     relations: Mutex<RelationVersions>,
-    scan_permits: Semaphore,
+    pub scan_permits: Semaphore,
 }
 
 /// What has been read at one position.
 pub(super) struct Snapshot {
-    lsn: Lsn,
+    pub lsn: Lsn,
     databases: Memo<(), Databases>,
     scans: Memo<CatalogId, Rows>,
     blocks: Memo<(CatalogId, u32), Rows>,
@@ -104,11 +105,11 @@ impl Snapshot {
 }
 
 impl<'a> HeadCatalogs<'a> {
-    pub fn new(reader: &'a BranchReader, pages: &'a dyn PageSource, lsn: Lsn) -> Self {
+    pub fn new(index: ChangeIndex<'a>, pages: &'a dyn PageSource) -> Self {
         Self {
-            reader,
+            index,
             pages,
-            snapshot: Snapshot::new(lsn),
+            snapshot: Snapshot::new(index.head_lsn),
             block_hints: Mutex::default(),
             relations: Mutex::default(),
             scan_permits: Semaphore::new(CONCURRENT_SCAN_COUNT_MAX),
@@ -229,29 +230,41 @@ impl<'a> HeadCatalogs<'a> {
             .map(async |rows| {
                 if let Some(lsn) = rows[0].file_end_lsn
                     && let Err(Error::Layers(layers::Error::BelowHorizon { .. })) =
-                        self.reader.read_databases(lsn).await
+                        self.index.reader.read_databases(lsn).await
                 {
                     return Ok(vec![None; rows.len()]);
                 }
-                let mut blocks: Vec<u32> =
-                    rows.iter().map(|row| row.position.block_number).collect();
-                blocks.sort_unstable();
-                blocks.dedup();
-                let file = FileId::Relation(rows[0].position.relation, Fork::Main);
+                let positions = Vec::from_iter(rows.iter().map(|row| row.position));
                 let lsn = rows[0].file_end_lsn.unwrap_or(summary.start_lsn);
-                let pages = self.pages.read_blocks(file, &blocks, lsn).await?;
-                let read_version = |position: RowPosition| {
-                    let page = &pages[blocks.binary_search(&position.block_number).ok()?];
-                    let data = heap::get_tuple_data(heap::find_tuple(page, position.item_number)?)?;
-                    Some(CatalogRow::new(self.reader.template.version, data))
-                };
-                Result::Ok(rows.iter().map(|row| read_version(row.position)).collect())
+                self.read_positions(&positions, lsn).await
             });
         Ok(try_join_all(reads.collect::<Vec<_>>()).await?.concat())
     }
 
+    /// Returns the version at each of `positions`, which are in one file, committed or not.
+    pub async fn read_positions(
+        &self,
+        positions: &[RowPosition],
+        lsn: Lsn,
+    ) -> Result<Vec<Option<CatalogRow>>> {
+        let Some(first) = positions.first() else {
+            return Ok(Vec::new());
+        };
+        let mut blocks = Vec::from_iter(positions.iter().map(|position| position.block_number));
+        blocks.sort_unstable();
+        blocks.dedup();
+        let file = FileId::Relation(first.relation, Fork::Main);
+        let pages = self.pages.read_blocks(file, &blocks, lsn).await?;
+        let read_version = |position: &RowPosition| {
+            let page = &pages[blocks.binary_search(&position.block_number).ok()?];
+            let data = heap::get_tuple_data(heap::find_tuple(page, position.item_number)?)?;
+            Some(CatalogRow::new(self.index.reader.template.version, data))
+        };
+        Ok(positions.iter().map(read_version).collect())
+    }
+
     /// Returns `None` if the database does not exist in `snapshot`.
-    fn find_file<'b>(
+    pub fn find_file<'b>(
         &'b self,
         snapshot: &'b Snapshot,
         (database, catalog): CatalogId,
@@ -260,7 +273,7 @@ impl<'a> HeadCatalogs<'a> {
             let file_number = if Catalog::TRACKED.contains(&catalog) {
                 let databases = snapshot
                     .databases
-                    .get_or_load((), self.reader.read_databases(snapshot.lsn))
+                    .get_or_load((), self.index.reader.read_databases(snapshot.lsn))
                     .await?;
                 databases
                     .maps
@@ -300,8 +313,13 @@ impl<'a> HeadCatalogs<'a> {
         let scan = async {
             let mut rows = Rows::default();
             let bucket_key = directory::build_bucket_key(directory::get_bucket_index(file));
-            let forks =
-                directory::decode_bucket(&self.reader.read_value(bucket_key, snapshot.lsn).await?)?;
+            let forks = directory::decode_bucket(
+                &self
+                    .index
+                    .reader
+                    .read_value(bucket_key, snapshot.lsn)
+                    .await?,
+            )?;
             let size = forks
                 .into_iter()
                 .find(|(fork, _)| *fork == (file, Fork::Main));
@@ -348,7 +366,7 @@ impl<'a> HeadCatalogs<'a> {
                 if let Some(data) = heap::get_tuple_data(tuple)
                     && self.is_visible(snapshot, tuple).await?
                 {
-                    let row = Arc::new(CatalogRow::new(self.reader.template.version, data));
+                    let row = Arc::new(CatalogRow::new(self.index.reader.template.version, data));
                     if catalog == Catalog::Class {
                         rows.insert(
                             RowKey::FileNumber(row.get_file_number()),
@@ -386,6 +404,7 @@ impl<'a> HeadCatalogs<'a> {
         let slru = Slru::TransactionStatus;
         let (page_number, index) = slru.locate_entry(xid);
         let read = self
+            .index
             .reader
             .read_value(crate::key::build_slru_key(slru, page_number), snapshot.lsn);
         let page = snapshot.status_pages.get_or_load(page_number, read).await?;

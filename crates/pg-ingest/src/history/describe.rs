@@ -3,8 +3,8 @@
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::names::{DescribedEvent, describe_row_changes, quote_identifier};
-use super::summary::{ALL_RELATIONS, CommitSummary};
-use super::thresholds::LARGE_ROW_COUNT_MIN;
+use super::summary::{ALL_RELATIONS, CommitSummary, LargeChange, Marker, RowOperation};
+use super::thresholds::{LARGE_ROW_COUNT_MIN, iter_changes};
 use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -126,20 +126,56 @@ impl<'a> Describer<'a> {
             events.push(self.build_event(finding).await?);
         }
         let mut changes = Vec::new();
-        for &change in &self.summary.large_changes {
-            let path = self.catalogs.find_file_path(&self.before, change.relation);
+        let exact_changes = self.count_large_changes().await?;
+        for &change in exact_changes
+            .as_ref()
+            .unwrap_or(&self.summary.large_changes)
+        {
+            let path = self
+                .catalogs
+                .find_file_path([&self.before, &self.after], change.relation);
             changes.extend(path.await?.map(|path| (change, path)));
         }
         // Ingest cannot tell the rows of a TOAST table from others.
         for changes in changes.chunk_by(|left, right| left.0.operation == right.0.operation) {
             if changes.iter().map(|it| it.0.row_count).sum::<u64>() >= LARGE_ROW_COUNT_MIN {
-                events.extend(describe_row_changes(
-                    &self.build_template(),
-                    changes.to_vec(),
-                ));
+                for mut described in describe_row_changes(&self.build_template(), changes.to_vec())
+                {
+                    described
+                        .event
+                        .row_count
+                        .take_if(|_| exact_changes.is_none());
+                    events.push(described);
+                }
             }
         }
         Ok(events)
+    }
+
+    /// Returns the summary's large changes with exact counts, or `None` if those are no longer known.
+    async fn count_large_changes(&self) -> Result<Option<Vec<LargeChange>>> {
+        let &CommitSummary {
+            time,
+            end_lsn,
+            ref large_changes,
+            ..
+        } = self.summary;
+        if !self.summary.has_marker(Marker::MergedSubtransactions) {
+            return Ok(Some(large_changes.clone()));
+        }
+        let files = Vec::from_iter(large_changes.iter().map(|change| change.relation));
+        let slice = self
+            .catalogs
+            .index
+            .count_rows(end_lsn, time..=time, Some(&files))
+            .await?;
+        let commit = slice.commits.iter().find(|it| it.0.after == end_lsn);
+        let counts = commit.map_or(&[][..], |(_, counts)| counts);
+        let changes = RowOperation::ALL
+            .into_iter()
+            .filter(|operation| large_changes.iter().any(|it| it.operation == *operation))
+            .flat_map(|operation| iter_changes(counts, operation));
+        Ok((!slice.expired_lsns.contains(&end_lsn)).then(|| changes.collect()))
     }
 
     fn build_template(&self) -> Event {
@@ -171,25 +207,53 @@ impl<'a> Describer<'a> {
             .iter()
             .filter_map(|finding| Some(finding.relation.as_ref()?.get_oid()))
             .collect();
-        // Dropping or creating a table also invalidates the tables that its foreign keys refer to.
-        for &oid in &self.summary.altered_relations {
-            if oid != ALL_RELATIONS
-                && !self.creates_or_drops_table
-                && !described.contains(&oid)
-                && let Some(relation) = self.find_relation(oid).await?
-                && let Some(object_type @ ("table" | "view")) = relation.get_relation_type()
-            {
-                findings.push(Finding::new(
-                    format!("alter_{object_type}"),
-                    Some(relation),
-                    None,
-                ));
-            }
-        }
+        findings.extend(self.describe_alterations(&described).await?);
         if self.has_other_changes {
             findings.push(Finding::new("alter_schema", None, None));
         }
         Ok(findings)
+    }
+
+    /// Returns a finding for each changed table or view that is not in `described`.
+    async fn describe_alterations(&self, described: &BTreeSet<u32>) -> Result<Vec<Finding>> {
+        let (summary, mut findings) = (self.summary, BTreeMap::new());
+        for &oid in &summary.altered_relations {
+            if oid != ALL_RELATIONS
+                && !described.contains(&oid)
+                && let Some(relation) = self.find_relation(oid).await?
+                && let Some(object_type @ ("table" | "view")) = relation.get_relation_type()
+            {
+                findings.insert(
+                    oid,
+                    Finding::new(format!("alter_{object_type}"), Some(relation), None),
+                );
+            }
+        }
+        // Creating or dropping a table also invalidates its parent and the tables that it refers to.
+        if (self.creates_or_drops_table || summary.has_marker(Marker::Analysis))
+            && !findings.keys().all(|oid| self.has_changed_settings(*oid))
+            && let Some(redefined) = self
+                .catalogs
+                .list_redefined_relations(&self.before, summary.end_lsn, summary.database)
+                .await?
+        {
+            findings.retain(|oid, _| redefined.contains(oid) || self.has_changed_settings(*oid));
+        }
+        Ok(findings.into_values().collect())
+    }
+
+    /// Returns whether the summary's own rows show that a relation or one of its columns changed.
+    fn has_changed_settings(&self, oid: u32) -> bool {
+        if let Some(RowChange {
+            old: Some(old),
+            new: Some(new),
+        }) = self.changes.get(&(Catalog::Class, oid, 0))
+            && old.get_relation_settings() != new.get_relation_settings()
+        {
+            return true;
+        }
+        let columns = (Catalog::Attribute, oid, 1)..=(Catalog::Attribute, oid, i16::MAX);
+        self.changes.range(columns).next().is_some()
     }
 
     /// Each undo creates or replaces such a function.

@@ -1,10 +1,11 @@
 //! Lists a branch's events, newest first.
 
+use super::all_commits::list_commits;
 use super::catalogs::{HeadCatalogs, PageSource};
 use super::describe::Describer;
 use super::migrations::group_migrations;
 use super::names::matches_filter;
-use super::row_events::{describe_bursts, list_commits, read_bursts};
+use super::row_events::{describe_bursts, read_bursts};
 use super::summary::CommitSummary;
 use super::{SUMMARIES, SUMMARY_INDEX, decode_entries, get_second};
 use crate::changes::ChangeIndex;
@@ -49,9 +50,9 @@ impl BranchReader {
             return Ok(EventPage::default());
         }
         let index = ChangeIndex::new(self, log, lsn);
-        let catalogs = &HeadCatalogs::new(self, pages, lsn);
+        let catalogs = &HeadCatalogs::new(index, pages);
         if filter.lists_all_commits {
-            return list_commits(index, catalogs, filter).await;
+            return list_commits(catalogs, filter).await;
         }
         let mut databases = BTreeMap::new();
         let (mut page, mut bursts) = tokio::try_join!(

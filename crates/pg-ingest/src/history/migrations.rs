@@ -12,16 +12,22 @@ use std::time::Duration;
 use types::history::{Event, EventGroup};
 use types::{Lsn, RelationId, Timestamp};
 
-/// Parts of the names that common tools give their bookkeeping tables.
-const TABLE_NAME_PARTS: [&str; 8] = [
-    "migration",
-    "alembic_version",
-    "databasechangelog",
-    "db_version",
-    "schema_history",
-    "schema_version",
-    "schemaversions",
-    "sequelizemeta",
+/// The names that common tools give their bookkeeping tables, without leading underscores. An undo
+/// deletes the rows of such a table, so a name that merely resembles one must not match.
+const TABLE_NAMES: &str = "\
+    alembic_version atlas_schema_revisions bun_migrations data_migrations databasechangelog db_version \
+    diesel_schema_migrations django_migrations doctrine_migration_versions drizzle_migrations \
+    efmigrationshistory flyway_schema_history goose_db_version gorp_migrations knex_migrations \
+    kysely_migration migration migration_versions migrationhistory migrations mikro_orm_migrations \
+    pgmigrations prisma_migrations refinery_schema_history schema_history schema_migration \
+    schema_migrations schema_version schemaversions seaql_migrations sequelizemeta sqlx_migrations \
+    typeorm_migrations yoyo_migration";
+/// These names also count after any prefix.
+const PREFIXED_TABLE_NAMES: [&str; 4] = [
+    "_alembic_version",
+    "_flyway_schema_history",
+    "_goose_db_version",
+    "_schema_migrations",
 ];
 
 /// The longest time from one commit of a migration to the next, unless the next changes much.
@@ -54,7 +60,12 @@ struct Step {
 
 fn is_bookkeeping_table(name: &str) -> bool {
     let name = name.to_ascii_lowercase();
-    TABLE_NAME_PARTS.iter().any(|part| name.contains(part)) && !name.ends_with("lock")
+    TABLE_NAMES
+        .split(' ')
+        .any(|known| known == name.trim_start_matches('_'))
+        || PREFIXED_TABLE_NAMES
+            .iter()
+            .any(|known| name.ends_with(known))
 }
 
 fn is_consecutive(left: &CommitSummary, right: &CommitSummary) -> bool {
@@ -165,34 +176,25 @@ impl Search<'_> {
         for near in summaries.chunk_by(|left, right| right.time <= left.time + 2 * GAP_MAX) {
             let times = near[0].time - GAP_MAX..=near[near.len() - 1].time + GAP_MAX;
             let end = self.index.estimate_lsn(*times.end()).await?;
-            let mut next = Some(end);
-            while let Some(lsn) = next {
-                let slice = match self
-                    .index
-                    .count_rows(lsn, times.clone(), Some(&self.files))
-                    .await
-                {
-                    Err(Error::Layers(layers::Error::BelowHorizon { .. })) => break,
-                    result => result?,
+            for (commit, counts) in self
+                .index
+                .count_retained_rows(end, times, Some(&self.files))
+                .await?
+            {
+                let step = steps.entry(commit.after).or_insert(Step {
+                    lsn: commit.after,
+                    time: commit.time,
+                    is_notable: false,
+                    bookkeeping: None,
+                });
+                let mut counts = counts.iter().map(|(_, counts)| counts);
+                let is_insert = counts.all(|it| it.updated_row_count + it.deleted_row_count == 0);
+                let kind = if is_insert {
+                    Bookkeeping::Insert
+                } else {
+                    Bookkeeping::Overwrite
                 };
-                for (commit, counts) in slice.commits {
-                    let step = steps.entry(commit.after).or_insert(Step {
-                        lsn: commit.after,
-                        time: commit.time,
-                        is_notable: false,
-                        bookkeeping: None,
-                    });
-                    let mut counts = counts.iter().map(|(_, counts)| counts);
-                    let is_insert =
-                        counts.all(|it| it.updated_row_count + it.deleted_row_count == 0);
-                    let kind = if is_insert {
-                        Bookkeeping::Insert
-                    } else {
-                        Bookkeeping::Overwrite
-                    };
-                    step.bookkeeping.get_or_insert(kind);
-                }
-                next = slice.earlier.map(|(lsn, _)| lsn);
+                step.bookkeeping.get_or_insert(kind);
             }
         }
         Ok(steps.into_values().collect())

@@ -6,9 +6,11 @@
 //! `docs/internals/history.md` has the design.
 
 mod activity;
+mod all_commits;
 mod bursts;
 mod catalog_rows;
 mod catalogs;
+mod definitions;
 mod describe;
 mod list;
 mod migrations;

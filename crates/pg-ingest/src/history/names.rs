@@ -1,12 +1,15 @@
 //! The names of tables at past positions, and the events of row changes in them.
 
-use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID, LARGE_OBJECTS_OID};
+use super::catalog_rows::{
+    Catalog, CatalogRow, FIRST_USER_OID, LARGE_OBJECTS_OID, is_counted_file,
+};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::summary::{LargeChange, RowOperation};
 use crate::Result;
 use crate::databases::GLOBAL_DATABASE;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 use types::RelationId;
 use types::history::{Event, EventFilter};
 
@@ -125,17 +128,31 @@ impl HeadCatalogs<'_> {
         Ok(path)
     }
 
-    /// Returns `None` for a TOAST table, a catalog, and a file that is not committed in `snapshot`.
+    /// Names a file that the commit between `before` and `after` wrote. Returns `None` for a TOAST
+    /// table and a catalog.
     pub async fn find_file_path(
         &self,
-        snapshot: &Snapshot,
+        [before, after]: [&Snapshot; 2],
         file: RelationId,
     ) -> Result<Option<TablePath>> {
+        if !is_counted_file(file) {
+            return Ok(None);
+        }
         let (id, key) = (
             (file.database, Catalog::Class),
             RowKey::FileNumber(file.file_number),
         );
-        let Some(relation) = self.find_row(snapshot, id, key).await? else {
+        let (mut snapshot, mut relation) = (before, self.find_row(before, id, key).await?);
+        if relation.is_none() {
+            (snapshot, relation) = (after, self.find_row(after, id, key).await?);
+        }
+        if relation.is_none() {
+            relation = self
+                .find_transient_relation(before, after.lsn, file)
+                .await?
+                .map(Arc::new);
+        }
+        let Some(relation) = relation else {
             return Ok(None);
         };
         if relation.get_oid() == LARGE_OBJECTS_OID {

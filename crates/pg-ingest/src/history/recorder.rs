@@ -2,11 +2,11 @@
 
 use super::activity::push_activity;
 use super::bursts::{BurstDetector, CommitRun};
-use super::catalog_rows::{Catalog, FIRST_USER_OID, LARGE_OBJECTS_OID};
+use super::catalog_rows::{Catalog, FIRST_USER_OID, is_counted_file};
 use super::summary::{
-    ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, RowOperation, RowPosition,
+    ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, Marker, RowPosition,
 };
-use super::thresholds::{LARGE_ROW_COUNT_MIN, Thresholds, iter_changes};
+use super::thresholds::{LARGE_ROW_COUNT_MIN, Thresholds, iter_burst_changes};
 use super::transaction::{CatalogChanges, OpenTransactions, read_inserted_row};
 use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
 use crate::databases::Databases;
@@ -117,12 +117,16 @@ impl Recorder {
             return self.add_catalog_change(xid, record, change, catalog);
         }
         let changes = self.state.open.0.entry(xid).or_default();
-        if matches!(
-            change.relation.file_number,
-            LARGE_OBJECTS_OID | FIRST_USER_OID..
-        ) && let Some(counts) = changes.get_counts(change.relation)
+        if is_counted_file(change.relation) {
+            if let Some(counts) = changes.get_counts(change.relation) {
+                change.count_rows(counts);
+            }
+        } else if Catalog::DEFINITIONS
+            .map(Catalog::get_oid)
+            .contains(&change.relation.file_number)
         {
-            change.count_rows(counts);
+            // An entry without rows tells this transaction from a mere ANALYZE.
+            changes.get_counts(change.relation);
         }
     }
 
@@ -249,11 +253,8 @@ impl Recorder {
         if total.updated_row_count.max(total.deleted_row_count) >= LARGE_ROW_COUNT_MIN {
             listed = self.thresholds.select_changes(relations, second, directory);
         }
-        // An application's ordinary transactions also update rows, but they write several tables.
-        let is_lone_update = relations.len() == 1 && total.inserted_row_count == 0;
-        if total.deleted_row_count > 0 || is_lone_update {
-            let updates = iter_changes(relations, RowOperation::Update).filter(|_| is_lone_update);
-            let tracked = iter_changes(relations, RowOperation::Delete).chain(updates);
+        if total.deleted_row_count > 0 || relations.len() == 1 {
+            let tracked = iter_burst_changes(relations);
             let commit = CommitRun::new(second, end.time, point.lsn);
             self.thresholds.track_bursts(
                 &mut self.state.bursts,
@@ -267,6 +268,7 @@ impl Recorder {
             self.store_summary(
                 listed,
                 *changes.catalogs.unwrap_or_default(),
+                !changes.relations.is_empty(),
                 end,
                 point,
                 batch,
@@ -276,7 +278,7 @@ impl Recorder {
 
     /// Adds the pending activity and bursts to `batch`.
     pub fn finish_batch(&mut self, batch: &mut Batch) {
-        self.state.bursts.push_bursts(self.commit_lsn, batch);
+        self.state.bursts.push_bursts(batch);
         if self.counts.commit_count > 0 {
             push_activity(
                 self.second,
@@ -291,6 +293,7 @@ impl Recorder {
         &mut self,
         large_changes: Vec<LargeChange>,
         catalogs: CatalogChanges,
+        has_other_writes: bool,
         end: &TransactionEnd,
         point: LogPoint,
         batch: &mut Batch,
@@ -305,7 +308,7 @@ impl Recorder {
             large_changes,
             ..CommitSummary::default()
         };
-        self.add_schema_changes(&mut summary, catalogs, end);
+        self.add_schema_changes(&mut summary, catalogs, has_other_writes, end);
         if summary.large_changes.is_empty()
             && summary.catalog_rows.is_empty()
             && summary.altered_relations.is_empty()
@@ -329,6 +332,7 @@ impl Recorder {
         &self,
         summary: &mut CommitSummary,
         mut changes: CatalogChanges,
+        has_other_writes: bool,
         end: &TransactionEnd,
     ) {
         let invalidates_cache = |cache: u32| {
@@ -336,8 +340,8 @@ impl Recorder {
                 .iter()
                 .any(|message| message[0] == cache as u8)
         };
-        let (statistics_cache, type_caches) = with_version!(self.version, abi => {
-            (abi::STATRELATTINH, [abi::ENUMOID, abi::NAMESPACEOID, abi::TYPEOID])
+        let (statistics_cache, enum_cache, type_caches) = with_version!(self.version, abi => {
+            (abi::STATRELATTINH, abi::ENUMOID, [abi::NAMESPACEOID, abi::TYPEOID])
         });
         let is_only_temporary = !changes.temporary_relations.is_empty()
             && !changes.has_column_updates
@@ -345,10 +349,22 @@ impl Recorder {
                 .rows
                 .iter()
                 .all(|row| row.catalog == Catalog::Attribute);
+        if is_only_temporary {
+            (changes.rows, changes.is_incomplete) = (Vec::new(), false);
+        }
+        changes.remove_transient_rows();
+        // Each new or dropped table, temporary or not, also invalidates its row type.
+        let changes_types = !is_only_temporary
+            && changes.rows.is_empty()
+            && type_caches.into_iter().any(invalidates_cache);
+        summary.has_other_changes =
+            changes.is_incomplete || changes_types || invalidates_cache(enum_cache);
         // ANALYZE invalidates a table without changing its definition.
-        let is_analysis = invalidates_cache(statistics_cache) && changes.rows.is_empty();
-        if is_only_temporary || is_analysis {
-            return;
+        if invalidates_cache(statistics_cache) {
+            if changes.rows.is_empty() && !has_other_writes {
+                return;
+            }
+            changes.rewritten_relations.push(Marker::Analysis as u32);
         }
         changes.temporary_relations.sort_unstable();
         summary.altered_relations = end
@@ -362,10 +378,6 @@ impl Recorder {
             .collect();
         summary.altered_relations.sort_unstable();
         summary.altered_relations.dedup();
-        changes.remove_transient_rows();
-        let changes_types = type_caches.into_iter().any(invalidates_cache);
-        summary.has_other_changes =
-            changes.is_incomplete || (changes_types && changes.rows.is_empty());
         summary.catalog_rows = changes.rows;
         summary.rewritten_relations = changes.rewritten_relations;
     }

@@ -1,43 +1,42 @@
-//! The events of deletes and updates that have no summary: bursts, and every single commit.
+//! The events of bursts, which have no summary, and the names of their tables.
 
-use super::bursts::{BURST_SECONDS_MAX, Burst};
+use super::bursts::{BURST_SECONDS_MAX, Burst, CommitRun};
 use super::catalogs::{HeadCatalogs, Snapshot};
-use super::list::truncate_page;
 use super::names::{TablePath, describe_row_changes, matches_filter};
-use super::summary::{LargeChange, RowOperation};
-use super::thresholds::iter_changes;
+use super::summary::LargeChange;
+use super::thresholds::iter_burst_changes;
 use super::{BURSTS, decode_entries, get_second};
 use crate::Result;
 use crate::changes::ChangeIndex;
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use futures::future::try_join_all;
-use std::collections::{BTreeMap, BTreeSet};
-use types::history::{Event, EventFilter, EventGroup, EventPage};
-use types::{Lsn, RelationId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use types::history::{Event, EventFilter, EventGroup};
+use types::{LogPoint, Lsn, RelationId};
 
-const LOOKUPS_IN_FLIGHT: usize = 256;
-/// One request for every commit searches this much log, and then names where to continue.
-const SEARCHED_WAL_BYTES_MAX: u64 = 2 << 30;
+pub(super) const LOOKUPS_IN_FLIGHT: usize = 256;
 
-/// Returns the names of the database and the table, if `filter` selects the table.
+/// Returns the names of the database and the table, if `filter` selects the table. `lsns` are the
+/// bounds of the record of a commit that wrote `file`.
 async fn name_file(
     catalogs: &HeadCatalogs<'_>,
     filter: &EventFilter,
-    (file, lsn): (RelationId, Lsn),
+    (file, lsns): (RelationId, [Lsn; 2]),
 ) -> Result<Option<(String, TablePath)>> {
-    let snapshot = Snapshot::new(lsn);
-    let path = catalogs.find_file_path(&snapshot, file).await?;
+    let [before, after] = lsns.map(Snapshot::new);
+    let path = catalogs.find_file_path([&before, &after], file).await?;
     let Some(path) = path.filter(|path| matches_filter(path, filter)) else {
         return Ok(None);
     };
-    let database = catalogs.find_database_name(&snapshot, file.database);
+    let database = catalogs.find_database_name(&before, file.database);
     Ok(Some((database.await?, path)))
 }
 
-async fn name_files(
+pub(super) async fn name_files(
     catalogs: &HeadCatalogs<'_>,
     filter: &EventFilter,
-    files: &[(RelationId, Lsn)],
+    files: &[(RelationId, [Lsn; 2])],
 ) -> Result<Vec<Option<(String, TablePath)>>> {
     let mut names = Vec::new();
     for files in files.chunks(LOOKUPS_IN_FLIGHT) {
@@ -45,6 +44,39 @@ async fn name_files(
         names.extend(try_join_all(Vec::from_iter(lookups)).await?);
     }
     Ok(names)
+}
+
+/// Adds the commits up to `start` to the bursts that were growing where a branch started. The parent
+/// stored their next extents after `start`, at most a second later.
+async fn extend_bursts(
+    index: ChangeIndex<'_>,
+    start: LogPoint,
+    bursts: &mut [Burst],
+) -> Result<()> {
+    let second = get_second(start.max_commit_time);
+    let mut growing = Vec::from_iter(bursts.iter_mut());
+    growing.retain(|it| it.run.last_lsn < start.lsn && get_second(it.run.max_time) + 1 >= second);
+    // A burst that has reached its maximum duration is followed by the next one.
+    growing.sort_by_key(|it| (it.target, std::cmp::Reverse(it.run.last_lsn)));
+    growing.dedup_by_key(|it| it.target);
+    let Some(time) = growing.iter().map(|it| it.run.max_time).min() else {
+        return Ok(());
+    };
+    let times = time - Duration::from_secs(1)..=start.max_commit_time;
+    for (commit, counts) in &index.count_retained_rows(start.lsn, times, None).await? {
+        for change in iter_burst_changes(counts) {
+            if let Ok(index) =
+                growing.binary_search_by_key(&(change.relation, change.operation), |it| it.target)
+                && growing[index].run.last_lsn < commit.after
+            {
+                growing[index].run.append_run(&CommitRun {
+                    row_count: change.row_count,
+                    ..CommitRun::new(second, commit.time, commit.after)
+                });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns the bursts that overlap the period of `filter`, oldest first.
@@ -56,7 +88,13 @@ pub(super) async fn read_bursts(
     let keys = BURSTS.list_keys(first, get_second(filter.until + COMMIT_REORDERING_MAX));
     let values = index.reader.read_values(&keys, index.head_lsn).await?;
     let mut bursts: Vec<Burst> = decode_entries(&values.concat())?;
-    bursts.retain(|it| it.run.max_time >= filter.since && it.run.min_time <= filter.until);
+    bursts.retain(|it| it.run.min_time <= filter.until);
+    for start in index.log.list_branch_starts().into_iter().rev() {
+        if start.max_commit_time >= filter.since {
+            extend_bursts(index, start, &mut bursts).await?;
+        }
+    }
+    bursts.retain(|it| it.run.max_time >= filter.since);
     bursts.sort_by_key(|burst| burst.run.min_time);
     Ok(bursts)
 }
@@ -67,7 +105,7 @@ pub(super) async fn describe_bursts(
     filter: &EventFilter,
     bursts: &[Burst],
 ) -> Result<Vec<Event>> {
-    let files = Vec::from_iter(bursts.iter().map(|it| (it.target.0, it.run.last_lsn)));
+    let files = Vec::from_iter(bursts.iter().map(|it| (it.target.0, [it.run.last_lsn; 2])));
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     for (burst, name) in bursts
         .iter()
@@ -111,75 +149,4 @@ pub(super) async fn describe_bursts(
         }
     }
     Ok(events)
-}
-
-/// Lists every commit that deleted or updated rows. A table has the name that it had at the newest
-/// of them.
-pub(super) async fn list_commits(
-    index: ChangeIndex<'_>,
-    catalogs: &HeadCatalogs<'_>,
-    filter: &EventFilter,
-) -> Result<EventPage> {
-    catalogs.lock_relations().add_gap(index.head_lsn);
-    let end_lsn = index.find_period_end(filter.until).await?;
-    let (mut lsn, mut page, mut names) = (end_lsn, EventPage::default(), BTreeMap::new());
-    loop {
-        let slice = index
-            .count_rows(lsn, filter.since..=filter.until, None)
-            .await?;
-        let (mut changes, mut new_files, mut lookups) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for (commit, counts) in slice.commits.iter().rev() {
-            for change in RowOperation::ALL
-                .into_iter()
-                .flat_map(|it| iter_changes(counts, it))
-            {
-                if !names.contains_key(&change.relation) && new_files.insert(change.relation) {
-                    // The commit may have created the file, or dropped it.
-                    let is_created = commit.created_relations.contains(&change.relation);
-                    lookups.push((
-                        change.relation,
-                        if is_created {
-                            commit.after
-                        } else {
-                            commit.before
-                        },
-                    ));
-                }
-                changes.push((commit, change));
-            }
-        }
-        let new_names = name_files(catalogs, filter, &lookups).await?;
-        names.extend(lookups.iter().map(|(file, _)| *file).zip(new_names));
-        for changes in changes.chunk_by(|left, right| left.0.after == right.0.after) {
-            let mut template = Event {
-                commit_time: changes[0].0.time,
-                lsn: changes[0].0.after,
-                ..Event::default()
-            };
-            let named = Vec::from_iter(changes.iter().filter_map(|(_, change)| {
-                let (database, path) = names[&change.relation].clone()?;
-                template.database = database;
-                Some((*change, path))
-            }));
-            let described = describe_row_changes(&template, named);
-            page.events.extend(described.into_iter().map(|it| it.event));
-        }
-        let Some((earlier_lsn, earlier_time)) = slice.earlier else {
-            break;
-        };
-        lsn = earlier_lsn;
-        let complete = page
-            .events
-            .iter()
-            .filter(|it| it.commit_time > earlier_time);
-        let is_finished = complete.count() > filter.event_count_max
-            || end_lsn.bytes_since(lsn) >= SEARCHED_WAL_BYTES_MAX;
-        if is_finished && earlier_time < filter.until {
-            page.events.retain(|event| event.commit_time > earlier_time);
-            page.next_until = Some(earlier_time);
-            break;
-        }
-    }
-    truncate_page(&mut page, filter.event_count_max);
-    Ok(page)
 }

@@ -19,7 +19,7 @@ pub(super) struct CommitSummary {
     pub large_changes: Vec<LargeChange>,
     /// Without the rows that the transaction both added and removed.
     pub catalog_rows: Vec<CatalogRowChange>,
-    /// The OIDs of the tables that were copied to a new file.
+    /// The OIDs of the tables that were copied to a new file, and the value of each [`Marker`].
     pub rewritten_relations: Vec<u32>,
     /// The OIDs of the relations whose definition changed in any way, or [`ALL_RELATIONS`].
     pub altered_relations: Vec<u32>,
@@ -27,7 +27,21 @@ pub(super) struct CommitSummary {
     pub has_other_changes: bool,
 }
 
+/// What a query must look up in the change index. No relation has these OIDs, so earlier releases
+/// ignore them.
+#[derive(Clone, Copy)]
+pub(super) enum Marker {
+    /// `altered_relations` includes those that were only analyzed.
+    Analysis = 1,
+    /// `large_changes` may include the rows of subtransactions that were rolled back.
+    MergedSubtransactions = 2,
+}
+
 impl CommitSummary {
+    pub fn has_marker(&self, marker: Marker) -> bool {
+        self.rewritten_relations.contains(&(marker as u32))
+    }
+
     /// Returns true if all of `catalog_rows` are updates of `pg_class`, as in a truncation.
     pub fn has_only_relation_updates(&self) -> bool {
         let rows = &self.catalog_rows;

@@ -75,9 +75,23 @@ pub(super) fn iter_changes(
     changes.filter(|change| change.row_count > 0)
 }
 
+/// Iterates over the changes of a commit that count towards bursts.
+#[inline]
+pub(super) fn iter_burst_changes(
+    relations: &[(RelationId, WriteCounts)],
+) -> impl Iterator<Item = LargeChange> {
+    // An application's ordinary transactions also update rows, but they write several tables.
+    let is_lone_update = matches!(relations, [(_, counts)] if counts.inserted_row_count == 0);
+    let updates = iter_changes(relations, RowOperation::Update).filter(move |_| is_lone_update);
+    iter_changes(relations, RowOperation::Delete).chain(updates)
+}
+
 #[derive(Default)]
 pub(super) struct Thresholds {
     routine_commits: RoutineFilter,
+    /// For a few rows that are large only with those of other files. Those may be TOAST rows, and
+    /// the commit then is no event, so it must not make the table's large changes routine.
+    routine_cascades: RoutineFilter,
     routine_bursts: RoutineFilter,
 }
 
@@ -107,11 +121,14 @@ impl Thresholds {
             for change in changes.clone() {
                 let block_count = count_blocks(directory, change.relation);
                 let target = (change.relation, operation);
+                let filter = if change.row_count < LARGE_ROW_COUNT_MIN {
+                    &mut self.routine_cascades
+                } else {
+                    &mut self.routine_commits
+                };
                 is_notable |= (is_large_in_sum
                     || is_large(operation, change.row_count, block_count))
-                    && self
-                        .routine_commits
-                        .admit_change(second, target, change.row_count);
+                    && filter.admit_change(second, target, change.row_count);
             }
             selected.extend(changes.filter(|_| is_notable));
         }
@@ -129,7 +146,8 @@ impl Thresholds {
     ) {
         for change in changes {
             let (relation, operation) = (change.relation, change.operation);
-            let is_listed = listed.iter().any(|it| it.operation == operation);
+            let is_listed = change.row_count >= LARGE_ROW_COUNT_MIN
+                && listed.iter().any(|it| it.operation == operation);
             let commit = CommitRun {
                 row_count: change.row_count,
                 unlisted_row_count: if is_listed { 1 } else { change.row_count },

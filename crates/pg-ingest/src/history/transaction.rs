@@ -1,7 +1,7 @@
 //! What each open transaction has changed so far.
 
 use super::catalog_rows::{Catalog, CatalogRow};
-use super::summary::CatalogRowChange;
+use super::summary::{CatalogRowChange, Marker};
 use pg_abi::MajorVersion;
 use pg_wal::Record;
 use rustc_hash::FxHashMap;
@@ -57,6 +57,7 @@ pub(super) fn read_inserted_row(version: MajorVersion, record: &Record) -> Optio
 impl OpenTransactions {
     /// PostgreSQL logs the top-level transaction of every 64 subtransactions. Past a limit, they
     /// are merged into it, so a later rollback of an enclosing savepoint leaves its counts too high.
+    /// A query then counts the rows again.
     pub(super) fn merge_assigned_subtransactions(&mut self, record: &Record) {
         let (words, _) = record.main_data.as_chunks::<4>();
         let [top_level_xid, _count, xids @ ..] = words else {
@@ -70,10 +71,18 @@ impl OpenTransactions {
                 && entry.get().catalogs.is_none()
             {
                 let changes = entry.remove();
-                self.0
+                let top_level = self
+                    .0
                     .entry(u32::from_le_bytes(*top_level_xid))
-                    .or_default()
-                    .add_subtransaction(changes);
+                    .or_default();
+                top_level.add_subtransaction(changes);
+                let markers = &mut top_level
+                    .catalogs
+                    .get_or_insert_default()
+                    .rewritten_relations;
+                if !markers.contains(&(Marker::MergedSubtransactions as u32)) {
+                    markers.push(Marker::MergedSubtransactions as u32);
+                }
             }
         }
     }

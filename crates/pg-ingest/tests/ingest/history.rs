@@ -4,11 +4,11 @@ use crate::changes::IndexedLineage;
 use crate::harness::{Recording, Storage, TestBranch};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, join_all};
-use pg_ingest::PageSource;
+use pg_ingest::{Ingester, PageSource};
 use std::time::Duration;
 use stock_postgres::StockPostgres;
 use types::history::{Event, EventFilter, EventGroup, EventPage, WriteCounts};
-use types::{FileId, Lsn, Timestamp};
+use types::{FileId, LogPoint, Lsn, Timestamp};
 
 /// Small enough that transactions span restarts of ingest.
 const RECORDS_PER_RESTART: usize = 331;
@@ -36,15 +36,27 @@ struct History {
     _storage: Storage,
 }
 
+fn record_script(script: &str) -> Recording {
+    Recording::new(StockPostgres::initialize(""), |server| {
+        drop(server.run_sql(script))
+    })
+}
+
 impl History {
     async fn record(script: &str, records_per_restart: usize) -> Self {
-        let recording = Recording::new(StockPostgres::initialize(""), |server| {
-            drop(server.run_sql(script))
-        });
+        let recording = record_script(script);
+        Self::ingest_points(&recording, &recording.list_points(), records_per_restart).await
+    }
+
+    async fn ingest_points(
+        recording: &Recording,
+        points: &[LogPoint],
+        records_per_restart: usize,
+    ) -> Self {
         let storage = Storage::new(&recording.template);
         let branch = storage.open_root(recording.start, 2);
         let mut end_lsn = recording.start.lsn;
-        for points in recording.list_points().chunks(records_per_restart) {
+        for points in points.chunks(records_per_restart) {
             let lsn = points[points.len() - 1].lsn;
             branch.ingest_wal(recording.get_wal(end_lsn..lsn)).await;
             end_lsn = lsn;
@@ -378,4 +390,181 @@ async fn groups_the_commits_of_a_migration_with_its_bookkeeping() {
         ("BEGIN; TRUNCATE migrations; INSERT INTO migrations VALUES (false); COMMIT;", &["truncate public.migrations migration=3/3"]),
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_a_changed_definition_beside_analyze_and_new_tables() {
+    let altered: &[&str] = &["alter_table public.orders"];
+    let create_policy = ("CREATE POLICY own ON orders USING (id = 1);", altered);
+    let drop_policy = (
+        "BEGIN; DROP POLICY own ON orders; ANALYZE orders, users; COMMIT;",
+        altered,
+    );
+    check_steps(&[
+        ("CREATE TABLE users (id int PRIMARY KEY);", &["create_table public.users"]),
+        ("CREATE TABLE orders (id int CONSTRAINT positive CHECK (id > 0));", &["create_table public.orders"]),
+        ("INSERT INTO users VALUES (1); BEGIN; INSERT INTO orders VALUES (1); ANALYZE orders; COMMIT;", &[]),
+        create_policy,
+        drop_policy,
+        ("CREATE TRIGGER audit BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();", altered),
+        ("BEGIN; CREATE TEMP TABLE ids (id int); ALTER TABLE orders DISABLE TRIGGER audit; COMMIT;", altered),
+        (
+            "BEGIN; CREATE TABLE refunds (id int REFERENCES users); DROP TRIGGER audit ON orders; COMMIT;",
+            &["create_table public.refunds", altered[0]],
+        ),
+        (
+            "BEGIN; DROP TABLE refunds; ALTER TABLE orders DROP CONSTRAINT positive; COMMIT;",
+            &["drop_table public.refunds", altered[0]],
+        ),
+        (
+            "BEGIN; CREATE TABLE notes (); GRANT SELECT ON orders TO PUBLIC; COMMIT;",
+            &["create_table public.notes", altered[0]],
+        ),
+        ("VACUUM FULL pg_policy, pg_statistic; ANALYZE orders;", &[]),
+        create_policy,
+        drop_policy,
+        ("BEGIN; CREATE SCHEMA shop; ANALYZE orders; COMMIT;", &["alter_schema"]),
+    ])
+    .await;
+}
+
+const CREATE_ROWS: (&str, &[&str]) = (
+    "CREATE TABLE t AS SELECT generate_series(1, 3000) id, '' body;",
+    &["create_table public.t"],
+);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_deletes_after_a_rewrite_in_the_same_transaction() {
+    check_steps(&[
+        CREATE_ROWS,
+        (
+            "BEGIN; ALTER TABLE t ALTER id TYPE bigint; DELETE FROM t WHERE id <= 200;
+             ALTER TABLE t ALTER id TYPE int; DELETE FROM t WHERE id <= 900; COMMIT;",
+            &["rewrite_table public.t", "delete public.t 900"],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn does_not_count_many_subtransactions_that_are_rolled_back() {
+    check_steps(&[
+        CREATE_ROWS,
+        (
+            "BEGIN; DELETE FROM t WHERE id > 2800; SAVEPOINT a;
+             DO $$ BEGIN FOR i IN 1..1500 LOOP
+               BEGIN DELETE FROM t WHERE id = i; EXCEPTION WHEN division_by_zero THEN END;
+             END LOOP; END $$; ROLLBACK TO a; COMMIT;",
+            &["delete public.t 200"],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletes_of_toasted_rows_do_not_make_large_deletes_routine() {
+    let script = format!(
+        "{} DO $$ BEGIN FOR i IN 1..10 LOOP
+           INSERT INTO t SELECT 0, string_agg(md5(part::text), '') FROM generate_series(1, 700) part; COMMIT;
+           DELETE FROM t WHERE id = 0; COMMIT;
+         END LOOP; END $$;
+         DELETE FROM t WHERE id <= 1100; DELETE FROM t;",
+        CREATE_ROWS.0
+    );
+    let mut events = History::record(&script, usize::MAX)
+        .await
+        .format_events(None)
+        .await;
+    events.retain(|event| !event.contains("burst"));
+    assert_eq!(
+        events[1..],
+        ["delete public.t 1100", "delete public.t 1900"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_the_table_of_every_commit_as_of_that_commit() {
+    let script = format!(
+        "{} DELETE FROM t WHERE id <= 1; ALTER TABLE t RENAME TO u; DELETE FROM u WHERE id <= 3;
+         ALTER TABLE u RENAME TO t; DELETE FROM t WHERE id <= 6;",
+        CREATE_ROWS.0
+    );
+    let mut history = History::record(&script, RECORDS_PER_RESTART).await;
+    history.filter.lists_all_commits = true;
+    assert_eq!(
+        history.format_events(Some("t")).await,
+        ["delete public.t 1", "delete public.t 3"]
+    );
+    assert_eq!(
+        history.format_events(Some("u")).await,
+        ["delete public.u 2"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_application_table_is_no_bookkeeping_of_a_migration() {
+    check_steps(&[
+        (
+            "CREATE TABLE immigration_cases (id int);",
+            &["create_table public.immigration_cases"],
+        ),
+        ("INSERT INTO immigration_cases VALUES (1);", &[]),
+        (
+            "CREATE TABLE bird_migrations (id int);",
+            &["create_table public.bird_migrations"],
+        ),
+        ("INSERT INTO bird_migrations VALUES (1);", &[]),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_count_omits_the_rows_from_before_the_horizon() {
+    let recording = record_script(&format!(
+        "{} BEGIN; DELETE FROM t WHERE id > 2900; UPDATE t SET body = 'a' WHERE id <= 2;
+         INSERT INTO t SELECT NULL FROM generate_series(1, 50000);
+         DELETE FROM t WHERE id > 2850; UPDATE t SET body = 'a' WHERE id = 3; COMMIT;
+         DELETE FROM t WHERE id <= 4; CHECKPOINT;",
+        CREATE_ROWS.0
+    ));
+    let mut points = recording.list_points();
+    let (end_lsn, horizon) = (points.pop().unwrap().lsn, points[points.len() / 2]);
+    let mut history = History::ingest_points(&recording, &points, usize::MAX).await;
+    for (layers, reader) in &history.branch.shards {
+        layers.collect_garbage(horizon.lsn, &[]).await.unwrap();
+        let mut ingester = Ingester::open(reader.clone()).await.unwrap();
+        ingester.expire_times(horizon.max_commit_time);
+        let wal = recording.get_wal(history.end_lsn..end_lsn);
+        ingester.ingest_wal(wal).await.unwrap();
+    }
+    history.end_lsn = end_lsn;
+    history.filter.since = horizon.max_commit_time + Duration::from_micros(1);
+    history.filter.lists_all_commits = true;
+    assert_eq!(
+        history.format_events(None).await,
+        [
+            "delete public.t 150",
+            "update public.t",
+            "delete public.t 4"
+        ]
+    );
+}
+
+/// The log does not name a commit's session, so this delete looks like one of the application.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a migration omits its small commits")]
+async fn a_migration_includes_its_commit_of_few_rows() {
+    let script = format!(
+        "{} CREATE TABLE schema_migrations (version int); INSERT INTO schema_migrations VALUES (0);
+         SELECT pg_sleep(2.1); SET synchronous_commit = off;
+         CREATE TABLE refunds (); DELETE FROM t WHERE id <= 5; INSERT INTO schema_migrations VALUES (1);
+         CHECKPOINT;",
+        CREATE_ROWS.0
+    );
+    let history = History::record(&script, RECORDS_PER_RESTART).await;
+    assert_eq!(
+        history.format_events(Some("refunds")).await,
+        ["create_table public.refunds migration=1/3"],
+        "known issue: a migration omits its small commits"
+    );
 }
