@@ -123,7 +123,7 @@ pub async fn fail_over(
     apply_moves(environment, tenant, shards, Vec::from_iter(compute)).await
 }
 
-/// Moves the compute of branch `id` if it is suspended and its host is overloaded or stopping.
+/// Moves the compute of branch `id` if it is suspended and its host is overloaded or starts none.
 /// Returns the record with which to start it.
 pub async fn leave_overloaded_host(
     environment: &impl Environment,
@@ -133,12 +133,12 @@ pub async fn leave_overloaded_host(
     let topology = environment
         .get_topology()
         .restrict_to_version(tenant.postgres_major_version);
-    let should_leave = |host: &NodeAddress| {
-        topology.is_overloaded(host)
-            || topology
-                .find_node(&host.name)
-                .is_some_and(|node| !node.is_answering && !node.is_down)
+    let starts_none = |host: &NodeAddress| {
+        topology
+            .find_node(&host.name)
+            .is_some_and(|node| !node.is_answering && !node.is_down)
     };
+    let should_leave = |host| topology.is_overloaded(host) || starts_none(host);
     let try_move = async {
         let branch = tenant
             .get_live_branch(id)
@@ -148,7 +148,11 @@ pub async fn leave_overloaded_host(
         let request = ReleaseCompute {
             key: tenant.get_key(branch),
             writer_generation: branch.writer_generation,
-            cpu_percent_min: topology.get_overload_percent(),
+            cpu_percent_min: if starts_none(&branch.compute_host) {
+                0
+            } else {
+                topology.get_overload_percent()
+            },
         };
         let is_released =
             environment.send_request(&branch.compute_host, &request, OPTIONAL_MOVE_TIMEOUT);

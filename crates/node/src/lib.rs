@@ -8,6 +8,7 @@ mod reachability;
 mod recent_tenants;
 mod record;
 mod resident_memory;
+mod self_checks;
 mod silence;
 mod store_claim;
 mod store_clock;
@@ -213,6 +214,7 @@ impl Node {
             "node registration",
             self.directory.clone().register_node(record),
         );
+        self_checks::start_self_checks(self);
         tasks::spawn_critical_loop("memory release", release_freed_memory());
         self.telemetry.set_healthy(true);
         tracing::info!(

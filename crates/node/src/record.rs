@@ -71,6 +71,15 @@ pub struct Condition {
     pub incarnation: Option<Incarnation>,
     /// Set by a log node whose journal accepts no write.
     pub is_disk_stalled: bool,
+    /// Set by a compute host on whose disk no compute can start.
+    #[serde(default)]
+    pub is_disk_unusable: bool,
+    /// How many checks of the object store in a row, up to the latest, have failed on this node.
+    #[serde(default)]
+    pub failed_store_check_count: u32,
+    /// How many have succeeded instead.
+    #[serde(default)]
+    pub successful_store_check_count: u32,
     /// The names of the storage nodes that do not answer this compute host or page node.
     pub unreachable_nodes: Vec<String>,
     /// The log disks that answered the last ping of this compute host or page node, without a fault.

@@ -80,6 +80,7 @@ struct Shared {
     read_permits: Semaphore,
     write_permits: Semaphore,
     hedge_permits: Semaphore,
+    successful_call_count: std::sync::atomic::AtomicU64,
     write_durations: write_durations::WriteDurations,
 }
 
@@ -119,6 +120,7 @@ impl ObjectClient {
             read_permits: Semaphore::new(READ_REQUESTS_MAX),
             write_permits: Semaphore::new(WRITE_REQUESTS_MAX),
             hedge_permits: Semaphore::new(HEDGED_REQUESTS_MAX),
+            successful_call_count: Default::default(),
             write_durations: Default::default(),
         };
         Self {
@@ -129,6 +131,13 @@ impl ObjectClient {
             is_hedged: true,
             gate: None,
         }
+    }
+
+    /// Counts the calls of all clones.
+    pub fn count_successful_calls(&self) -> u64 {
+        self.shared
+            .successful_call_count
+            .load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// A clone whose calls fail after `timeout`, queueing and retries included. The default is

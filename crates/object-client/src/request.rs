@@ -76,6 +76,10 @@ impl Request<'_> {
         let result = timeout_at(deadline, self.retry_attempt(&attempt, &mut last_error)).await;
         metrics::histogram!("bunting_object_store_request_seconds", &self.get_labels())
             .record(started_at.elapsed());
+        if let Ok(Ok(_)) = &result {
+            let call_count = &self.client.shared.successful_call_count;
+            call_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        }
         result.unwrap_or_else(|_| Err(self.build_unavailable_error(last_error)))
     }
 

@@ -14,6 +14,7 @@ mod lost_log;
 mod maintenance;
 mod outage_routes;
 mod partial_failures;
+mod self_checks;
 mod sessions;
 mod stalled_reads;
 mod standbys;

@@ -9,7 +9,7 @@ use crate::successors::{start_workload, wait_for_successor};
 use crate::workload::{Workload, configure_cluster};
 
 /// While this file exists in the scratch directory, no node is cut off.
-const CONNECTIVITY_FILE_NAME: &str = "connectivity";
+pub const CONNECTIVITY_FILE_NAME: &str = "connectivity";
 
 /// Restarts the node with `io_faults.c` preloaded, and with `variable` set to `value`.
 async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &str, value: &str) {
@@ -36,7 +36,7 @@ async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &st
         .await;
 }
 
-async fn cut_off_node(cluster: &TestCluster, name: &str, targets: &[&str]) {
+pub async fn cut_off_node(cluster: &TestCluster, name: &str, targets: &[&str]) {
     let nodes = cluster.open_local_cluster();
     let get_port = |name| nodes.get_node(name).unwrap().get_internal_address().port();
     let ports: String = targets

@@ -17,6 +17,8 @@ pub const FAILED_PINGS_UNTIL_DOWN: u32 = 3;
 /// Once a node has answered this many pings in a row, a compute host that still reports it as
 /// unreachable is not merely late in noticing its return.
 const ANSWERED_PINGS_UNTIL_STABLE: u32 = 15;
+/// Exceeds the difference between two nodes' counts at the start or end of a general outage.
+const STORE_CHECKS_MIN: u32 = 3;
 const STARTS_UNTIL_CRASH_LOOP: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub enum Fault {
     DiskStall,
     /// A log node restarts again and again, and answers only a few pings each time.
     CrashLoop,
+    /// A node lacks the object store, while another of its role has it.
+    NoObjectStore,
     /// A node cannot reach the storage nodes that it needs, or most compute hosts cannot reach it.
     Partition,
 }
@@ -126,6 +130,7 @@ impl Observations {
                     && node.unstable_start_count >= STARTS_UNTIL_CRASH_LOOP,
                 Fault::CrashLoop,
             ),
+            (self.lacks_object_store(status), Fault::NoObjectStore),
             (is_partitioned, Fault::Partition),
         ];
         faults
@@ -198,6 +203,13 @@ impl Observations {
         let reports = hosts().filter(|(_, host)| host.condition.unreachable_nodes.contains(name));
         node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE
             && reports.count() * 2 > hosts().count()
+    }
+
+    fn lacks_object_store(&self, status: &NodeStatus) -> bool {
+        let mut peers = self.iter_responsive(status.record.role);
+        status.condition.failed_store_check_count >= STORE_CHECKS_MIN
+            && peers
+                .any(|(_, peer)| peer.condition.successful_store_check_count >= STORE_CHECKS_MIN)
     }
 
     fn has_connected_page_node(&self) -> bool {
@@ -326,6 +338,25 @@ mod tests {
             super::super::record_ping(&mut nodes, &address, None, Timestamp::ZERO);
             let is_delay_running = nodes.0["log-1"].last_healthy_at == last_healthy_at;
             assert_eq!(is_delay_running, reachable_disks.is_empty());
+        }
+    }
+
+    #[test]
+    fn marks_a_node_without_the_store_only_if_a_peer_has_it() {
+        // The failed and successful checks of each page node, and the expected result.
+        for (check_counts, expected) in [
+            ([(3, 0), (0, 3)], "page-1"),
+            ([(2, 0), (0, 9)], ""),
+            ([(9, 0), (9, 0)], ""),
+            ([(9, 0), (0, 2)], ""),
+        ] {
+            let mut nodes = observe_cluster();
+            for (name, counts) in ["page-1", "page-2"].into_iter().zip(check_counts) {
+                let status = nodes.0.get_mut(name).unwrap().status.as_mut().unwrap();
+                status.condition.failed_store_check_count = counts.0;
+                status.condition.successful_store_check_count = counts.1;
+            }
+            assert_eq!(list_faulty(&nodes, Fault::NoObjectStore), expected);
         }
     }
 

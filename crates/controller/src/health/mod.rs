@@ -89,7 +89,7 @@ impl ClusterView for Controller {
             let is_serving = node
                 .status
                 .as_ref()
-                .is_some_and(|status| !status.is_stopping);
+                .is_some_and(|status| !status.is_stopping && !status.condition.is_disk_unusable);
             NodeView {
                 record: node.record.clone(),
                 is_down: node.is_down(),

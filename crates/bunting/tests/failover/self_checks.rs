@@ -1,0 +1,104 @@
+//! Nodes that lack the object store or a usable disk, while their peers do not.
+
+use rpc::controller::BranchSelector;
+use test_cluster::{query_i64, wait_until};
+
+use crate::internal_api::get_spec;
+use crate::partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node};
+use crate::workload::{Workload, configure_cluster, wait_for_node_state};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_and_controller_without_the_store_count_as_down() {
+    let workload = Workload::start(configure_cluster("--page-nodes 2 --controllers 2")).await;
+    let cluster = &workload.cluster;
+    cluster.suspend_compute(&workload.main).await;
+    let page_node = workload.get_page_node().await;
+    cluster.kill_node(&page_node);
+    cluster.wipe_node(&page_node);
+    cluster.start_node(&page_node).await;
+    let faulty_nodes = [page_node.as_str(), "controller-2"];
+    let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
+    std::fs::write(&connectivity_file, "").unwrap();
+    for name in faulty_nodes {
+        cut_off_node(cluster, name, &["object-store"]).await;
+        wait_for_node_state(cluster, name, "up").await;
+    }
+    std::fs::remove_file(&connectivity_file).unwrap();
+    // The restart ends the established connections.
+    cluster.restart_node("object-store").await;
+    wait_until("both nodes are diagnosed", async || {
+        cluster
+            .read_log("controller-1")
+            .matches("NoObjectStore")
+            .count()
+            >= 2
+    })
+    .await;
+    workload.check_branch().await;
+
+    std::fs::write(&connectivity_file, "").unwrap();
+    for name in faulty_nodes {
+        wait_for_node_state(cluster, name, "up").await;
+    }
+    assert_ne!(workload.get_page_node().await, page_node);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_branch_leaves_a_host_with_an_unusable_disk_and_keeps_unlogged_rows() {
+    let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
+    let (cluster, main) = (&workload.cluster, &workload.main);
+    let sql = "CREATE UNLOGGED TABLE items AS SELECT generate_series(1, 100)";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let host = workload.get_compute_host().await;
+    cluster.suspend_compute(main).await;
+    let directory = cluster.get_node(&host).data_dir.join("computes");
+    std::fs::rename(&directory, directory.with_extension("lost")).unwrap();
+    std::fs::write(&directory, "").unwrap();
+
+    let client = main.wait_for_connection().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 100);
+    cluster
+        .create_branch(main, "copy")
+        .await
+        .connect_client()
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: separated controllers move a compute back and forth")]
+async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
+    let cluster = configure_cluster("--compute-hosts 2 --controllers 2")
+        .start()
+        .await;
+    cluster.create_tenant("shop").await;
+    // Each controller, the host that it cannot reach, and the other one.
+    let sides = [
+        ["controller-1", "compute-1", "compute-2"],
+        ["controller-2", "compute-2", "compute-1"],
+    ];
+    for [controller, host, _] in sides {
+        cut_off_node(&cluster, controller, &[host]).await;
+    }
+    let alternate = async {
+        for [controller, _, host] in sides.repeat(3) {
+            let selector = || BranchSelector::Name("main".into());
+            while get_spec(&cluster, controller, "shop", selector())
+                .await
+                .host
+                .name
+                != host
+            {
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        }
+    };
+    let result = tokio::time::timeout(test_cluster::WAIT_TIMEOUT, alternate).await;
+    assert!(
+        result.is_err(),
+        "known issue: separated controllers move a compute back and forth"
+    );
+}

@@ -1,0 +1,68 @@
+//! Finds the faults that keep a node from its work although it answers pings. Controllers compare
+//! the results with those of its peers.
+
+use crate::{Node, Role};
+use std::{io::Write, path::Path, time::Duration};
+
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const FREE_DISK_BYTES_MIN: u64 = 32 << 20;
+
+pub fn start_self_checks(node: &Node) {
+    match node.role {
+        Role::Controller | Role::PageNode => {
+            tasks::spawn_critical_loop("the store check", watch_store(node.clone()))
+        }
+        Role::ComputeHost => tasks::spawn_critical_loop("the disk check", watch_disk(node.clone())),
+        Role::LogNode | Role::Proxy => {}
+    }
+}
+
+/// Any successful call counts, so a node whose requests queue under load passes.
+async fn watch_store(node: Node) {
+    let objects = node.objects.with_timeout(STORE_CHECK_TIMEOUT);
+    let key = format!("nodes/{}", node.address.name);
+    loop {
+        let call_count = objects.count_successful_calls();
+        tokio::time::sleep(STORE_CHECK_INTERVAL).await;
+        let has_progressed = || objects.count_successful_calls() > call_count;
+        let is_reachable =
+            has_progressed() || objects.get_object(&key).await.is_ok() || has_progressed();
+        node.update_condition(|condition| {
+            if is_reachable {
+                condition.successful_store_check_count += 1;
+                condition.failed_store_check_count = 0;
+            } else {
+                condition.successful_store_check_count = 0;
+                condition.failed_store_check_count += 1;
+            }
+        });
+    }
+}
+
+async fn watch_disk(node: Node) {
+    loop {
+        let directory = node.data_directory.join("computes");
+        let check = tokio::task::spawn_blocking(move || check_directory(&directory));
+        let error = check.await.ok().and_then(Result::err);
+        node.update_condition(|condition| {
+            if let Some(error) = error.as_ref().filter(|_| !condition.is_disk_unusable) {
+                tracing::error!("no compute can start on this disk: {error:#}");
+            }
+            condition.is_disk_unusable = error.is_some();
+        });
+        tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+    }
+}
+
+fn check_directory(directory: &Path) -> anyhow::Result<()> {
+    tempfile::tempfile_in(directory)?.write_all(&[0])?;
+    let statistics = rustix::fs::statvfs(directory)?;
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    anyhow::ensure!(
+        free_bytes >= FREE_DISK_BYTES_MIN,
+        "only {free_bytes} bytes are free"
+    );
+    Ok(())
+}
