@@ -28,6 +28,6 @@ format that earlier controllers refuse. Comparing the previous window misses a w
 **Cost.** One more call and catalog read for each changing command, one more write for a purge, a split and a move.
 No latency was measured. A REST client that sends no header is protected only by its key.
 
-**Not fixed.** A delayed PUT of a dead node's record can replace that of its successor at another address. It was only read.
+**Not fixed.** A delayed PUT of a dead node's record can replace that of its successor at another address. An expected-failure test writes such a record.
 
 **Tests.** `service/late_requests.rs`, `service/preconditions.rs`, `service/two_controllers.rs`, `catalog/requests.rs`.

@@ -4,8 +4,7 @@ use test_cluster::{TestCluster, query_i64, wait_until};
 
 use crate::{access::build_request, rest_api::send_request};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn restart_during_an_outage_is_audited_after_it() {
+async fn restart_compute_during_outage() -> TestCluster {
     let cluster = TestCluster::start().await;
     cluster.create_tenant("shop").await;
     cluster
@@ -19,6 +18,25 @@ async fn restart_during_an_outage_is_audited_after_it() {
         cluster.read_log("controller-1").lines().any(is_failure)
     })
     .await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a pending audit record is lost with its controller")]
+async fn restart_is_audited_although_its_controller_stops_during_the_outage() {
+    let cluster = restart_compute_during_outage().await;
+    cluster.restart_node("controller-1").await;
+    cluster.clear_faults().await;
+    let log = cluster.run_command(&["tenant", "audit", "shop"]).await;
+    assert!(
+        log.to_string().contains("compute/restart"),
+        "known issue: a pending audit record is lost with its controller"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_during_an_outage_is_audited_after_it() {
+    let cluster = restart_compute_during_outage().await;
     cluster.clear_faults().await;
     wait_until("the audit log has the restart", async || {
         let log = cluster.run_command(&["tenant", "audit", "shop"]).await;

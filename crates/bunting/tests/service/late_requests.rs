@@ -146,3 +146,43 @@ async fn late_or_repeated_stop_leaves_the_next_compute_running() {
     let (_, repetition) = send_with_key(&cluster, request).await;
     assert_eq!(repetition["compute"]["pid"], first["compute"]["pid"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a late registration displaces a running node")]
+async fn late_registration_does_not_displace_a_running_node() {
+    let cluster = TestCluster::start().await;
+    let unresponsive_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let previous_record = node::NodeRecord {
+        node: types::NodeAddress {
+            name: "compute-1".to_owned(),
+            address: unresponsive_listener.local_addr().unwrap().to_string(),
+        },
+        role: node::Role::ComputeHost,
+        zone: String::new(),
+        disk: None,
+    };
+    let format = types::envelope::Format {
+        name: "node record",
+        magic: *b"BNOD",
+        version: 1,
+    };
+    let (objects, bytes) = (
+        cluster.connect_object_store(),
+        format.encode(&previous_record),
+    );
+    objects
+        .put_object("nodes/compute-1", bytes.into())
+        .await
+        .unwrap();
+    // A listing that has this node also has the record above.
+    let later_node = cluster.add_node("page-node").await;
+    let list_nodes = async || cluster.run_command(&["node", "list"]).await.to_string();
+    wait_until("the later node is listed", async || {
+        list_nodes().await.contains(&later_node)
+    })
+    .await;
+    assert!(
+        !list_nodes().await.contains(&previous_record.node.address),
+        "known issue: a late registration displaces a running node"
+    );
+}
