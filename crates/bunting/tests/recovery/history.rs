@@ -276,11 +276,7 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     ];
     let commits = cluster.run_command(&arguments).await;
     assert_eq!(list_fields(&commits["events"], "row_count"), ["1"; 300]);
-    let text = run_for_text(&cluster, &["history", "shop"]).await;
-    let words = text.lines().nth(1).unwrap().split_whitespace();
-    let options = words.skip_while(|word| !word.starts_with("--"));
-    let arguments = Vec::from_iter(["undo", "shop", "--apply"].into_iter().chain(options));
-    cluster.run_command(&arguments).await;
+    apply_printed_undo(&cluster, "burst").await;
     assert_eq!(
         query_i64(&client, "SELECT count(*) FROM orders").await,
         5300
@@ -340,4 +336,54 @@ async fn a_copy_inside_a_burst_lists_all_of_its_inherited_commits() {
         assert_eq!(burst["row_count"], delete_count, "{burst}");
         assert_eq!(burst["undo"]["until"], times[900 - delete_count]);
     }
+}
+
+/// Applies the undo options that the history prints for the newest event whose line contains `text`.
+async fn apply_printed_undo(cluster: &TestCluster, text: &str) {
+    let history = run_for_text(cluster, &["history", "shop"]).await;
+    let line = history.lines().find(|line| line.contains(text)).unwrap();
+    let options = line
+        .split_whitespace()
+        .skip_while(|word| !word.starts_with("--"));
+    let arguments = Vec::from_iter(["undo", "shop", "--apply"].into_iter().chain(options));
+    cluster.run_command(&arguments).await;
+}
+
+#[tokio::test]
+async fn the_printed_undo_reverses_a_concurrent_index_statement() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    for sql in [
+        CREATE_ORDERS,
+        "CREATE INDEX CONCURRENTLY dropped ON orders (id)",
+        "DROP INDEX CONCURRENTLY dropped",
+        "CREATE INDEX CONCURRENTLY created ON orders (id)",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    for (name, expected) in [("created", 0), ("dropped", 1)] {
+        apply_printed_undo(&cluster, name).await;
+        let sql = format!("SELECT count(*) FROM pg_indexes WHERE indexname = '{name}'");
+        assert_eq!(query_i64(&client, &sql).await, expected);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a burst's undo omits its cascades")]
+async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    for sql in [
+        CREATE_ORDERS,
+        "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE); INSERT INTO invoices VALUES (100)",
+        "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; COMMIT; END LOOP; END $$",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    apply_printed_undo(&cluster, "burst").await;
+    let row_count = query_i64(&client, "SELECT count(*) FROM invoices").await;
+    assert_eq!(
+        row_count, 1,
+        "known issue: a burst's undo omits its cascades"
+    );
 }

@@ -9,7 +9,7 @@ use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use types::Lsn;
-use types::history::Event;
+use types::history::{Event, EventGroup};
 
 /// The versions of one catalog row before and after the transaction.
 #[derive(Default)]
@@ -122,8 +122,11 @@ impl<'a> Describer<'a> {
 
     pub async fn list_events(self) -> Result<Vec<DescribedEvent>> {
         let mut events = Vec::new();
+        let group = self.find_index_group().await?;
         for finding in self.list_findings().await? {
-            events.push(self.build_event(finding).await?);
+            let mut described = self.build_event(finding).await?;
+            described.event.group.clone_from(&group);
+            events.push(described);
         }
         let mut changes = Vec::new();
         let exact_changes = self.count_large_changes().await?;
@@ -150,6 +153,20 @@ impl<'a> Describer<'a> {
             }
         }
         Ok(events)
+    }
+
+    /// Each commit of a concurrent index statement invalidates only the index and its table.
+    async fn find_index_group(&self) -> Result<Option<EventGroup>> {
+        if self.summary.altered_relations.len() != 2 || self.creates_or_drops_table {
+            return Ok(None);
+        }
+        for &oid in &self.summary.altered_relations {
+            let relation = self.find_relation(oid).await?;
+            if relation.is_some_and(|row| row.get_relation_type() == Some("index")) {
+                return self.catalogs.find_index_group(self.summary, oid).await;
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the summary's large changes with exact counts, or `None` if those are no longer known.

@@ -276,7 +276,7 @@ pub(super) async fn group_migrations(
         }
     }
     for event in events {
-        event.group = groups.get(&event.lsn).cloned();
+        event.group = groups.get(&event.lsn).cloned().or(event.group.take());
     }
     Ok(())
 }

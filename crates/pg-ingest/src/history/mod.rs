@@ -10,6 +10,7 @@ mod all_commits;
 mod bursts;
 mod catalog_rows;
 mod catalogs;
+mod concurrent_indexes;
 mod definitions;
 mod describe;
 mod list;
