@@ -13,6 +13,8 @@ so that a crash followed by a failed start does not look like a stop and wait to
 
 Waiting without a limit was rejected: nothing tells a paused host from a destroyed one, and the loss of one host must need no operator.
 
+An independent model that tested the fix sent SIGINT to a postmaster. The host took that exit for a crash, and then waited 30 s for a state that it had never saved. It now saves one.
+
 **Cost.** One more PUT for each stop with unlogged relations. If a host dies between a shutdown checkpoint and the upload, that branch is closed for 30 s.
 
 **Test.** `start_waits_for_a_pending_upload_and_refuses_a_missing_one`.

@@ -8,6 +8,8 @@
 
 **Fix.** The transactions that are open when the drain begins get 3 s. Shedding declines the move if they outlast that, or if the query fails.
 
+The first version still admitted new clients after 250 ms, and then closed their logins. An independent model that tested the fix found that. They now wait for the drain's end.
+
 **Cost.** Other clients wait for those transactions, up to 3 s instead of 0.2 s.
 
 **Test.** `move_lets_a_transaction_that_has_just_begun_commit`.

@@ -183,6 +183,9 @@ impl HostedCompute {
     /// A successor on this host, as after a promotion, waits for this run's end. So a server with
     /// unlogged relations can still save them, for which it needs the current page nodes.
     fn stop_for_successor(&self, successor: &ComputeSpec) {
+        if successor.host != self.get_spec().host {
+            return self.request_stop(StopMode::Kill);
+        }
         self.request_lossless_stop();
         let mut spec = ComputeSpec::clone(&self.get_spec());
         spec.branch.page_shards = successor.branch.page_shards.clone();
@@ -268,7 +271,7 @@ impl HostedCompute {
     /// Like `acquire_guard`, but renews an expired lease first. An idle writer learns of a fence only
     /// from that renewal, and the proxy can route a client elsewhere only before its admission.
     pub async fn acquire_client_guard(self: &Arc<Self>) -> rpc::Result<Option<ComputeGuard>> {
-        if self.is_draining.load(SeqCst) {
+        while self.is_draining.load(SeqCst) {
             tokio::time::sleep(DRAIN_ADMISSION_DELAY).await;
         }
         let Some(guard) = self.acquire_guard().await? else {

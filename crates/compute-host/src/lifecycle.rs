@@ -220,8 +220,12 @@ impl Run<'_> {
     async fn wait_for_exit_or_suspend(&self, server: &Server) -> Outcome {
         tokio::select! {
             status = server.postmaster.wait_for_exit() => {
-                tracing::warn!(status = status.ok().map(tracing::field::display), "PostgreSQL exited");
-                return Outcome::Crashed;
+                let status = status.ok();
+                tracing::warn!(status = status.map(tracing::field::display), "PostgreSQL exited");
+                // An operator's signal causes a clean stop too, whose state the next start expects.
+                if !status.is_some_and(|status| status.success()) {
+                    return Outcome::Crashed;
+                }
             }
             () = self.compute.wait_for_stop_request(StopMode::Suspend) => {}
         }

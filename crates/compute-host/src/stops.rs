@@ -29,6 +29,9 @@ impl Host {
 
     pub async fn revoke_compute(&self, request: RevokeCompute) -> rpc::Result<()> {
         let compute = self.revoke_earlier_generations((request.key, request.writer_generation));
+        if request.skips_upload_wait {
+            return limit_duration(stop_and_wait(compute, StopMode::Suspend)).await;
+        }
         limit_duration(self.stop_and_upload(request.key, compute, StopMode::Suspend)).await
     }
 
@@ -80,21 +83,9 @@ impl Host {
         compute: Option<Arc<HostedCompute>>,
         mode: StopMode,
     ) -> rpc::Result<()> {
-        if let Some(compute) = &compute {
-            compute.request_stop(mode);
-            compute.wait_until_exited().await;
-        }
+        stop_and_wait(compute, mode).await?;
         if mode == StopMode::Kill {
             return Ok(());
-        }
-        if compute
-            .as_deref()
-            .is_some_and(HostedCompute::has_lost_unlogged_data)
-        {
-            // Not `Unavailable`, because a retry would succeed and hide the loss.
-            return Err(ErrorKind::Internal.with_message(
-                "the compute crashed or was killed during its shutdown, so its unlogged tables are empty",
-            ));
         }
         self.wait_for_upload(key).await
     }
@@ -107,6 +98,21 @@ impl Host {
             ))
         })
     }
+}
+
+async fn stop_and_wait(compute: Option<Arc<HostedCompute>>, mode: StopMode) -> rpc::Result<()> {
+    let Some(compute) = compute else {
+        return Ok(());
+    };
+    compute.request_stop(mode);
+    compute.wait_until_exited().await;
+    if mode == StopMode::Suspend && compute.has_lost_unlogged_data() {
+        // Not `Unavailable`, because a retry would succeed and hide the loss.
+        return Err(ErrorKind::Internal.with_message(
+            "the compute crashed or was killed during its shutdown, so its unlogged tables are empty",
+        ));
+    }
+    Ok(())
 }
 
 async fn limit_duration<T>(request: impl Future<Output = rpc::Result<T>>) -> rpc::Result<T> {

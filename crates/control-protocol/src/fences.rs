@@ -115,7 +115,7 @@ pub async fn fence_previous_holders(
 ) -> Result<()> {
     for branch in tenant.iter_branches() {
         if branch.reserves_name(name) {
-            complete_fence(environment, tenant, branch).await?;
+            stop_and_fence(environment, tenant, branch, true).await?;
         }
     }
     Ok(())
@@ -126,6 +126,15 @@ pub async fn fence_if_needed(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
+    stop_and_fence(environment, tenant, branch, false).await
+}
+
+async fn stop_and_fence(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    skips_upload_wait: bool,
+) -> Result<()> {
     if !needs_fence(branch) {
         return Ok(());
     }
@@ -134,7 +143,8 @@ pub async fn fence_if_needed(
     let is_erased = tenant.is_deleted && tenant.recoverable_since.is_none();
     if !is_erased
         && !logs::is_quorum_destroyed(environment, branch)
-        && let Err(error) = suspend_revoked_compute(environment, tenant, branch).await
+        && let Err(error) =
+            suspend_revoked_compute(environment, tenant, branch, skips_upload_wait).await
     {
         tracing::warn!(branch = %branch.id, %error, "fencing a compute that did not stop");
     }
@@ -145,8 +155,10 @@ async fn suspend_revoked_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,
+    skips_upload_wait: bool,
 ) -> Result<()> {
     let request = RevokeCompute {
+        skips_upload_wait,
         key: tenant.get_key(branch),
         writer_generation: branch.writer_generation,
     };

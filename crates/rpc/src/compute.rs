@@ -70,6 +70,9 @@ pub struct StopCompute {
 pub struct RevokeCompute {
     pub key: BranchKey,
     pub writer_generation: u32,
+    /// Makes the call return once the saved state is on the host's disk.
+    #[serde(default)]
+    pub skips_upload_wait: bool,
 }
 
 /// Prepares a move that ends no session. Returns true if the host has no compute of the branch, not

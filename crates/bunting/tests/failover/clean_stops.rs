@@ -146,3 +146,63 @@ async fn route_to_a_promoted_branch_follows_the_fence_of_the_replaced_one() {
         .await
         .unwrap_err();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signal_to_the_postmaster_keeps_unlogged_tables_and_no_route_waits_for_their_upload() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster, "shop").await;
+    let postmaster = ProcessId::find(cluster.get_postmaster_pid(&main).await as i32).unwrap();
+    postmaster.send_signal(Signal::INT).unwrap();
+    wait_until("PostgreSQL exits", async || !postmaster.is_alive()).await;
+    assert_eq!(count_rows(&main).await, 1000);
+
+    cluster.create_branch(&main, "copy").await;
+    cluster
+        .inject_faults(&["--latency-ms=300000", "--method=PUT", "--prefix=compute/"])
+        .await;
+    let sql =
+        "CREATE UNLOGGED TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)";
+    main.connect_client()
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let reach_copy = wait_until("main is the copy", async || {
+        let Ok(client) = test_cluster::try_connect(&main.url).await else {
+            return false;
+        };
+        let rows = client
+            .query("SELECT WHERE to_regclass('large') IS NULL", &[])
+            .await;
+        rows.is_ok_and(|rows| !rows.is_empty())
+    });
+    tokio::select! {
+        () = reach_copy => {}
+        _ = cluster.run_command(&["branch", "promote", "shop", "copy", "--skip-sequences"]) => {
+            panic!("the route has waited as long as the upload")
+        }
+    }
+    cluster.clear_faults().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compute_that_has_moved_to_another_host_ends_without_a_log_quorum() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster, "shop").await;
+    let postmaster = ProcessId::find(cluster.get_postmaster_pid(&main).await as i32).unwrap();
+    let mut spec = get_main_spec(&cluster, "shop").await;
+    cluster.kill_node("log-1");
+    cluster.kill_node("log-2");
+    spec.writer_generation += 1;
+    spec.host.name = "compute-2".into();
+    let (client, address) = (create_client(&cluster), spec.host.address.clone());
+    let request = rpc::compute::UpdateCompute {
+        spec,
+        is_rotation: false,
+    };
+    client
+        .call_with_timeout(&address, &request, test_cluster::WAIT_TIMEOUT)
+        .await
+        .unwrap();
+    assert!(!postmaster.is_alive());
+}

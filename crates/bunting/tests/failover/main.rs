@@ -8,6 +8,7 @@ mod discovery;
 mod drains;
 mod fences;
 mod internal_api;
+mod known_issues;
 mod log_repair;
 mod lost_disks;
 mod lost_log;

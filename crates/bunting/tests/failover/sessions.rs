@@ -82,10 +82,25 @@ async fn move_lets_a_transaction_that_has_just_begun_commit() {
                 .unwrap();
         }
     };
-    tokio::join!(
-        run_transactions,
-        cluster.run_command(&["compute", "move", "shop", "main"])
-    );
+    let move_compute = || cluster.run_command(&["compute", "move", "shop", "main"]);
+    tokio::join!(run_transactions, move_compute());
+
+    // A login that arrives while the move waits for a transaction reaches the next host.
+    let (client, probe) = (main.connect_client().await, main.connect_client().await);
+    let run_transactions =
+        async { while client.batch_execute("SELECT pg_sleep(2)").await.is_ok() {} };
+    let log_in = async {
+        wait_until("the move ends sessions", async || {
+            probe.batch_execute("SELECT").await.is_err()
+        })
+        .await;
+        main.connect_client()
+            .await
+            .batch_execute("SELECT")
+            .await
+            .unwrap();
+    };
+    tokio::join!(run_transactions, log_in, move_compute());
 }
 
 #[tokio::test(flavor = "multi_thread")]
