@@ -15,10 +15,15 @@ use types::{BranchKey, PAGE_BYTES};
 /// An obsolete state and its pages are deleted together, but in no particular order.
 const DELETION_DELAY: Duration = Duration::from_secs(2);
 
-/// `Err` means that the store failed.
-pub async fn verify_saved_state(objects: &ObjectClient, branch: BranchKey) -> Result<VerifyReport> {
+/// `Err` means that the store failed. A compute that runs has loaded its state, so the absence of
+/// that object is a problem only if `is_suspended`.
+pub async fn verify_saved_state(
+    objects: &ObjectClient,
+    branch: BranchKey,
+    is_suspended: bool,
+) -> Result<VerifyReport> {
     let mut report = VerifyReport::default();
-    let Some(key) = find_newest_state(objects, branch).await? else {
+    let Some(key) = find_newest_state(objects, branch, is_suspended).await? else {
         return Ok(report);
     };
     if let Some(bytes) = read_object(objects, &key, &mut report).await? {
@@ -31,17 +36,25 @@ pub async fn verify_saved_state(objects: &ObjectClient, branch: BranchKey) -> Re
     }
     if !report.problems.is_empty() {
         tokio::time::sleep(DELETION_DELAY).await;
-        if find_newest_state(objects, branch).await? != Some(key) {
+        if find_newest_state(objects, branch, is_suspended).await? != Some(key) {
             report.problems.clear();
         }
     }
     Ok(report)
 }
 
-async fn find_newest_state(objects: &ObjectClient, branch: BranchKey) -> Result<Option<String>> {
+/// With `includes_missing`, a state also counts if only the marker of its upload exists.
+async fn find_newest_state(
+    objects: &ObjectClient,
+    branch: BranchKey,
+    includes_missing: bool,
+) -> Result<Option<String>> {
     let listing = objects.list_objects(&format_prefix(branch)).await?;
-    let mut keys = listing.into_iter().map(|object| object.key);
-    Ok(keys.rfind(|key| key.ends_with("-state")))
+    let mut keys = listing.into_iter().rev().map(|object| object.key);
+    Ok(keys.find_map(|key| match key.strip_suffix("-uploaded") {
+        Some(prefix) => includes_missing.then(|| format!("{prefix}-state")),
+        None => key.ends_with("-state").then_some(key),
+    }))
 }
 
 async fn read_object(

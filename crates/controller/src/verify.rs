@@ -5,7 +5,7 @@ use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     Storage, assignments,
     calls::call_while_up,
-    deleted_logs,
+    computes, deleted_logs,
     error::Result,
     logs,
     records::{is_purging, iter_shards, map_branches},
@@ -113,8 +113,12 @@ async fn verify_branch(
     tenant: &Arc<TenantRecord>,
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
-    let saved_state =
-        compute_storage::verify_saved_state(&controller.node.objects, tenant.get_key(branch));
+    let compute = computes::get_compute(controller, tenant, branch).await;
+    let saved_state = compute_storage::verify_saved_state(
+        &controller.node.objects,
+        tenant.get_key(branch),
+        compute.is_none(),
+    );
     let (mut report, state_report, shard_reports) = futures::try_join!(
         verify_archive(controller, tenant, branch),
         async { Ok(saved_state.await?) },

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use test_cluster::{TestCluster, wait_until};
+use test_cluster::{TestCluster, WAIT_TIMEOUT, wait_for_value, wait_until};
 
 use crate::damage::{expect_problems, flip_bit};
 use crate::support::*;
@@ -100,10 +100,38 @@ async fn verify_names_a_gap_while_the_horizon_advances_below_it() {
             update.await.unwrap();
         }
     };
-    let verification = tokio::time::timeout(test_cluster::WAIT_TIMEOUT, expect_problems(&cluster));
+    let verification = tokio::time::timeout(WAIT_TIMEOUT, expect_problems(&cluster));
     let problems = tokio::select! {
         problems = verification => problems.expect("verify must not repeat its pass"),
         never = advance_horizon => never,
     };
     assert!(problems.contains("has a gap"), "{problems}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_names_a_saved_state_that_was_uploaded_and_is_missing() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("ledger").await;
+    let client = main.connect_client().await;
+    let sql = "CREATE UNLOGGED TABLE items AS SELECT 1";
+    client.batch_execute(sql).await.unwrap();
+    cluster.suspend_compute(&main).await;
+    let objects = cluster.connect_object_store();
+    let key = wait_for_value("the upload is marked", WAIT_TIMEOUT, async || {
+        let listing = objects.list_objects("compute").await.unwrap();
+        let prefix = listing.last()?.key.strip_suffix("-uploaded")?;
+        Some(format!("{prefix}-state"))
+    })
+    .await;
+    cluster.run_command(&["verify", "ledger"]).await;
+    objects.delete_object(&key).await.unwrap();
+    let problems = expect_problems(&cluster).await;
+    assert!(
+        problems.contains(&format!("{key} is missing")),
+        "{problems}"
+    );
+
+    // The host starts the compute from its local copy.
+    let _client = main.wait_for_connection().await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }
