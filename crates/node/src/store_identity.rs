@@ -39,6 +39,8 @@ const FILE_FORMAT: Format = Format {
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const BACKGROUND_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// Until then, a peer that has just accepted a copy by mistake can notice this node, and exit.
+const CONFLICTS_UNTIL_EXIT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreId(u64);
@@ -106,7 +108,7 @@ pub fn connect_store(
             gate.send_replace(true);
         };
         let result = match known_id {
-            Some(id) => verification.verify_known_store(|| open_gate(id)).await,
+            Some(_) => verification.verify_known_store(&gate).await,
             None => verification.verify_store(open_gate).await,
         };
         if let Err(error) = result {
@@ -122,23 +124,56 @@ pub fn connect_store(
 }
 
 enum Decision {
-    Wait(&'static str),
+    Wait(String),
     Accept { id: StoreId, is_confirmed: bool },
 }
 
 impl Verification {
-    async fn verify_known_store(&self, open_gate: impl FnOnce()) -> anyhow::Result<()> {
+    async fn verify_known_store(&self, gate: &watch::Sender<bool>) -> anyhow::Result<()> {
         let objects = &self.prober.objects;
         while let Err(error) = read_identity(objects, self.expected, false).await {
             let error = error.downcast::<object_client::Error>()?;
             tracing::warn!("waiting for {}: {error}", self.prober.location);
             sleep(BACKGROUND_RETRY_DELAY).await;
         }
-        open_gate();
-        while self.claim.write_claim(objects).await.is_err() {
+        let write_claim = async {
+            while self.claim.write_claim(objects).await.is_err() {
+                sleep(BACKGROUND_RETRY_DELAY).await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(self.detect_moved_cluster(gate), write_claim).map(drop)
+    }
+
+    /// Fails if the other nodes have moved to a copy of the store while this one was stopped.
+    async fn detect_moved_cluster(&self, gate: &watch::Sender<bool>) -> anyhow::Result<()> {
+        let mut conflict_count = 0;
+        loop {
+            match self.prober.compare_with_all_peers().await {
+                Evidence::OtherStore(peer) => {
+                    gate.send_replace(false);
+                    conflict_count += 1;
+                    ensure!(
+                        conflict_count < CONFLICTS_UNTIL_EXIT,
+                        format_conflict(&peer)
+                    );
+                }
+                Evidence::ProbeFailure(peer) => {
+                    tracing::warn!(
+                        "{peer}, which cannot be compared with {}",
+                        self.prober.location
+                    );
+                }
+                evidence => {
+                    gate.send_replace(true);
+                    conflict_count = 0;
+                    if matches!(evidence, Evidence::SameStore | Evidence::Unsupported) {
+                        return Ok(());
+                    }
+                }
+            }
             sleep(BACKGROUND_RETRY_DELAY).await;
         }
-        Ok(())
     }
 
     async fn verify_store(&self, open_gate: impl FnOnce(StoreId)) -> anyhow::Result<()> {
@@ -146,7 +181,7 @@ impl Verification {
         let (id, mut is_confirmed) = loop {
             let reason = match self.examine_store().await {
                 Ok(Decision::Accept { id, is_confirmed }) => break (id, is_confirmed),
-                Ok(Decision::Wait(reason)) => reason.to_owned(),
+                Ok(Decision::Wait(reason)) => reason,
                 Err(error) => match error.downcast::<object_client::Error>()? {
                     // The new flags name a missing or forbidden bucket.
                     error @ object_client::Error::Rejected { .. } if self.expected.is_some() => {
@@ -182,18 +217,28 @@ impl Verification {
         if self.expected.is_none() && self.claim.is_store_foreign(objects).await? {
             return Ok(Decision::Wait(
                 "it belongs to a cluster with another secret. If that cluster no longer exists, \
-                 delete the objects under claims/",
+                 delete the objects under claims/"
+                    .to_owned(),
             ));
         }
         let Some(id) = read_identity(objects, self.expected, is_controller).await? else {
-            return Ok(Decision::Wait("no controller has started on it"));
+            return Ok(Decision::Wait("no controller has started on it".to_owned()));
         };
         let is_confirmed = match self.compare_with_peers().await? {
             Evidence::SameStore => true,
             Evidence::Unsupported => false,
             // Some node must be the first in a new cluster, and in one that moves to a copy.
             Evidence::NoPeer if is_controller || self.expected.is_none() => false,
-            _ => return Ok(Decision::Wait("no other node confirms that it uses it")),
+            Evidence::ProbeFailure(peer) => {
+                return Ok(Decision::Wait(format!(
+                    "{peer}, which may be a copy and does not answer. Stop that node, or give it the new flags"
+                )));
+            }
+            _ => {
+                return Ok(Decision::Wait(
+                    "no other node confirms that it uses it".to_owned(),
+                ));
+            }
         };
         self.claim.write_claim(objects).await?;
         Ok(Decision::Accept { id, is_confirmed })
@@ -201,7 +246,7 @@ impl Verification {
 
     async fn compare_with_peers(&self) -> anyhow::Result<Evidence> {
         match self.prober.compare_with_peers().await {
-            Evidence::OtherStore(peer) => bail!("{peer}, and one is a copy of the other"),
+            Evidence::OtherStore(peer) => bail!(format_conflict(&peer)),
             evidence => Ok(evidence),
         }
     }
@@ -213,6 +258,10 @@ impl Verification {
             tracing::warn!(%error, "cannot write {}", self.path.display());
         }
     }
+}
+
+fn format_conflict(peer: &str) -> String {
+    format!("{peer}, and one is a copy of the other")
 }
 
 /// Gives the store an ID unless it has one, so that other nodes can register before a controller starts.

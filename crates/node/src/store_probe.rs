@@ -2,16 +2,17 @@
 //!
 //! A peer with other flags writes an object with a new name, which no copy can hold.
 
-use crate::{Node, NodeDirectory};
-use futures::{StreamExt, stream::FuturesUnordered};
+use crate::{Node, NodeDirectory, NodeRecord, Role};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use object_client::ObjectClient;
 use rpc::ErrorKind;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use types::NodeAddress;
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// A paused peer delays the first upload of a restarted log node by this much.
+const RESTART_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 rpc::define_requests! { GetStoreLocation => Option<String>, SetStoreProbe => () }
 
@@ -55,8 +56,10 @@ pub enum Evidence {
     NoPeer,
     /// A peer runs a release that has no probes.
     Unsupported,
-    /// A request to this store or to a peer's has failed.
+    /// The nodes cannot be listed.
     StoreFailure,
+    /// Describes a peer with other flags, with which the exchange of a probe has failed.
+    ProbeFailure(String),
     SameStore,
     /// Describes the peer and its store.
     OtherStore(String),
@@ -72,20 +75,13 @@ pub struct StoreProber {
 impl StoreProber {
     /// Asks the nodes that are registered in the store, until one gives a definite answer.
     pub async fn compare_with_peers(&self) -> Evidence {
-        let directory = NodeDirectory::new(self.objects.clone(), self.client.clone());
-        let (listing, ()) = tokio::join!(
-            self.objects.list_objects("nodes"),
-            directory.refresh_records()
-        );
-        let records = directory.get_known_nodes();
-        if !listing.is_ok_and(|listing| listing.is_empty() || !records.is_empty()) {
+        let Some(peers) = self.list_peers().await else {
             return Evidence::StoreFailure;
+        };
+        let mut locations = FuturesUnordered::new();
+        for peer in &peers {
+            locations.push(async move { (peer, self.get_location(peer, CALL_TIMEOUT).await) });
         }
-        let mut locations: FuturesUnordered<_> = records
-            .iter()
-            .filter(|record| record.node.address != self.own_address)
-            .map(|record| self.get_location(&record.node))
-            .collect();
         let mut strongest = Evidence::NoPeer;
         while strongest < Evidence::SameStore
             && let Some((peer, location)) = locations.next().await
@@ -95,19 +91,45 @@ impl StoreProber {
         strongest
     }
 
-    async fn get_location<'a>(
+    /// Also finds a peer on a copy while another peer uses this store.
+    pub async fn compare_with_all_peers(&self) -> Evidence {
+        let Some(peers) = self.list_peers().await else {
+            return Evidence::StoreFailure;
+        };
+        let comparisons = peers.into_iter().map(|peer| async move {
+            let location = self.get_location(&peer, RESTART_CALL_TIMEOUT).await;
+            self.compare_with_peer(&peer, location).await
+        });
+        let results = join_all(comparisons).await;
+        results.into_iter().max().unwrap_or(Evidence::NoPeer)
+    }
+
+    async fn list_peers(&self) -> Option<Vec<NodeRecord>> {
+        let directory = NodeDirectory::new(self.objects.clone(), self.client.clone());
+        let objects = self.objects.with_timeout(STORE_TIMEOUT);
+        let (listing, ()) =
+            tokio::join!(objects.list_objects("nodes"), directory.refresh_records());
+        let mut records = directory.get_known_nodes();
+        listing
+            .ok()
+            .filter(|listing| listing.is_empty() || !records.is_empty())?;
+        records.retain(|record| record.node.address != self.own_address);
+        Some(records)
+    }
+
+    async fn get_location(
         &self,
-        peer: &'a NodeAddress,
-    ) -> (&'a NodeAddress, rpc::Result<Option<String>>) {
-        let call = self
-            .client
-            .call_with_timeout(&peer.address, &GetStoreLocation, CALL_TIMEOUT);
-        (peer, call.await)
+        peer: &NodeRecord,
+        timeout: Duration,
+    ) -> rpc::Result<Option<String>> {
+        self.client
+            .call_with_timeout(&peer.node.address, &GetStoreLocation, timeout)
+            .await
     }
 
     async fn compare_with_peer(
         &self,
-        peer: &NodeAddress,
+        peer: &NodeRecord,
         location: rpc::Result<Option<String>>,
     ) -> Evidence {
         let location = match location {
@@ -116,10 +138,13 @@ impl StoreProber {
             Err(error) if error.kind == ErrorKind::InvalidRequest => return Evidence::Unsupported,
             Ok(None) | Err(_) => return Evidence::NoPeer,
         };
-        match self.exchange_probe(&peer.address).await {
+        let description = format!("{} uses {location}", peer.node.name);
+        match self.exchange_probe(&peer.node.address).await {
             Ok(true) => Evidence::SameStore,
-            Ok(false) => Evidence::OtherStore(format!("{} uses {location}", peer.name)),
-            Err(_) => Evidence::StoreFailure,
+            Ok(false) => Evidence::OtherStore(description),
+            // A proxy stores no data, so nothing is lost if its store is another one and returns.
+            Err(_) if peer.role == Role::Proxy => Evidence::NoPeer,
+            Err(_) => Evidence::ProbeFailure(description),
         }
     }
 

@@ -12,13 +12,22 @@ use crate::support::configure_cleanup;
 
 /// Returns the command of a node of `cluster` that the launcher does not start.
 pub fn build_node_command(cluster: &TestCluster, role: &str, name: &str) -> Command {
+    build_node_command_with_port(cluster, role, name, cluster.get_base_port() + 80)
+}
+
+pub fn build_node_command_with_port(
+    cluster: &TestCluster,
+    role: &str,
+    name: &str,
+    port: u16,
+) -> Command {
     let text = std::fs::read(cluster.get_data_directory().join("cluster.json")).unwrap();
     let configuration: serde_json::Value = serde_json::from_slice(&text).unwrap();
     let store = &configuration["object_store"];
     let mut command = cluster.build_command();
     command
         .args([role, "--name", name, "--listen"])
-        .arg(format!("127.0.0.1:{}", cluster.get_base_port() + 80))
+        .arg(format!("127.0.0.1:{port}"))
         .arg("--data-dir")
         .arg(cluster.get_data_directory().join(name))
         .env(

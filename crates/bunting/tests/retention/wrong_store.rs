@@ -4,15 +4,121 @@ use std::process::Stdio;
 
 use test_cluster::{TestCluster, WAIT_TIMEOUT, query_i64, wait_until};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
 
-use crate::settings::{build_node_command, expect_exit};
+use crate::settings::{build_node_command, build_node_command_with_port, expect_exit};
+
+/// Returns a client of the copy, and its URL.
+async fn copy_bucket(cluster: &TestCluster) -> (object_client::ObjectClient, String) {
+    let objects = cluster.connect_object_store();
+    let mut options = cluster.open_local_cluster().get_object_store_options();
+    let server = local_s3::Server::bind(local_s3::Options {
+        listen: "127.0.0.1:0".parse().unwrap(),
+        data_directory: cluster.get_scratch_directory().join("backup"),
+        bucket: options.bucket.clone(),
+        access_key_id: "backup".into(),
+        secret_access_key: "the key of the backup".into(),
+    });
+    let server = server.unwrap();
+    let backup_url = format!("http://{}", server.get_address().unwrap());
+    tokio::spawn(server.serve_requests());
+    options = object_client::ObjectStoreOptions::new(
+        vec![backup_url.clone()],
+        "backup",
+        "the key of the backup",
+    );
+    let backup = object_client::ObjectClient::new(&options).unwrap();
+    for info in objects.list_objects("").await.unwrap() {
+        if let Some(object) = objects.get_object(&info.key).await.unwrap() {
+            backup.put_object(&info.key, object.bytes).await.unwrap();
+        }
+    }
+    (backup, backup_url)
+}
+
+fn build_backup_command(
+    cluster: &TestCluster,
+    role: &str,
+    name: &str,
+    backup_url: &str,
+) -> Command {
+    let nodes = cluster.open_local_cluster();
+    let port = nodes
+        .get_node(name)
+        .map_or(cluster.get_base_port() + 80, |node| {
+            node.get_internal_address().port()
+        });
+    let mut command = build_node_command_with_port(cluster, role, name, port);
+    command
+        .env("BUNTING_S3_ENDPOINT", backup_url)
+        .env("BUNTING_S3_ACCESS_KEY_ID", "backup")
+        .env("BUNTING_S3_SECRET_ACCESS_KEY", "the key of the backup");
+    command
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_to_a_copy_ignores_a_proxy_and_stops_the_nodes_with_the_old_flags() {
+    let cluster = TestCluster::start().await;
+    for name in [
+        "controller-1",
+        "compute-1",
+        "page-1",
+        "log-1",
+        "log-2",
+        "log-3",
+    ] {
+        cluster.stop_node(name).await;
+    }
+    let (backup, backup_url) = copy_bucket(&cluster).await;
+    cluster.kill_node("object-store");
+    let key = "nodes/controller-1";
+    backup.delete_object(key).await.unwrap();
+    let _controller = build_backup_command(&cluster, "controller", "controller-1", &backup_url)
+        .args([
+            "--api-listen=127.0.0.1:0",
+            "--proxy-address",
+            &cluster.get_node("proxy-1").address.to_string(),
+        ])
+        .env(
+            "BUNTING_API_TOKEN",
+            cluster.open_local_cluster().get_api_token(),
+        )
+        .spawn()
+        .unwrap();
+    let has_registered = async || backup.get_object(key).await.unwrap().is_some();
+    wait_until("the controller registers", has_registered).await;
+
+    cluster.stop_node("proxy-1").await;
+    let mut command = build_backup_command(&cluster, "log-node", "log-2", &backup_url);
+    let _log_node = command.spawn().unwrap();
+    let path = cluster
+        .get_node("controller-1")
+        .data_dir
+        .join("store.identity");
+    wait_until("the controller remembers the copy", async || {
+        String::from_utf8_lossy(&std::fs::read(&path).unwrap()).contains(&backup_url)
+    })
+    .await;
+    cluster.start_node("object-store").await;
+    let objects = cluster.connect_object_store();
+    objects.delete_object("nodes/log-1").await.unwrap();
+    let names = ["log-1", "page-1"];
+    for name in names {
+        cluster.start_node(name).await;
+    }
+    for name in names {
+        let has_exited = async || cluster.read_log(name).contains("a copy of the other");
+        wait_until(&format!("{name} refuses the original"), has_exited).await;
+    }
+    assert_eq!(objects.get_object("nodes/log-1").await.unwrap(), None);
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn node_refuses_a_backup_and_the_bucket_of_another_secret() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let objects = cluster.connect_object_store();
-    let mut options = cluster.open_local_cluster().get_object_store_options();
+    let options = cluster.open_local_cluster().get_object_store_options();
     let build_page_node = |name| build_node_command(&cluster, "page-node", name);
 
     let mut command = build_page_node("foreign");
@@ -33,28 +139,8 @@ async fn node_refuses_a_backup_and_the_bucket_of_another_secret() {
     result.unwrap();
     foreign.kill().await.unwrap();
 
-    let server = local_s3::Server::bind(local_s3::Options {
-        listen: "127.0.0.1:0".parse().unwrap(),
-        data_directory: cluster.get_scratch_directory().join("backup"),
-        bucket: options.bucket.clone(),
-        access_key_id: "backup".into(),
-        secret_access_key: "the key of the backup".into(),
-    });
-    let server = server.unwrap();
-    let backup_url = format!("http://{}", server.get_address().unwrap());
-    tokio::spawn(server.serve_requests());
+    let (backup, backup_url) = copy_bucket(&cluster).await;
     let alias_url = options.endpoints[0].replace("127.0.0.1", "localhost");
-    options = object_client::ObjectStoreOptions::new(
-        vec![backup_url.clone()],
-        "backup",
-        "the key of the backup",
-    );
-    let backup = object_client::ObjectClient::new(&options).unwrap();
-    for info in objects.list_objects("").await.unwrap() {
-        if let Some(object) = objects.get_object(&info.key).await.unwrap() {
-            backup.put_object(&info.key, object.bytes).await.unwrap();
-        }
-    }
     let listing = backup.list_objects("").await.unwrap();
     cluster.stop_node("page-1").await;
     expect_exit(
@@ -64,11 +150,7 @@ async fn node_refuses_a_backup_and_the_bucket_of_another_secret() {
     .await;
     // The second node has an empty data directory.
     for name in ["page-1", "page-2"] {
-        let mut command = build_page_node(name);
-        command
-            .env("BUNTING_S3_ENDPOINT", &backup_url)
-            .env("BUNTING_S3_ACCESS_KEY_ID", "backup")
-            .env("BUNTING_S3_SECRET_ACCESS_KEY", "the key of the backup");
+        let mut command = build_backup_command(&cluster, "page-node", name, &backup_url);
         expect_exit(&mut command, "a copy of the other").await;
     }
     assert_eq!(backup.list_objects("").await.unwrap(), listing);
