@@ -9,6 +9,7 @@ use crate::{
     fences,
     placement::Topology,
     records::{get_available_tenant, map_branches},
+    reversed_failovers::Failover,
     shards::{self, ShardChange},
 };
 use api::ErrorCode;
@@ -110,7 +111,7 @@ pub async fn fail_over(
         // Nothing shows that the unlisted node is down.
         return Ok(tenant);
     };
-    let topology = topology.restrict_to_version(tenant.postgres_major_version);
+    let mut topology = topology.restrict_to_version(tenant.postgres_major_version);
     // No compute can start on this side, and a move would end the one on the other side.
     if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
     {
@@ -119,8 +120,25 @@ pub async fn fail_over(
     let shards = shards::plan_takeovers(&topology, &tenant);
     let compute = branch
         .filter(|branch| topology.is_down(&branch.compute_host))
-        .and_then(|branch| plan_compute_move(&topology, tenant.id, branch));
-    apply_moves(environment, tenant, shards, Vec::from_iter(compute)).await
+        .and_then(|branch| {
+            if let Some(last) = environment.get_last_failover(branch.id) {
+                topology.avoid_reversed_target(branch, &last, environment.get_monotonic_time());
+            }
+            plan_compute_move(&topology, tenant.id, branch)
+        });
+    let tenant = apply_moves(environment, tenant, shards, Vec::from_iter(compute.clone())).await?;
+    if let Some(planned) = compute
+        && let Ok(branch) = tenant.get_branch(planned.subject)
+        && branch.compute_host == planned.target
+    {
+        let failover = Failover {
+            writer_generation: branch.writer_generation,
+            target: planned.target,
+            moved_at: environment.get_monotonic_time(),
+        };
+        environment.record_failover(branch.id, failover);
+    }
+    Ok(tenant)
 }
 
 /// Moves the compute of branch `id` if it is suspended and its host is overloaded or starts none.

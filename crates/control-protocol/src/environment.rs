@@ -2,7 +2,7 @@
 
 #![expect(async_fn_in_trait, reason = "the simulation's futures are not `Send`")]
 
-use crate::{error::Result, placement::Topology, window::Retention};
+use crate::{error::Result, placement::Topology, reversed_failovers::Failover, window::Retention};
 use catalog::{ArchivedHead, ClusterRecord, PasswordSeed, Refusal, RetentionRecord, TenantRecord};
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
@@ -36,6 +36,9 @@ pub trait ClusterView {
     fn get_topology(&self) -> Topology;
     /// `inspect` must not call the environment.
     fn inspect_cluster<T>(&self, inspect: impl FnOnce(&ClusterRecord) -> T) -> T;
+    /// An entry may be forgotten at any time.
+    fn get_last_failover(&self, branch: BranchId) -> Option<Failover>;
+    fn record_failover(&self, branch: BranchId, failover: Failover);
 
     /// Cleanup must use [`Storage::read_retention`] instead.
     fn get_retention(&self) -> Retention {

@@ -23,6 +23,7 @@ pub mod members;
 pub mod placement;
 pub mod records;
 pub mod retention;
+pub mod reversed_failovers;
 pub mod shards;
 pub mod shedding;
 pub mod successors;

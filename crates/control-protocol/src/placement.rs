@@ -28,6 +28,8 @@ pub struct NodeView {
     pub is_answering: bool,
     /// The latest ping got no response.
     pub has_missed_ping: bool,
+    /// Several pings in a row got no response, and the node has answered for at most a few seconds since.
+    pub was_recently_silent: bool,
     pub is_draining: bool,
     /// Present on a log node that has answered a ping.
     pub incarnation: Option<Incarnation>,
@@ -100,27 +102,30 @@ impl Topology {
     }
 
     /// Returns whether a majority of `members` and another controller fail their pings, as on the
-    /// minority side of a partition. Ping timeouts differ, so they need not count as down yet.
+    /// minority side of a partition. Ping timeouts differ, so they need not count as down yet. The
+    /// result outlasts the partition, because its connections do not all recover at once.
     pub fn may_be_minority_side(&self, members: &[LogMember]) -> bool {
-        let silent_members = members.iter().filter(|member| {
-            self.find_node(&member.node.name)
-                .is_some_and(|node| node.has_missed_ping)
-        });
+        let is_silent = |node: &NodeView| node.has_missed_ping || node.was_recently_silent;
+        let silent_members = members
+            .iter()
+            .filter(|member| self.find_node(&member.node.name).is_some_and(is_silent));
         2 * silent_members.count() > members.len()
-            && self
-                .iter_role(Role::Controller)
-                .any(|node| node.has_missed_ping)
+            && self.iter_role(Role::Controller).any(is_silent)
     }
 
     /// Treats the compute hosts that missed their latest ping as not answering, if another accepts work.
     pub fn avoid_silent_hosts(mut self) -> Self {
-        let is_available = |host: &NodeView| host.accepts_work() && !host.has_missed_ping;
+        self.avoid_hosts(|host| host.has_missed_ping);
+        self
+    }
+
+    pub(crate) fn avoid_hosts(&mut self, is_avoided: impl Fn(&NodeView) -> bool) {
+        let is_available = |host: &NodeView| host.accepts_work() && !is_avoided(host);
         if self.iter_role(Role::ComputeHost).any(is_available) {
             for node in &mut self.nodes {
-                node.is_answering &= node.record.role != Role::ComputeHost || !node.has_missed_ping;
+                node.is_answering &= node.record.role != Role::ComputeHost || !is_avoided(node);
             }
         }
-        self
     }
 
     pub fn is_draining(&self, address: &NodeAddress) -> bool {
@@ -409,6 +414,7 @@ pub(crate) mod tests {
             is_lost: false,
             is_answering: true,
             has_missed_ping: false,
+            was_recently_silent: false,
             is_draining: false,
             incarnation: None,
             load: 0,

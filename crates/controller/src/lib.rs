@@ -52,6 +52,7 @@ use types::Timestamp;
 
 const API_TOKEN_BYTES_MIN: usize = 16;
 const SCHEDULED_TENANTS_CACHED_MAX: usize = 100_000;
+const FAILOVERS_CACHED_MAX: usize = 10_000;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
@@ -113,6 +114,7 @@ struct Controller {
     cluster: Mutex<ClusterRecord>,
     /// By tenant name, the due time of a maintenance job that is known to be scheduled.
     scheduled_jobs: Cache<String, Timestamp>,
+    failovers: Cache<types::BranchId, control_protocol::reversed_failovers::Failover>,
     collections: maintenance_job::Collections,
     purges: purge::Purges,
     promotion_locks: promotion::PromotionLocks,
@@ -139,6 +141,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),
         scheduled_jobs: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
+        failovers: Cache::new(FAILOVERS_CACHED_MAX),
         collections: Default::default(),
         purges: Default::default(),
         promotion_locks: Default::default(),

@@ -35,7 +35,7 @@ pub async fn reread_tenant(controller: Arc<Controller>, request: RereadTenant) -
     Ok(())
 }
 
-/// Sends `request` to the other controllers that are up, and yields the results as they arrive.
+/// Sends `request` to the other controllers that answer pings, and yields the results as they arrive.
 pub fn call_other_controllers<R: rpc::Request>(
     controller: &Controller,
     request: &R,
@@ -43,7 +43,8 @@ pub fn call_other_controllers<R: rpc::Request>(
 ) -> FuturesUnordered<impl Future<Output = rpc::Result<R::Response>>> {
     let (calls, node) = (FuturesUnordered::new(), &controller.node);
     for peer in controller.get_topology().iter_role(node::Role::Controller) {
-        if peer.is_answering && peer.record.node != node.address {
+        let is_reachable = peer.is_answering || (peer.is_down && !peer.has_missed_ping);
+        if is_reachable && peer.record.node != node.address {
             let address = peer.record.node.address.clone();
             calls.push(async move {
                 node.client

@@ -28,6 +28,7 @@ pub use record::{Condition, NodeRecord, NodeStatus, Ping, ReadMetrics, Role};
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use silence::wait_for_silence;
 pub use store_identity::{StoreId, create_store_identity};
+pub use store_probe::{GetStoreLocation, SetStoreProbe};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
 pub use tls::{TlsOptions, read_certificates};

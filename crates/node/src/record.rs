@@ -85,6 +85,8 @@ pub struct Condition {
     /// The log disks that answered the last ping of this compute host or page node, without a fault.
     #[serde(default)]
     pub reachable_disks: Vec<DiskId>,
+    /// Set by a controller: whether a partition may keep it from a log quorum.
+    pub is_cut_off_from_logs: Option<bool>,
     /// The share of this compute host's cores that PostgreSQL has used in the last seconds.
     pub compute_cpu_percent: u32,
     /// This compute host's major versions, as numbers, because a later release may have others.

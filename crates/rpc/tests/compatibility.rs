@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use log_protocol::{Answer, Command, Reply};
 use log_reader::{ReadArchivedRecords, ReadCommitted, ReadOutcome, WaitForCommit};
-use node::{Ping, ReadMetrics, Role};
+use node::{Condition, GetStoreLocation, Ping, ReadMetrics, Role, SetStoreProbe};
 use rpc::encoding::{decode_value, encode_value};
 use rpc::log_stream::{StreamDecoder, StreamEncoder};
 use rpc::traffic::PeerZone;
@@ -15,7 +15,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::sync::LazyLock;
 use types::changes::{CommitSelection, Operation};
-use types::{Attestation, Fork, Slru, history::EventGroup};
+use types::{Attestation, Fork, Slru, history::EventGroup, sequences::NameCatalog};
 
 /// Sample values by type name, as JSON. A call's sample is its request and its response. A string
 /// that starts with `$` stands for the entry of that name.
@@ -83,7 +83,10 @@ fn reads_and_writes_every_pinned_field() {
         DesignateSuccessor, ResolveSuccessors, OpenDesignation, WatchWriter, AttestDesignation,
         PollWriter, AnnounceTakeover, StoreStateCopy, CompleteMove, RevokeCompute
     }
-    check_types! { Attestation, WriterState, HandOverOutcome }
+    check_calls! {
+        GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
+    }
+    check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,
         PeerLog, ReadOutcome, Role, Fork, Slru, Operation, CommitSelection, EventGroup

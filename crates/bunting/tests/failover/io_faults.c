@@ -1,6 +1,6 @@
 /* Preloaded into one node. Refuses connections to the ports in REFUSED_PORTS, each of which has a
    comma on both sides, unless the file CONNECTIVITY_FILE exists. Blocks positional writes while the
-   file DISK_STALL_FILE exists. */
+   file DISK_STALL_FILE exists. Fails the vectored writes that start with REFUSED_REQUEST. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <netinet/in.h>
@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
@@ -28,4 +29,14 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offs
     const char *path = getenv("DISK_STALL_FILE");
     while (path && access(path, F_OK) == 0) usleep(10000);
     return syscall(SYS_pwrite64, descriptor, buffer, length, offset);
+}
+
+ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
+    const char *prefix = getenv("REFUSED_REQUEST");
+    if (prefix && count > 0 && buffers->iov_len >= strlen(prefix) &&
+        memcmp(buffers->iov_base, prefix, strlen(prefix)) == 0) {
+        errno = ECONNRESET;
+        return -1;
+    }
+    return syscall(SYS_writev, descriptor, buffers, count);
 }

@@ -15,6 +15,7 @@ mod lost_log;
 mod maintenance;
 mod outage_routes;
 mod partial_failures;
+mod partitioned_controllers;
 mod self_checks;
 mod sessions;
 mod stalled_reads;

@@ -12,7 +12,12 @@ use crate::workload::{Workload, configure_cluster};
 pub const CONNECTIVITY_FILE_NAME: &str = "connectivity";
 
 /// Restarts the node with `io_faults.c` preloaded, and with `variable` set to `value`.
-async fn restart_with_io_faults(cluster: &TestCluster, name: &str, variable: &str, value: &str) {
+pub async fn restart_with_io_faults(
+    cluster: &TestCluster,
+    name: &str,
+    variable: &str,
+    value: &str,
+) {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/io_faults.c");
     let library = cluster.get_scratch_directory().join("io_faults.so");
     let library = library.to_str().unwrap();

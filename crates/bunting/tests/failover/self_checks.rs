@@ -1,10 +1,12 @@
 //! Nodes that lack the object store or a usable disk, while their peers do not.
 
+use std::time::Duration;
+
 use rpc::controller::BranchSelector;
 use test_cluster::{query_i64, wait_until};
 
 use crate::internal_api::get_spec;
-use crate::partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node};
+use crate::partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node, restart_with_io_faults};
 use crate::workload::{Workload, configure_cluster, wait_for_node_state};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,7 +94,7 @@ async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
                 .name
                 != host
             {
-                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
     };
@@ -101,4 +103,41 @@ async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
         result.is_err(),
         "known issue: separated controllers move a compute back and forth"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a node that cannot write to the store counts as up")]
+async fn page_node_that_can_only_read_the_store_counts_as_down() {
+    let cluster = configure_cluster("--page-nodes 2").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let page_node = cluster.show_branch(&main).await["page_nodes"][0].take();
+    let page_node = page_node.as_str().unwrap();
+    restart_with_io_faults(&cluster, page_node, "REFUSED_REQUEST", "PUT /").await;
+    let has_failed = async || cluster.read_log(page_node).contains("cannot register");
+    wait_until("a write has failed", has_failed).await;
+    let wait_for_diagnosis = async {
+        while !cluster.read_log("controller-1").contains("NoObjectStore") {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(35), wait_for_diagnosis).await;
+    result.expect("known issue: a node that cannot write to the store counts as up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a slow store fails every catalog write")]
+async fn catalog_write_is_confirmed_by_a_store_that_takes_ten_seconds() {
+    let cluster = configure_cluster("").start().await;
+    cluster.create_tenant("shop").await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+    let fault = ["--method=PUT", "--prefix=catalog/", "--latency-ms=10000"];
+    cluster.inject_faults(&fault).await;
+    let update = catalog.update_tenant(&tenant, |record| {
+        record.token_generation = 7;
+        Ok(())
+    });
+    update
+        .await
+        .expect("known issue: a slow store fails every catalog write");
 }

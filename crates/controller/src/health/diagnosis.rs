@@ -20,6 +20,8 @@ const ANSWERED_PINGS_UNTIL_STABLE: u32 = 15;
 /// Exceeds the difference between two nodes' counts at the start or end of a general outage.
 const STORE_CHECKS_MIN: u32 = 3;
 const STARTS_UNTIL_CRASH_LOOP: u32 = 5;
+/// Exceeds the time for which a compute host still reports a failed log node as reachable.
+const PINGS_UNTIL_PARTITIONED: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -45,6 +47,9 @@ pub struct Observation {
     pub answered_ping_count: u32,
     pub unanswered_ping_count: u32,
     pub faulty_ping_count: u32,
+    /// The latest consecutive pings for which `is_reachable_for_others` held.
+    partitioned_ping_count: u32,
+    pub was_recently_silent: bool,
     /// The pings that the node's current process has answered.
     process_ping_count: u32,
     /// The node's starts since a process last answered `ANSWERED_PINGS_UNTIL_STABLE` pings.
@@ -62,6 +67,8 @@ impl Observation {
             answered_ping_count: 0,
             unanswered_ping_count: 0,
             faulty_ping_count: 0,
+            partitioned_ping_count: 0,
+            was_recently_silent: false,
             process_ping_count: 0,
             unstable_start_count: 0,
             last_healthy_at: Instant::now(),
@@ -83,6 +90,18 @@ impl Observation {
         if self.process_ping_count >= ANSWERED_PINGS_UNTIL_STABLE {
             self.unstable_start_count = 0;
         }
+    }
+
+    /// Follows the update of the other ping counts.
+    pub fn record_reachability(&mut self, is_reachable_for_others: bool) {
+        if is_reachable_for_others {
+            self.last_healthy_at = Instant::now();
+            self.partitioned_ping_count = self.partitioned_ping_count.saturating_add(1);
+        } else {
+            self.partitioned_ping_count = 0;
+        }
+        self.was_recently_silent |= self.unanswered_ping_count >= FAILED_PINGS_UNTIL_DOWN;
+        self.was_recently_silent &= self.answered_ping_count < ANSWERED_PINGS_UNTIL_STABLE;
     }
 
     /// Slow replies indicate overload, under which a node gets more time.
@@ -114,6 +133,10 @@ impl Observations {
         };
         let is_partitioned = match node.record.role {
             Role::ComputeHost => self.lacks_storage_nodes(status),
+            Role::Controller => {
+                status.condition.is_cut_off_from_logs == Some(true)
+                    && self.has_connected_controller()
+            }
             // Without a better one to take over, a page node keeps serving from the archive.
             Role::PageNode
                 if self.lacks_storage_nodes(status) && self.has_connected_page_node() =>
@@ -147,6 +170,16 @@ impl Observations {
             && node.record.disk.is_some_and(|disk| {
                 hosts.any(|(_, host)| host.condition.reachable_disks.contains(&disk))
             })
+    }
+
+    /// Returns whether this controller lacks two log nodes, of which a compute host reaches at least one.
+    pub fn is_cut_off_from_logs(&self) -> bool {
+        let mut silent_nodes = self.0.values().filter(|node| {
+            node.record.role == Role::LogNode
+                && node.unanswered_ping_count >= FAILED_PINGS_UNTIL_DOWN
+        });
+        silent_nodes.clone().count() >= 2
+            && silent_nodes.any(|node| node.partitioned_ping_count >= PINGS_UNTIL_PARTITIONED)
     }
 
     /// Returns the median of the log nodes' clocks minus ours, in microseconds.
@@ -210,6 +243,12 @@ impl Observations {
         status.condition.failed_store_check_count >= STORE_CHECKS_MIN
             && peers
                 .any(|(_, peer)| peer.condition.successful_store_check_count >= STORE_CHECKS_MIN)
+    }
+
+    fn has_connected_controller(&self) -> bool {
+        self.iter_responsive(Role::Controller).any(|(_, status)| {
+            status.condition.is_cut_off_from_logs == Some(false) && !self.lacks_object_store(status)
+        })
     }
 
     fn has_connected_page_node(&self) -> bool {

@@ -7,6 +7,7 @@ use crate::{Controller, cleanup_clock::CleanupClock};
 use control_protocol::{
     ClusterView,
     placement::{NodeView, Topology},
+    reversed_failovers::Failover,
 };
 use diagnosis::{Observation, Observations, PING_TIMEOUT_MAX};
 use node::{NodeStatus, Ping};
@@ -15,7 +16,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use types::Timestamp;
+use types::{BranchId, Timestamp};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,6 +69,14 @@ impl ClusterView for Controller {
         inspect(&self.cluster.lock())
     }
 
+    fn get_last_failover(&self, branch: BranchId) -> Option<Failover> {
+        self.failovers.get(&branch)
+    }
+
+    fn record_failover(&self, branch: BranchId, failover: Failover) {
+        self.failovers.insert(branch, failover);
+    }
+
     fn get_topology(&self) -> Topology {
         let (draining_nodes, lost_log_nodes) = {
             let cluster = self.cluster.lock();
@@ -97,6 +106,7 @@ impl ClusterView for Controller {
                 is_lost: node.is_down() && down_time > self.options.log_repair_delay,
                 is_answering: is_serving && !node.is_down(),
                 has_missed_ping: node.unanswered_ping_count > 0,
+                was_recently_silent: node.was_recently_silent,
                 incarnation: node
                     .status
                     .as_ref()
@@ -127,6 +137,10 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
         update_observations(&controller);
         lost_records::restore_lost_records(&controller).await;
         controller.health.get_trusted_time();
+        let is_cut_off = controller.health.nodes.lock().is_cut_off_from_logs();
+        controller
+            .node
+            .update_condition(|condition| condition.is_cut_off_from_logs = Some(is_cut_off));
         let metrics = controller.get_topology().format_metrics();
         controller.node.set_transient_metrics(metrics);
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
@@ -221,9 +235,7 @@ fn record_ping(
     let fault = nodes.find_fault(&nodes.0[&target.name]);
     let is_reachable_for_others = nodes.is_reachable_for_others(&nodes.0[&target.name]);
     let node = nodes.0.get_mut(&target.name)?;
-    if is_reachable_for_others {
-        node.last_healthy_at = Instant::now();
-    }
+    node.record_reachability(is_reachable_for_others);
     let was_down = node.is_down();
     node.faulty_ping_count = increment_if(fault.is_some(), node.faulty_ping_count);
     match fault {

@@ -6,10 +6,11 @@ use catalog::ClusterRecord;
 use control_protocol::{
     ClusterView,
     placement::{NodeView, Topology},
+    reversed_failovers::Failover,
 };
 use node::{NodeRecord, Role};
-use std::time::Duration;
-use types::NodeAddress;
+use std::{collections::BTreeMap, time::Duration};
+use types::{BranchId, NodeAddress};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 const PAGE_NODE_COUNT: usize = 3;
@@ -18,6 +19,7 @@ pub struct View {
     topology: Topology,
     next_ping_at: Duration,
     cluster: ClusterRecord,
+    failovers: BTreeMap<BranchId, Failover>,
 }
 
 /// A node's name is its host's index.
@@ -51,6 +53,7 @@ impl View {
             is_lost: false,
             is_answering: true,
             has_missed_ping: false,
+            was_recently_silent: false,
             is_draining: false,
             incarnation: None,
             load: 0,
@@ -71,6 +74,7 @@ impl View {
             },
             next_ping_at: Duration::ZERO,
             cluster,
+            failovers: BTreeMap::new(),
         }
     }
 
@@ -94,6 +98,9 @@ impl Controller {
         for node in &mut self.view.borrow_mut().topology.nodes[LOG_NODE_COUNT..] {
             node.is_down = suspect == Some(&node.record.node);
             node.is_answering = !node.is_down;
+            // A suspicion this old makes every move by another controller look like a reversal.
+            let is_old = node.is_down && self.world.profile.has_placement_faults;
+            node.down_time = Duration::from_secs(if is_old { 3600 } else { 0 });
         }
     }
 
@@ -111,6 +118,14 @@ impl ClusterView for Controller {
             view.ping_log_nodes(&self.world);
         }
         view.topology.clone()
+    }
+
+    fn get_last_failover(&self, branch: BranchId) -> Option<Failover> {
+        self.view.borrow().failovers.get(&branch).cloned()
+    }
+
+    fn record_failover(&self, branch: BranchId, failover: Failover) {
+        self.view.borrow_mut().failovers.insert(branch, failover);
     }
 
     fn inspect_cluster<T>(&self, inspect: impl FnOnce(&ClusterRecord) -> T) -> T {

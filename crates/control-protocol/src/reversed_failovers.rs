@@ -1,0 +1,45 @@
+//! Keeps two controllers that reach different hosts from moving a compute back and forth, where a
+//! third host exists.
+
+use crate::placement::{NodeView, Topology};
+use catalog::BranchRecord;
+use node::Role;
+use std::time::Duration;
+use types::NodeAddress;
+
+/// This controller's last move of a branch off a compute host that was down.
+#[derive(Clone)]
+pub struct Failover {
+    /// The branch's writer generation after the move.
+    pub writer_generation: u32,
+    pub target: NodeAddress,
+    /// By the monotonic clock.
+    pub moved_at: Duration,
+}
+
+impl Topology {
+    /// If `branch` has gone to a host that was down all the time since `last`, another controller
+    /// reaches that host and not `last.target`. The hosts in the target's zone, or else the target
+    /// alone, then count as not answering, provided that another host accepts work.
+    pub(crate) fn avoid_reversed_target(
+        &mut self,
+        branch: &BranchRecord,
+        last: &Failover,
+        now: Duration,
+    ) {
+        let is_reversed = branch.writer_generation > last.writer_generation
+            && self
+                .find_node(&branch.compute_host.name)
+                .is_some_and(|host| last.moved_at + host.down_time > now);
+        let Some(target) = self.find_node(&last.target.name).filter(|_| is_reversed) else {
+            return;
+        };
+        let target = target.record.clone();
+        let has_other_zone = self
+            .iter_role(Role::ComputeHost)
+            .any(|host| host.accepts_work() && host.record.zone != target.zone);
+        self.avoid_hosts(|host: &NodeView| {
+            host.record == target || (has_other_zone && host.record.zone == target.zone)
+        });
+    }
+}
