@@ -26,7 +26,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use types::{BranchId, TenantId, Timestamp};
+use types::{BranchId, NodeAddress, TenantId, Timestamp};
 
 pub const OBJECT_PREFIXES: [&str; 6] = [
     "log",
@@ -269,11 +269,7 @@ async fn stop_branch(
 
 pub async fn kill_running_computes(controller: &Controller, tenant: TenantId) -> Result<()> {
     let topology = controller.get_topology();
-    let hosts = topology
-        .iter_role(Role::ComputeHost)
-        .filter(|host| host.is_answering);
-    let kills = hosts.map(async |host| {
-        let host = &host.record.node;
+    call_compute_hosts(&topology, |host| async move {
         for compute in call_while_up(controller, host, &ListComputes, CLOSE_TIMEOUT).await? {
             let (key, mode) = (compute.key, StopMode::Kill);
             if key.tenant == tenant {
@@ -286,9 +282,29 @@ pub async fn kill_running_computes(controller: &Controller, tenant: TenantId) ->
                 call_while_up(controller, host, &request, CLOSE_TIMEOUT).await?;
             }
         }
-        Ok::<_, rpc::Error>(())
-    });
-    try_join_all(kills).await?;
+        Ok(())
+    })
+    .await
+}
+
+/// Runs `call` for each host that is not down. One that starts no computes, as with a full or
+/// read-only disk, may fail: the passes repeat until it is back in service.
+async fn call_compute_hosts<'a, F: Future<Output = rpc::Result<()>>>(
+    topology: &'a Topology,
+    call: impl Fn(&'a NodeAddress) -> F,
+) -> Result<()> {
+    let mut calls = Vec::new();
+    for host in topology
+        .iter_role(Role::ComputeHost)
+        .filter(|host| !host.is_down)
+    {
+        let call = call(&host.record.node);
+        calls.push(async move {
+            let result = call.await;
+            if host.is_answering { result } else { Ok(()) }
+        });
+    }
+    try_join_all(calls).await?;
     Ok(())
 }
 
@@ -316,12 +332,10 @@ async fn purge_compute_hosts(
     (tenant, branch): Scope,
 ) -> Result<()> {
     let request = PurgeBranches { tenant, branch };
-    let calls = topology
-        .iter_role(Role::ComputeHost)
-        .filter(|host| host.is_answering)
-        .map(|host| call_while_up(controller, &host.record.node, &request, CLOSE_TIMEOUT));
-    try_join_all(calls).await?;
-    Ok(())
+    call_compute_hosts(topology, |host| {
+        call_while_up(controller, host, &request, CLOSE_TIMEOUT)
+    })
+    .await
 }
 
 /// Returns the number of objects that were deleted.

@@ -60,6 +60,12 @@ impl Budget {
         self.index_bytes > self.index_bytes_max
     }
 
+    /// Returns whether the file system has too few segments for any of them to be reclaimed.
+    pub fn is_device_too_small(&self) -> bool {
+        self.device_limit_bytes
+            .is_some_and(|bytes| bytes < BUDGET_SEGMENTS_MIN * self.segment_bytes)
+    }
+
     /// Returns the journal size at which no log may append frames.
     pub fn get_usable_bytes(&self) -> u64 {
         let configured = self

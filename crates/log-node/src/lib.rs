@@ -24,7 +24,7 @@ mod store;
 mod waiters;
 
 pub use memory::MemoryShares;
-pub use service::{LogService, Settings};
+pub use service::{LogService, Monitor, Settings};
 pub use shared::Failure;
 
 use anyhow::Context;
@@ -138,13 +138,13 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     }
 }
 
-async fn publish_status(node: &Node, monitor: service::Monitor) {
+async fn publish_status(node: &Node, monitor: Monitor) {
     loop {
         node.set_load(monitor.count_active_logs());
         let flush = tokio::time::timeout(DISK_STALL_TIMEOUT, monitor.flush_journal());
         let is_disk_stalled = flush.await.is_err();
         node.update_condition(|condition| {
-            condition.is_disk_stalled = is_disk_stalled;
+            condition.is_disk_stalled = is_disk_stalled || monitor.is_device_too_small();
             condition.recent_tenants = monitor.list_recent_writers();
         });
         if is_disk_stalled {

@@ -131,7 +131,7 @@ impl LogService {
         }
     }
 
-    pub(crate) fn build_monitor(&self) -> Monitor {
+    pub fn build_monitor(&self) -> Monitor {
         Monitor(self.shared.clone())
     }
 
@@ -193,12 +193,17 @@ impl LogService {
     }
 }
 
-pub(crate) struct Monitor(Arc<Shared>);
+pub struct Monitor(Arc<Shared>);
 
 impl Monitor {
     /// Counts the logs in recent use.
     pub fn count_active_logs(&self) -> u64 {
         self.0.store.lock().active.len() as u64
+    }
+
+    /// Returns whether the journal refuses frames until the file system has more space, whatever is archived.
+    pub fn is_device_too_small(&self) -> bool {
+        self.0.store.lock().budget.is_device_too_small()
     }
 
     pub fn list_recent_writers(&self) -> Vec<TenantId> {

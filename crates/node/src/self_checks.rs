@@ -2,10 +2,18 @@
 //! the results with those of its peers.
 
 use crate::{Node, Role};
-use std::{io::Write, path::Path, time::Duration};
+use std::{
+    io::Write,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request outlives its check and counts for a later one, so a slow store is not taken for none.
+const STORE_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A check with its interval takes longer only if this process was paused.
+const STORE_ROUND_DURATION_MAX: Duration = Duration::from_secs(11);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FREE_DISK_BYTES_MIN: u64 = 32 << 20;
 
@@ -21,16 +29,22 @@ pub fn start_self_checks(node: &Node) {
 
 /// Any successful call counts, so a node whose requests queue under load passes.
 async fn watch_store(node: Node) {
-    let objects = node.objects.with_timeout(STORE_CHECK_TIMEOUT);
+    let objects = node.objects.with_bulk_timeout(STORE_REQUEST_TIMEOUT);
     let key = format!("nodes/{}", node.address.name);
     loop {
-        let call_count = objects.count_successful_calls();
+        let (call_count, started_at) = (objects.count_successful_calls(), Instant::now());
         tokio::time::sleep(STORE_CHECK_INTERVAL).await;
         let has_progressed = || objects.count_successful_calls() > call_count;
-        let is_reachable =
-            has_progressed() || objects.get_object(&key).await.is_ok() || has_progressed();
+        if !has_progressed() && started_at.elapsed() <= STORE_ROUND_DURATION_MAX {
+            let (objects, key) = (objects.clone(), key.clone());
+            let request = tokio::spawn(async move { objects.get_object(&key).await });
+            let _ = tokio::time::timeout(STORE_CHECK_TIMEOUT, request).await;
+        }
         node.update_condition(|condition| {
-            if is_reachable {
+            if started_at.elapsed() > STORE_ROUND_DURATION_MAX {
+                condition.successful_store_check_count = 0;
+                condition.failed_store_check_count = 0;
+            } else if has_progressed() {
                 condition.successful_store_check_count += 1;
                 condition.failed_store_check_count = 0;
             } else {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rpc::controller::BranchSelector;
 use test_cluster::{query_i64, wait_until};
 
-use crate::internal_api::get_spec;
+use crate::internal_api::{create_client, get_spec};
 use crate::partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node, restart_with_io_faults};
 use crate::workload::{Workload, configure_cluster, wait_for_node_state};
 
@@ -140,4 +140,39 @@ async fn catalog_write_is_confirmed_by_a_store_that_takes_ten_seconds() {
     update
         .await
         .expect("known issue: a slow store fails every catalog write");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_check_accepts_a_slow_response_and_restarts_after_a_pause() {
+    let cluster = configure_cluster("").start().await;
+    let (client, nodes) = (create_client(&cluster), cluster.open_local_cluster());
+    let address = nodes
+        .get_node("page-1")
+        .unwrap()
+        .get_internal_address()
+        .to_string();
+    // Whether the node reports failed checks, and whether successful ones.
+    let wait_for_results = async |expected: [bool; 2]| {
+        wait_until(&format!("the node reports {expected:?}"), async || {
+            let condition = client
+                .send_request(&address, &node::Ping)
+                .await
+                .unwrap()
+                .condition;
+            [
+                condition.failed_store_check_count > 0,
+                condition.successful_store_check_count > 0,
+            ] == expected
+        })
+        .await
+    };
+    cluster.inject_faults(&["--latency-ms=4500"]).await;
+    wait_for_results([true, false]).await;
+    wait_for_results([false, true]).await;
+
+    cluster.pause_node("page-1");
+    cluster.inject_faults(&["--outage"]).await;
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    cluster.resume_node("page-1");
+    wait_for_results([false, false]).await;
 }

@@ -42,3 +42,25 @@ async fn purge_erases_the_saved_states_of_a_host_that_pauses_during_its_first_pa
     let is_erased = async || (count_files() == 0).then_some(());
     wait_for_value("the host has no saved state", LONG_TIMEOUT, is_erased).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_erases_the_saved_state_of_a_host_that_can_start_no_compute() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.wait_for_connection().await;
+    cluster.suspend_compute(&main).await;
+    let directory = cluster.get_node("compute-1").data_dir;
+    let count_files = || directory.join("cache/saved").read_dir().unwrap().count();
+    assert_eq!(count_files(), 1);
+    std::fs::rename(directory.join("computes"), directory.join("lost")).unwrap();
+    wait_until("the host finds its disk unusable", async || {
+        cluster
+            .read_log("compute-1")
+            .contains("no compute can start")
+    })
+    .await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
+    wait_until("the host has no saved state", async || count_files() == 0).await;
+}

@@ -1,6 +1,9 @@
 //! File systems that fill before the disk budget does. Each node gets a small tmpfs.
 
-use crate::{harness::LogCluster, reclaim::start_random_log};
+use crate::{
+    harness::{LogCluster, wait_for},
+    reclaim::start_random_log,
+};
 use std::{fs, path::Path, process::Command, time::Duration};
 use tempfile::TempDir;
 use tokio::time::timeout;
@@ -92,4 +95,26 @@ async fn full_file_system_stalls_the_writer_until_uploads_resume() {
     for index in 0..3 {
         cluster.stop_node(index).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn node_reports_a_file_system_that_fills_before_it_has_four_segments() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let mut cluster = LogCluster::start(|settings| mount_tmpfs(&settings.data_directory)).await;
+    let monitors = [0, 1].map(|index| cluster.get_service(index).build_monitor());
+    let filler = cluster.get_journal_directory(1).with_file_name("filler");
+    fs::write(&filler, vec![1; 32 << 20]).unwrap_err();
+    let mut log = start_random_log(&cluster, 0).await;
+    log.commit_frames(16, 64 << 10).await;
+    let wait_for_report = async |expected| {
+        while monitors[1].is_device_too_small() != expected {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    wait_for("the node reports its disk", wait_for_report(true)).await;
+    assert!(!monitors[0].is_device_too_small());
+    fs::remove_file(filler).unwrap();
+    wait_for("the report ends", wait_for_report(false)).await;
 }

@@ -136,7 +136,7 @@ impl LogCluster {
         failure
     }
 
-    fn get_service(&mut self, index: usize) -> &mut LogService {
+    pub fn get_service(&mut self, index: usize) -> &mut LogService {
         &mut self.nodes[index].running.as_mut().unwrap().0
     }
 
