@@ -268,6 +268,7 @@ pub fn copy_directory(source: &Path, target: &Path) {
         // A running node renames its temporary files.
         if let Err(error) = fs::copy(file.path(), target.join(file.file_name())) {
             assert_eq!(error.kind(), std::io::ErrorKind::NotFound);
+            assert_eq!(file.path().extension(), Some("tmp".as_ref()), "{error}");
         }
     }
 }
