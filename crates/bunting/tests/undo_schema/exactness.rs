@@ -13,6 +13,7 @@ const PARTITIONS: Action = Commit(
 const ORDERS: Action = Commit(
     "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON DELETE CASCADE); INSERT INTO orders VALUES (7, 1)",
 );
+const OWNERS: &str = "SELECT o.id, name FROM orders o JOIN t ON t.id = user_id";
 const DROP_IBAN: Action = Mistake("ALTER TABLE t DROP iban");
 const REUSE_KEYS: &str =
     "UPDATE t SET id = 4 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')";
@@ -380,7 +381,6 @@ async fn rows_return_to_their_own_database_and_unit() {
 async fn a_row_that_reuses_a_key_is_another_row() {
     const REPLACE: Action = Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')");
     const LATER_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 1)");
-    const OWNERS: &str = "SELECT o.id, name FROM orders o JOIN t ON t.id = user_id";
     check_scenarios(&[
         ("merged-columns", &[
             USERS, Mistake("UPDATE t SET name = 'new'"), UndoDuring("0 --merge-columns --skip-conflicts",
@@ -410,6 +410,37 @@ async fn a_row_that_reuses_a_key_is_another_row() {
         ("dropped-foreign-key", &[
             USERS, ORDERS, Mistake("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey; TRUNCATE t, orders"),
             Commit("INSERT INTO t VALUES (1, 'new')"), Refuse("0", "conflict", "orders_user_id_fkey"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_parent() {
+    const MORE_ORDERS: Action = Commit("INSERT INTO orders VALUES (8, 2), (9, 3)");
+    const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
+    const UPDATE_USERS: Action = Commit("UPDATE t SET name = upper(name)");
+    check_scenarios(&[
+        ("reused-keys", &[
+            USERS, ORDERS, MORE_ORDERS, DELETE_ORDERS, Commit(REUSE_KEYS), UPDATE_USERS, Undo("0 --skip-conflicts"), Expect(OWNERS, "9|CY"),
+            Commit("UPDATE t SET id = 1 WHERE id = 4; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'bob', 'B')"),
+            Undo("0"), Expect(OWNERS, "7|ANN 8|bob 9|CY"),
+        ]),
+        ("exchanged-keys", &[
+            USERS, ORDERS, MORE_ORDERS, Mistake("UPDATE orders SET user_id = NULL"),
+            UndoDuring("0 --skip-conflicts", "LOCK orders; UPDATE t SET id = id + 10 WHERE id < 3; UPDATE t SET id = 13 - id WHERE id > 3"),
+            Expect(OWNERS, "9|cy"),
+        ]),
+        ("rewritten-parent", &[
+            USERS, ORDERS, DELETE_ORDERS, UPDATE_USERS, Commit("ALTER TABLE t ALTER id TYPE int8\nALTER TABLE t RENAME id TO n; ALTER TABLE t RENAME TO u"),
+            Undo("0"), Expect("TABLE orders", "7|1"),
+        ]),
+        ("restored-parent", &[
+            USERS, ORDERS, MORE_ORDERS, Mistake("DELETE FROM t"), Commit("INSERT INTO t VALUES (2, 'new')"), Undo("0 --table t --skip-conflicts"),
+            UPDATE_USERS, Undo("0 --table orders --skip-conflicts"), Expect(OWNERS, "7|ANN 9|CY"),
+        ]),
+        ("partitioned-parent", &[
+            PARTITIONS, ORDERS, Commit("INSERT INTO orders VALUES (8, 2), (9, 13)"), DELETE_ORDERS,
+            Commit("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2); UPDATE t SET n = 0"), Undo("0 --skip-conflicts"), Expect("TABLE orders", "7|1 9|13"),
         ]),
     ]).await;
 }

@@ -4,26 +4,31 @@ use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restored child passes to a later parent")]
-async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_parent() {
+#[should_panic(expected = "known issue: a script gives a child to a later parent")]
+async fn a_script_detects_a_parent_that_was_replaced_after_it_was_printed() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let schema = "CREATE TABLE users (login text PRIMARY KEY, name text); INSERT INTO users VALUES ('bob', 'Robert')
         CREATE TABLE cards (login text REFERENCES users); INSERT INTO cards VALUES ('bob')";
     run_transactions(&main, schema).await;
     let undo = run_mistake(&main, "DELETE FROM cards").await;
+    let script = run_undo(&cluster, &undo, &["--skip-conflicts", "--sql"])
+        .await
+        .unwrap();
     run_transactions(
         &main,
         "DELETE FROM users\nINSERT INTO users VALUES ('bob', 'Roberta')",
     )
     .await;
-    run_undo(&cluster, &undo, &["--skip-conflicts", "--apply"])
+    let client = main.connect_client().await;
+    client
+        .batch_execute(script["sql"].as_str().unwrap())
         .await
         .unwrap();
-    let card_count = query_i64(&main.connect_client().await, "SELECT count(*) FROM cards").await;
+    let card_count = query_i64(&client, "SELECT count(*) FROM cards").await;
     assert_eq!(
         card_count, 0,
-        "known issue: a restored child passes to a later parent"
+        "known issue: a script gives a child to a later parent"
     );
 }
 

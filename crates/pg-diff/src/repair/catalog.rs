@@ -150,6 +150,7 @@ pub(super) struct ForeignKeySide {
     /// The table and its partitions.
     pub table_oids: Vec<u32>,
     pub columns: Vec<String>,
+    pub column_numbers: Vec<i16>,
 }
 
 #[derive(Deserialize)]

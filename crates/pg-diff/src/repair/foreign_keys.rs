@@ -328,6 +328,45 @@ WHERE NOT EXISTS (SELECT FROM {current} parent WHERE {is_reference})"
     ))
 }
 
+/// Selects each restored child (`id`) whose parent is not restored, with the `version` of the row that it
+/// would refer to, and that row's `key` as an array of text.
+pub(super) fn select_current_parents(key: &ForeignKey, targets: &[Target]) -> Option<String> {
+    let children = Side::new(&key.child, targets).select_added();
+    // The periods of one key are not different parents.
+    let (children, parent) = (
+        children.filter(|_| !key.has_period)?,
+        Side::new(&key.parent, targets),
+    );
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
+    let values = (0..key.parts.len())
+        .map(|number| format!("pg_catalog.concat(parent.key_{number}) COLLATE \"C\""));
+    let mut query = format!(
+        "SELECT child.id, parent.version::text::int8 AS version, ARRAY[{}] AS key
+FROM {children} child JOIN {} parent ON {is_reference}",
+        join_list(values),
+        parent.select_current()
+    );
+    if let Some(restored) = parent.select_restored() {
+        query +=
+            &format!("\nWHERE NOT EXISTS (SELECT FROM {restored} parent WHERE {is_reference})");
+    }
+    Some(query)
+}
+
+/// `rows` is a `VALUES` list of an `id` and a key. Selects that `id`, and `fields` of the parent `t` with the key.
+pub(super) fn select_parents_by_key(key: &ForeignKey, fields: &str, rows: &str) -> String {
+    let (keys, table) = (
+        Side::new(&key.parent, &[]).format_keys("t"),
+        &key.parent.source,
+    );
+    let names = continue_list((0..key.parts.len()).map(|number| format!("key_{number}")));
+    let has_key = format_match(key, "parent", "keys", |part| &part.parent_operator);
+    format!(
+        "SELECT keys.id, parent.* FROM (VALUES {rows}) keys (id{names})
+JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {has_key}"
+    )
+}
+
 /// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row
 /// has now. `key` was created after the rows, so `check_foreign_key` has not recorded that dependency.
 pub(super) async fn check_recreated_key(

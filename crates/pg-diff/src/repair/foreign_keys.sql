@@ -13,6 +13,7 @@ FROM pg_constraint c, LATERAL (SELECT ARRAY(
         'name', (pg_identify_object('pg_class'::regclass, relation, 0)).identity,
         'source', (SELECT concat(CASE WHEN relkind <> 'p' THEN 'ONLY ' END, oid::regclass) FROM pg_class WHERE oid = relation),
         'table_oids', relation::int8 || ARRAY(SELECT relid::int8 FROM pg_partition_tree(relation)),
+        'column_numbers', numbers,
         'columns', ARRAY(SELECT (SELECT quote_ident(attname) FROM pg_attribute WHERE (attrelid, attnum) = (relation, number))
                          FROM unnest(numbers) number))
     FROM (VALUES (conrelid, conkey), (confrelid, confkey)) side (relation, numbers)) OFFSET 0) described (sides)

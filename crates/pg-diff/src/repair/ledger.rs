@@ -4,6 +4,7 @@
 //! that it holds until it commits. So no change is reversed twice, whatever was killed when.
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
+use super::replacements::ORPHAN_REASON;
 use super::report::{format_kind, format_kind_literal};
 use super::selection::StagedSet;
 use super::transaction::Transaction;
@@ -188,7 +189,7 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
     pub(super) fn record_orphans(&self, orphan_ids: &str, staged_ids: &str) -> String {
         let fields = format!("{}, 0, 'orphans'", self.format_commits());
         format!(
-            "INSERT INTO {CONFLICTS} SELECT change_id, 'another row has the key of the row that it referred to'
+            "INSERT INTO {CONFLICTS} SELECT change_id, {ORPHAN_REASON}
 FROM {LEDGER}, unnest(skipped_ids) change_id WHERE (commits, table_oid, kind) = ({fields}) AND change_id IN ({staged_ids});
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {fields}, false, ARRAY({orphan_ids}) WHERE EXISTS ({orphan_ids})"
         )

@@ -10,6 +10,7 @@ mod direct_updates;
 mod foreign_keys;
 pub(crate) mod input;
 pub(crate) mod large_objects;
+mod later_parents;
 pub(crate) mod ledger;
 mod plan;
 mod privileges;
@@ -256,8 +257,14 @@ impl Repair {
                 .await?;
         }
         let is_optimistic = is_optimistic && result.conflict_count == 0;
-        self.find_conflicts(transaction, snapshots, &targets, &keys, is_optimistic)
-            .await?;
+        self.find_conflicts(
+            transaction,
+            tracing.as_ref(),
+            &targets,
+            &keys,
+            is_optimistic,
+        )
+        .await?;
         for target in &targets {
             if is_refilled(target) {
                 tracing::check_refills(transaction, target).await?;
@@ -398,7 +405,7 @@ impl Repair {
     async fn find_conflicts(
         &self,
         transaction: &mut Transaction<'_>,
-        snapshots: Option<&dyn Snapshots>,
+        tracing: Option<&Tracing<'_>>,
         targets: &[Target<'_>],
         keys: &[catalog::ForeignKey],
         is_optimistic: bool,
@@ -426,8 +433,10 @@ impl Repair {
             checks.extend(large_objects::check_objects(targets));
         }
         transaction.run_statements(checks).await?;
-        if let Some((snapshots, ledger)) = snapshots.zip(self.ledger.as_ref()) {
-            replacements::check_children(transaction, snapshots, ledger, keys, targets).await?;
+        if let Some((tracing, ledger)) = tracing.zip(self.ledger.as_ref()) {
+            replacements::check_children(transaction, tracing.snapshots, ledger, keys, targets)
+                .await?;
+            later_parents::check_parents(transaction, tracing, keys, targets).await?;
         }
         if !is_optimistic || constraints::has_conflicts(transaction.session).await? {
             for target in targets {

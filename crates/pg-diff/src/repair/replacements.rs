@@ -17,11 +17,12 @@ use crate::undo::sessions::open_session;
 
 /// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
 pub(super) const REPLACEMENTS: &str = "pg_temp.undo_replacements";
+pub(super) const ORPHAN_REASON: &str = "'another row has the key of the row that it referred to'";
 const REFERENCES: &str = "pg_temp.undo_replaced_references";
 
 /// Those of the 32-bit transaction IDs $1 that had committed when a snapshot compute started. That compute
 /// assigns the later IDs again. A transaction whose status is no longer stored has committed.
-const LIST_COMMITTED: &str = "
+pub(super) const LIST_COMMITTED: &str = "
 SELECT xid FROM unnest($1::int8[]) xid, CAST(string_to_array((pg_control_checkpoint()).next_xid, ':') AS int8[]) parts,
   int8or(parts[1] << 32, parts[2]) next_xid, int8and(next_xid - xid, 4294967295) age
 WHERE CASE WHEN age BETWEEN 1 AND least(next_xid, 2147483647)

@@ -17,23 +17,25 @@ use super::replacements::REPLACEMENTS;
 use super::target::Target;
 use super::transaction::Transaction;
 use super::{Repair, ledger, plan};
-use crate::spool::Spool;
+use crate::spool::{LineWriter, Spool};
 use crate::sql::continue_list;
 use crate::undo::lineage::{Absence, Cut, PositionMap, RowTracer};
 use crate::undo::step::refuse_moves;
 use crate::undo::{Snapshots, refuse_reversal};
 use crate::{Result, Session};
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use types::RelationId;
 
 pub(super) const COLUMNS: &str =
     "traced_tid tid, is_written bool, successor_id int8, traced_version xid";
 const POSITIONS: &str = "pg_temp.undo_positions";
+const CANDIDATES: &str = "pg_temp.undo_candidates";
 const IS_FOLLOWED: &str = "s.new_version IS NOT NULL AND s.successor_id IS NULL";
 
 pub(super) struct Tracing<'a> {
-    snapshots: &'a dyn Snapshots,
+    pub snapshots: &'a dyn Snapshots,
     spool: &'a Arc<Spool>,
     selects_kind: bool,
     /// By table OID. Each has started after the table's last step.
@@ -101,6 +103,46 @@ impl<'a> Tracing<'a> {
             tracer.advance_to(head, table.filenode).await?;
         }
         Ok(self.tracers.entry(oid).or_insert(tracer))
+    }
+
+    /// `files` and each of `rows` have a value for both ends of `cuts`. Returns the IDs of the `rows` whose
+    /// two `ctid`s are versions of one row.
+    pub async fn list_linked_rows(
+        &self,
+        transaction: &mut Transaction<'_>,
+        table_oid: u32,
+        cuts: Range<Cut>,
+        files: [RelationId; 2],
+        rows: &[(i64, [&str; 2])],
+    ) -> Result<Vec<i64>> {
+        let (session, filenode) = (transaction.session, files[1].file_number);
+        let mut tracer = self
+            .start_tracer(session, table_oid, cuts.start, Some(files[0]))
+            .await?;
+        tracer.advance_to(cuts.end, filenode).await?;
+        tracer.finish_maps(filenode).await?;
+        let mut writer = LineWriter::new(self.spool);
+        for (id, [old_tid, expected_tid]) in rows {
+            for field in [id.to_string().as_str(), old_tid, expected_tid] {
+                writer.write_field(field.as_bytes());
+            }
+            writer.end_line().await?;
+        }
+        let columns = format!("id int8, old_tid tid, expected_tid tid, new_tid tid, {COLUMNS}");
+        transaction.create_table(CANDIDATES, &columns).await?;
+        let target = format!("{CANDIDATES} (id, old_tid, expected_tid)");
+        transaction
+            .load_rows(target, &writer.into_extents().await?)
+            .await?;
+        apply_maps(transaction, CANDIDATES, &tracer.maps, "true").await?;
+        let query = format!(
+            "SELECT id FROM {CANDIDATES} WHERE coalesce(traced_tid, old_tid) = expected_tid"
+        );
+        let ids = session.query_values(&query, &[]).await?;
+        transaction
+            .run_statement(format!("DROP TABLE {CANDIDATES}"))
+            .await?;
+        Ok(ids)
     }
 
     /// Makes one update of each row that a step's rewrite copied, and sets `successor_id`.

@@ -204,13 +204,13 @@ impl Rewrite {
     }
 }
 
-pub(super) fn format_digest(column_names: &[String]) -> String {
+pub(crate) fn format_digest(column_names: &[String]) -> String {
     format!("md5(ROW({})::text)", join_list(column_names))
 }
 
 /// Returns the names, before and after a rewrite, of the columns in which a row must equal its copy.
 /// The `converted` ones are exempt only if the primary key identifies a row without them.
-pub(super) fn list_copied_columns(
+pub(crate) fn list_copied_columns(
     old: &[Column],
     new: &[Column],
     converted: &[i16],

@@ -99,6 +99,25 @@ impl Outcomes<'_> {
         })
     }
 
+    /// Whether another commit has taken `key` from a row that `child_id` referred to before the mistake.
+    fn has_lost_parent(&self, child_id: RowId, parent_index: usize, key: &Key) -> bool {
+        let columns = &self.schema.tables[parent_index].key_columns;
+        let has_key = |row: Option<&Row>| get_key(row, columns).as_ref() == Some(key);
+        let mistakes = self.record.changes[&child_id]
+            .iter()
+            .filter(|it| it.is_mistake);
+        mistakes
+            .flat_map(|it| &it.old_parents)
+            .any(|(id, old_key)| {
+                let mut changes = self.record.changes.get(id).into_iter().flatten();
+                (id.table_index, old_key) == (parent_index, key)
+                    && !has_key(self.record.current.rows.get(id))
+                    && changes.any(|it| {
+                        !it.is_mistake && has_key(it.old.as_ref()) && !has_key(it.new.as_ref())
+                    })
+            })
+    }
+
     pub fn violates_constraint(
         &self,
         id: RowId,
@@ -118,6 +137,9 @@ impl Outcomes<'_> {
                 });
                 self.is_key_missing(foreign_key.parent_index, &key)
                     || (is_restored && self.has_wrong_parent(id, foreign_key.parent_index, &key))
+                    || (is_restored
+                        && !self.is_certain
+                        && self.has_lost_parent(id, foreign_key.parent_index, &key))
             })
         });
         let removes_referenced_key = table.has_key

@@ -114,6 +114,7 @@ pub struct RowChange {
     pub partition_oids: [Option<String>; 2],
     /// False for a move to another partition, and for a write after a script was printed.
     pub is_traceable: bool,
+    pub is_after_script: bool,
 }
 
 #[derive(Default)]
@@ -134,10 +135,10 @@ impl Record {
             let changes = self.changes.get(id).into_iter().flatten();
             parents.extend(changes.flat_map(|change| change.old_parents.clone()));
             for parent in actual.list_parents(schema, *id) {
-                // `undo_schema::known_issues` covers a key that another commit gave to a new parent.
+                // `undo_schema::known_issues` covers a key that passed to a new parent after a script was printed.
                 let columns = &schema.tables[parent.0.table_index].key_columns;
                 let is_recreated = self.changes.get(&parent.0).into_iter().flatten().any(|it| {
-                    !it.is_mistake
+                    it.is_after_script
                         && get_key(it.old.as_ref(), columns) != get_key(it.new.as_ref(), columns)
                 }) && self.current.rows.get(&parent.0)
                     == actual.rows.get(&parent.0);
@@ -159,6 +160,7 @@ impl Record {
                     old: self.current.rows.get(&id).cloned(),
                     new: snapshot.rows.get(&id).cloned(),
                     old_parents: self.current.list_parents(schema, id),
+                    is_after_script: self.has_printed_script,
                     is_traceable: !self.has_printed_script
                         && partition_oids[0] == partition_oids[1],
                     partition_oids,
