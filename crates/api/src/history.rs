@@ -78,6 +78,8 @@ pub struct UndoSelection {
     pub until: Option<String>,
     pub tables: Vec<String>,
     pub only: Option<RowChangeKind>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cascade: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

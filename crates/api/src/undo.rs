@@ -25,6 +25,10 @@ pub struct Undo {
     pub tables: Vec<String>,
     /// Reverse only this kind of row change.
     pub only: Option<RowChangeKind>,
+    /// With `tables` and `only` set to `delete`: also reverse the updates and deletes that the
+    /// deleting commits made in the tables that an `ON DELETE` action reaches.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cascade: bool,
     /// A row that was written again is no conflict while the columns that the commits changed
     /// still have the values that they left.
     pub merge_columns: bool,

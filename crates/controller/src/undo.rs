@@ -200,7 +200,7 @@ impl Undo {
         &self,
         session: &Session,
     ) -> Result<(ChangeSet, HashMap<u32, WriteCounts>)> {
-        let unselected = list_unselected_files(session, &self.options.tables).await?;
+        let unselected = list_unselected_files(session, &self.options).await?;
         let (mut files, mut omitted_files) = (Vec::new(), HashMap::new());
         for (file, counts) in self.resolve_changes(Some(Vec::new())).await?.counts {
             let operation_count =

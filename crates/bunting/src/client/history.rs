@@ -137,5 +137,6 @@ fn format_undo_options(undo: &api::UndoSelection) -> String {
         // Quoting fails only for a NUL byte, which no name contains.
         words.extend(values.iter().flat_map(|value| shlex::try_quote(value)));
     }
+    words.extend(undo.cascade.then(|| "--cascade".into()));
     escape_controls(&words.join(" "))
 }

@@ -37,6 +37,9 @@ pub struct UndoOptions {
     /// Reverse only this kind of row change
     #[arg(long, value_name = "KIND", ignore_case = true)]
     only: Option<Kind>,
+    /// With --table and --only delete, also reverse what those deletes changed through foreign keys
+    #[arg(long)]
+    cascade: bool,
     /// Also reverse an update of a row that was written again, unless the same columns changed
     #[arg(long)]
     merge_columns: bool,
@@ -90,6 +93,7 @@ pub async fn undo_commits(
             Kind::Update => RowChangeKind::Update,
             Kind::Insert => RowChangeKind::Insert,
         }),
+        cascade: options.cascade,
         merge_columns: options.merge_columns,
         skip_conflicts: options.skip_conflicts,
         conflict_count_max: None,

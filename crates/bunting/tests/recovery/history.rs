@@ -369,7 +369,6 @@ async fn the_printed_undo_reverses_a_concurrent_index_statement() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a burst's undo omits its cascades")]
 async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
     let cluster = TestCluster::start().await;
     let client = cluster.create_tenant("shop").await.connect_client().await;
@@ -382,8 +381,5 @@ async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
     }
     apply_printed_undo(&cluster, "burst").await;
     let row_count = query_i64(&client, "SELECT count(*) FROM invoices").await;
-    assert_eq!(
-        row_count, 1,
-        "known issue: a burst's undo omits its cascades"
-    );
+    assert_eq!(row_count, 1);
 }

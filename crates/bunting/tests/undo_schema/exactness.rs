@@ -602,3 +602,37 @@ async fn a_sequence_repeats_no_value() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn cascades_are_reversed_without_the_other_commits_of_the_period() {
+    const CASCADE: Action = Undo("0 --table t --only delete --cascade");
+    const POSTS: Action = Commit(
+        "CREATE TABLE posts (id int PRIMARY KEY, author int REFERENCES t ON DELETE SET NULL, n int); INSERT INTO posts VALUES (1, 1, 0), (2, 2, 0), (3, 3, 0)",
+    );
+    check_scenarios(&[
+        ("two-levels", &[
+            USERS, ORDERS, POSTS,
+            Commit("CREATE TABLE items (id int REFERENCES orders ON DELETE CASCADE); INSERT INTO orders VALUES (8, 3); INSERT INTO items VALUES (7), (8)"),
+            Mistake("DELETE FROM t WHERE id = 1\nDELETE FROM orders; UPDATE posts SET n = 1 WHERE id = 3; INSERT INTO t VALUES (4)\nDELETE FROM t WHERE id = 2"),
+            CASCADE, CASCADE, Expect("SELECT id FROM t", "1 2 3 4"), Expect("TABLE orders; TABLE items", "7 7|1"), Expect("TABLE posts", "1|1|0 2|2|0 3|3|1"),
+            Undo("0"), ORIGINAL_USERS, Expect("TABLE items", "7 8"), Expect("TABLE posts", "1|1|0 2|2|0 3|3|0"),
+        ]),
+        ("written-in-period", &[
+            USERS, POSTS, Mistake("DELETE FROM t WHERE id = 1\nUPDATE posts SET n = 1 WHERE id < 3; INSERT INTO posts VALUES (4, 3, 0)\nDELETE FROM t"),
+            Undo("0 --table t --only delete --cascade --skip-conflicts"), ORIGINAL_USERS, Expect("TABLE posts", "1|NULL|1 2|NULL|1 3|3|0 4|NULL|0"),
+        ]),
+        ("several-steps", &[
+            USERS, POSTS, Commit("CREATE TABLE items (id int REFERENCES t ON DELETE CASCADE, n int); INSERT INTO items VALUES (1, 0)"),
+            Mistake("UPDATE items SET n = 1; UPDATE posts SET n = 1"), Commit("INSERT INTO t VALUES (4)"), Mistake("DELETE FROM t WHERE id = 1"),
+            Undo("0,1 --table t --only delete --cascade"), Expect("TABLE posts", "1|1|1 2|2|1 3|3|1"), Undo("0,1 --table items"), Expect("TABLE items", "1|0"),
+        ]),
+        ("own-table", &[
+            PARTITIONS, Commit("UPDATE t SET n = 1; ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES t ON DELETE SET NULL"),
+            Mistake("DELETE FROM t WHERE id = 1\nINSERT INTO t VALUES (4)"), CASCADE, Expect("TABLE t", "13|1 1|1 2|1 4|NULL"),
+        ]),
+        ("rewritten-child", &[
+            USERS, ORDERS, Mistake("DELETE FROM t\nVACUUM FULL orders"),
+            Refuse("0 --table t --only delete --cascade", "irreversible", "the cascades to public.orders"), Refuse("0 --cascade", "invalid_value", "needs --table"),
+        ]),
+    ]).await;
+}

@@ -184,6 +184,7 @@ fn describe_event(branch: &str, event: Event) -> api::HistoryEvent {
                 "delete" => api::RowChangeKind::Delete,
                 _ => api::RowChangeKind::Update,
             });
+            undo.cascade = event.kind == "delete" && event.table.is_some();
             (Some(api::HistoryGroup::Burst), commit_count)
         }
     };

@@ -30,6 +30,11 @@ async fn undo_commits(
     let branch_name = check_branch_name(body.branch.as_deref())?;
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;
+    if body.cascade && (body.tables.is_empty() || body.only != Some(api::RowChangeKind::Delete)) {
+        return Err(Error::new_invalid_value(
+            "--cascade needs --table and --only delete",
+        ));
+    }
     let until = body.until.as_deref().unwrap_or("now");
     let times = Vec::from_iter(body.since.iter().flat_map(|since| [since, until]));
     let received_at = controller.start_clock_for(&times).await?.received_at;
@@ -56,6 +61,7 @@ async fn undo_commits(
         options: pg_diff::undo::Options {
             tables: body.tables,
             only: body.only,
+            includes_cascades: body.cascade,
             merges_columns: body.merge_columns,
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,

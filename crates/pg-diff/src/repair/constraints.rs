@@ -8,7 +8,7 @@ use super::catalog::Index;
 use super::plan::{ID, KEEPS, TID};
 use super::target::Target;
 use super::transaction::Transaction;
-use crate::sql::{continue_list, format_literal, join_conditions};
+use crate::sql::{continue_list, format_literal, join_conditions, join_list};
 use crate::{Result, Session};
 
 /// `(id, reason, required_id, is_ordered)`. A row without `required_id` is a conflict. `is_ordered`
@@ -73,6 +73,13 @@ pub(super) fn check_table(target: &Target) -> Vec<String> {
     if target.has_deletes() || target.has_updates() {
         checks.extend(check_row_conditions(target));
     }
+    checks.extend(target.get_cascade_conflict_ids().map(|ids| {
+        format!(
+            "INSERT INTO {CONFLICTS} SELECT id, 'the row also has a write that is no cascade' FROM {} WHERE id = ANY ('{{{}}}')",
+            target.staging,
+            join_list(ids)
+        )
+    }));
     checks
 }
 

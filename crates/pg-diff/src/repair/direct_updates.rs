@@ -23,6 +23,7 @@ pub(super) fn has_independent_updates(target: &Target, keys: &[ForeignKey]) -> b
         .filter(|side| side.table_oids.contains(&target.table.oid))
         .flat_map(|side| &side.columns);
     target.batches.len() == 1
+        && target.get_cascade_conflict_ids().is_none()
         && !target.has_inserts()
         && !target.has_deletes()
         && target.table.replica_triggers.is_empty()

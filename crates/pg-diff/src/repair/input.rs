@@ -81,8 +81,10 @@ pub(crate) struct TableHistory {
     pub root_oid: u32,
     /// One for each batch.
     pub steps: Vec<StepHistory>,
-    /// If the table is not selected, the IDs of its changes other than the moves that the batches have.
+    /// If the table is not selected, the IDs of its changes other than the moves and cascades that the batches have.
     pub left_out_ids: Vec<u64>,
+    /// If the batches have only cascades, the IDs of those that include a write of another commit.
+    pub cascade_conflict_ids: Option<Vec<u64>>,
 }
 
 impl TableHistory {

@@ -56,18 +56,19 @@ impl Repair {
                 let (name, old, new) = (format_literal(&column.definition.name), &column.old, &column.new);
                 format!("{name}, (CASE WHEN new_version IS NULL THEN {old} ELSE {new} END)::text COLLATE \"C\"")
             });
+            let selects_kind = target.get_cascade_conflict_ids().is_none();
             sets.push(StagedSet {
                 reported_name: &target.table.root_name,
                 table_oid: target.format_oid(),
                 staging: &target.staging,
                 planned_changes: report::select_planned_changes(target),
                 key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
-                only: self.options.only,
+                only: self.options.only.filter(|_| selects_kind),
                 left_out_ids: format!(
                     "'{{{}}}'::int8[]",
                     join_list(target.history.iter().flat_map(|it| &it.left_out_ids))
                 ),
-                is_left_out: is_other_kind.clone(),
+                is_left_out: is_other_kind.clone().filter(|_| selects_kind),
             });
         }
         if self.large_objects.is_some() {

@@ -248,6 +248,10 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
             is_joined += &format!(" OR {has_same_key} AND {is_mergeable}");
         }
     }
+    if let Some(ids) = target.get_cascade_conflict_ids() {
+        // Such a change must keep its ID.
+        is_joined = format!("({is_joined}) AND l.id <> ALL ('{{{}}}')", join_list(ids));
+    }
     let assignments = continue_list(target.columns.iter().map(|column| {
         let (old, is_kept) = (&column.old, column.format_is_kept("e"));
         format!("\n    {old} = CASE WHEN {is_kept} THEN l.{old} ELSE e.{old} END")

@@ -187,6 +187,10 @@ impl<'a> Target<'a> {
             || steps.any(|(step, batch)| step.may_copy_rows(batch))
     }
 
+    pub fn get_cascade_conflict_ids(&self) -> Option<&'a [u64]> {
+        self.history?.cascade_conflict_ids.as_deref()
+    }
+
     pub fn get_traced_history(&self) -> Option<&'a TableHistory> {
         self.history.filter(|_| self.is_traced)
     }

@@ -252,7 +252,8 @@ impl RowTracer<'_> {
                 change.operation = Operation::Update(Absence::Moved.get_position());
             }
         }
-        let files = tokio::task::spawn_blocking(|| list_net_changes(commits, Some)).await;
+        let files =
+            tokio::task::spawn_blocking(|| list_net_changes(commits, Some, |_| false)).await;
         let files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
         let (mut pairs, mut inserted) = (Vec::new(), Vec::new());
         for change in files.into_values().flatten() {

@@ -3,6 +3,7 @@
 //! The log says which row versions the commits removed and added. PostgreSQL reads them by `ctid` in
 //! the snapshots before and after the commits, and a `Repair` exchanges them in the current database.
 
+mod cascades;
 pub mod definitions;
 mod large_objects;
 pub(crate) mod lineage;
@@ -70,6 +71,8 @@ pub struct Options {
     /// As the user typed them. Empty selects every table.
     pub tables: Vec<String>,
     pub only: Option<RowChangeKind>,
+    /// Also selects what the selected deletes changed through foreign keys.
+    pub includes_cascades: bool,
     pub merges_columns: bool,
     pub skips_conflicts: bool,
     pub conflict_count_max: Option<u64>,
@@ -92,6 +95,7 @@ impl Plan {
             output,
             selection: None,
             left_out_ids: HashMap::new(),
+            cascades: HashMap::new(),
             step_count: steps.len(),
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
@@ -141,16 +145,22 @@ pub(crate) fn refuse_reversal(subject: String) -> ApiError {
     ))
 }
 
-/// Returns files whose changes an undo of the tables `names` does not need.
-pub async fn list_unselected_files(now: &Session, names: &[String]) -> Result<HashSet<RelationId>> {
+/// Returns files whose changes an undo with `options` does not need.
+pub async fn list_unselected_files(
+    now: &Session,
+    options: &Options,
+) -> Result<HashSet<RelationId>> {
     let mut oids: Vec<u32> = Vec::new();
-    for name in names {
+    for name in &options.tables {
         match names::resolve_name(now, name).await {
             Ok(name) => oids.extend(now.query_values::<u32>(LIST_DESCENDANTS, &[&name]).await?),
             // A table that was renamed since could be any.
             Err(error) if error.code == ErrorCode::NotFound => return Ok(HashSet::new()),
             Err(error) => return Err(error),
         }
+    }
+    if options.includes_cascades {
+        oids.extend(cascades::list_dependent_tables(now, &oids).await?);
     }
     let query = "
 SELECT ARRAY[d.oid, relfilenode] FROM pg_class c, pg_database d

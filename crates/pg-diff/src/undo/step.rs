@@ -1,5 +1,6 @@
 //! Adds the changes of one step to a repair.
 
+use super::cascades::{CascadeSelection, list_dependent_tables};
 use super::definitions::{self, SchemaReversal};
 use super::large_objects::{self, CATALOGS};
 use super::net::{NetChange, list_net_changes};
@@ -54,8 +55,10 @@ pub(super) struct StepReader<'a> {
     /// The OIDs of the selected tables, or `None` for all.
     pub selection: Option<HashSet<u32>>,
     pub step_count: usize,
-    /// By the OID of a partition that is not selected: the IDs of the changes that are not read.
+    /// By the OID of a table that is read in part: the IDs of the changes that are not read.
     pub left_out_ids: HashMap<u32, Vec<u64>>,
+    /// By the OID of a table of which only the cascades are selected.
+    pub cascades: HashMap<u32, CascadeSelection>,
     /// The names under which the steps read so far recreate a table or a column.
     pub recreated_tables: HashMap<u32, String>,
     pub recreated_columns: HashMap<(u32, i16), String>,
@@ -149,6 +152,10 @@ impl StepReader<'_> {
     pub fn record_left_out_changes(&mut self) -> Result<()> {
         for (identity, history) in &mut self.repair.histories {
             history.left_out_ids = self.left_out_ids.remove(&history.oid).unwrap_or_default();
+            if let Some(selection) = self.cascades.remove(&history.oid) {
+                history.cascade_conflict_ids = Some(selection.conflict_ids);
+                continue;
+            }
             // Another undo could join such a change with a move, under the ID of only one of them.
             let table = &self.repair.tables[identity];
             let is_in_other_step = |id: &u64| {
@@ -227,6 +234,18 @@ impl StepReader<'_> {
             );
             self.add_schema_reversal(reversal);
         }
+        let includes_cascades = self.repair.options.includes_cascades;
+        if includes_cascades {
+            let oids = Vec::from_iter(self.selection.iter().flatten().copied());
+            for pool in pools {
+                for oid in list_dependent_tables(&*pool.acquire_session().await?, &oids).await? {
+                    // A later step may have read all changes of a selected table.
+                    if !self.repair.tables.contains_key(&Identity::Number(oid)) {
+                        self.cascades.entry(oid).or_default();
+                    }
+                }
+            }
+        }
         let (mut all_versions, mut roots) = (BTreeMap::new(), HashMap::new());
         let (mut selected_files, mut partly_selected_roots) = (HashSet::new(), HashSet::new());
         for (side, tables) in [before_tables, after_tables].into_iter().enumerate() {
@@ -249,8 +268,21 @@ impl StepReader<'_> {
         let selected_roots: HashSet<u32> = selected_files.iter().map(|file| roots[file]).collect();
         partly_selected_roots.retain(|oid| selected_roots.contains(oid));
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
-        let list_changes =
-            move || list_net_changes(step.commits, |filenode| roots.get(&filenode).copied());
+        let deleting_files = selected_files.clone();
+        let has_cascades = move |commit: &Commit| {
+            includes_cascades
+                && commit.changes.iter().any(|it| {
+                    it.operation == Operation::Delete
+                        && deleting_files.contains(&it.relation.file_number)
+                })
+        };
+        let list_changes = move || {
+            list_net_changes(
+                step.commits,
+                |filenode| roots.get(&filenode).copied(),
+                has_cascades,
+            )
+        };
         let files = tokio::task::spawn_blocking(list_changes).await;
         let mut files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
         let mut object_oids = BTreeSet::new();
@@ -327,7 +359,18 @@ impl StepReader<'_> {
             } else {
                 let stays_dropped =
                     versions.tables[1].is_none() && !self.recreated_tables.contains_key(oid);
-                let is_selected = self.is_selected(*oid) && !stays_dropped;
+                let is_dependent = self.cascades.contains_key(oid);
+                if is_dependent
+                    && versions.has_other_file()
+                    && versions.tables.iter().all(Option::is_some)
+                {
+                    return Err(refuse_reversal(format!(
+                        "the cascades to {}, which the commits truncated or rewrote; undo those before \
+                         and after that separately, or omit --cascade",
+                        table.name
+                    )));
+                }
+                let is_selected = self.is_selected(*oid) && !stays_dropped && !is_dependent;
                 if !is_selected {
                     self.leave_out_changes(versions, &mut changes, &selected_files, id_bases[2])
                         .await?;
@@ -392,8 +435,8 @@ impl StepReader<'_> {
         Ok(())
     }
 
-    /// Counts the changes of a table that is not selected, and keeps only the moves from or to a
-    /// partition that is. A table with another file counts with the difference of its row counts.
+    /// Counts the changes of a table that is not selected, and keeps only its cascades and the moves from
+    /// or to a partition that is. A table with another file counts with the difference of its row counts.
     async fn leave_out_changes(
         &mut self,
         versions: &TableVersions<'_, impl Snapshots>,
@@ -413,15 +456,26 @@ impl StepReader<'_> {
         }
         let table = versions.get_first();
         let left_out_ids = self.left_out_ids.entry(table.oid).or_default();
+        let mut cascades = self.cascades.get_mut(&table.oid);
+        let is_dependent = cascades.is_some();
         changes.retain(|change| {
+            if cascades
+                .as_mut()
+                .is_some_and(|it| it.select_change(change, id_base))
+            {
+                return true;
+            }
             match (change.old, change.new, change.other_filenode) {
-                (_, _, Some(filenode)) if selected_files.contains(&filenode) => return true,
+                (_, _, Some(filenode)) if !is_dependent && selected_files.contains(&filenode) => {
+                    return true;
+                }
                 (None, _, Some(_)) => {}
                 (None, _, None) => counts.deleted += 1,
                 (Some(_), None, None) => counts.inserted += 1,
                 (Some(_), _, _) => counts.updated += 1,
             }
-            left_out_ids.extend((table.root_oid != table.oid).then_some(id_base + change.id));
+            let may_be_read = is_dependent || table.root_oid != table.oid;
+            left_out_ids.extend(may_be_read.then_some(id_base + change.id));
             false
         });
         add_counts(&mut self.repair.initial_result.left_out, counts);

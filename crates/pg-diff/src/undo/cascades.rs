@@ -1,0 +1,45 @@
+//! Selects what the deletes of some tables changed through foreign keys.
+//!
+//! The log does not say why a row changed. So a *cascade* is any update or delete, in a table that such a
+//! foreign key reaches, by a commit that deleted from a selected table.
+
+use super::net::{Cascade, NetChange};
+use crate::{Result, Session};
+use std::collections::HashSet;
+use types::changes::Position;
+
+/// Returns the tables, with their partitions, that a delete from the tables `oids` can change.
+pub(super) async fn list_dependent_tables(session: &Session, oids: &[u32]) -> Result<Vec<u32>> {
+    let query = "
+WITH RECURSIVE actions (parent, child) AS (
+  SELECT confrelid, unnest(conrelid || ARRAY(SELECT relid::oid FROM pg_partition_tree(conrelid)))
+  FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')
+), tables (oid) AS (
+  SELECT child FROM actions WHERE parent = ANY ($1) UNION SELECT child FROM tables JOIN actions ON parent = oid)
+TABLE tables";
+    session.query_values(query, &[&oids]).await
+}
+
+/// Gets the changes of one dependent table, from the newest step to the oldest.
+#[derive(Default)]
+pub(super) struct CascadeSelection {
+    /// The old versions of the rows that a cascade deletes.
+    deleted_versions: HashSet<Position>,
+    /// The selected changes that include a write of another commit.
+    pub conflict_ids: Vec<u64>,
+}
+
+impl CascadeSelection {
+    /// A deleted row's changes in earlier steps are selected too, because they are part of its net effect.
+    pub fn select_change(&mut self, change: &NetChange, id_base: u64) -> bool {
+        let next_version = change.new.filter(|_| change.other_filenode.is_none());
+        let is_deleted = change.cascade == Some(Cascade::Delete)
+            || next_version.is_some_and(|it| self.deleted_versions.remove(&it));
+        if is_deleted {
+            self.deleted_versions.extend(change.old);
+        } else if change.cascade == Some(Cascade::ConflictingUpdate) {
+            self.conflict_ids.push(id_base + change.id);
+        }
+        is_deleted || change.cascade.is_some()
+    }
+}
