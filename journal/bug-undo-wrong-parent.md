@@ -28,9 +28,9 @@ by identity.
   prevents.
 - Seed 9096 had a child that the mistake itself inserted, and whose removal was skipped. Its parent now depends on that
   removal. Seed 9052 skips one row more than the oracle permits: it loses a unique value to a row that is skipped too.
-- Open: later commits delete a parent and insert its key again. The restored child then refers to that row. Following
+- Left open: later commits delete a parent and insert its key again. The restored child then refers to that row. Following
   the parent would find this, but inserting a missing parent is also how a user resolves a conflict, and the log cannot
-  tell the two apart. We did not build it.
+  tell the two apart. [A later fix](bug-undo-later-parent.md) covers this, and both failing seeds.
 - With rewrites, seed 7009 fails on the oracle. Our reading is that the concurrent transaction inserts a missing parent,
   for which the undo has no reason to wait.
 
@@ -40,4 +40,4 @@ An old child that was merely updated since also makes a conflict.
 
 ## Tests
 
-`undo_schema::exactness::a_row_that_reuses_a_key_is_another_row`, and `undo_schema::known_issues` for the open case.
+`undo_schema::exactness::a_row_that_reuses_a_key_is_another_row`.

@@ -438,6 +438,10 @@ async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_pare
             USERS, ORDERS, MORE_ORDERS, Mistake("DELETE FROM t"), Commit("INSERT INTO t VALUES (2, 'new')"), Undo("0 --table t --skip-conflicts"),
             UPDATE_USERS, Undo("0 --table orders --skip-conflicts"), Expect(OWNERS, "7|ANN 9|CY"),
         ]),
+        ("released-value", &[
+            USERS, ORDERS, Commit("INSERT INTO orders VALUES (8, 2)"), DELETE_ORDERS,
+            Commit("CREATE UNIQUE INDEX ON orders ((id / 10)); DELETE FROM t WHERE id = 2"), Undo("0 --skip-conflicts"), Expect(OWNERS, "7|ann"),
+        ]),
         ("partitioned-parent", &[
             PARTITIONS, ORDERS, Commit("INSERT INTO orders VALUES (8, 2), (9, 13)"), DELETE_ORDERS,
             Commit("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2); UPDATE t SET n = 0"), Undo("0 --skip-conflicts"), Expect("TABLE orders", "7|1 9|13"),

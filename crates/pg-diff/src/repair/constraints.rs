@@ -172,6 +172,7 @@ LEFT JOIN {plan} q ON q.{TID} = c.tid;\n"
         statements += &format!("CREATE INDEX ON {plan}{};\n", index.using_clause);
     }
     // Of two planned rows that collide, the one that has the value now keeps it, or else the later change.
+    // One that is already a conflict takes no value.
     let format_rank = |row: &str, other: &str| {
         let collision = format_collision("c", other);
         format!(
@@ -188,6 +189,7 @@ LEFT JOIN {plan} q ON q.{TID} = c.tid;\n"
             "INSERT INTO {CONFLICTS} SELECT p.id, {reason}
 FROM {planned} p
 JOIN {planned} q ON {collision} AND q.id <> p.id
-WHERE {rank} < {other_rank}"
+WHERE {rank} < {other_rank}
+  AND NOT EXISTS (SELECT FROM {CONFLICTS} c WHERE c.id = q.id AND c.required_id IS NULL)"
         )
 }
