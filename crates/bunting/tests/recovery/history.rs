@@ -368,18 +368,37 @@ async fn the_printed_undo_reverses_a_concurrent_index_statement() {
     }
 }
 
-#[tokio::test]
-async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
+/// `schema` creates the table `invoices`, whose row is deleted with order 100.
+async fn count_invoices_after_burst_undo(schema: &str) -> i64 {
     let cluster = TestCluster::start().await;
     let client = cluster.create_tenant("shop").await.connect_client().await;
     for sql in [
         CREATE_ORDERS,
-        "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE); INSERT INTO invoices VALUES (100)",
+        schema,
+        "INSERT INTO invoices VALUES (100)",
         "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; COMMIT; END LOOP; END $$",
     ] {
         query_rows(&client, sql).await;
     }
     apply_printed_undo(&cluster, "burst").await;
-    let row_count = query_i64(&client, "SELECT count(*) FROM invoices").await;
-    assert_eq!(row_count, 1);
+    query_i64(&client, "SELECT count(*) FROM invoices").await
+}
+
+#[tokio::test]
+async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
+    let schema = "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE)";
+    assert_eq!(count_invoices_after_burst_undo(schema).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a burst's undo omits the writes of triggers")]
+async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers() {
+    let schema = "CREATE TABLE invoices (id int);
+        CREATE FUNCTION delete_invoice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM invoices WHERE id = OLD.id; RETURN NULL; END';
+        CREATE TRIGGER delete_invoice AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION delete_invoice()";
+    assert_eq!(
+        count_invoices_after_burst_undo(schema).await,
+        1,
+        "known issue: a burst's undo omits the writes of triggers"
+    );
 }

@@ -1,7 +1,7 @@
 //! Expected failures. The README describes each.
 
 use crate::{run_mistake, run_transactions, run_undo};
-use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
+use test_cluster::{TestCluster, query_i64, query_rows, query_text, wait_until};
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a script gives a child to a later parent")]
@@ -69,5 +69,134 @@ async fn an_accepted_undo_completes_after_its_commits_have_left_the_window() {
     assert!(
         result.is_ok(),
         "known issue: an undo pins no history: {result:?}"
+    );
+}
+
+/// Returns the value of `query` after the undo of `mistake`, or else the undo's error message.
+async fn query_after_undo(schema: &str, mistake: &str, query: &str) -> Result<String, String> {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(&main, schema).await;
+    let undo = run_mistake(&main, mistake).await;
+    match run_undo(&cluster, &undo, &["--apply"]).await {
+        Ok(_) => Ok(query_text(&main.connect_client().await, query).await),
+        Err(failure) => Err(failure.get_message().to_owned()),
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an earlier restart is not detected")]
+async fn a_sequence_that_was_restarted_earlier_passes_distant_restored_values() {
+    let schema =
+        "CREATE TABLE t (id serial); SELECT setval('t_id_seq', 5000); INSERT INTO t DEFAULT VALUES
+        ALTER SEQUENCE t_id_seq RESTART; SELECT nextval('t_id_seq')";
+    let query = "SELECT (nextval('t_id_seq') > 5001)::text";
+    let is_advanced = query_after_undo(schema, "DELETE FROM t", query)
+        .await
+        .unwrap();
+    assert_eq!(
+        is_advanced, "true",
+        "known issue: an earlier restart is not detected"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an explicit value counts as a restart")]
+async fn a_sequence_that_was_never_restarted_keeps_its_value() {
+    let schema = "CREATE TABLE t (id serial); INSERT INTO t VALUES (DEFAULT), (500)";
+    let query = "SELECT (nextval('t_id_seq') < 500)::text";
+    let is_kept = query_after_undo(schema, "DELETE FROM t", query)
+        .await
+        .unwrap();
+    assert_eq!(
+        is_kept, "true",
+        "known issue: an explicit value counts as a restart"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a routine blocks a domain column")]
+async fn a_domain_column_returns_with_a_routine_that_reads_it() {
+    let schema = "CREATE DOMAIN code AS text NOT NULL DEFAULT 'x'; CREATE TABLE t (id int, code code); INSERT INTO t VALUES (1, 'a')
+        CREATE FUNCTION get_code() RETURNS text BEGIN ATOMIC SELECT code::text FROM t; END";
+    let result = query_after_undo(
+        schema,
+        "ALTER TABLE t DROP code CASCADE",
+        "SELECT get_code()",
+    )
+    .await;
+    assert_eq!(
+        result.as_deref(),
+        Ok("a"),
+        "known issue: a routine blocks a domain column"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an undo fails for a very wide table")]
+async fn restores_a_row_with_1600_columns() {
+    let columns = String::from_iter((1..1600).map(|index| format!(", true AS c{index}")));
+    let schema = format!("CREATE TABLE t AS SELECT 'a' AS name{columns}");
+    let result = query_after_undo(&schema, "DELETE FROM t", "SELECT name FROM t").await;
+    assert_eq!(
+        result.as_deref(),
+        Ok("a"),
+        "known issue: an undo fails for a very wide table"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a failed undo records no end")]
+async fn the_repetition_of_a_failed_undo_without_until_keeps_later_commits() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(
+        &main,
+        "CREATE TABLE t AS SELECT generate_series(1, 2) AS id",
+    )
+    .await;
+    let undo = &run_mistake(
+        &main,
+        "DELETE FROM t WHERE id = 1\nALTER TABLE t ADD CHECK (id > 1)",
+    )
+    .await[..6];
+    let flags = ["--only=delete", "--apply"];
+    let failure = run_undo(&cluster, undo, &flags).await.unwrap_err();
+    assert_eq!(failure.get_code(), "conflict");
+    run_transactions(
+        &main,
+        "ALTER TABLE t DROP CONSTRAINT t_id_check\nDELETE FROM t",
+    )
+    .await;
+    run_undo(&cluster, undo, &flags).await.unwrap();
+    let rows = query_rows(&main.connect_client().await, "TABLE t").await;
+    assert_eq!(rows, [["1"]], "known issue: a failed undo records no end");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an undo locks all large objects")]
+async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(
+        &main,
+        "SELECT lo_from_bytea(101, 'a'), lo_from_bytea(102, 'b')",
+    )
+    .await;
+    let undo = run_mistake(&main, "SELECT lo_unlink(101)").await;
+    let reader = main.connect_client().await;
+    query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
+    let query =
+        "SELECT count(*) FROM pg_locks WHERE relation = 'pg_largeobject'::regclass AND NOT granted";
+    let wait = wait_until("the undo ends or waits", async || {
+        query_i64(&reader, query).await > 0
+    });
+    let result = tokio::select! {
+        result = run_undo(&cluster, &undo, &["--apply"]) => Some(result.unwrap()),
+        () = wait => None,
+    };
+    assert!(
+        result.is_some(),
+        "known issue: an undo locks all large objects"
     );
 }
