@@ -161,7 +161,7 @@ async fn dropped_values_return_to_their_own_rows() {
             USERS, DROP_IBAN, Commit("VACUUM FULL t"), Commit(REUSE_KEYS),
             Commit("ALTER TABLE t ADD number serial\nALTER TABLE t ALTER id TYPE int8"), Undo("0"), FOLLOWED_USERS,
         ]),
-        ("truncation", &[USERS, DROP_IBAN, Commit("TRUNCATE t; INSERT INTO t VALUES (1, 'ann')"), Undo("0"), Expect("TABLE t", "1|ann|NULL")]),
+        ("truncation", &[USERS, DROP_IBAN, Commit("TRUNCATE t; INSERT INTO t VALUES (1, 'ann'), (2, 'new')"), Undo("0"), Expect("TABLE t", "1|ann|NULL 2|new|NULL")]),
         ("converted-key", &[
             USERS, DROP_IBAN, Commit("ALTER TABLE t ALTER id TYPE int USING id + 1; GRANT SELECT ON t TO PUBLIC"),
             Refuse("0", "irreversible", "cannot be followed"),
@@ -637,6 +637,57 @@ async fn cascades_are_reversed_without_the_other_commits_of_the_period() {
         ("rewritten-child", &[
             USERS, ORDERS, Mistake("DELETE FROM t\nVACUUM FULL orders"),
             Refuse("0 --table t --only delete --cascade", "irreversible", "the cascades to public.orders"), Refuse("0 --cascade", "invalid_value", "needs --table"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn only_a_copy_continues_a_row_in_a_new_file() {
+    const INSERT: Action = Mistake("INSERT INTO t VALUES (4)");
+    const SKIP: Action = Undo("0 --skip-conflicts");
+    const IS_KEPT: Action = Expect("SELECT id, price FROM t", "4|30");
+    const REFUSE: Action = Refuse("0", "irreversible", "cannot be followed");
+    check_scenarios(&[
+        ("reload", &[USERS, INSERT, Commit("ALTER TABLE t ADD price int; TRUNCATE t; INSERT INTO t (id, price) VALUES (4, 30)"), SKIP, IS_KEPT]),
+        ("rewrite-first", &[USERS, INSERT, Commit("ALTER TABLE t ADD price serial; TRUNCATE t; INSERT INTO t (id, price) VALUES (4, 30)"), SKIP, IS_KEPT]),
+        ("reload-first", &[USERS, INSERT, Commit("TRUNCATE t; INSERT INTO t VALUES (4); ALTER TABLE t ADD price int DEFAULT 30 + 0 * random()"), SKIP, IS_KEPT]),
+        ("reused-key", &[
+            USERS, DROP_IBAN, Commit("ALTER TABLE t ALTER name SET NOT NULL; TRUNCATE t; INSERT INTO t VALUES (1, 'new')"), Undo("0"), Expect("TABLE t", "1|new|NULL"),
+        ]),
+        ("reinsertion", &[USERS, DROP_IBAN, Commit("CREATE TEMP TABLE kept AS TABLE t; TRUNCATE t; INSERT INTO t TABLE kept"), REFUSE]),
+        ("permuted-keys", &[USERS, Mistake("ALTER TABLE t DROP name, DROP iban"), Commit("ALTER TABLE t ALTER id TYPE int8 USING id % 3 + 1"), REFUSE]),
+        ("two-rewrites", &[
+            USERS, Commit("INSERT INTO t SELECT n, repeat(md5(n::text), n % 50), n FROM generate_series(4, 3000) n
+                UPDATE t SET name = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n) WHERE id % 1000 = 0"), DROP_IBAN,
+            Commit("BEGIN; ALTER TABLE t ALTER id TYPE int8; SAVEPOINT s; ALTER TABLE t ADD number serial; INSERT INTO t VALUES (0); COMMIT"),
+            Undo("0"), Expect("SELECT count(*) FROM t WHERE iban = id::text", "2997"),
+        ]),
+        ("renamed-column", &[
+            USERS, Mistake("DELETE FROM t WHERE id = 1"), Commit("BEGIN; SAVEPOINT s; ALTER TABLE t RENAME name TO title; RELEASE s; ALTER TABLE t ADD number serial; COMMIT"),
+            Undo("0"), Expect("SELECT title FROM t", "ann bob cy"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_restored_child_table_has_the_columns_of_its_parent() {
+    const DROP_LOW: Action = Mistake("DROP TABLE low");
+    const REFUSE: Action = Refuse("0", "conflict", "replaced or altered column n");
+    check_scenarios(&[
+        ("reused-name", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t RENAME n TO amount; ALTER TABLE t ADD n int"), REFUSE]),
+        ("converted", &[PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION high"), Commit("ALTER TABLE t ALTER n TYPE int USING n * 100"), REFUSE]),
+        ("not-converted", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5\nVACUUM FULL t"), Undo("0"), Expect("TABLE low", "1|1 2|2")]),
+        ("recreated", &[PARTITIONS, DROP_LOW, Mistake("ALTER TABLE t DROP n"), Undo("1"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
+        ("domain", &[
+            Commit("CREATE DOMAIN label AS text; CREATE TABLE t AS SELECT 1 AS id, label 'a'; CREATE TABLE child (label label) INHERITS (t)"),
+            Mistake("ALTER TABLE t DROP label"), Undo("0"), Expect("TABLE t", "1|a"),
+        ]),
+        ("other-owner", &[
+            USERS, Commit("CREATE ROLE other; GRANT other TO owner; GRANT CREATE ON SCHEMA public TO other
+                CREATE TABLE child (name text) INHERITS (t); ALTER TABLE child OWNER TO other"),
+            Mistake("DROP TABLE child"), Commit("REVOKE other FROM owner"), Undo("0"),
+            Commit("LOCK t; SELECT information_schema.bunting_mark_inherited('child', '{name}', '{}')"),
+            Expect("SELECT attname FROM pg_attribute WHERE attrelid = 'child'::regclass AND attnum > 0 AND attislocal", "name"),
         ]),
     ]).await;
 }

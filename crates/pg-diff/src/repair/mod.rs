@@ -202,6 +202,11 @@ impl Repair {
             None => None,
         };
         let schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
+        if let Some(snapshots) = snapshots {
+            for reversal in reversals {
+                reversal.check_parents(transaction, snapshots).await?;
+            }
+        }
         let mut targets = self
             .lock_tables(transaction, snapshots, changes_schema, &mut result)
             .await?;

@@ -47,6 +47,24 @@ impl Recreations {
     }
 }
 
+fn select_numbers() -> String {
+    format!(
+        "SELECT ARRAY(SELECT skipped_ids FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY 1) AS numbers"
+    )
+}
+
+/// Returns the number among the table's current `columns` of the column that had `number`.
+pub(crate) async fn find_current_number(
+    session: &Session,
+    table_oid: u32,
+    number: i16,
+    columns: &[Column],
+) -> Result<Option<i16>> {
+    let query = select_numbers() + ", false AS is_incomplete";
+    let recreations: Vec<Recreations> = session.query_records(&query, &[&table_oid]).await?;
+    Ok(recreations[0].find_column(number, columns))
+}
+
 /// Returns `Target::column_numbers`. `columns` are those of `table`.
 pub(super) async fn match_columns(
     session: &Session,
@@ -59,10 +77,10 @@ pub(super) async fn match_columns(
     let history = history.filter(|history| history.oid == table.oid);
     if let Some(step) = history.map(|history| &history.steps[0]) {
         let query = format!(
-            "SELECT ARRAY(SELECT skipped_ids FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY 1) AS numbers,
+            "{},
   EXISTS (SELECT FROM {LEDGER} WHERE table_oid = 'pg_class'::regclass AND skipped_ids <> {HAS_COLUMN_ENTRIES}
           AND upper(commits) > {} AND NOT commits @> {}::numeric) AS is_incomplete",
-            step.cuts.end.lsn.0, step.cuts.start.lsn.0
+            select_numbers(), step.cuts.end.lsn.0, step.cuts.start.lsn.0
         );
         recreations = session
             .query_records(&query, &[&table.oid])

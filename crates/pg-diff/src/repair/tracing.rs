@@ -11,7 +11,7 @@
 
 use super::catalog::find_table;
 use super::constraints::SKIPPED;
-use super::input::{REFILL_BIT, STEP_SHIFT, TableHistory};
+use super::input::{REFILL_BIT, STEP_SHIFT, StepHistory, TableHistory};
 use super::plan::{CONFLICT, ID};
 use super::replacements::REPLACEMENTS;
 use super::target::Target;
@@ -40,6 +40,9 @@ pub(super) struct Tracing<'a> {
     selects_kind: bool,
     /// By table OID. Each has started after the table's last step.
     tracers: HashMap<u32, RowTracer<'a>>,
+    /// By table OID and step index: the maps of a step that replaced the table's file.
+    step_maps: HashMap<(u32, u64), Vec<PositionMap>>,
+    refilled_oids: BTreeSet<u32>,
     /// The OID of a table, and a step that truncated and filled it.
     truncations: BTreeSet<(u32, u64)>,
 }
@@ -56,9 +59,24 @@ impl<'a> Tracing<'a> {
             spool: &repair.spool,
             selects_kind: repair.options.only.is_some(),
             tracers: HashMap::new(),
+            step_maps: HashMap::new(),
+            refilled_oids: repair
+                .histories
+                .values()
+                .filter(|it| it.is_refilled())
+                .map(|it| it.oid)
+                .collect(),
             truncations: BTreeSet::new(),
         };
-        for history in repair.histories.values() {
+        for (identity, history) in &repair.histories {
+            for (batch, step) in repair.tables[identity].batches.iter().zip(&history.steps) {
+                if step.may_copy_rows(batch) {
+                    let maps = tracing.read_step_maps(session, history.oid, step).await?;
+                    tracing
+                        .step_maps
+                        .insert((history.oid, batch.step_index), maps);
+                }
+            }
             if history.is_refilled() || repair.options.merges_columns {
                 tracing.advance_to_head(session, history).await?;
             }
@@ -80,9 +98,26 @@ impl<'a> Tracing<'a> {
             cut,
             file,
             earlier_undos: ledger::list_earlier_undos(session, table_oid).await?,
+            detects_reinsertion: self.refilled_oids.contains(&table_oid),
             deleted_rows: Default::default(),
             maps: Vec::new(),
         })
+    }
+
+    async fn read_step_maps(
+        &self,
+        session: &Session,
+        table_oid: u32,
+        step: &StepHistory,
+    ) -> Result<Vec<PositionMap>> {
+        let mut tracer = self
+            .start_tracer(session, table_oid, step.cuts.start, step.files[0])
+            .await?;
+        tracer.earlier_undos.clear();
+        tracer.detects_reinsertion = false;
+        let filenode = step.files[1].map_or(0, |file| file.file_number);
+        tracer.advance_to(step.cuts.end, filenode).await?;
+        Ok(tracer.maps)
     }
 
     async fn advance_to_head(
@@ -174,21 +209,17 @@ WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s
                 transaction.run_statement(link).await?;
             }
             if step.may_copy_rows(batch) {
-                let tracer =
-                    self.start_tracer(session, history.oid, step.cuts.start, step.files[0]);
-                let mut tracer = tracer.await?;
-                tracer.earlier_undos.clear();
-                let filenode = batch.new_filenode.unwrap_or_default();
-                tracer.advance_to(step.cuts.end, filenode).await?;
-                if tracer
-                    .maps
+                let maps = match self.step_maps.remove(&(history.oid, index)) {
+                    Some(maps) => maps,
+                    None => self.read_step_maps(session, history.oid, step).await?,
+                };
+                if maps
                     .iter()
                     .any(|map| matches!(map, PositionMap::AllRows(Absence::Deleted)))
                 {
                     self.truncations.insert((history.oid, index));
                 }
-                self.pair_copies(transaction, target, index, &tracer.maps)
-                    .await?;
+                self.pair_copies(transaction, target, index, &maps).await?;
             }
         }
         Ok(())

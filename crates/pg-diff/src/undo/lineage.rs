@@ -156,6 +156,8 @@ pub(crate) struct RowTracer<'a> {
     pub cut: Cut,
     /// The table's file at `cut`, or `None` if the table does not exist there.
     pub file: Option<RelationId>,
+    /// A truncation whose commit inserts only rows that the table had makes the rows untraceable, not deleted.
+    pub detects_reinsertion: bool,
     /// Those that wrote the table.
     pub earlier_undos: Vec<EarlierUndo>,
     pub deleted_rows: DeletedRows,
@@ -172,7 +174,9 @@ impl RowTracer<'_> {
             {
                 let cuts = Cut::enclose_commit(&rewrite.commit);
                 self.add_logged_changes(cuts.start).await?;
-                let map = rewrite.match_rows(self.snapshots, self.spool).await?;
+                let map = rewrite
+                    .match_rows(self.snapshots, self.spool, self.detects_reinsertion)
+                    .await?;
                 if matches!(map, PositionMap::AllRows(Absence::Deleted))
                     && self.may_be_restored(&rewrite.commit)
                 {

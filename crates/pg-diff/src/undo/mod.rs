@@ -10,6 +10,7 @@ pub(crate) mod lineage;
 mod net;
 pub(crate) mod references;
 mod refill;
+mod reloads;
 pub(crate) mod restored_rows;
 pub(crate) mod rewrites;
 pub(crate) mod sessions;

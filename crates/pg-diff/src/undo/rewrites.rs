@@ -3,6 +3,7 @@
 
 use super::Snapshots;
 use super::lineage::{Absence, CommitPages, Cut, PositionMap, write_successor};
+use super::reloads::list_loaded_files;
 use super::sessions::open_session;
 use super::versions::split_line;
 use crate::repair::catalog::{Column, list_columns};
@@ -11,7 +12,7 @@ use crate::sql::join_list;
 use crate::{Result, Session};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use types::RelationId;
@@ -29,7 +30,7 @@ pub(crate) struct Rewrite {
 }
 
 #[derive(Deserialize)]
-pub(super) struct Relation {
+pub(crate) struct Relation {
     pub name: String,
     pub file: RelationId,
     is_logged: bool,
@@ -37,7 +38,7 @@ pub(super) struct Relation {
     storage_version: String,
 }
 
-pub(super) async fn find_relation(session: &Session, oid: u32) -> Result<Option<Relation>> {
+pub(crate) async fn find_relation(session: &Session, oid: u32) -> Result<Option<Relation>> {
     let query = "
 SELECT c.oid::regclass AS name, ARRAY[d.oid, pg_relation_filenode(c.oid)]::int8[] AS file, relpersistence = 'p' AS is_logged,
   concat(relam, ARRAY(SELECT a.xmin FROM pg_attribute a WHERE attrelid = c.oid ORDER BY attnum)) AS storage_version
@@ -77,22 +78,22 @@ pub(crate) async fn list_rewrites(
 }
 
 impl Rewrite {
-    /// Returns the commit with the changes of `file`, and the counts of all files.
+    /// Returns the commit with the changes of `files`, and the counts of all files.
     async fn resolve_commit(
         &self,
         snapshots: &dyn Snapshots,
-        file: Option<RelationId>,
+        files: impl IntoIterator<Item = RelationId>,
     ) -> Result<ChangeSet> {
         let query = ChangeQuery {
             selection: CommitSelection::Commits(vec![self.commit.after]),
-            relations: Some(Vec::from_iter(file)),
+            relations: Some(Vec::from_iter(files)),
         };
         snapshots.resolve_changes(query).await
     }
 
     /// Returns the `attnum` of each column to which the commit may have applied `ALTER TYPE ... USING`.
     /// That can leave the definition equal, but always updates the column's row of `pg_attribute`.
-    /// Every rewrite also updates that row once if the column has a missing value.
+    /// Every rewrite also updates that row once if the column has a missing value, and so does a rename.
     pub async fn list_converted_columns(&self, snapshots: &dyn Snapshots) -> Result<Vec<i16>> {
         const PG_ATTRIBUTE_OID: u32 = 1249;
         #[derive(Deserialize)]
@@ -100,10 +101,11 @@ impl Rewrite {
             number: i16,
             position: Position,
             has_missing_value: bool,
+            name: String,
         }
         let session = open_session(snapshots, self.commit.before).await?;
         let query = format!(
-            "SELECT attnum AS number, {SELECT_POSITION}, atthasmissing AS has_missing_value \
+            "SELECT attnum AS number, attname AS name, {SELECT_POSITION}, atthasmissing AS has_missing_value \
              FROM pg_attribute WHERE attrelid = $1 AND attnum > 0"
         );
         let mut attributes: Vec<Attribute> =
@@ -117,18 +119,49 @@ impl Rewrite {
             .flat_map(|change| change.iter_rows())
             .filter_map(|row| Some((row.old?.1, row.new?.1)))
             .collect();
+        let after = open_session(snapshots, self.commit.after).await?;
+        let columns = list_columns(&after, self.relation_oid).await?;
         attributes.retain(|attribute| {
-            let successor = successors.get(&attribute.position);
-            successor.is_some_and(|it| !attribute.has_missing_value || successors.contains_key(it))
+            let is_renamed = columns
+                .iter()
+                .any(|it| it.number == attribute.number && it.name != attribute.name);
+            let other_update_count =
+                usize::from(attribute.has_missing_value) + usize::from(is_renamed);
+            let mut versions =
+                std::iter::successors(Some(&attribute.position), |it| successors.get(it));
+            versions.nth(other_update_count + 1).is_some()
         });
         Ok(attributes.iter().map(|it| it.number).collect())
     }
 
-    /// Links each row with its copy.
+    /// Returns those of `files` that the commit filled with other rows than copies.
+    async fn list_loaded_files(
+        &self,
+        snapshots: &dyn Snapshots,
+        after: &Session,
+        mut files: Vec<RelationId>,
+    ) -> Result<HashSet<RelationId>> {
+        const PG_CLASS_OID: u32 = 1259;
+        let Some(catalog) = find_relation(after, PG_CLASS_OID)
+            .await?
+            .filter(|_| !files.is_empty())
+        else {
+            return Ok(HashSet::from_iter(files));
+        };
+        files.push(catalog.file);
+        let commits = self.resolve_commit(snapshots, files).await?.commits;
+        Ok(commits
+            .iter()
+            .flat_map(|it| list_loaded_files(&it.changes, catalog.file))
+            .collect())
+    }
+
+    /// Links each row with its copy. `detects_reinsertion` is that of `RowTracer`.
     pub(super) async fn match_rows(
         &self,
         snapshots: &dyn Snapshots,
         spool: &Arc<Spool>,
+        detects_reinsertion: bool,
     ) -> Result<PositionMap> {
         let (before, after) = tokio::try_join!(
             open_session(snapshots, self.commit.before),
@@ -149,7 +182,13 @@ impl Rewrite {
             return Ok(PositionMap::AllRows(Absence::Untraceable));
         }
         let (mut has_other_writes, mut inserted_row_count) = (false, 0);
+        let mut filled_files = Vec::new();
         for (file, counts) in changes.counts {
+            let is_transient = self.commit.created_relations.contains(&file)
+                && self.commit.dropped_relations.contains(&file);
+            if counts.inserted_row_count > 0 && (is_transient || file == new.file) {
+                filled_files.push(file);
+            }
             if file == self.old_file || self.commit.created_relations.contains(&file) {
                 has_other_writes |= counts.updated_row_count + counts.deleted_row_count > 0;
             }
@@ -162,18 +201,41 @@ impl Rewrite {
         let query = format!("SELECT count(*) FROM ONLY {}", new.name);
         let row_count: i64 = after.query_values(&query, &[]).await?[0];
         // `ALTER TABLE` logs its copies as inserts. `VACUUM FULL` and `CLUSTER` do not, and keep `xmin`.
-        if row_count == 0 || !is_altered && row_count == inserted_row_count {
+        let mut loaded_files = self
+            .list_loaded_files(snapshots, &after, filled_files)
+            .await?;
+        let has_logged_copies = !loaded_files.remove(&new.file) && is_altered;
+        let is_truncated =
+            row_count < inserted_row_count || !has_logged_copies && row_count == inserted_row_count;
+        if row_count == 0 || is_truncated && !detects_reinsertion {
             return Ok(PositionMap::AllRows(Absence::Deleted));
         }
+        // The copies may be those of rows that were inserted after a truncation.
+        if !is_truncated && !loaded_files.is_empty() {
+            return Ok(PositionMap::AllRows(Absence::Untraceable));
+        }
         let mut converted = Vec::new();
-        if is_altered {
+        if is_altered && !is_truncated {
             converted = self.list_converted_columns(snapshots).await?;
         }
         let [old_names, new_names] = list_copied_columns(&old_columns, &new_columns, &converted);
+        // A conversion can give one row the key of another. But `ALTER TABLE` keeps the order of the rows.
+        let has_converted_key = old_columns.iter().any(|it| {
+            it.is_in_primary_key
+                && converted.contains(&it.number)
+                && old_names.contains(&it.quoted_name)
+        });
+        let row_number = if has_converted_key {
+            "row_number() OVER (ORDER BY ctid)"
+        } else {
+            "0"
+        };
+        let parse_row_number = |field: &[u8]| str::from_utf8(field).ok()?.parse::<i64>().ok();
+        let (mut shifts, mut copy_count) = (HashSet::new(), 0);
         // Rows that agree in all these values are interchangeable.
         let select_digests = |relation: &Relation, names: &[String]| {
             format!(
-                "SELECT ctid, {} COLLATE \"C\" FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
+                "SELECT ctid, {} COLLATE \"C\", {row_number} FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
                 format_digest(names),
                 relation.name
             )
@@ -194,11 +256,29 @@ impl Rewrite {
                 && copy[1] <= fields[1]
                 && new_tid.is_none()
             {
-                new_tid = (copy[1] == fields[1]).then(|| copy[0].to_vec());
+                if copy[1] == fields[1] {
+                    (new_tid, copy_count) = (Some(copy[0].to_vec()), copy_count + 1);
+                    let numbers = parse_row_number(copy[2]).zip(parse_row_number(fields[2]));
+                    let shift = numbers.map(|(new, old)| (new - old).rem_euclid(row_count));
+                    shifts.extend(shift.filter(|_| shifts.len() < 2));
+                }
                 new_line = after.check_result(new_lines.try_next().await).await?;
             }
             let new_tid = new_tid.unwrap_or_else(|| Absence::Untraceable.format_tid().into());
             write_successor(&mut writer, [fields[0], &new_tid], has_other_writes).await?;
+        }
+        if is_truncated && copy_count < row_count {
+            return Ok(PositionMap::AllRows(Absence::Deleted));
+        }
+        // A synchronized scan starts at a multiple of 16 blocks, which shifts all rows equally.
+        let query = format!(
+            "SELECT EXISTS (SELECT FROM ONLY {} WHERE ctid > '(16,0)')",
+            old.name
+        );
+        let keeps_order = shifts.iter().all(|shift| *shift == 0)
+            || shifts.len() == 1 && before.query_values(&query, &[]).await?[0];
+        if is_truncated || !keeps_order {
+            return Ok(PositionMap::AllRows(Absence::Untraceable));
         }
         Ok(PositionMap::Rows(writer.into_extents().await?))
     }

@@ -26,7 +26,8 @@ RETURNS pg_catalog.void LANGUAGE sql STRICT SECURITY DEFINER SET search_path = p
     WITH child AS (
         -- The caller's transaction must have altered the table, which gives it this lock.
         SELECT c.oid FROM pg_class c JOIN pg_roles r ON r.oid = relowner JOIN pg_locks ON relation = c.oid
-        WHERE c.oid = $1 AND NOT rolsuper AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock'
+        WHERE c.oid = $1 AND NOT rolsuper AND pg_has_role(session_user, relowner, 'USAGE')
+            AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock'
     ), columns AS (
         UPDATE pg_attribute SET attislocal = false
         WHERE attrelid IN (TABLE child) AND attname = ANY ($2) AND attislocal AND attinhcount > 0)

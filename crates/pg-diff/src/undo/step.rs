@@ -205,6 +205,7 @@ impl StepReader<'_> {
             let no_tables = self.repair.options.only.map(|_| HashSet::new());
             let table_oids = no_tables.as_ref().or(self.selection.as_ref());
             let mut reversal = definitions::plan_reversal(&before, &after, table_oids).await?;
+            reversal.read_parents(&before, cuts.end).await?;
             if step.commits.len() > 1 {
                 reversal
                     .read_last_values(&before, pools[0].snapshots, cuts.clone())

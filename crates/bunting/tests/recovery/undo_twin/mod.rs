@@ -97,6 +97,11 @@ async fn check_seeds(
     }
     println!("{case_count} cases from seed {first_seed}: {coverage:?}");
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    let refusal_count = coverage.remove("refusals").unwrap_or(0) as u64;
+    assert!(
+        refusal_count <= case_count.div_ceil(10),
+        "{refusal_count} of {case_count} undos were refused"
+    );
     assert!(
         case_count < DEFAULT_CASE_COUNT || coverage.values().all(|count| *count > 0),
         "the generator no longer covers every kind of case: {coverage:?}"

@@ -57,8 +57,9 @@ impl Outcomes<'_> {
         self.rows.iter().any(|(id, values)| {
             let mut changes = self.record.changes.get(id).into_iter().flatten();
             let mut foreign_keys = self.schema.tables[id.table_index].foreign_keys.iter();
-            (values.contains(&self.record.current.rows.get(id))
-                || changes.any(|change| !change.is_mistake))
+            self.record.changes.contains_key(id)
+                && (values.contains(&self.record.current.rows.get(id))
+                    || changes.any(|change| !change.is_mistake))
                 && foreign_keys.any(|it| {
                     it.parent_index == parent_index
                         && values

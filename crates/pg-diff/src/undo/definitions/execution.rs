@@ -44,7 +44,7 @@ const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
 
 /// The tables $1, their partitions and their inheritance children.
-const LIST_PARTITIONS: &str = "
+pub(super) const LIST_PARTITIONS: &str = "
 WITH RECURSIVE tables (oid) AS (SELECT unnest($1::oid[]) UNION SELECT inhrelid FROM tables JOIN pg_inherits ON inhparent = oid)
 TABLE tables";
 

@@ -3,6 +3,7 @@
 //! **Invariant:** every catalog row that differs between the snapshots before and after a step is
 //! reversed and verified in the undo's transaction, reported as left out, or refused by name.
 
+mod attachments;
 mod changes;
 mod creation;
 mod entries;
@@ -71,6 +72,8 @@ pub struct SchemaReversal {
     later_digests: HashMap<Address, String>,
     /// The names that `creation` uses, and the earlier names of what the step renamed.
     names: Names,
+    /// The tables that get a child back.
+    parents: Vec<attachments::Parent>,
 }
 
 pub struct RecreatedTable {

@@ -12,7 +12,12 @@
             FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')) AS definition,
          format('ALTER TABLE ONLY %s ALTER %I', attrelid::regclass, attname) AS alter_column,
          -- A domain's default and constraints would apply to the empty column, so it is filled as the base type.
-         CASE WHEN typtype = 'd' AND attgenerated = '' THEN (
+         -- That fails if a child table or a routine needs the domain.
+         CASE WHEN typtype = 'd' AND attgenerated = '' AND (typnotnull OR typdefaultbin IS NOT NULL OR NOT EXISTS (
+           SELECT FROM pg_inherits JOIN pg_attribute child ON child.attrelid = inhrelid
+           WHERE inhparent = a.attrelid AND child.attname = a.attname AND child.attislocal
+           UNION ALL SELECT FROM pg_depend
+           WHERE (classid, refclassid, refobjid, refobjsubid) = ('pg_proc'::regclass, 'pg_class'::regclass, a.attrelid, a.attnum))) THEN (
            WITH RECURSIVE chain (type, modifier, depth) AS (
              SELECT t.typbasetype, t.typtypmod, 0
              UNION ALL SELECT d.typbasetype, d.typtypmod, depth + 1 FROM chain JOIN pg_type d ON d.oid = chain.type AND d.typtype = 'd')
