@@ -14,8 +14,8 @@ use crate::{
 };
 use api::ErrorCode;
 use catalog::{
-    ArchivedHead, Authority, BranchRecord, NewBranch, OperationId, Preconditions, Refusal,
-    TenantRecord,
+    ArchivedHead, Authority, BranchRecord, ClientRequest, NewBranch, OperationId, Preconditions,
+    Refusal, TenantRecord,
 };
 use log_client::Head;
 use rpc::page::{FindCut, ResolveLsn};
@@ -458,6 +458,9 @@ async fn publish_branch(
             return Ok(());
         }
         record.check_preconditions(new.operation, &expected)?;
+        if record.is_applied(new.operation) {
+            return Err(Refusal::RemovedResult { subject: "branch" });
+        }
         let current =
             record.find_expected_branch(&source.name, expected.branch, Authority::Tenant)?;
         // The head was read from this configuration, so it must have been current throughout.
@@ -468,7 +471,13 @@ async fn publish_branch(
         if has_default_name {
             new.name = record.choose_free_name(&new.name);
         }
-        record.add_branch(new)
+        // The request's entry outlasts the branch's purge.
+        let request = ClientRequest {
+            operation: new.operation,
+            authority: new.manager,
+            expected: Preconditions::default(),
+        };
+        record.apply_once(&request, Some(new.id), |record| record.add_branch(new))
     });
     update.await.map_err(|error| match error {
         catalog::Error::Refused(Refusal::Outdated) => Failure::Transient(error.into()),

@@ -1,5 +1,6 @@
 //! A REST request acts only on the tenant and the branches that it was meant for, and once.
 
+use futures::StreamExt;
 use serde_json::Value;
 use test_cluster::{TestCluster, get_current_time, wait_until};
 
@@ -148,4 +149,64 @@ async fn repetition_succeeds_after_later_changes() {
     })
     .await;
     assert_eq!(expect_success(&creation).await["url"], created["url"]);
+}
+
+/// Creates a branch, makes `later_call_count` calls, and waits for the branch's purge. Returns the
+/// status of the creation's repetition.
+async fn repeat_creation_after_purge(later_call_count: u64) -> u16 {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--retention=5s"])
+        .with_environment("BUNTING_LAYER_DELETION_GRACE", "500ms")
+        .start()
+        .await;
+    cluster.create_tenant("shop").await;
+    let creation = r#"POST /shop/branches {"name": "copy"}"#;
+    assert_eq!(send_with_key(&cluster, creation).await.0, 200);
+    cluster
+        .run_command(&["branch", "delete", "shop", "copy"])
+        .await;
+    let send_call = async |index: u64| {
+        let (request, key) = (
+            "PUT /shop/branches/main/expiry {\"expires_at\": null}",
+            index.to_string(),
+        );
+        wait_until("the call succeeds", async || {
+            send_with_header(&cluster, request, ("idempotency-key", &key))
+                .await
+                .0
+                == 200
+        })
+        .await;
+    };
+    futures::stream::iter(0..later_call_count)
+        .for_each_concurrent(32, send_call)
+        .await;
+    let objects = cluster.connect_object_store();
+    wait_until("the branch is purged", async || {
+        let tenant = catalog::Catalog::new(&objects)
+            .read_stored_tenant("shop")
+            .await;
+        tenant.unwrap().iter_branches().count() == 1
+    })
+    .await;
+    // A write brings the controller's cached record up to date.
+    cluster
+        .run_command(&["branch", "create", "shop", "other"])
+        .await;
+    send_with_key(&cluster, creation).await.0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_does_not_create_a_purged_branch_again() {
+    assert_eq!(repeat_creation_after_purge(0).await, 404);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the key of a purged branch is forgotten")]
+async fn repetition_does_not_create_a_purged_branch_again_after_2000_calls() {
+    let status = repeat_creation_after_purge(2000).await;
+    assert_eq!(
+        status, 404,
+        "known issue: the key of a purged branch is forgotten"
+    );
 }
