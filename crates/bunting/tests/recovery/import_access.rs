@@ -3,6 +3,7 @@
 use test_cluster::{TestCluster, connect_client, query_rows, query_text};
 
 use crate::import::{expect_equal_results, expect_refusal, run_import, start_source};
+use crate::import_faults::wait_for_blocked_session;
 
 #[tokio::test]
 async fn keeps_memberships_grants_and_restrictive_policies_of_special_roles() {
@@ -128,4 +129,87 @@ async fn omits_grants_that_would_lend_the_memberships_or_large_objects_of_owner(
     }
     let query = "SELECT pg_has_role('owner', 'pg_signal_backend', 'USAGE')";
     expect_equal_results(&source, &client, &[query]).await;
+}
+
+#[tokio::test]
+async fn grants_no_access_to_the_other_databases_of_a_tenant() {
+    let (_source, url) = start_source(
+        "CREATE ROLE staff; CREATE ROLE analyst IN ROLE pg_read_all_data;
+         CREATE ROLE web IN ROLE pg_read_all_data, pg_write_all_data, pg_monitor, staff;
+         GRANT USAGE ON SCHEMA public TO web, analyst; CREATE FOREIGN DATA WRAPPER wrapper;
+         CREATE SERVER remote FOREIGN DATA WRAPPER wrapper; CREATE FOREIGN TABLE events () SERVER remote",
+    );
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    query_rows(
+        &client,
+        "CREATE ROLE web LOGIN; CREATE ROLE staff; CREATE TABLE salaries ()",
+    )
+    .await;
+    let list_memberships = "SELECT ARRAY(SELECT roleid::regrole::text FROM pg_auth_members
+        WHERE member IN ('web'::regrole, 'analyst'::regrole) ORDER BY 1)";
+
+    let arguments = ["--from", &url, "--database=blog", "--skip-unsupported"];
+    expect_refusal(&cluster, &arguments[..3], &["FOREIGN TABLE"]).await;
+    assert_eq!(query_text(&client, list_memberships).await, "{}");
+
+    let note = "analyst in pg_read_all_data, web in pg_read_all_data, web in pg_write_all_data\n";
+    run_import(&cluster, &arguments, &[note]).await;
+    assert_eq!(
+        query_text(&client, list_memberships).await,
+        "{pg_monitor,staff}"
+    );
+}
+
+/// Runs `change` in the source after the import has read its privileges, and before the dump.
+/// Returns whether `web` can then read the view `report` in the tenant.
+async fn import_during_schema_change(change: &str) -> bool {
+    let (source, url) = start_source(
+        "CREATE ROLE web; CREATE ROLE viewer; CREATE TABLE salaries AS SELECT 1 amount;
+         CREATE VIEW report AS TABLE salaries; GRANT SELECT ON report TO web",
+    );
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    // The import creates the same role before it starts the dump.
+    query_rows(&client, "BEGIN; CREATE ROLE web").await;
+    let change_source = async {
+        wait_for_blocked_session(&client).await;
+        source.run_sql(&format!("\\c source\n{change}"));
+        query_rows(&client, "ROLLBACK").await;
+    };
+    let arguments = ["tenant", "import", "shop", "--database=app", "--from", &url];
+    match tokio::join!(cluster.try_run(&arguments), change_source).0 {
+        Ok(main) => {
+            let client = test_cluster::Branch::from(main).connect_client().await;
+            query_text(
+                &client,
+                "SELECT has_table_privilege('web', 'report', 'SELECT')",
+            )
+            .await
+                == "t"
+        }
+        Err(failure) => {
+            assert!(
+                failure.get_message().contains("while the import started"),
+                "{failure:?}"
+            );
+            false
+        }
+    }
+}
+
+#[tokio::test]
+async fn view_that_is_created_while_an_import_starts_widens_no_access() {
+    let change = "DROP VIEW report; CREATE VIEW report AS TABLE salaries;
+        ALTER VIEW report OWNER TO viewer; GRANT SELECT ON report TO web";
+    assert!(!import_during_schema_change(change).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an import misses a change of an existing object")]
+async fn view_that_is_altered_while_an_import_starts_widens_no_access() {
+    assert!(
+        !import_during_schema_change("ALTER VIEW report OWNER TO viewer").await,
+        "known issue: an import misses a change of an existing object"
+    );
 }

@@ -62,3 +62,17 @@ async fn refuses_truncated_names_and_a_standby_with_unlogged_tables() {
     let expected = "standby, which lacks the contents of the unlogged relations public.items;";
     expect_refusal(&cluster, &["--from", &url], &[expected]).await;
 }
+
+#[tokio::test]
+async fn imports_a_materialized_view_that_depends_on_a_primary_key() {
+    let (source, url) = start_source(
+        "CREATE TABLE customers (id int PRIMARY KEY, name text); INSERT INTO customers VALUES (1, 'a');
+         CREATE MATERIALIZED VIEW names AS SELECT name FROM customers;
+         CREATE MATERIALIZED VIEW totals AS SELECT id, name, count(*) FROM customers GROUP BY id;
+         CREATE VIEW current_totals AS SELECT id, name, count(*) FROM customers GROUP BY id",
+    );
+    let cluster = TestCluster::start().await;
+    let client = run_import(&cluster, &["--from", &url], &[]).await;
+    let query = "SELECT (names, totals, current_totals) FROM names, totals, current_totals";
+    expect_equal_results(&source, &client, &[query]).await;
+}

@@ -16,6 +16,9 @@ pub struct ApiProxy {
     /// No request is forwarded while this is locked for writing.
     pub forwarding_lock: RwLock<()>,
     pub request_arrived: tokio::sync::Notify,
+    /// Like `forwarding_lock`, for the method DELETE alone.
+    pub deletion_lock: RwLock<()>,
+    pub deletion_arrived: tokio::sync::Notify,
 }
 
 impl ApiProxy {
@@ -28,6 +31,8 @@ impl ApiProxy {
             interceptor: Mutex::default(),
             forwarding_lock: RwLock::default(),
             request_arrived: Default::default(),
+            deletion_lock: RwLock::default(),
+            deletion_arrived: Default::default(),
         });
         let server = proxy.clone();
         tokio::spawn(async move {
@@ -51,6 +56,10 @@ impl ApiProxy {
                 if let Some(interceptor) = interceptor {
                     interceptor.send(request).unwrap();
                     return Ok(0);
+                }
+                if request.starts_with(b"DELETE") {
+                    self.deletion_arrived.notify_one();
+                    drop(self.deletion_lock.read().await);
                 }
                 drop(self.forwarding_lock.read().await);
                 server_writer.write_all(&request).await?;

@@ -186,3 +186,35 @@ async fn late_registration_does_not_displace_a_running_node() {
         "known issue: a late registration displaces a running node"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(
+    expected = "known issue: a failed import purges a branch that follows its last check"
+)]
+async fn failed_import_keeps_a_branch_that_follows_its_last_check() {
+    let cluster = TestCluster::start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let source = cluster.create_tenant("source").await;
+    let sql =
+        "CREATE TABLE items (CHECK (current_database() = 'app')); INSERT INTO items DEFAULT VALUES";
+    test_cluster::query_rows(&source.connect_client().await, sql).await;
+    let pause = proxy.deletion_lock.write().await;
+    let command_line = format!("tenant import shop --from {}", source.url);
+    let mut import = std::pin::pin!(proxy.run_command(&cluster, &command_line));
+    tokio::select! {
+        output = &mut import => panic!("the import sent no deletion: {output}"),
+        () = proxy.deletion_arrived.notified() => {}
+    }
+    cluster
+        .run_command(&["branch", "create", "shop", "copy"])
+        .await;
+    drop(pause);
+    import.await;
+    assert!(
+        cluster
+            .try_run(&["branch", "show", "shop", "copy"])
+            .await
+            .is_ok(),
+        "known issue: a failed import purges a branch that follows its last check"
+    );
+}

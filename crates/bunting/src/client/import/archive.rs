@@ -93,6 +93,15 @@ impl Entry {
         self.has_type("TABLE")
     }
 
+    /// Returns whether this is a view, a function, a rule, a trigger or a policy that a user created.
+    pub fn affects_access(&self) -> bool {
+        const FIRST_USER_OBJECT_ID: u32 = 16384;
+        /// `pg_proc`, `pg_rewrite`, `pg_trigger` and `pg_policy`.
+        const CATALOG_IDS: [u32; 4] = [1255, 2618, 2620, 3256];
+        self.object_id >= FIRST_USER_OBJECT_ID
+            && (CATALOG_IDS.contains(&self.catalog_id) || self.has_type("VIEW"))
+    }
+
     /// `entry_type` is `ACL` or a type of relation. The catalog distinguishes `TABLE` from `TABLE DATA`.
     fn has_type(&self, entry_type: &str) -> bool {
         const RELATION_CATALOG_ID: u32 = 1259;

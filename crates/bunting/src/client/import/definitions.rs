@@ -8,6 +8,8 @@ use anyhow::Context;
 
 const SECTION_NONE: u8 = 1;
 const SECTION_PRE_DATA: u8 = 2;
+/// Holds a materialized view that depends on a primary key through its `GROUP BY`.
+const SECTION_POST_DATA: u8 = 4;
 
 /// Edits the first `entry_count` definitions of `entry_type`. Any later match is part of a large object.
 pub fn edit_definitions(
@@ -15,20 +17,14 @@ pub fn edit_definitions(
     entry_type: &str,
     entry_count: usize,
 ) -> anyhow::Result<()> {
-    let section = match entry_type {
-        "ACL" => SECTION_NONE,
-        _ => SECTION_PRE_DATA,
-    };
     let type_length = [0, entry_type.len() as u8, 0, 0, 0];
-    let header = [
-        &type_length,
-        entry_type.as_bytes(),
-        &[0, section, 0, 0, 0, 0],
-    ]
-    .concat();
+    let headers = [SECTION_NONE, SECTION_PRE_DATA, SECTION_POST_DATA].map(|section| {
+        let suffix = [0, section, 0, 0, 0, 0];
+        [&type_length, entry_type.as_bytes(), &suffix].concat()
+    });
     for _ in 0..entry_count {
         let definition;
-        (definition, archive) = find_definition(archive, &header)
+        (definition, archive) = find_definition(archive, &headers)
             .with_context(|| format!("the archive lacks a listed entry of type {entry_type}"))?;
         let mut open_quote = None;
         let is_terminator = |byte: &u8| {
@@ -46,15 +42,16 @@ pub fn edit_definitions(
     Ok(())
 }
 
-/// Returns the string after the first `header`, and the rest of `archive`.
+/// Returns the string after the first of `headers`, which have one length, and the rest of `archive`.
 fn find_definition<'a>(
     archive: &'a mut [u8],
-    header: &[u8],
+    headers: &[Vec<u8>],
 ) -> Option<(&'a mut [u8], &'a mut [u8])> {
+    let header_length = headers[0].len();
     let index = archive
-        .windows(header.len())
-        .position(|bytes| bytes == header)?;
-    let (length, rest) = archive[index + header.len()..].split_first_chunk_mut()?;
+        .windows(header_length)
+        .position(|bytes| headers.iter().any(|header| bytes == header))?;
+    let (length, rest) = archive[index + header_length..].split_first_chunk_mut()?;
     rest.split_at_mut_checked(u32::from_le_bytes(*length) as usize)
 }
 

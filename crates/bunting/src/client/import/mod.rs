@@ -126,6 +126,7 @@ pub async fn import_tenant(
         copy_database(
             source_url,
             &source,
+            &target,
             &target_url,
             &program_directory,
             options.skip_unsupported,
@@ -213,12 +214,14 @@ async fn open_branch(
 async fn copy_database(
     source_url: &str,
     source: &Source,
+    target: &TargetDatabase,
     target_url: &str,
     program_directory: &Path,
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<Vec<String>> {
-    let mut notes = roles::copy_roles(source, target_url).await?;
+    roles::copy_roles(source, target_url).await?;
+    let mut notes = Vec::new();
     let privileges = serde_json::to_string(&source.database_privileges)?;
     run_psql(
         target_url,
@@ -257,6 +260,7 @@ async fn copy_database(
     // An omitted or rejected entry also holds the object's REVOKE statements.
     let names = serde_json::to_string(&source.private_objects)?;
     run_psql(target_url, REVOKE_FROM_PUBLIC, &[("names", &names)]).await?;
+    notes.extend(roles::complete_memberships(source, target_url, target).await?);
     notes.extend(roles::extend_restrictive_policies(source, target_url).await?);
     notes.extend(source.list_differences());
     notes.extend(omissions.format_note(&archive));
@@ -301,6 +305,7 @@ async fn copy_objects(
             target_url,
         )
         .await?;
+        source.check_inspected_objects(&archive)?;
         let mut omissions = Omissions::new(&archive, source);
         let kinds = [
             EntryKind::Essential,

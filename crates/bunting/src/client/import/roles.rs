@@ -4,6 +4,7 @@ use anyhow::ensure;
 
 use super::programs::{query_lines, run_psql};
 use super::source::Source;
+use super::target::TargetDatabase;
 
 const CREATE_ROLES: &str = include_str!("roles.sql");
 
@@ -33,8 +34,8 @@ pub async fn read_inherited_roles(target_url: &str) -> anyhow::Result<Option<Str
     Ok((!roles.trim().is_empty()).then_some(roles))
 }
 
-/// Returns notes on the created roles, and on the memberships that the tenant lacks afterwards.
-pub async fn copy_roles(source: &Source, target_url: &str) -> anyhow::Result<Vec<String>> {
+/// Creates the missing roles, and grants the memberships that give no access to existing data.
+pub async fn copy_roles(source: &Source, target_url: &str) -> anyhow::Result<()> {
     if !source.unproven_relations.is_empty() {
         let members = query_lines(target_url, LIST_ALL_DATA_MEMBERS, &[]).await?;
         ensure!(
@@ -45,18 +46,44 @@ pub async fn copy_roles(source: &Source, target_url: &str) -> anyhow::Result<Vec
             members.join(", ")
         );
     }
+    run_role_script(source, target_url, None).await.map(drop)
+}
+
+/// Returns the memberships that the tenant lacks afterwards. `completed_target` is `None` until the
+/// copy is complete.
+async fn run_role_script(
+    source: &Source,
+    target_url: &str,
+    completed_target: Option<&TargetDatabase>,
+) -> anyhow::Result<Vec<String>> {
     if source.roles.is_empty() {
         return Ok(Vec::new());
     }
     let roles = serde_json::to_string(&source.roles)?;
     let noinherit_roles = serde_json::to_string(&source.noinherit_roles)?;
     let memberships = serde_json::to_string(&source.memberships)?;
+    let has_other_databases = match completed_target {
+        Some(target) => target.has_other_databases().await?,
+        None => true,
+    };
     let variables = [
         ("roles", roles.as_str()),
         ("noinherit_roles", &noinherit_roles),
         ("memberships", &memberships),
+        ("is_complete", &completed_target.is_some().to_string()),
+        ("has_other_databases", &has_other_databases.to_string()),
     ];
-    let missing = query_lines(target_url, CREATE_ROLES, &variables).await?;
+    query_lines(target_url, CREATE_ROLES, &variables).await
+}
+
+/// Grants the remaining memberships, which a failed import must not leave behind. Returns notes on
+/// the created roles, and on the memberships that the tenant lacks afterwards.
+pub async fn complete_memberships(
+    source: &Source,
+    target_url: &str,
+    target: &TargetDatabase,
+) -> anyhow::Result<Vec<String>> {
+    let missing = run_role_script(source, target_url, Some(target)).await?;
     let notes = [
         super::format_note(
             "these roles, where missing, were created without LOGIN or a password",

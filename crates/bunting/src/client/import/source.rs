@@ -7,6 +7,7 @@ use anyhow::ensure;
 use serde::Deserialize;
 use tokio::process::Command;
 
+use super::archive::Archive;
 use super::encoding::SourceEncoding;
 use super::locale::SourceLocale;
 use super::programs::{Session, build_command, run_psql};
@@ -49,6 +50,8 @@ pub struct Source {
     pub unproven_object_ids: BTreeSet<u32>,
     /// The names of the relations among them.
     pub unproven_relations: Vec<String>,
+    /// The OIDs of the views, functions, rules, triggers and policies that `access.sql` has read.
+    inspected_object_ids: BTreeSet<u32>,
     /// The extension's name for each quoted, qualified name of a configuration table.
     pub extension_tables: BTreeMap<String, String>,
     /// The extension's OID for each "SCHEMA NAME OWNER" of a configuration table or sequence.
@@ -99,6 +102,18 @@ impl Source {
             .iter()
             .filter_map(|(message, names)| super::format_note(message, names))
             .collect()
+    }
+
+    /// Fails if the dump's later snapshot has an object that can change what `access.sql` has proven.
+    pub fn check_inspected_objects(&self, archive: &Archive) -> anyhow::Result<()> {
+        for entry in &archive.entries {
+            ensure!(
+                !entry.affects_access() || self.inspected_object_ids.contains(&entry.object_id),
+                "no rows were copied, because {} was created in the source while the import started; repeat the import",
+                entry.format_name()
+            );
+        }
+        Ok(())
     }
 
     pub fn build_dump_command(

@@ -77,6 +77,14 @@ SELECT convert_from(convert(convert_to(json_build_object(
       CASE fields ->> 'datlocprovider' WHEN 'b' THEN 'builtin_locale' ELSE 'icu_locale' END,
       coalesce(fields ->> 'datlocale', fields ->> 'daticulocale'))
     FROM source, to_json(source) fields),
+  'inspected_object_ids', ARRAY(
+    SELECT oid::bigint FROM (
+      SELECT oid FROM pg_class WHERE relkind = 'v' UNION ALL SELECT oid FROM pg_proc
+      UNION ALL SELECT oid FROM pg_rewrite UNION ALL SELECT oid FROM pg_trigger
+\if :has_row_security
+      UNION ALL SELECT oid FROM pg_policy
+\endif
+    ) objects WHERE oid >= 16384),
   'unproven_object_ids', ARRAY(SELECT id::bigint FROM unproven_objects),
   'unproven_relations', ARRAY(TABLE unproven_relations ORDER BY 1),
   'unreplicated_relations', ARRAY(

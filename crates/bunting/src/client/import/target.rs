@@ -26,10 +26,11 @@ SELECT type || ' ' || identity FROM (
   UNION ALL SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND objid >= 16384
 ) objects, pg_identify_object(classid, objid, 0) WHERE coalesce(schema, '') !~ '^pg_|^information_schema$' LIMIT 1";
 
+const FIND_DATABASE: &str = "SELECT datname FROM pg_database
+WHERE datname NOT IN ('postgres', 'template0', 'template1', :'database', :'staging')";
+
 /// An import creates only `roles`, and without `LOGIN`.
-const FIND_DATABASE_OR_ROLE: &str = "SELECT datname FROM pg_database
-WHERE datname NOT IN ('postgres', 'template0', 'template1', :'database', :'staging')
-UNION ALL SELECT rolname FROM pg_roles
+const FIND_ROLE: &str = "SELECT rolname FROM pg_roles
 WHERE NOT rolsuper AND rolname !~ '^pg_' AND rolname <> current_user AND (rolcanlogin OR NOT :'roles'::jsonb ? rolname) LIMIT 1";
 
 const READ_START_TIME: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())";
@@ -164,9 +165,16 @@ impl TargetDatabase {
             ("staging", &self.staging_name),
             ("roles", &serde_json::to_string(copied_roles)?),
         ];
-        let script = [FIND_OBJECT, FIND_DATABASE_OR_ROLE].join(";");
+        let script = [FIND_OBJECT, FIND_DATABASE, FIND_ROLE].join(";");
         names.extend(run_psql(&self.format_url(MAINTENANCE_DATABASE), &script, &variables).await?);
         Ok(!names.trim_ascii().is_empty())
+    }
+
+    /// Returns whether the tenant has a further database, or any object outside the staging database.
+    pub async fn has_other_databases(&self) -> anyhow::Result<bool> {
+        let script = [FIND_OBJECT, FIND_DATABASE].join(";");
+        let names = self.run_script(&script, &self.name).await?;
+        Ok(!names.trim_ascii().is_empty() || self.check_emptiness(&self.name).await.is_err())
     }
 
     async fn check_emptiness(&self, name: &str) -> anyhow::Result<()> {
