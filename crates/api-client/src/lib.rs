@@ -275,7 +275,9 @@ impl Service {
                 Ok(value) => return Ok(value),
                 Err(error) => error.downcast::<ApiError>()?,
             };
+            // An unanswered attempt may have been applied, and then reversed by a later request.
             if error.code != ErrorCode::PreconditionFailed
+                || call.has_unanswered_attempt
                 || call.preconditions.cluster_version.is_none()
                 || retry_count == CLUSTER_VERSION_RETRY_COUNT
             {

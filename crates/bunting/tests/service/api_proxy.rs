@@ -16,8 +16,8 @@ pub struct ApiProxy {
     /// No request is forwarded while this is locked for writing.
     pub forwarding_lock: RwLock<()>,
     pub request_arrived: tokio::sync::Notify,
-    /// Like `forwarding_lock`, for the method DELETE alone.
-    pub deletion_lock: RwLock<()>,
+    /// Like `forwarding_lock`, for the methods PUT and DELETE.
+    pub change_lock: RwLock<()>,
     pub deletion_arrived: tokio::sync::Notify,
 }
 
@@ -31,7 +31,7 @@ impl ApiProxy {
             interceptor: Mutex::default(),
             forwarding_lock: RwLock::default(),
             request_arrived: Default::default(),
-            deletion_lock: RwLock::default(),
+            change_lock: RwLock::default(),
             deletion_arrived: Default::default(),
         });
         let server = proxy.clone();
@@ -59,7 +59,9 @@ impl ApiProxy {
                 }
                 if request.starts_with(b"DELETE") {
                     self.deletion_arrived.notify_one();
-                    drop(self.deletion_lock.read().await);
+                }
+                if is_change && !request.starts_with(b"POST") {
+                    drop(self.change_lock.read().await);
                 }
                 drop(self.forwarding_lock.read().await);
                 server_writer.write_all(&request).await?;
@@ -92,17 +94,24 @@ impl ApiProxy {
         command_line: &str,
         later_step: impl Future<Output = T>,
     ) -> (Value, T) {
-        let (sender, mut receiver) = oneshot::channel();
-        *self.interceptor.lock().unwrap() = Some(sender);
+        let mut receiver = self.intercept_next_change();
         let output = self.run_command(cluster, command_line).await;
         let result = later_step.await;
-        let mut server = TcpStream::connect(&self.controller_address).await.unwrap();
-        server
-            .write_all(&receiver.try_recv().unwrap())
-            .await
-            .unwrap();
-        read_message(&mut server).await.unwrap();
+        self.deliver_request(&receiver.try_recv().unwrap()).await;
         (output["error"]["code"].clone(), result)
+    }
+
+    /// The sender of the intercepted request gets no response.
+    pub fn intercept_next_change(&self) -> oneshot::Receiver<Vec<u8>> {
+        let (sender, receiver) = oneshot::channel();
+        *self.interceptor.lock().unwrap() = Some(sender);
+        receiver
+    }
+
+    pub async fn deliver_request(&self, request: &[u8]) {
+        let mut server = TcpStream::connect(&self.controller_address).await.unwrap();
+        server.write_all(request).await.unwrap();
+        read_message(&mut server).await.unwrap();
     }
 }
 

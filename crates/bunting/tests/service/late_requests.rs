@@ -50,11 +50,23 @@ async fn refused_request_does_not_change_the_next_holder_of_its_name() {
 async fn late_attempt_does_not_shorten_the_retention_again() {
     let cluster = TestCluster::start().await;
     let proxy = ApiProxy::start(&cluster).await;
-    let set_back = cluster.run_command(&["retention", "set", "7d"]);
-    let (code, expected) = proxy
+    let read_version = async || {
+        crate::rest_api::send_request(cluster.build_api_request("GET", "/v1/preconditions")).await
+    };
+    let first_version = read_version().await;
+    let set_back = async {
+        assert_ne!(read_version().await, first_version);
+        let is_applied = cluster.run_command(&["retention", "show"]).await["retention"] == "1m";
+        (
+            is_applied,
+            cluster.run_command(&["retention", "set", "7d"]).await,
+        )
+    };
+    let (code, (is_applied, expected)) = proxy
         .run_with_late_attempt(&cluster, "retention set 1m --confirm", set_back)
         .await;
-    assert_eq!(code, Value::Null);
+    // The second attempt is refused if background work has advanced the version.
+    assert_eq!(code.as_str(), (!is_applied).then_some("unavailable"));
     assert_eq!(cluster.run_command(&["retention", "show"]).await, expected);
 
     for expected_window in ["1m", "7d"] {
@@ -198,7 +210,7 @@ async fn failed_import_keeps_a_branch_that_follows_its_last_check() {
     let sql =
         "CREATE TABLE items (CHECK (current_database() = 'app')); INSERT INTO items DEFAULT VALUES";
     test_cluster::query_rows(&source.connect_client().await, sql).await;
-    let pause = proxy.deletion_lock.write().await;
+    let pause = proxy.change_lock.write().await;
     let command_line = format!("tenant import shop --from {}", source.url);
     let mut import = std::pin::pin!(proxy.run_command(&cluster, &command_line));
     tokio::select! {
@@ -217,4 +229,28 @@ async fn failed_import_keeps_a_branch_that_follows_its_last_check() {
             .is_ok(),
         "known issue: a failed import purges a branch that follows its last check"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_after_a_lost_response_keeps_a_later_retention() {
+    let cluster = TestCluster::start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let (first_attempt, pause) = (
+        proxy.intercept_next_change(),
+        proxy.change_lock.write().await,
+    );
+    let set_back = async {
+        proxy.deliver_request(&first_attempt.await.unwrap()).await;
+        cluster.run_command(&["retention", "set", "7d"]).await;
+        drop(pause);
+    };
+    let (output, ()) = tokio::join!(
+        proxy.run_command(&cluster, "retention set 1h --confirm"),
+        set_back
+    );
+    assert_eq!(
+        cluster.run_command(&["retention", "show"]).await["retention"],
+        "7d"
+    );
+    assert_eq!(output["error"]["code"], "unavailable");
 }

@@ -269,3 +269,35 @@ async fn resumed_controller_does_not_fence_a_host_that_has_returned_meanwhile() 
     assert_eq!(host, spec.unwrap().host.name);
     assert_eq!(query_i64(&session, "SELECT count(*) FROM carts").await, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a slow object store gives outdated preconditions")]
+async fn preconditions_are_current_although_the_object_store_is_slow() {
+    let cluster = start_cluster().await;
+    // Background work can refresh the cached record in any one round.
+    for round in 0..10 {
+        let (outdated, name) = (round % 2, format!("fix-{round}"));
+        call_controller(
+            &cluster,
+            outdated,
+            "POST /branches",
+            &json!({ "name": name }),
+        )
+        .await;
+        let request = format!("POST /branches/{name}/promote");
+        let (status, promoted) =
+            call_controller(&cluster, 1 - outdated, &request, &json!({})).await;
+        assert_eq!(status, 200, "{promoted}");
+        cluster
+            .inject_faults(&["--latency-ms=3000", "--prefix=catalog/tenants/"])
+            .await;
+        let request = "GET /preconditions?branch=main&kind=copy";
+        let (_, headers) = call_controller(&cluster, outdated, request, &json!({})).await;
+        cluster.clear_faults().await;
+        assert_eq!(
+            headers["bunting-branch-id"].as_str().unwrap(),
+            promoted["branch_id"].as_str().unwrap(),
+            "known issue: a slow object store gives outdated preconditions"
+        );
+    }
+}
