@@ -18,3 +18,8 @@ the members of `pg_read_all_data` the views whose grants are omitted, so that me
 `pg_read_all_data` or `pg_write_all_data`. Only a superuser could repeat the `REVOKE`, and the import has none.
 
 **Test.** The three of `recovery/import_access.rs`, which fail on 5a2e65e.
+
+**Two regressions**, found by an independent model that tested the import's fixes. The first refusal left no way to import a
+source with PostGIS after `REVOKE ALL ON ALL TABLES IN SCHEMA public FROM PUBLIC`; `--skip-unsupported` now accepts and lists
+these privileges (`refuses_a_revocation_that_a_tenant_cannot_repeat`). And the separate dump of extensions' tables failed under
+`CONNECTION LIMIT 1`; their rows then come from the main dump (`imports_a_configuration_table_with_one_connection`).

@@ -68,14 +68,12 @@ async fn refuses_a_revocation_that_a_tenant_cannot_repeat() {
     ] {
         source.run_sql(&format!("\\c source\nREVOKE {privilege} FROM PUBLIC"));
         let expected = format!("cannot revoke them: {expected}. ");
-        expect_refusal(
-            &cluster,
-            &["--from", &url, "--skip-unsupported"],
-            &[&expected],
-        )
-        .await;
+        expect_refusal(&cluster, &["--from", &url], &[&expected]).await;
         source.run_sql(&format!("\\c source\nGRANT {privilege} TO PUBLIC"));
     }
+    source.run_sql("\\c source\nREVOKE SELECT ON pg_stat_statements FROM PUBLIC");
+    let note = "cannot revoke them: SELECT ON view public.pg_stat_statements\n";
+    run_import(&cluster, &["--from", &url, "--skip-unsupported"], &[note]).await;
 }
 
 #[tokio::test]

@@ -173,3 +173,39 @@ async fn imports_a_generated_column_that_reads_a_configuration_table() {
         query_text(&source, sql).await
     );
 }
+
+#[tokio::test]
+async fn imports_a_configuration_table_with_one_connection() {
+    let cluster = TestCluster::builder()
+        .with_postgres_versions(&[V18])
+        .start()
+        .await;
+    let maps = cluster.create_tenant("maps").await;
+    let sql = "CREATE EXTENSION postgis; INSERT INTO spatial_ref_sys VALUES (990001, 'custom');
+        CREATE ROLE reader LOGIN PASSWORD 'example' CONNECTION LIMIT 1 IN ROLE pg_read_all_data";
+    execute_sql(&maps.connect_client().await, sql).await;
+    let url = maps.format_role_url("reader", "example");
+    // A backend counts against the limit until it exits, which can be after the next one's start.
+    let try_import = async || {
+        let result = cluster
+            .try_run(&["tenant", "import", "copy", "--from", &url])
+            .await;
+        result
+            .map_err(|failure| {
+                assert!(
+                    failure.get_message().contains("too many connections"),
+                    "{failure:?}"
+                )
+            })
+            .ok()
+    };
+    let timeout = std::time::Duration::from_secs(180);
+    let copy = Branch::from(
+        test_cluster::wait_for_value("the import succeeds", timeout, try_import).await,
+    );
+    let sql = "SELECT auth_name FROM spatial_ref_sys WHERE srid = 990001";
+    assert_eq!(
+        query_text(&copy.connect_client().await, sql).await,
+        "custom"
+    );
+}

@@ -24,7 +24,8 @@ pub struct ExtensionTables {
 }
 
 impl ExtensionTables {
-    /// Returns `None` if no extension that the tenant can have has such a table.
+    /// Returns `None` if no extension that the tenant can have has such a table, or if the
+    /// source allows no second connection. The main dump has these rows too.
     pub async fn dump_rows(
         source_url: &str,
         source: &Source,
@@ -46,11 +47,18 @@ impl ExtensionTables {
         let mut command =
             source.build_dump_command(program_directory, source_url, Some(&snapshot_session));
         command.args(arguments).args(["--data-only", "--file"]);
-        check_output(
+        let dumped = check_output(
             spawn_command(command.arg(file.path()))?
                 .wait_with_output()
                 .await?,
-        )?;
+        );
+        if let Err(error) = &dumped
+            && error.to_string().contains("too many connections")
+        {
+            snapshot_session.close_connection().await?;
+            return Ok(None);
+        }
+        dumped?;
         let archive = Archive::open_file(program_directory.join("pg_restore"), file, target_url);
         Ok(Some(Self {
             snapshot_session,

@@ -323,7 +323,7 @@ async fn copy_objects(
         } else {
             omissions.check_essential_entries(&archive)?;
         }
-        roles::check_system_privileges(source, target_url).await?;
+        notes.extend(roles::check_system_privileges(source, target_url, skip_unsupported).await?);
         // A function in a generated column, an index or a materialized view can depend on the settings.
         notes.extend(copy_settings(source, target_url).await?);
         let mut entries = omissions.select_entries(&archive, &kinds);

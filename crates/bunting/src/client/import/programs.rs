@@ -120,7 +120,7 @@ pub async fn query_lines(
 
 /// A connection that stays open until this value is dropped.
 pub struct Session {
-    _process: Child,
+    process: Child,
     /// The first line that the script has printed.
     pub output: String,
 }
@@ -132,10 +132,11 @@ impl Session {
         let Some(output) = BufReader::new(stdout).lines().next_line().await? else {
             bail!(format_failure(&process.wait_with_output().await?));
         };
-        Ok(Self {
-            _process: process,
-            output,
-        })
+        Ok(Self { process, output })
+    }
+
+    pub async fn close_connection(mut self) -> std::io::Result<()> {
+        self.process.wait().await.map(drop)
     }
 }
 

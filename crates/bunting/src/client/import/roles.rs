@@ -118,14 +118,22 @@ pub async fn list_system_privileges(url: &str, is_granted: bool) -> anyhow::Resu
 
 /// Fails if `PUBLIC` reaches rows of a catalog or an extension that it does not reach in the source.
 /// Those objects belong to the superuser, so the owner role cannot revoke a privilege on them.
-pub async fn check_system_privileges(source: &Source, target_url: &str) -> anyhow::Result<()> {
+/// With `skip_unsupported`, returns a note instead.
+pub async fn check_system_privileges(
+    source: &Source,
+    target_url: &str,
+    skip_unsupported: bool,
+) -> anyhow::Result<Option<String>> {
     let mut gained = list_system_privileges(target_url, true).await?;
     gained.retain(|privilege| source.denied_system_privileges.contains(privilege));
     ensure!(
-        gained.is_empty(),
+        gained.is_empty() || skip_unsupported,
         "no rows were copied, because PUBLIC lacks these privileges in the source, and a tenant cannot revoke them: {}. \
-         Grant them to PUBLIC in the source",
+         Grant them to PUBLIC in the source, or pass --skip-unsupported to let PUBLIC have them in the tenant",
         gained.join("; ")
     );
-    Ok(())
+    Ok(super::format_note(
+        "PUBLIC has these privileges, unlike in the source, because a tenant cannot revoke them",
+        &gained,
+    ))
 }
