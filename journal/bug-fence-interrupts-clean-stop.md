@@ -21,8 +21,8 @@ Failing the fence until the shutdown ends was rejected: a hung shutdown of a rep
 An independent model that tested this fix found two regressions. A writer that was cut off from the log and replaced on another
 host tried a clean stop, and kept its sessions waiting; it is killed again. And a route lookup waited for the replaced branch's upload; it now waits only for the shutdown.
 
-**Cost.** One more call for each fence, and a wait of up to 90 s for a live host's shutdown. A deleted branch's compute with unlogged
-relations stays in its shutdown while its host lacks the log quorum, as a suspending one does. That model reported this too. It stays, because
-the host cannot tell a partition from a stall after which the tables can still be saved.
+It also found that a deleted tenant's compute stayed in its shutdown while its host was cut off from the log. The controller now kills it after the fence.
 
-**Test.** `deletions_keep_unlogged_tables_whatever_overlaps_their_shutdown`.
+**Cost.** One more call for each fence, and a wait of up to 90 s for a live host's shutdown.
+
+**Test.** `deletions_keep_unlogged_tables_whatever_overlaps_their_shutdown`, and the others in `failover/clean_stops.rs`.

@@ -12,7 +12,7 @@ use crate::{
     logs,
     records::{is_purging, map_branches},
 };
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{BranchRecord, BranchState, TenantRecord};
 use rpc::compute::{RevokeCompute, StopMode};
 use std::{sync::Arc, time::Duration};
 use types::BranchId;
@@ -141,14 +141,21 @@ async fn stop_and_fence(
     // A clean stop keeps unlogged tables and releases the lease. The fence does not need it, and
     // without a quorum of disks it cannot complete.
     let is_erased = tenant.is_deleted && tenant.recoverable_since.is_none();
+    let mut has_stop_failed = false;
     if !is_erased
         && !logs::is_quorum_destroyed(environment, branch)
         && let Err(error) =
             suspend_revoked_compute(environment, tenant, branch, skips_upload_wait).await
     {
         tracing::warn!(branch = %branch.id, %error, "fencing a compute that did not stop");
+        has_stop_failed = true;
     }
-    logs::fence_log(environment, tenant, branch).await
+    logs::fence_log(environment, tenant, branch).await?;
+    if has_stop_failed && (tenant.is_deleted || branch.state != BranchState::Live) {
+        // A host that is cut off from the log nodes would wait in that shutdown for ever.
+        let _ = computes::stop_compute(environment, tenant, branch, StopMode::Kill).await;
+    }
+    Ok(())
 }
 
 async fn suspend_revoked_compute(

@@ -1,6 +1,9 @@
 //! A fence waits for the clean stop that it overlaps, and a name reaches one branch at a time.
 
-use crate::internal_api::{create_client, get_spec};
+use crate::{
+    internal_api::{create_client, get_spec},
+    partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node},
+};
 use catalog::{Catalog, OperationId, PasswordSeed};
 use rpc::{
     ErrorKind,
@@ -205,4 +208,26 @@ async fn compute_that_has_moved_to_another_host_ends_without_a_log_quorum() {
         .await
         .unwrap();
     assert!(!postmaster.is_alive());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_ends_a_compute_whose_host_is_cut_off_from_the_log() {
+    let cluster = TestCluster::start().await;
+    let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
+    std::fs::write(&connectivity_file, "").unwrap();
+    let log_nodes = ["log-1", "log-2", "log-3"];
+    cut_off_node(&cluster, "compute-1", &log_nodes).await;
+    create_unlogged_table(&cluster, "shop").await;
+    std::fs::remove_file(connectivity_file).unwrap();
+    for name in log_nodes {
+        cluster.restart_node(name).await;
+    }
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    wait_until("the compute ends", async || {
+        cluster
+            .read_metric("compute-1", "bunting_compute_active")
+            .await
+            == 0.0
+    })
+    .await;
 }
