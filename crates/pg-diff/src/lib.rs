@@ -97,12 +97,18 @@ impl<B: Branches> Comparison<B> {
             comparison.new.begin_snapshot(&new_names)
         )?;
         for (old_name, new_name) in old_names.iter().zip(&new_names) {
-            let table = TablePair::load(&comparison, old_name, new_name).await?;
+            let mut table = TablePair::load(&comparison, old_name, new_name).await?;
             if comparison.request.sql {
                 script::check_column_names(&comparison.new.branch, &table)?;
                 conversion::check_conversions(&comparison.old, &comparison.new, &table).await?;
+                table.lossy_text_checks =
+                    conversion::build_text_checks(&comparison.old, &table).await?;
             }
             comparison.tables.push(table);
+        }
+        // A script keeps all rows of an added child.
+        if comparison.request.sql {
+            return Ok(comparison);
         }
         // The lock on a table covers its children.
         for index in 0..old_names.len() {

@@ -84,14 +84,17 @@ struct Side<'a> {
     /// `None` after the last row.
     stream: Option<Pin<Box<CopyOutStream>>>,
     row: Option<Row>,
+    /// Its rows are paired with others, so their keys must be unique.
+    is_matched: bool,
 }
 
 impl<'a> Side<'a> {
-    async fn open(session: &'a Session, query: Option<&str>) -> Result<Self> {
+    async fn open(session: &'a Session, query: Option<&str>, is_matched: bool) -> Result<Self> {
         let mut side = Self {
             session,
             stream: None,
             row: None,
+            is_matched,
         };
         if let Some(query) = query {
             let stream = session
@@ -130,10 +133,11 @@ impl<'a> Side<'a> {
     async fn take_row(&mut self, orders: &[KeyOrder], subject: &str) -> Result<Row> {
         let next = self.read_row(0).await?;
         let row = std::mem::replace(&mut self.row, next).expect("the caller has seen a row");
-        if self
-            .row
-            .as_ref()
-            .is_some_and(|next| row.compare_keys(next, orders).is_ge())
+        if self.is_matched
+            && self
+                .row
+                .as_ref()
+                .is_some_and(|next| row.compare_keys(next, orders).is_ge())
         {
             let (branch, key) = (&self.session.branch, &row.list_values()[..orders.len()]);
             let key: Vec<&str> = key.iter().map(|value| value.unwrap_or("NULL")).collect();
@@ -163,7 +167,10 @@ impl<'a> Merge<'a> {
         compared_field_count: usize,
         subject: &'a str,
     ) -> Result<Self> {
-        let (old, new) = tokio::try_join!(Side::open(old, old_query), Side::open(new, new_query))?;
+        let (old, new) = tokio::try_join!(
+            Side::open(old, old_query, true),
+            Side::open(new, new_query, old_query.is_some())
+        )?;
         Ok(Self {
             old,
             new,

@@ -15,7 +15,7 @@ use crate::spool::{LineWriter, Spool};
 use crate::sql::{decode_field, encode_field};
 use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair};
 use crate::undo::{Options, definitions};
-use crate::{Branches, Comparison, Result, refuse_request};
+use crate::{Branches, Comparison, Result, Session, refuse_request};
 use api::{Diff, TableSummary};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -55,6 +55,24 @@ pub(crate) fn check_column_names(new_branch: &str, table: &TablePair) -> Result<
         }
     }
     Ok(())
+}
+
+/// Refuses to recreate one of the tables `table_oids` if another relation has the name of one of its indexes.
+async fn check_index_names(old: &Session, new: &Session, table_oids: Vec<u32>) -> Result<()> {
+    let query = "SELECT json_object_agg(indexrelid::regclass::text, indrelid::regclass::text)::text FROM pg_index WHERE indrelid = ANY ($1)";
+    let tables: Vec<Option<String>> = old.query_values(query, &[&table_oids]).await?;
+    let query = "SELECT key FROM json_each_text($1::text::json) WHERE to_regclass(key) IS NOT NULL AND to_regclass(value) IS NULL";
+    match new
+        .query_values::<String>(query, &[&tables[0]])
+        .await?
+        .first()
+    {
+        Some(index) => Err(refuse_request(format!(
+            "a script cannot recreate index {index}, because branch {:?} has another relation with that name; rename it there first",
+            new.branch
+        ))),
+        None => Ok(()),
+    }
 }
 
 pub(crate) async fn build_repair(
@@ -127,13 +145,14 @@ pub(crate) async fn build_repair(
     }
     let Comparison { old, new, .. } = comparison;
     if !missing_tables.is_empty() || !missing_columns.is_empty() {
+        check_index_names(old, new, missing_tables.iter().copied().collect()).await?;
         let ancestor = comparison.get_ancestor_session();
         repair.schema_reversals =
             definitions::plan_restoration(old, new, ancestor, &missing_tables, &missing_columns)
                 .await?;
     }
     repair.large_objects =
-        read_missing_objects(old, new, Vec::from_iter(object_oids), &repair.spool).await?;
+        read_missing_objects(comparison, Vec::from_iter(object_oids), &repair.spool).await?;
     Ok((repair, summaries))
 }
 
@@ -235,9 +254,17 @@ async fn spool_differences(
         }
         for (index, pair) in table.columns.iter().enumerate() {
             let value = old.values[index];
-            if pair.old.base_type == "oid"
-                && new.as_ref().is_none_or(|new| new.values[index] != value)
-            {
+            if new.as_ref().is_some_and(|new| new.values[index] == value) {
+                continue;
+            }
+            if old.lossy_indexes.contains(&index) {
+                return Err(refuse_request(format!(
+                    "a script cannot restore a value of column {}.{} (type {}), which its text in UTF-8 does not represent exactly; \
+                     copy the rows with COPY in the binary format",
+                    table.old.name, pair.old.quoted_name, pair.old.type_name
+                )));
+            }
+            if pair.old.base_type == "oid" {
                 object_oids.extend(value.and_then(|value| value.parse::<u32>().ok()));
             }
         }

@@ -57,6 +57,8 @@ pub(crate) struct TablePair {
     pub key_orders: Vec<KeyOrder>,
     /// It is an inheritance child only in the new branch. `old` is then a copy of `new`, without rows.
     pub is_added: bool,
+    /// For the old row `t`: each is a column's index if its value changes on its way through text, or else NULL.
+    pub lossy_text_checks: Vec<String>,
 }
 
 /// A row of `TablePair::select_sorted_rows`.
@@ -66,6 +68,8 @@ pub(crate) struct ParsedRow<'a> {
     pub header: [Option<&'a str>; 2],
     /// The name of the leaf that stores it.
     pub leaf: &'a str,
+    /// The results of `TablePair::lossy_text_checks`.
+    pub lossy_indexes: Vec<usize>,
 }
 
 impl Table {
@@ -280,6 +284,7 @@ impl TablePair {
             columns,
             key_orders,
             is_added: false,
+            lossy_text_checks: Vec::new(),
         })
     }
 
@@ -302,8 +307,15 @@ impl TablePair {
             },
         ));
         let keys = join_list(keys);
+        let mut lossy_indexes = "NULL::text".to_owned();
+        if side == Side::Old && !self.lossy_text_checks.is_empty() {
+            lossy_indexes = format!(
+                "array_to_string(ARRAY[{}], ' ')",
+                join_list(&self.lossy_text_checks)
+            );
+        }
         format!(
-            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, t.tableoid::regclass::text FROM {source} ORDER BY {sort_keys}"
+            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, t.tableoid::regclass::text, {lossy_indexes} FROM {source} ORDER BY {sort_keys}"
         )
     }
 
@@ -314,6 +326,11 @@ impl TablePair {
             values,
             header: [extras[0], extras[1]],
             leaf: extras[2].unwrap_or_default(),
+            lossy_indexes: extras[3]
+                .unwrap_or_default()
+                .split(' ')
+                .flat_map(str::parse)
+                .collect(),
         }
     }
 }

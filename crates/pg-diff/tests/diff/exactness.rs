@@ -77,7 +77,7 @@ async fn recreates_columns_beside_renamed_objects() {
         "CREATE TYPE size AS ENUM ('s');
          CREATE TABLE users (id int PRIMARY KEY, name text, size size NOT NULL, CONSTRAINT pair UNIQUE (name, size));
          INSERT INTO users VALUES (1, 'a', 's'), (2, 'b', 's');
-         CREATE UNLOGGED TABLE tiles (id int PRIMARY KEY, side int, area int GENERATED ALWAYS AS (side * side) STORED);
+         CREATE TABLE tiles (id int PRIMARY KEY, side int, area int GENERATED ALWAYS AS (side * side) STORED);
          INSERT INTO tiles VALUES (1, 3); CREATE TABLE contacts (id int PRIMARY KEY, email text, new_email text)",
         "ALTER TABLE users DROP size; ALTER TABLE users RENAME name TO login; ALTER TABLE users ADD name text;
          DELETE FROM users WHERE id = 2; ALTER TABLE users RENAME TO accounts; ALTER TYPE size RENAME TO fit;
@@ -99,6 +99,61 @@ async fn recreates_columns_beside_renamed_objects() {
         error.message.contains("column public.contacts.email"),
         "{error:?}"
     );
+}
+
+#[tokio::test]
+async fn recreates_columns_of_an_unlogged_table() {
+    let databases = Databases::create(
+        "CREATE UNLOGGED TABLE t (id int PRIMARY KEY, side int, area int GENERATED ALWAYS AS (side * side) STORED);
+         INSERT INTO t VALUES (1, 3)",
+        "ALTER TABLE t DROP side CASCADE",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    assert_eq!(databases.run_sql("new", "TABLE t"), "1|3|9");
+}
+
+#[tokio::test]
+async fn accepts_repeated_keys_in_an_added_child() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
+        "DELETE FROM t; CREATE TABLE versions () INHERITS (t); INSERT INTO versions VALUES (5), (5)",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    assert_eq!(databases.run_sql("new", "TABLE t ORDER BY id"), "1\n5\n5");
+    let mut entries = databases.compare_tables(&["t"], false).await.unwrap();
+    entries.retain(|entry| matches!(entry, DiffEntry::Row(_)));
+    assert_eq!(entries.len(), 2);
+}
+
+#[tokio::test]
+async fn refuses_to_write_a_value_that_its_text_does_not_represent() {
+    let query = "'a & (b & c)'::tsquery";
+    for (encoding, type_name, value) in [
+        ("UTF8", "tsquery", query),
+        ("EUC_JP", "text", r"convert_from('\x8ff3fd', 'EUC_JP')"),
+    ] {
+        let setup = format!(
+            "CREATE TABLE t (id int PRIMARY KEY, note text, value {type_name});
+             INSERT INTO t VALUES (1, 'old', {value}), (2, 'old', 'a'), (3, 'old', NULL)"
+        );
+        let damage = "UPDATE t SET note = 'new'; DELETE FROM t WHERE id > 1";
+        let databases = Databases::create_with_encoding(encoding, &setup, damage);
+        databases.run_sql("new", &databases.build_script(&["t"]).await);
+        databases.assert_same_results(&[&format!("SELECT id, note, value = {value} FROM t")]);
+        for damage in [
+            "UPDATE t SET value = 'b'",
+            "ALTER TABLE t DROP value",
+            "DELETE FROM t",
+            "DROP TABLE t",
+        ] {
+            databases.run_sql("new", damage);
+            let error = databases
+                .compare_tables(&["t"], true)
+                .await
+                .expect_err(damage);
+            assert!(error.message.contains("column public.t.value"), "{error:?}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -148,6 +203,121 @@ async fn restores_the_large_objects_of_restored_values() {
         databases.run_sql("new", "SELECT count(*), length(lo_get(90005)) FROM uploads"),
         "4|14"
     );
+}
+
+/// Returns the contents that a deleted row refers to after `change`, a grant and the script.
+async fn restore_row_of_granted_object(change: &str) -> String {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, body oid); INSERT INTO t VALUES (1, lo_from_bytea(70000, 'abc'))",
+        &format!("DELETE FROM t; SELECT {change}; GRANT SELECT ON LARGE OBJECT 70000 TO PUBLIC"),
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.run_sql("new", "SELECT encode(lo_get(body), 'escape') FROM t")
+}
+
+#[tokio::test]
+async fn restores_a_row_whose_large_object_was_edited_and_granted() {
+    assert_eq!(
+        restore_row_of_granted_object("lo_put(70000, 0, 'z')").await,
+        "zbc"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a recreated large object passes for the original")]
+async fn skips_a_row_whose_large_object_was_recreated_and_granted() {
+    assert_eq!(
+        restore_row_of_granted_object("lo_unlink(70000), lo_from_bytea(70000, 'other')").await,
+        "",
+        "known issue: a recreated large object passes for the original"
+    );
+}
+
+const CREATE_INDEXED_TABLE: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, email text); CREATE UNIQUE INDEX by_email ON t (email)";
+
+#[tokio::test]
+async fn refuses_to_recreate_a_table_without_one_of_its_indexes() {
+    let databases = Databases::create(
+        CREATE_INDEXED_TABLE,
+        "DROP TABLE t; CREATE TABLE other (id int); CREATE INDEX by_email ON other (id)",
+    );
+    let error = databases.compare_tables(&["t"], true).await.unwrap_err();
+    assert!(error.message.contains("index public.by_email"), "{error:?}");
+    databases.run_sql("new", "ALTER INDEX by_email RENAME TO by_id");
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.assert_same_results(&["SELECT indexdef FROM pg_indexes WHERE tablename = 't'"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a recreated column lacks its index")]
+async fn does_not_recreate_a_column_without_its_index() {
+    let databases = Databases::create(
+        CREATE_INDEXED_TABLE,
+        "ALTER TABLE t DROP email; CREATE INDEX by_email ON t (id)",
+    );
+    if let Ok(entries) = databases.compare_tables(&["t"], true).await {
+        databases.run_sql("new", &crate::join_script(&entries));
+        let query = "SELECT count(*) FROM pg_indexes WHERE tablename = 't'";
+        assert_eq!(
+            databases.run_sql("new", query),
+            "3",
+            "known issue: a recreated column lacks its index"
+        );
+    }
+}
+
+/// Checks that a script for the table `t` exists. An error without `known_error` is a different bug.
+async fn assert_script_exists(setup: &str, damage: &str, known_error: &str) {
+    let databases = Databases::create(setup, damage);
+    databases.compare_tables(&["t"], false).await.unwrap();
+    if let Err(error) = databases.compare_tables(&["t"], true).await {
+        assert!(error.message.contains(known_error), "{error:?}");
+        panic!("known issue: no script after a later schema change: {error:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no script after a later schema change")]
+async fn writes_a_script_for_a_reference_to_a_renamed_object() {
+    assert_script_exists(
+        "CREATE SEQUENCE ids; CREATE TABLE t (id int PRIMARY KEY, source regclass); INSERT INTO t VALUES (1, 'ids')",
+        "DELETE FROM t; ALTER SEQUENCE ids RENAME TO numbers",
+        "public.ids",
+    ).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no script after a later schema change")]
+async fn writes_a_script_for_a_table_whose_index_name_is_taken() {
+    assert_script_exists(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "DROP TABLE t; CREATE TABLE other (id int CONSTRAINT t_pkey PRIMARY KEY)",
+        "t_pkey",
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no script after a later schema change")]
+async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
+    assert_script_exists(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (1, 2)",
+        "DROP TABLE child; ALTER TABLE t ALTER total TYPE bigint",
+        "total",
+    ).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: no script after a later schema change")]
+async fn writes_a_script_for_a_detached_partition_whose_parent_has_changed() {
+    assert_script_exists(
+        "CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY LIST (id);
+         CREATE TABLE part PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 2)",
+        "ALTER TABLE t DETACH PARTITION part; ALTER TABLE t RENAME total TO subtotal",
+        "total",
+    )
+    .await;
 }
 
 #[tokio::test]

@@ -401,3 +401,20 @@ async fn rows_and_scripts_agree_with_a_full_read() {
     );
     assert!(block_list_count > seed_count / 10 && exact_script_count > seed_count * 8 / 10);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skips_a_row_whose_large_object_shares_its_oid_and_xid_with_another() {
+    let servers = Servers::start();
+    let mut clients = Vec::new();
+    for (id, server) in servers.0.iter().enumerate() {
+        let client = create_branch(server).await;
+        let sql = format!(
+            "CREATE TABLE t (id int PRIMARY KEY, body oid); INSERT INTO t VALUES ({id}, lo_from_bytea(70000, '{id}'))"
+        );
+        client.batch_execute(&sql).await.unwrap();
+        clients.push(client);
+    }
+    let script = join_script(&servers.compare_table("t", true).await.unwrap());
+    clients[1].batch_execute(&script).await.unwrap();
+    assert_eq!(clients[1].query("TABLE t", &[]).await.unwrap().len(), 1);
+}
