@@ -15,20 +15,18 @@ use types::{Lsn, RelationId, Timestamp};
 /// The names that common tools give their bookkeeping tables, without leading underscores. An undo
 /// deletes the rows of such a table, so a name that merely resembles one must not match.
 const TABLE_NAMES: &str = "\
-    alembic_version atlas_schema_revisions bun_migrations data_migrations databasechangelog db_version \
-    diesel_schema_migrations django_migrations doctrine_migration_versions drizzle_migrations \
-    efmigrationshistory flyway_schema_history goose_db_version gorp_migrations knex_migrations \
-    kysely_migration migration migration_versions migrationhistory migrations mikro_orm_migrations \
-    pgmigrations prisma_migrations refinery_schema_history schema_history schema_migration \
-    schema_migrations schema_version schemaversions seaql_migrations sequelizemeta sqlx_migrations \
-    typeorm_migrations yoyo_migration";
-/// These names also count after any prefix.
-const PREFIXED_TABLE_NAMES: [&str; 4] = [
-    "_alembic_version",
-    "_flyway_schema_history",
-    "_goose_db_version",
-    "_schema_migrations",
-];
+    bun_migrations data_migrations db_version migration migration_versions migrationhistory \
+    migrations payload_migrations schema_history schema_migration schema_version";
+/// These names also count after a prefix that ends with an underscore.
+const PREFIXED_TABLE_NAMES: &str = "\
+    alembic_version atlas_schema_revisions avram_migrations databasechangelog \
+    diesel_schema_migrations directus_migrations django_migrations doctrine_migration_versions \
+    drizzle_migrations efmigrationshistory fluent_migrations flyway_schema_history goose_db_version \
+    gopg_migrations gorp_migrations knex_migrations kysely_migration kysely_migrations \
+    micrate_db_version mikro_orm_migrations pgmigrations prisma_migrations ragtime_migrations \
+    refinery_schema_history schema_migrations schemaversions seaql_migrations sequelizemeta \
+    serverpod_migrations south_migrationhistory sqlx_migrations strapi_migrations \
+    strapi_migrations_internal typeorm_migrations yoyo_migration";
 
 /// The longest time from one commit of a migration to the next, unless the next changes much.
 const GAP_MAX: Duration = Duration::from_secs(1);
@@ -64,8 +62,9 @@ fn is_bookkeeping_table(name: &str) -> bool {
         .split(' ')
         .any(|known| known == name.trim_start_matches('_'))
         || PREFIXED_TABLE_NAMES
-            .iter()
-            .any(|known| name.ends_with(known))
+            .split(' ')
+            .filter_map(|known| name.strip_suffix(known))
+            .any(|prefix| prefix.is_empty() || prefix.ends_with('_'))
 }
 
 fn is_consecutive(left: &CommitSummary, right: &CommitSummary) -> bool {

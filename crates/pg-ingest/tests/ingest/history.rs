@@ -446,8 +446,7 @@ async fn lists_deletes_after_a_rewrite_in_the_same_transaction() {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn does_not_count_many_subtransactions_that_are_rolled_back() {
+async fn check_rolled_back_subtransactions() -> History {
     check_steps(&[
         CREATE_ROWS,
         (
@@ -458,7 +457,40 @@ async fn does_not_count_many_subtransactions_that_are_rolled_back() {
             &["delete public.t 200"],
         ),
     ])
-    .await;
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn does_not_count_many_subtransactions_that_are_rolled_back() {
+    check_rolled_back_subtransactions().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the activity counts rolled-back rows")]
+async fn activity_omits_many_subtransactions_that_are_rolled_back() {
+    let history = check_rolled_back_subtransactions().await;
+    let (reader, filter) = (history.branch.get_reader(), &history.filter);
+    let read = reader.read_activity(filter.since, filter.until, 400, history.end_lsn);
+    let intervals = read.await.unwrap().intervals.into_iter();
+    let row_count: u64 = intervals.map(|(_, counts)| counts.deleted_row_count).sum();
+    assert!(row_count >= 200);
+    assert_eq!(
+        row_count, 200,
+        "known issue: the activity counts rolled-back rows"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a changed schema is omitted beside other DDL")]
+async fn lists_a_renamed_schema_beside_a_temporary_table() {
+    let script =
+        "BEGIN; CREATE TEMP TABLE ids (id int); ALTER SCHEMA public RENAME TO shop; COMMIT;";
+    let history = History::record(script, RECORDS_PER_RESTART).await;
+    assert_eq!(
+        history.format_events(None).await,
+        ["alter_schema"],
+        "known issue: a changed schema is omitted beside other DDL"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -566,5 +598,34 @@ async fn a_migration_includes_its_commit_of_few_rows() {
         history.format_events(Some("refunds")).await,
         ["create_table public.refunds migration=1/3"],
         "known issue: a migration omits its small commits"
+    );
+}
+
+/// Returns whether a row of `table` belongs to the migration that precedes it.
+async fn is_migration_recorded_in(table: &str) -> bool {
+    let script = format!(
+        "CREATE TABLE {table} (version int); SELECT pg_sleep(2.1); SET synchronous_commit = off;
+         DO $$ BEGIN CREATE TABLE refunds (); COMMIT; INSERT INTO {table} VALUES (1); END $$; CHECKPOINT;"
+    );
+    let history = History::record(&script, RECORDS_PER_RESTART).await;
+    history.format_events(Some("refunds")).await == ["create_table public.refunds migration=1/2"]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_a_migration_with_a_table_that_is_named_after_its_tool() {
+    for tool in ["directus", "payload", "strapi", "shop_knex"] {
+        assert!(
+            is_migration_recorded_in(&format!("{tool}_migrations")).await,
+            "{tool}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a custom migration table is not recognized")]
+async fn groups_a_migration_with_a_table_that_has_a_custom_name() {
+    assert!(
+        is_migration_recorded_in("shop_migrations").await,
+        "known issue: a custom migration table is not recognized"
     );
 }
