@@ -1,8 +1,36 @@
 //! The procedure for a branch that has lost two of its three log disks.
 
-use test_cluster::{Branch, query_i64, wait_until};
+use test_cluster::{Branch, TestCluster, query_i64, wait_until};
 
 use crate::workload::configure_cluster;
+
+async fn restart_without_log(cluster: &TestCluster) {
+    cluster.start_all_nodes().await;
+    wait_until("the error names the lost disks", async || {
+        let failure = cluster.expect_failure(&["history", "shop"]).await;
+        failure
+            .get_message()
+            .contains("log disks of branch \"main\" are lost")
+    })
+    .await;
+}
+
+async fn promote_archived_state(cluster: &TestCluster, main: &Branch) -> serde_json::Value {
+    let latest = cluster.show_branch(main).await["latest_restorable"].take();
+    cluster
+        .run_command(&[
+            "restore",
+            "shop",
+            "--at",
+            latest.as_str().unwrap(),
+            "--name",
+            "copy",
+        ])
+        .await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
@@ -21,34 +49,14 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
         cluster.kill_node(name);
         cluster.wipe_node(name);
     }
-    cluster.start_all_nodes().await;
-    wait_until("the error names the lost disks", async || {
-        let failure = cluster.expect_failure(&["history", "shop"]).await;
-        failure
-            .get_message()
-            .contains("log disks of branch \"main\" are lost")
-    })
-    .await;
+    restart_without_log(&cluster).await;
     // The compute of `main` still runs, and can commit no password.
     cluster
         .run_command(&["tenant", "rotate-password", "shop"])
         .await;
     let main = Branch::from(cluster.show_branch(&main).await);
 
-    let latest = cluster.show_branch(&main).await["latest_restorable"].take();
-    cluster
-        .run_command(&[
-            "restore",
-            "shop",
-            "--at",
-            latest.as_str().unwrap(),
-            "--name",
-            "copy",
-        ])
-        .await;
-    let promotion = cluster
-        .run_command(&["branch", "promote", "shop", "copy"])
-        .await;
+    let promotion = promote_archived_state(&cluster, &main).await;
     let previous = promotion["previous"]["branch"].as_str().unwrap();
     cluster
         .run_command(&["branch", "delete", "shop", previous])
@@ -68,4 +76,38 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
         cluster.run_command(&["node", "list"]).await["is_repair_pending"] == false
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the sequence values of a lost log repeat")]
+async fn promotion_skips_the_sequence_values_of_a_lost_log() {
+    let cluster = configure_cluster("--log-nodes 3").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    client.batch_execute("CREATE SEQUENCE ids").await.unwrap();
+    client
+        .batch_execute("CREATE TABLE last_commit ()")
+        .await
+        .unwrap();
+    cluster.show_branch(&main).await;
+    cluster
+        .inject_faults(&["--outage", "--method", "PUT", "--prefix", "log/"])
+        .await;
+    query_i64(
+        &client,
+        "SELECT max(nextval('ids')) FROM generate_series(1, 100)",
+    )
+    .await;
+    for name in ["log-1", "log-2", "log-3"] {
+        cluster.kill_node(name);
+        cluster.wipe_node(name);
+    }
+    cluster.clear_faults().await;
+    restart_without_log(&cluster).await;
+    promote_archived_state(&cluster, &main).await;
+    let value = query_i64(&main.wait_for_connection().await, "SELECT nextval('ids')").await;
+    assert!(
+        value > 100,
+        "known issue: the sequence values of a lost log repeat"
+    );
 }

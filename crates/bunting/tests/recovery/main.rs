@@ -9,6 +9,7 @@ mod import_access;
 mod import_faults;
 mod import_rollback;
 mod import_values;
+mod promotion_limits;
 mod sequences;
 mod timing;
 mod undo_rows;
