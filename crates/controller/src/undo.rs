@@ -138,6 +138,9 @@ impl Undo {
                 if let Ok((session, _)) = &target {
                     let period =
                         OpenPeriod::resolve_end(session, since, until, &self.options).await?;
+                    if self.mode == UndoMode::Apply {
+                        period.record_attempt(session).await?;
+                    }
                     let until = open_period.insert(period).until;
                     self.selection = CommitSelection::Period { since, until };
                 }

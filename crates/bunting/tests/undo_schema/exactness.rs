@@ -33,6 +33,18 @@ async fn a_repetition_without_until_keeps_later_commits() {
                 Undo("0.. --table t"),
                 Expect("SELECT id FROM t", "1 2 3 4"),
                 Refuse("0..", "conflict", "pass --until"),
+                Refuse("0..", "conflict", "pass --until"),
+            ],
+        ),
+        (
+            "failed-attempt",
+            &[
+                USERS,
+                Mistake("DELETE FROM t WHERE id = 1\nALTER TABLE t ADD CHECK (id > 1)"),
+                Conflict("0.. --only delete"),
+                Commit("ALTER TABLE t DROP CONSTRAINT t_id_check\nDELETE FROM t"),
+                Undo("0.. --only delete"),
+                Expect("SELECT id FROM t", "1"),
             ],
         ),
         (
@@ -593,6 +605,17 @@ async fn a_sequence_repeats_no_value() {
             ],
         ),
         (
+            "distant-restart",
+            &[
+                SERIAL,
+                Commit("SELECT setval('t_id_seq', 5000); INSERT INTO t DEFAULT VALUES"),
+                Commit("ALTER SEQUENCE t_id_seq RESTART; SELECT nextval('t_id_seq')"),
+                Mistake("DELETE FROM t"),
+                Undo("0"),
+                Expect("SELECT nextval('t_id_seq')", "5002"),
+            ],
+        ),
+        (
             "distant-value",
             &[
                 SERIAL,
@@ -677,6 +700,8 @@ async fn a_restored_child_table_has_the_columns_of_its_parent() {
         ("reused-name", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t RENAME n TO amount; ALTER TABLE t ADD n int"), REFUSE]),
         ("converted", &[PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION high"), Commit("ALTER TABLE t ALTER n TYPE int USING n * 100"), REFUSE]),
         ("not-converted", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5\nVACUUM FULL t"), Undo("0"), Expect("TABLE low", "1|1 2|2")]),
+        ("truncated", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5; TRUNCATE high"), Undo("0"), Expect("TABLE t", "1|1 2|2")]),
+        ("truncated-converted", &[PARTITIONS, DROP_LOW, Commit("TRUNCATE high; ALTER TABLE t ALTER n TYPE int USING n * 100; TRUNCATE high"), REFUSE]),
         ("recreated", &[PARTITIONS, DROP_LOW, Mistake("ALTER TABLE t DROP n"), Undo("1"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
         ("domain", &[
             Commit("CREATE DOMAIN label AS text; CREATE TABLE t AS SELECT 1 AS id, label 'a'; CREATE TABLE child (label label) INHERITS (t)"),
@@ -688,6 +713,62 @@ async fn a_restored_child_table_has_the_columns_of_its_parent() {
             Mistake("DROP TABLE child"), Commit("REVOKE other FROM owner"), Undo("0"),
             Commit("LOCK t; SELECT information_schema.bunting_mark_inherited('child', '{name}', '{}')"),
             Expect("SELECT attname FROM pg_attribute WHERE attrelid = 'child'::regclass AND attnum > 0 AND attislocal", "name"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_row_that_a_rewriting_commit_wrote_is_not_identified_by_its_values() {
+    const REFUSE: Action = Refuse("0", "irreversible", "cannot be followed");
+    check_scenarios(&[
+        ("other-values", &[USERS, DROP_IBAN, Commit("DELETE FROM t; INSERT INTO t SELECT generate_series(1, 3); ALTER TABLE t ALTER name TYPE char(9)"), REFUSE]),
+        ("equal-values", &[USERS, DROP_IBAN, Commit("DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 'cy'); ALTER TABLE t ADD number serial"), REFUSE]),
+        ("after-rewrite", &[USERS, DROP_IBAN, Commit("ALTER TABLE t ADD number serial; DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 'cy')"), REFUSE]),
+        ("between-rewrites", &[
+            USERS, DROP_IBAN, Commit("ALTER TABLE t ADD a serial; DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 'cy'); ALTER TABLE t ADD b serial"), REFUSE,
+        ]),
+        ("clustered", &[USERS, DROP_IBAN, Commit("DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 'cy'); CLUSTER t USING t_pkey"), REFUSE]),
+        ("exchanged-keys", &[USERS, DROP_IBAN, Commit("UPDATE t SET id = -id; UPDATE t SET id = id + 4; ALTER TABLE t ALTER name TYPE char(9)"), REFUSE]),
+        ("updated", &[
+            USERS, DROP_IBAN, Commit("INSERT INTO t VALUES (4); UPDATE t SET name = 'a' WHERE id = 1; ALTER TABLE t ALTER id TYPE int8; UPDATE t SET name = upper(name)"),
+            Undo("0"), Expect("TABLE t", "1|A|A 2|BOB|B 3|CY|C 4|NULL|NULL"),
+        ]),
+        ("merged", &[
+            USERS, Mistake("UPDATE t SET name = ''"), Commit("ALTER TABLE t ADD number serial; UPDATE t SET iban = id"),
+            Undo("0 --merge-columns"), Expect("SELECT name, iban FROM t", "ann|1 bob|2 cy|3"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_parent_is_never_identified_by_its_key_alone() {
+    const REPLACE_USER: &str = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')";
+    const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
+    const UPDATE_USERS: Action = Commit("UPDATE t SET name = upper(name)");
+    const CASCADE: Action = Undo("0 --table t --only delete --cascade --skip-conflicts");
+    const DROP_REFERENCE: Action = Mistake("ALTER TABLE orders DROP user_id");
+    check_scenarios(&[
+        ("cascade", &[
+            USERS, ORDERS, Mistake("DELETE FROM t WHERE id = 2\nDELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'ann', 'A'); INSERT INTO orders VALUES (8, 1)"),
+            CASCADE, CASCADE, ORIGINAL_USERS, Expect(OWNERS, "8|ann"),
+        ]),
+        ("replaced-in-step", &[
+            USERS, ORDERS, Mistake(REPLACE_USER), Conflict("0 --table orders"), Conflict("0 --only delete"),
+            Undo("0 --table t"), UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN"),
+        ]),
+        ("reinserted-in-step", &[USERS, ORDERS, Mistake("DELETE FROM t; INSERT INTO t VALUES (1, 'ann', 'A')"), UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN")]),
+        ("dropped-table", &[USERS, ORDERS, Mistake("DROP TABLE orders"), Commit(REPLACE_USER), Conflict("0")]),
+        ("dropped-column", &[USERS, ORDERS, DROP_REFERENCE, RefuseScript("0", REPLACE_USER, "key of its parent"), Refuse("0", "conflict", "key of its parent")]),
+        ("updated-parent", &[USERS, ORDERS, DROP_REFERENCE, UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN")]),
+        ("script", &[USERS, ORDERS, DELETE_ORDERS, RefuseScript("0", REPLACE_USER, "another row has the key")]),
+        ("recreated-parent", &[
+            USERS, ORDERS, Commit("INSERT INTO orders VALUES (8, 2)"), DELETE_ORDERS, Commit("DROP TABLE t CASCADE"), USERS, Commit(REPLACE_USER),
+            Commit("ALTER TABLE orders ADD FOREIGN KEY (user_id) REFERENCES t"), Undo("0 --skip-conflicts"), Expect(OWNERS, "8|bob"),
+        ]),
+        ("regclass", &[
+            Commit("CREATE TABLE t (id regclass PRIMARY KEY, name text); CREATE TABLE orders (id int, user_id regclass REFERENCES t); CREATE TABLE a ()
+                INSERT INTO t VALUES ('a', 'ann'), (1, 'bob'); INSERT INTO orders VALUES (7, 'a'), (8, 1)"),
+            DELETE_ORDERS, Commit(REPLACE_USER), UPDATE_USERS, Commit("ALTER TABLE a RENAME TO b"), Undo("0 --skip-conflicts"), Expect(OWNERS, "7|ANN"),
         ]),
     ]).await;
 }

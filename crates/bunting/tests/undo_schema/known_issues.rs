@@ -4,35 +4,6 @@ use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, query_text, wait_until};
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a script gives a child to a later parent")]
-async fn a_script_detects_a_parent_that_was_replaced_after_it_was_printed() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    let schema = "CREATE TABLE users (login text PRIMARY KEY, name text); INSERT INTO users VALUES ('bob', 'Robert')
-        CREATE TABLE cards (login text REFERENCES users); INSERT INTO cards VALUES ('bob')";
-    run_transactions(&main, schema).await;
-    let undo = run_mistake(&main, "DELETE FROM cards").await;
-    let script = run_undo(&cluster, &undo, &["--skip-conflicts", "--sql"])
-        .await
-        .unwrap();
-    run_transactions(
-        &main,
-        "DELETE FROM users\nINSERT INTO users VALUES ('bob', 'Roberta')",
-    )
-    .await;
-    let client = main.connect_client().await;
-    client
-        .batch_execute(script["sql"].as_str().unwrap())
-        .await
-        .unwrap();
-    let card_count = query_i64(&client, "SELECT count(*) FROM cards").await;
-    assert_eq!(
-        card_count, 0,
-        "known issue: a script gives a child to a later parent"
-    );
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: an undo pins no history")]
 async fn an_accepted_undo_completes_after_its_commits_have_left_the_window() {
     let cluster = TestCluster::start().await;
@@ -98,7 +69,7 @@ async fn query_after_later_commits(
 async fn a_sequence_that_was_restarted_earlier_passes_distant_restored_values() {
     let schema =
         "CREATE TABLE t (id serial); SELECT setval('t_id_seq', 5000); INSERT INTO t DEFAULT VALUES
-        ALTER SEQUENCE t_id_seq RESTART; SELECT nextval('t_id_seq')";
+        SELECT setval('t_id_seq', 1)";
     let query = "SELECT (nextval('t_id_seq') > 5001)::text";
     let is_advanced = query_after_undo(schema, "DELETE FROM t", query)
         .await
@@ -155,34 +126,6 @@ async fn restores_a_row_with_1600_columns() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a failed undo records no end")]
-async fn the_repetition_of_a_failed_undo_without_until_keeps_later_commits() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_transactions(
-        &main,
-        "CREATE TABLE t AS SELECT generate_series(1, 2) AS id",
-    )
-    .await;
-    let undo = &run_mistake(
-        &main,
-        "DELETE FROM t WHERE id = 1\nALTER TABLE t ADD CHECK (id > 1)",
-    )
-    .await[..6];
-    let flags = ["--only=delete", "--apply"];
-    let failure = run_undo(&cluster, undo, &flags).await.unwrap_err();
-    assert_eq!(failure.get_code(), "conflict");
-    run_transactions(
-        &main,
-        "ALTER TABLE t DROP CONSTRAINT t_id_check\nDELETE FROM t",
-    )
-    .await;
-    run_undo(&cluster, undo, &flags).await.unwrap();
-    let rows = query_rows(&main.connect_client().await, "TABLE t").await;
-    assert_eq!(rows, [["1"]], "known issue: a failed undo records no end");
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: an undo locks all large objects")]
 async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     let cluster = TestCluster::start().await;
@@ -224,27 +167,6 @@ async fn a_replaced_parent_returns_beside_an_older_child_that_was_updated() {
         result.as_deref(),
         Ok("old"),
         "known issue: an updated child counts as a later one"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: no merge through a rewrite with an update")]
-async fn merges_columns_after_a_commit_that_rewrote_and_updated_the_table() {
-    let commits = [
-        "CREATE TABLE t (id int PRIMARY KEY, name text, n int); INSERT INTO t VALUES (1, 'old')",
-        "UPDATE t SET name = 'new'",
-        "ALTER TABLE t ADD number serial; UPDATE t SET n = 1",
-    ];
-    let result = query_after_later_commits(
-        commits,
-        &["--merge-columns", "--apply"],
-        "SELECT name FROM t",
-    )
-    .await;
-    assert_eq!(
-        result.as_deref(),
-        Ok("old"),
-        "known issue: no merge through a rewrite with an update"
     );
 }
 

@@ -18,6 +18,8 @@ pub enum Action {
     Undo(&'static str),
     /// The arguments, and a transaction that commits once the undo waits for it.
     UndoDuring(&'static str, &'static str),
+    /// The arguments of an undo that fails because some rows are conflicts.
+    Conflict(&'static str),
     /// The arguments, and the error's code and part of its message. The undo has `--skip-conflicts`.
     Refuse(&'static str, &'static str, &'static str),
     /// The arguments, the commits between `--sql` and its script, and part of the script's error.
@@ -82,6 +84,13 @@ impl ScenarioRunner<'_> {
                 };
                 let (result, ()) = tokio::join!(self.request_undo(arguments, "--apply"), commit);
                 result.expect(name);
+            }
+            Action::Conflict(arguments) => {
+                let failure = self
+                    .request_undo(arguments, "--apply")
+                    .await
+                    .expect_err(name);
+                assert_eq!(failure.get_code(), "conflict", "{name}: {failure:?}");
             }
             Action::Refuse(arguments, code, message) => {
                 let default_database = Branch {

@@ -84,8 +84,9 @@ pub(super) fn disable_replica_triggers(table: &Table, mut statements: Vec<String
 /// argument of `setval` is NULL and it does nothing.
 ///
 /// Its value before the commits bounds those, unless it had been restarted by then. That is assumed if
-/// it had no value, or if it would soon issue a restored one. A distant value may have been chosen to
-/// stay clear of the sequence, and one in the far half of its range would exhaust it.
+/// it had no value, if it has another file than at first, as after `RESTART`, or if it would soon issue a
+/// restored value. Otherwise a distant value may have been chosen to stay clear of the sequence. One in
+/// the far half of its range would exhaust it.
 pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option<String> {
     let (old_value, definition) = (column.old_sequence.as_ref()?.last_value, &column.definition);
     let restores_values = target.has_deletes() || target.has_updates() && column.is_updated;
@@ -113,6 +114,7 @@ pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option
         "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan}
 WHERE {name} {after} {next_value} AND ({name} {before} {old_value} OR {name} {before} (
   SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle AND {is_undo}
-    AND ({was_unused} OR EXISTS (SELECT FROM {plan} WHERE {name} {after} {next_value} AND {is_near}))))"
+    AND ({was_unused} OR pg_relation_filenode(seqrelid) <> seqrelid
+      OR EXISTS (SELECT FROM {plan} WHERE {name} {after} {next_value} AND {is_near}))))"
     ))
 }

@@ -98,6 +98,11 @@ impl Operator {
         let (name, [left_cast, right_cast]) = (&self.name, &self.casts);
         format!("({left}{left_cast} {name} {right}{right_cast}{collation_clause})")
     }
+
+    /// Calls the operator with this name for the operands' own types, which a column may have had earlier.
+    pub fn format_uncast_call(&self, left: &str, right: &str) -> String {
+        format!("({left} {} {right})", self.name)
+    }
 }
 
 #[derive(Deserialize)]

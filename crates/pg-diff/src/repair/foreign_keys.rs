@@ -87,12 +87,11 @@ impl<'a> Side<'a> {
             let columns: Vec<_> = names
                 .map(|name| target.find_column(name))
                 .collect::<Option<_>>()?;
-            let keys = continue_list(
-                columns
-                    .iter()
-                    .enumerate()
-                    .map(|(number, column)| format!("s.{} AS key_{number}", column.old)),
-            );
+            // An update stages no value for a column that it leaves as it is.
+            let keys = continue_list(columns.iter().enumerate().map(|(number, column)| {
+                let (old, name) = (&column.old, &column.definition.quoted_name);
+                format!("coalesce(s.{old}, p.{name}) AS key_{number}")
+            }));
             let is_same_key =
                 join_conditions(columns.iter().map(|column| column.format_is_kept("s")));
             let (staging, plan, is_replacement) =
@@ -328,43 +327,34 @@ WHERE NOT EXISTS (SELECT FROM {current} parent WHERE {is_reference})"
     ))
 }
 
-/// Selects each restored child (`id`) whose parent is not restored, with the `version` of the row that it
-/// would refer to, and that row's `key` as an array of text.
-pub(super) fn select_current_parents(key: &ForeignKey, targets: &[Target]) -> Option<String> {
-    let children = Side::new(&key.child, targets).select_added();
-    // The periods of one key are not different parents.
-    let (children, parent) = (
-        children.filter(|_| !key.has_period)?,
+/// Selects each restored child (`id`) whose parent is not restored, with `fields` of the row `t` that it
+/// refers to. `is_written` is true once the planned actions have been carried out.
+pub(super) fn select_current_parents(
+    key: &ForeignKey,
+    targets: &[Target],
+    fields: &str,
+    is_written: bool,
+) -> Option<String> {
+    let (child, parent) = (
+        Side::new(&key.child, targets),
         Side::new(&key.parent, targets),
     );
+    let [children, restored] = if is_written {
+        [&child, &parent].map(|side| side.select_old_keys(&format_is_reversed("s.id")))
+    } else {
+        [child.select_added(), parent.select_restored()]
+    };
     let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
-    let values = (0..key.parts.len())
-        .map(|number| format!("pg_catalog.concat(parent.key_{number}) COLLATE \"C\""));
+    let (children, keys, table) = (children?, parent.format_keys("t"), &key.parent.source);
     let mut query = format!(
-        "SELECT child.id, parent.version::text::int8 AS version, ARRAY[{}] AS key
-FROM {children} child JOIN {} parent ON {is_reference}",
-        join_list(values),
-        parent.select_current()
+        "SELECT child.id, parent.* FROM {children} child
+JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {is_reference}"
     );
-    if let Some(restored) = parent.select_restored() {
+    if let Some(restored) = restored {
         query +=
             &format!("\nWHERE NOT EXISTS (SELECT FROM {restored} parent WHERE {is_reference})");
     }
     Some(query)
-}
-
-/// `rows` is a `VALUES` list of an `id` and a key. Selects that `id`, and `fields` of the parent `t` with the key.
-pub(super) fn select_parents_by_key(key: &ForeignKey, fields: &str, rows: &str) -> String {
-    let (keys, table) = (
-        Side::new(&key.parent, &[]).format_keys("t"),
-        &key.parent.source,
-    );
-    let names = continue_list((0..key.parts.len()).map(|number| format!("key_{number}")));
-    let has_key = format_match(key, "parent", "keys", |part| &part.parent_operator);
-    format!(
-        "SELECT keys.id, parent.* FROM (VALUES {rows}) keys (id{names})
-JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {has_key}"
-    )
 }
 
 /// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row

@@ -1,18 +1,22 @@
-//! Keeps a restored child from referring to a row that has taken its parent's key since the step.
+//! Keeps a restored child from referring to a row that has taken its parent's key.
 //!
-//! The row that has the key is the parent if the log links it with the row that had the key before or
-//! after the step. It also is if all their values are equal, so a user can insert a missing parent again.
+//! The row that has the key is the parent if the log links it with the row that had the key before the
+//! step. It also is if all their values are equal, so a user can insert a missing parent again.
+//! Under a temporal foreign key, the periods of one key are one parent, which lasts while any of them does.
 
-use super::catalog::{Column, ForeignKey, list_columns, list_foreign_keys};
+use super::catalog::{Column, ForeignKey, list_columns};
 use super::constraints::CONFLICTS;
-use super::foreign_keys::{select_current_parents, select_parents_by_key};
+use super::foreign_keys::select_current_parents;
 use super::input::STEP_SHIFT;
+use super::ledger::has_reversed_updates;
 use super::replacements::{LIST_COMMITTED, ORPHAN_REASON};
 use super::target::Target;
 use super::tracing::Tracing;
 use super::transaction::Transaction;
-use crate::sql::{continue_list, format_literal, join_list, join_with};
+use crate::sql::{continue_list, format_literal, join_conditions, join_list};
 use crate::undo::Cut;
+use crate::undo::definitions::report_conflict;
+use crate::undo::references::ColumnTypes;
 use crate::undo::rewrites::{format_digest, list_copied_columns};
 use crate::undo::sessions::open_session;
 use crate::{Result, Session};
@@ -21,10 +25,24 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use types::RelationId;
 
-/// `(id, key_index, step_index, version, key, child_ids)`: the rows that restored children refer to.
+/// `(id, step_index, versions, key, child_ids)`: the rows that restored children refer to.
 const PARENTS: &str = "pg_temp.undo_parents";
+/// The digests of those rows at the time at which a script is printed.
+const DIGESTS: &str = "pg_temp.undo_parent_digests";
 const ORPHANS: &str = "pg_temp.undo_orphans";
 const KEYS_PER_QUERY: usize = 10_000;
+
+/// The table with the OID $1, or else the one with the qualified name $2.
+const FIND_TABLE: &str = "
+SELECT oid::int8, concat(CASE relkind WHEN 'r' THEN 'ONLY ' END, oid::regclass) AS source FROM pg_class
+WHERE oid IN ($1, to_regclass($2)) AND relkind IN ('r', 'p') ORDER BY oid = $1";
+
+#[derive(Deserialize)]
+struct TableSource {
+    oid: u32,
+    /// What follows `FROM`.
+    source: String,
+}
 
 #[derive(Deserialize)]
 struct Parent {
@@ -43,174 +61,366 @@ struct ParentVersion {
 }
 
 /// The referenced table in one snapshot.
-struct ParentTable {
+struct ParentTable<'a> {
     session: Session,
     cut: Cut,
-    key: ForeignKey,
+    key: &'a ForeignKey,
+    table: TableSource,
     columns: Vec<Column>,
-    key_types: Vec<String>,
+    key_columns: Vec<Column>,
 }
 
-impl ParentTable {
-    /// Returns `None` unless a foreign key refers to the same columns as `key` at `cut`, and their text
-    /// has the same meaning in each snapshot.
+/// Returns the referenced columns without a period. Each is found by its `attnum` if `matches_numbers`,
+/// or else by its name if `matches_names`.
+fn find_key_columns(
+    key: &ForeignKey,
+    columns: &[Column],
+    matches_numbers: bool,
+    matches_names: bool,
+) -> Option<Vec<Column>> {
+    let parts = key.parent.column_numbers.iter().zip(&key.parent.columns);
+    let find_column = |(number, name): (&i16, &String)| {
+        let by_number = columns
+            .iter()
+            .find(|it| matches_numbers && it.number == *number);
+        let by_name = columns
+            .iter()
+            .find(|it| matches_names && it.quoted_name == *name);
+        by_number.or(by_name).cloned()
+    };
+    let part_count = key.parts.len() - usize::from(key.has_period);
+    parts.take(part_count).map(find_column).collect()
+}
+
+impl<'a> ParentTable<'a> {
+    /// With `accepts_predecessor`, a table or column that does not exist at `cut` is represented by the one
+    /// with its name. That only selects the rows to compare, and identifies none.
     async fn open_snapshot(
         tracing: &Tracing<'_>,
         cut: Cut,
-        key: &ForeignKey,
+        key: &'a ForeignKey,
+        accepts_predecessor: bool,
     ) -> Result<Option<Self>> {
         let session = open_session(tracing.snapshots, cut.lsn).await?;
-        let (oid, numbers) = (key.parent.table_oids[0], &key.parent.column_numbers);
-        let mut keys = list_foreign_keys(&session, &[oid]).await?;
-        keys.retain(|it| it.parent.table_oids[0] == oid && it.parent.column_numbers == *numbers);
-        let columns = list_columns(&session, oid).await?;
-        let key_types = Vec::from_iter(numbers.iter().filter_map(|number| {
-            let column = columns.iter().find(|it| it.number == *number)?;
-            (!column.base_type.starts_with("reg")).then(|| column.base_type.clone())
-        }));
-        let key = keys.pop().filter(|_| key_types.len() == numbers.len());
-        Ok(key.map(|key| Self {
+        let (oid, name) = (
+            key.parent.table_oids[0],
+            accepts_predecessor.then_some(&key.parent.name),
+        );
+        let mut tables: Vec<TableSource> =
+            session.query_records(FIND_TABLE, &[&oid, &name]).await?;
+        let Some(table) = tables.pop() else {
+            return Ok(None);
+        };
+        let columns = list_columns(&session, table.oid).await?;
+        let key_columns = find_key_columns(key, &columns, table.oid == oid, accepts_predecessor);
+        Ok(key_columns.map(|key_columns| Self {
             session,
             cut,
             key,
+            table,
             columns,
-            key_types,
+            key_columns,
         }))
     }
 
-    /// A digest covers the columns `names`.
+    /// Returns the versions by the ID of their parent and the OID of their partition. A digest covers the columns `names`.
     async fn read_versions(
         &self,
         parents: &[Parent],
         names: &[String],
-    ) -> Result<Vec<ParentVersion>> {
-        let fields = format!(
-            "t.tableoid::int8 AS table_oid, t.ctid AS tid, {} AS digest, ARRAY[
-  (SELECT oid FROM pg_database WHERE datname = current_database()), pg_relation_filenode(t.tableoid)]::int8[] AS file",
-            format_digest(names)
-        );
-        let mut versions = Vec::new();
+    ) -> Result<HashMap<i64, HashMap<u32, Vec<ParentVersion>>>> {
+        let parts = || self.key_columns.iter().zip(&self.key.parts).enumerate();
+        let has_key = join_conditions(parts().map(|(number, (column, part))| {
+            let (left, right) = (
+                format!("t.{}::{}", column.quoted_name, column.base_type),
+                format!("keys.key_{number}"),
+            );
+            part.parent_operator.format_uncast_call(&left, &right)
+        }));
+        let key_names = continue_list(parts().map(|(number, _)| format!("key_{number}")));
+        let digest = format_digest(&Vec::from_iter(
+            names.iter().map(|name| format!("t.{name}")),
+        ));
+        let mut versions = HashMap::<_, HashMap<_, Vec<_>>>::new();
         for chunk in parents.chunks(KEYS_PER_QUERY) {
             let rows = join_list(chunk.iter().map(|parent| {
-                let parts = parent.key.iter().zip(&self.key_types);
+                let parts = parent.key.iter().zip(&self.key_columns);
                 let values =
-                    parts.map(|(value, name)| format!("{}::{name}", format_literal(value)));
+                    parts.map(|(value, it)| format!("{}::{}", format_literal(value), it.base_type));
                 format!("({}{})", parent.id, continue_list(values))
             }));
-            let query = select_parents_by_key(&self.key, &fields, &rows);
-            let query = format!("SELECT id, table_oid, file, tid, digest FROM ({query}) versions");
-            versions.extend(self.session.query_records(&query, &[]).await?);
+            let query = format!(
+                "SELECT keys.id, t.tableoid::int8 AS table_oid, t.ctid AS tid, {digest} AS digest, ARRAY[
+  (SELECT oid FROM pg_database WHERE datname = current_database()), pg_relation_filenode(t.tableoid)]::int8[] AS file
+FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
+                self.table.source
+            );
+            for version in self
+                .session
+                .query_records::<ParentVersion>(&query, &[])
+                .await?
+            {
+                let partitions = versions.entry(version.id).or_default();
+                partitions
+                    .entry(version.table_oid)
+                    .or_default()
+                    .push(version);
+            }
         }
         Ok(versions)
     }
+
+    /// Returns the names, here and in `later`, of the columns that both have.
+    fn list_common_columns(&self, later: &Self) -> [Vec<String>; 2] {
+        if self.table.oid == later.table.oid {
+            return list_copied_columns(&self.columns, &later.columns, &[]);
+        }
+        let mut names = Vec::from_iter(self.columns.iter().map(|it| it.quoted_name.clone()));
+        names.retain(|name| later.columns.iter().any(|it| it.quoted_name == *name));
+        [names.clone(), names]
+    }
 }
 
-/// Returns the IDs of those `parents` that are not the row which had their key at `step`.
-async fn list_later_parents(
-    transaction: &mut Transaction<'_>,
-    tracing: &Tracing<'_>,
-    head: &ParentTable,
-    step: &Range<Cut>,
-    mut parents: Vec<Parent>,
-) -> Result<Vec<i64>> {
-    let mut earlier_ids = HashSet::new();
-    for cut in [step.end, step.start] {
-        if parents.is_empty() {
-            break;
-        }
-        let Some(table) = ParentTable::open_snapshot(tracing, cut, &head.key).await? else {
-            continue;
+/// The check of one foreign key.
+struct ParentCheck<'a, 'b> {
+    transaction: &'a mut Transaction<'b>,
+    tracing: &'a Tracing<'a>,
+    key: &'a ForeignKey,
+    targets: &'a [Target<'a>],
+}
+
+impl ParentCheck<'_, '_> {
+    /// Returns, by the ID of each of `parents` whose key `earlier` has, whether `later` has it in the same row.
+    async fn compare_parents(
+        &mut self,
+        [earlier, later]: [Option<&ParentTable<'_>>; 2],
+        parents: &[Parent],
+    ) -> Result<HashMap<i64, bool>> {
+        let Some((earlier, later)) = earlier.zip(later) else {
+            return Ok(HashMap::new());
         };
-        let [old_names, new_names] = list_copied_columns(&table.columns, &head.columns, &[]);
-        let (old_versions, new_versions) = tokio::try_join!(
-            table.read_versions(&parents, &old_names),
-            head.read_versions(&parents, &new_names)
+        // A cascade is only reversed with its delete, which a row with equal values does not replace.
+        let accepts_equal_values = !self.targets.iter().any(|it| {
+            it.get_cascade_conflict_ids().is_some()
+                && self.key.child.table_oids.contains(&it.table.oid)
+        });
+        let [old_names, new_names] = earlier.list_common_columns(later);
+        let (old_versions, mut new_versions) = tokio::try_join!(
+            earlier.read_versions(parents, &old_names),
+            later.read_versions(parents, &new_names)
         )?;
-        let new_versions: HashMap<_, _> = new_versions.iter().map(|it| (it.id, it)).collect();
-        let (mut same_ids, mut candidates) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
-        for old in &old_versions {
-            earlier_ids.insert(old.id);
-            match new_versions.get(&old.id) {
-                Some(new) if new.digest == old.digest => {
-                    same_ids.insert(old.id);
-                }
-                Some(new) if new.table_oid == old.table_oid => candidates
-                    .entry((old.table_oid, [old.file, new.file]))
+        let (mut is_same, mut candidates) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        for (id, old) in old_versions {
+            let new = new_versions.remove(&id).unwrap_or_default();
+            let digests: HashSet<_> = old.values().flatten().map(|it| &it.digest).collect();
+            let is_equal = accepts_equal_values
+                && new
+                    .values()
+                    .flatten()
+                    .any(|it| digests.contains(&it.digest));
+            is_same.insert(id, is_equal);
+            for (oid, old) in old.iter().filter(|_| !is_equal) {
+                let Some(new) = new.get(oid) else { continue };
+                let rows = (0..old.len().max(new.len()))
+                    .map(|index| (id, [old, new].map(|it| it[index % it.len()].tid.clone())));
+                candidates
+                    .entry((*oid, [old[0].file, new[0].file]))
                     .or_default()
-                    .push((old.id, [old.tid.as_str(), new.tid.as_str()])),
-                _ => {}
+                    .extend(rows);
             }
         }
         for ((oid, files), rows) in candidates {
-            let linked = tracing.list_linked_rows(transaction, oid, cut..head.cut, files, &rows);
-            same_ids.extend(linked.await?);
+            let cuts = earlier.cut..later.cut;
+            let linked = self
+                .tracing
+                .list_linked_rows(self.transaction, oid, cuts, files, &rows);
+            is_same.extend(linked.await?.into_iter().map(|id| (id, true)));
         }
-        parents.retain(|it| !same_ids.contains(&it.id));
+        Ok(is_same)
     }
-    let ids = parents.iter().map(|it| it.id);
-    Ok(ids.filter(|id| earlier_ids.contains(id)).collect())
+
+    /// Returns the IDs of those `parents` that are not the row which had their key before `step`.
+    async fn list_later_parents(
+        &mut self,
+        step: &Range<Cut>,
+        head: Cut,
+        mut parents: Vec<Parent>,
+    ) -> Result<Vec<i64>> {
+        let (tracing, key) = (self.tracing, self.key);
+        let (before, head) = tokio::try_join!(
+            ParentTable::open_snapshot(tracing, step.start, key, true),
+            ParentTable::open_snapshot(tracing, head, key, false)
+        )?;
+        let since_start = self
+            .compare_parents([before.as_ref(), head.as_ref()], &parents)
+            .await?;
+        parents.retain(|it| since_start.get(&it.id) != Some(&true));
+        if parents.is_empty() {
+            return Ok(Vec::new());
+        }
+        // The row that had the key after the step continues the parent if the step inserted it with equal
+        // values, or if an undo has given it the parent's values, which it does by an update.
+        let after = ParentTable::open_snapshot(tracing, step.end, key, true).await?;
+        let since_end = self
+            .compare_parents([after.as_ref(), head.as_ref()], &parents)
+            .await?;
+        let mut within_step = HashMap::new();
+        if !has_reversed_updates(
+            self.transaction.session,
+            &key.parent.table_oids,
+            step.start.lsn,
+        )
+        .await?
+        {
+            within_step = self
+                .compare_parents([before.as_ref(), after.as_ref()], &parents)
+                .await?;
+        }
+        let is_later = |id: &i64| match since_end.get(id) {
+            Some(true) => within_step.get(id) == Some(&false),
+            Some(false) => true,
+            None => since_start.contains_key(id),
+        };
+        Ok(parents.iter().map(|it| it.id).filter(is_later).collect())
+    }
+
+    /// Returns a query for the IDs of the children that would refer to another row, or `None` if no child is
+    /// restored. A script gets them as constants, and adds those whose parent has changed after it was printed.
+    async fn select_orphans(&mut self, head: Cut, is_written: bool) -> Result<Option<String>> {
+        let (session, key, targets) = (self.transaction.session, self.key, self.targets);
+        let select_parents =
+            |fields: &str| select_current_parents(key, targets, fields, is_written);
+        let Some(digests) = select_parents("pg_catalog.md5(ROW(t.*)::text) AS digest") else {
+            return Ok(None);
+        };
+        let columns = list_columns(session, key.parent.table_oids[0]).await?;
+        let columns = find_key_columns(key, &columns, true, false).unwrap_or_default();
+        let types = ColumnTypes::load_types(session, &columns).await?;
+        let mut values = Vec::new();
+        for column in &columns {
+            values.push(format!(
+                "pg_catalog.concat({}) COLLATE \"C\"",
+                types.format_column(column, None)?
+            ));
+        }
+        let fields = format!(
+            "t.xmin::text::int8 AS version, ARRAY[{}] AS key",
+            join_list(values)
+        );
+        let query = format!(
+            "SELECT row_number() OVER () AS id, id >> {STEP_SHIFT} AS step_index, array_agg(DISTINCT version) AS versions, key,
+  array_agg(id) AS child_ids FROM ({}) children GROUP BY 2, 4",
+            select_parents(&fields).unwrap_or_default()
+        );
+        let suffix = self.transaction.get_script_length();
+        let orphans = format!("{ORPHANS}_{suffix}");
+        self.transaction.create_table(&orphans, "id int8").await?;
+        let script_length = self.transaction.get_script_length();
+        self.transaction.create_table_as(PARENTS, &query).await?;
+        let mut steps = BTreeMap::new();
+        for target in targets {
+            let cuts = target
+                .history
+                .iter()
+                .flat_map(|it| &it.steps)
+                .map(|it| &it.cuts);
+            steps.extend(target.batches.iter().map(|it| it.step_index).zip(cuts));
+        }
+        let mut later_ids = Vec::new();
+        for (step_index, step) in steps {
+            let rows =
+                format!("FROM {PARENTS}, unnest(versions) version WHERE step_index = {step_index}");
+            let query = format!("SELECT DISTINCT version {rows}");
+            let xids: Vec<i64> = session.query_values(&query, &[]).await?;
+            if xids.is_empty() {
+                continue;
+            }
+            let before = open_session(self.tracing.snapshots, step.start.lsn).await?;
+            let earlier_xids: Vec<i64> = before.query_values(LIST_COMMITTED, &[&xids]).await?;
+            let query = format!("SELECT DISTINCT id, key {rows} AND version <> ALL ($1)");
+            let parents: Vec<Parent> = session.query_records(&query, &[&earlier_xids]).await?;
+            if !parents.is_empty() {
+                later_ids.extend(self.list_later_parents(step, head, parents).await?);
+            }
+        }
+        let statements = format!(
+            "INSERT INTO {orphans} SELECT unnest(child_ids) FROM {PARENTS} WHERE id = ANY ('{{{}}}'); DROP TABLE {PARENTS}",
+            join_list(later_ids)
+        );
+        let transaction = &mut *self.transaction;
+        transaction.run_statement(statements).await?;
+        transaction
+            .replace_with_rows(script_length, &orphans)
+            .await?;
+        if transaction.writes_script {
+            let printed = format!("{DIGESTS}_{suffix}");
+            transaction.create_table(&printed, "digest uuid").await?;
+            let script_length = transaction.get_script_length();
+            let insert = format!(
+                "INSERT INTO {printed} SELECT DISTINCT digest::uuid FROM ({digests}) parents"
+            );
+            transaction.run_statement(insert).await?;
+            transaction
+                .replace_with_rows(script_length, &printed)
+                .await?;
+            let insert = format!(
+                "INSERT INTO {orphans} SELECT id FROM ({digests}) parent
+WHERE NOT EXISTS (SELECT FROM {printed} printed WHERE printed.digest = parent.digest::uuid)"
+            );
+            transaction.run_statement(insert).await?;
+        }
+        Ok(Some(format!("TABLE {orphans}")))
+    }
 }
 
-/// Records a conflict for each such child. The parents must be locked. A script gets the result as constants.
+/// Records a conflict for each child that would refer to another row. The parents must be locked.
 pub(super) async fn check_parents(
     transaction: &mut Transaction<'_>,
     tracing: &Tracing<'_>,
     keys: &[ForeignKey],
     targets: &[Target<'_>],
 ) -> Result<()> {
-    let queries = keys.iter().enumerate().filter_map(|(index, key)| {
-        Some(format!(
-            "SELECT {index} AS key_index, id >> {STEP_SHIFT} AS step_index, version, key, array_agg(id) AS child_ids
-FROM ({}) children GROUP BY 2, 3, 4",
-            select_current_parents(key, targets)?
-        ))
-    });
-    let query = join_with("\nUNION ALL ", queries);
-    if query.is_empty() {
+    if keys.is_empty() {
         return Ok(());
     }
-    transaction.create_table(ORPHANS, "id int8").await?;
-    let (session, script_length) = (transaction.session, transaction.get_script_length());
-    let query = format!("SELECT row_number() OVER () AS id, * FROM ({query}) parents");
-    transaction.create_table_as(PARENTS, &query).await?;
-    let mut steps = BTreeMap::new();
-    for target in targets {
-        let cuts = target
-            .history
-            .iter()
-            .flat_map(|it| &it.steps)
-            .map(|it| &it.cuts);
-        steps.extend(target.batches.iter().map(|it| it.step_index).zip(cuts));
-    }
     let head = tracing.snapshots.resolve_head().await?;
-    for (step_index, step) in steps {
-        let rows = format!("FROM {PARENTS} WHERE step_index = {step_index}");
-        let query = format!("SELECT DISTINCT version {rows}");
-        let xids: Vec<i64> = session.query_values(&query, &[]).await?;
-        if xids.is_empty() {
-            continue;
-        }
-        let after = open_session(tracing.snapshots, step.end.lsn).await?;
-        let earlier_xids: Vec<i64> = after.query_values(LIST_COMMITTED, &[&xids]).await?;
-        for (index, key) in keys.iter().enumerate() {
-            let query =
-                format!("SELECT id, key {rows} AND key_index = {index} AND version <> ALL ($1)");
-            let parents: Vec<Parent> = session.query_records(&query, &[&earlier_xids]).await?;
-            if !parents.is_empty()
-                && let Some(table) = ParentTable::open_snapshot(tracing, head, key).await?
-            {
-                let ids = list_later_parents(transaction, tracing, &table, step, parents).await?;
-                let insert = format!(
-                    "INSERT INTO {ORPHANS} SELECT unnest(child_ids) FROM {PARENTS} WHERE id = ANY ('{{{}}}')",
-                    join_list(ids)
-                );
-                transaction.run_statement(insert).await?;
-            }
+    for key in keys {
+        let mut check = ParentCheck {
+            transaction,
+            tracing,
+            key,
+            targets,
+        };
+        if let Some(orphans) = check.select_orphans(head, false).await? {
+            let insert = format!(
+                "INSERT INTO {CONFLICTS} SELECT id, {ORPHAN_REASON} FROM ({orphans}) orphans"
+            );
+            transaction.run_statement(insert).await?;
         }
     }
-    transaction
-        .replace_with_rows(script_length, ORPHANS)
-        .await?;
-    let insert = format!("INSERT INTO {CONFLICTS} SELECT id, {ORPHAN_REASON} FROM {ORPHANS}");
-    transaction.run_statement(insert).await
+    Ok(())
+}
+
+/// As `check_parents`, for a `key` that was created after the rows. No row can be skipped by then.
+pub(super) async fn check_written_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    key: &ForeignKey,
+    targets: &[Target<'_>],
+) -> Result<()> {
+    let head = tracing.snapshots.resolve_head().await?;
+    let mut check = ParentCheck {
+        transaction,
+        tracing,
+        key,
+        targets,
+    };
+    let Some(orphans) = check.select_orphans(head, true).await? else {
+        return Ok(());
+    };
+    let error = report_conflict(format!(
+        "by foreign key {}, a restored row of {} would refer to another row of {} that has the key of its parent",
+        key.name, key.child.name, key.parent.name
+    ));
+    transaction.refuse_rows(&orphans, error).await
 }

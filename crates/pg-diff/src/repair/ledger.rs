@@ -11,7 +11,7 @@ use super::transaction::Transaction;
 use crate::sql::{format_literal, join_list};
 use crate::undo::Options;
 use crate::{Result, Session};
-use api::ErrorCode;
+use api::{ErrorCode, RowChangeKind};
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
@@ -23,6 +23,8 @@ pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
 pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
 /// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`.
 const REVERSED_UNDO_KIND: &str = "'reversed undo'";
+/// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
+const ATTEMPT_PREFIX: &str = "'attempted '";
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -35,7 +37,7 @@ pub(crate) struct Ledger {
     pub open_period: Option<OpenPeriod>,
 }
 
-/// A period for which the request has no `until`. Its first undo ends it, also for each repetition.
+/// A period for which the request has no `until`. The first attempt to apply it ends it, also for each repetition.
 pub struct OpenPeriod {
     /// The expression for the `kind` of its entry, which identifies the request.
     kind: String,
@@ -56,11 +58,15 @@ impl OpenPeriod {
         let tables = BTreeSet::from_iter(options.tables.iter().map(|name| name.trim()));
         let request = serde_json::json!([since.0, tables, options.only]).to_string();
         let kind = format!("'open period ' || md5({})", format_literal(&request));
-        let query = format!("SELECT unnest(skipped_ids) FROM {LEDGER} WHERE kind = {kind}");
+        let query = format!(
+            "SELECT unnest(coalesce((SELECT min(skipped_ids) FROM {LEDGER} WHERE kind = {kind}),
+  (SELECT min(skipped_ids) FROM {LEDGER} WHERE kind = {ATTEMPT_PREFIX} || {kind})))"
+        );
         let (until, end_lsn, is_recorded) = match session.query_values::<i64>(&query, &[]).await?[..]
         {
             [until, end_lsn, ..] => (Timestamp(until), Lsn(end_lsn as u64), true),
-            _ => (now, Lsn::MAX, false),
+            [until] => (Timestamp(until), Lsn::MAX, false),
+            [] => (now, Lsn::MAX, false),
         };
         Ok(Self {
             kind,
@@ -68,6 +74,20 @@ impl OpenPeriod {
             end_lsn,
             is_recorded,
         })
+    }
+
+    /// Commits `until` to the ledger before the undo starts, so that it also holds after a failure.
+    pub async fn record_attempt(&self, session: &Session) -> Result<()> {
+        if self.is_recorded {
+            return Ok(());
+        }
+        let (kind, until) = (format!("{ATTEMPT_PREFIX} || {}", self.kind), self.until.0);
+        let statements = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL lock_timeout = '60s';
+INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', 0, {kind}, false, '{{{until}}}'
+WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind}); COMMIT"
+        );
+        session.run_statements(&statements).await
     }
 }
 
@@ -99,6 +119,21 @@ pub(super) async fn list_earlier_undos(
          UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3] FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
     );
     session.query_records(&query, &[&table_oid]).await
+}
+
+/// Whether an undo has reversed all updates that the commit at `lsn` made in the tables `table_oids`.
+pub(super) async fn has_reversed_updates(
+    session: &Session,
+    table_oids: &[u32],
+    lsn: Lsn,
+) -> Result<bool> {
+    let query = format!(
+        "SELECT coalesce(bool_and(is_complete), false) FROM (SELECT bool_or(skipped_ids = '{{}}') AS is_complete FROM {LEDGER}
+WHERE table_oid = ANY ($1) AND commits @> {}::numeric AND (kind IS NULL OR kind = {}) GROUP BY table_oid) tables",
+        lsn.0,
+        format_kind_literal(RowChangeKind::Update)
+    );
+    Ok(session.query_values(&query, &[&table_oids]).await?[0])
 }
 
 impl Ledger {

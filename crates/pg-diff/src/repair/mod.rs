@@ -201,7 +201,7 @@ impl Repair {
             Some(snapshots) => Some(Tracing::read_log(self, snapshots, session).await?),
             None => None,
         };
-        let schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
+        let mut schema = SchemaExecution::run_before_rows(transaction, reversals).await?;
         if let Some(snapshots) = snapshots {
             for reversal in reversals {
                 reversal.check_parents(transaction, snapshots).await?;
@@ -223,8 +223,10 @@ impl Repair {
                 }
             }
         }
-        // Any row may depend on a large object.
-        for target in targets.iter_mut().filter(|_| self.large_objects.is_none()) {
+        // Any row may depend on a large object. The check of a recreated foreign key reads the plan.
+        let plans_all_rows = self.large_objects.is_some()
+            || reversals.iter().any(SchemaReversal::recreates_foreign_keys);
+        for target in targets.iter_mut().filter(|_| !plans_all_rows) {
             target.directly_updated = direct_updates::has_independent_updates(target, &keys)
                 .then(|| format!("{}_updated", target.staging));
         }
@@ -275,7 +277,7 @@ impl Repair {
                 tracing::check_refills(transaction, target).await?;
             }
         }
-        if let Some(tracing) = tracing.filter(|_| self.options.skips_conflicts) {
+        if let Some(tracing) = tracing.as_ref().filter(|_| self.options.skips_conflicts) {
             tracing
                 .check_moves(transaction, &targets, &self.unpaired_moves)
                 .await?;
@@ -320,15 +322,22 @@ impl Repair {
         self.apply_actions(transaction, &targets, &sets).await?;
         transaction.add_to_script(bypass.end);
         schema.run_after_rows(transaction).await?;
-        if self.ledger.is_some() {
-            let restored_oids = Vec::from_iter(targets.iter().map(|target| target.table.oid));
-            if changes_schema {
-                for key in catalog::list_foreign_keys(session, &restored_oids).await? {
-                    if !keys.iter().any(|checked| checked.covers_same_tables(&key)) {
-                        foreign_keys::check_recreated_key(transaction, &key, &targets).await?;
-                    }
-                }
+        let restored_oids = Vec::from_iter(targets.iter().map(|target| target.table.oid));
+        if let Some(tracing) = tracing.filter(|_| changes_schema) {
+            let mut recreated_keys = catalog::list_foreign_keys(session, &restored_oids).await?;
+            recreated_keys.retain(|key| !keys.iter().any(|it| it.covers_same_tables(key)));
+            let parent_oids =
+                Vec::from_iter(recreated_keys.iter().map(|it| it.parent.table_oids[0]));
+            let bypass = privileges::plan_row_security_bypass(session, &parent_oids).await?;
+            transaction.add_to_script(bypass.begin);
+            for key in &recreated_keys {
+                foreign_keys::check_recreated_key(transaction, key, &targets).await?;
+                later_parents::check_written_children(transaction, &tracing, key, &targets).await?;
             }
+            transaction.add_to_script(bypass.end);
+        }
+        schema.set_final_names(transaction).await?;
+        if self.ledger.is_some() {
             let has_new_oids = reversals.iter().any(SchemaReversal::recreates_objects);
             let table_oids = (!has_new_oids).then_some(restored_oids);
             recreated_objects::update_references(transaction, table_oids).await?;

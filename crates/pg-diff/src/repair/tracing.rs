@@ -140,15 +140,15 @@ impl<'a> Tracing<'a> {
         Ok(self.tracers.entry(oid).or_insert(tracer))
     }
 
-    /// `files` and each of `rows` have a value for both ends of `cuts`. Returns the IDs of the `rows` whose
-    /// two `ctid`s are versions of one row.
+    /// `files` and each of `rows` have a value for both ends of `cuts`. Returns each ID of which an earlier
+    /// and a later `ctid` are versions of one row.
     pub async fn list_linked_rows(
         &self,
         transaction: &mut Transaction<'_>,
         table_oid: u32,
         cuts: Range<Cut>,
         files: [RelationId; 2],
-        rows: &[(i64, [&str; 2])],
+        rows: &[(i64, [String; 2])],
     ) -> Result<Vec<i64>> {
         let (session, filenode) = (transaction.session, files[1].file_number);
         let mut tracer = self
@@ -171,7 +171,7 @@ impl<'a> Tracing<'a> {
             .await?;
         apply_maps(transaction, CANDIDATES, &tracer.maps, "true").await?;
         let query = format!(
-            "SELECT id FROM {CANDIDATES} WHERE coalesce(traced_tid, old_tid) = expected_tid"
+            "SELECT id FROM {CANDIDATES} WHERE (id, coalesce(traced_tid, old_tid)) IN (SELECT id, expected_tid FROM {CANDIDATES})"
         );
         let ids = session.query_values(&query, &[]).await?;
         transaction

@@ -26,7 +26,7 @@ pub(crate) struct Transaction<'a> {
     pub session: &'a Session,
     spool: &'a Arc<Spool>,
     statements: Vec<Statement>,
-    writes_script: bool,
+    pub writes_script: bool,
     /// It has failed for a reason that another attempt would find too.
     pub is_refused: bool,
 }

@@ -4,6 +4,7 @@
 //! the snapshots before and after the commits, and a `Repair` exchanges them in the current database.
 
 mod cascades;
+mod copy_order;
 pub mod definitions;
 mod large_objects;
 pub(crate) mod lineage;

@@ -32,3 +32,11 @@ pub(super) fn list_loaded_files(changes: &[Change], class_file: RelationId) -> H
     }
     files
 }
+
+/// Whether `changes` delete a version of a `pg_class` row that they wrote. A rewrite does, and `TRUNCATE` does not.
+pub(super) fn has_transient_relation(changes: &[Change], class_file: RelationId) -> bool {
+    let class_changes = changes.iter().filter(|it| it.relation == class_file);
+    let mut rows = class_changes.flat_map(|it| Vec::from_iter(it.iter_rows()));
+    let written: HashSet<_> = rows.clone().filter_map(|row| row.new).collect();
+    rows.any(|row| row.new.is_none() && row.old.is_some_and(|it| written.contains(&it)))
+}

@@ -2,8 +2,9 @@
 //! this compares the snapshots directly before and after such a commit.
 
 use super::Snapshots;
+use super::copy_order::{match_by_order, read_digests_by_position};
 use super::lineage::{Absence, CommitPages, Cut, PositionMap, write_successor};
-use super::reloads::list_loaded_files;
+use super::reloads::{has_transient_relation, list_loaded_files};
 use super::sessions::open_session;
 use super::versions::split_line;
 use crate::repair::catalog::{Column, list_columns};
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use types::RelationId;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, Position};
 
+const PG_CLASS_OID: u32 = 1259;
 pub(super) const SELECT_POSITION: &str = "translate(ctid::text, '()', '{}')::int8[] AS position";
 
 pub(crate) struct Rewrite {
@@ -111,11 +113,22 @@ impl Rewrite {
         let mut attributes: Vec<Attribute> =
             session.query_records(&query, &[&self.relation_oid]).await?;
         let catalog = find_relation(&session, PG_ATTRIBUTE_OID).await?;
-        let changes = self.resolve_commit(snapshots, catalog.map(|catalog| catalog.file));
-        let commits = changes.await?.commits;
+        let class_file = find_relation(&session, PG_CLASS_OID)
+            .await?
+            .map(|it| it.file);
+        let files = catalog.map(|it| it.file).into_iter().chain(class_file);
+        let commits = self.resolve_commit(snapshots, files).await?.commits;
+        if class_file.is_some_and(|file| {
+            !commits
+                .iter()
+                .any(|it| has_transient_relation(&it.changes, file))
+        }) {
+            return Ok(Vec::new());
+        }
         let successors: HashMap<Position, Position> = commits
             .iter()
             .flat_map(|commit| &commit.changes)
+            .filter(|change| Some(change.relation) != class_file)
             .flat_map(|change| change.iter_rows())
             .filter_map(|row| Some((row.old?.1, row.new?.1)))
             .collect();
@@ -141,7 +154,6 @@ impl Rewrite {
         after: &Session,
         mut files: Vec<RelationId>,
     ) -> Result<HashSet<RelationId>> {
-        const PG_CLASS_OID: u32 = 1259;
         let Some(catalog) = find_relation(after, PG_CLASS_OID)
             .await?
             .filter(|_| !files.is_empty())
@@ -182,15 +194,16 @@ impl Rewrite {
             return Ok(PositionMap::AllRows(Absence::Untraceable));
         }
         let (mut has_other_writes, mut inserted_row_count) = (false, 0);
-        let mut filled_files = Vec::new();
+        let (mut filled_files, mut has_transient_writes) = (Vec::new(), false);
         for (file, counts) in changes.counts {
             let is_transient = self.commit.created_relations.contains(&file)
                 && self.commit.dropped_relations.contains(&file);
             if counts.inserted_row_count > 0 && (is_transient || file == new.file) {
                 filled_files.push(file);
             }
-            if file == self.old_file || self.commit.created_relations.contains(&file) {
-                has_other_writes |= counts.updated_row_count + counts.deleted_row_count > 0;
+            if counts.updated_row_count + counts.deleted_row_count > 0 {
+                has_other_writes |= file == self.old_file || file == new.file;
+                has_transient_writes |= is_transient;
             }
             if file == new.file {
                 inserted_row_count =
@@ -210,9 +223,28 @@ impl Rewrite {
         if row_count == 0 || is_truncated && !detects_reinsertion {
             return Ok(PositionMap::AllRows(Absence::Deleted));
         }
-        // The copies may be those of rows that were inserted after a truncation.
-        if !is_truncated && !loaded_files.is_empty() {
+        // The copies may be those of rows that were inserted after a truncation, or written between two rewrites.
+        if !is_truncated
+            && (has_transient_writes
+                || !loaded_files.is_empty()
+                || has_other_writes && !has_logged_copies)
+        {
             return Ok(PositionMap::AllRows(Absence::Untraceable));
+        }
+        if !is_truncated && has_other_writes {
+            let numbers = Vec::from_iter(old_columns.iter().map(|it| it.number));
+            let [old_names, new_names] = list_copied_columns(&old_columns, &new_columns, &numbers);
+            let queries = [(old_names, &old.name), (new_names, &new.name)].map(|(names, table)| {
+                format!("SELECT ctid, {} FROM ONLY {table}", format_digest(&names))
+            });
+            let files = [self.old_file, new.file];
+            let (old_digests, new_digests, mut changes) = tokio::try_join!(
+                read_digests_by_position(&before, &queries[0]),
+                read_digests_by_position(&after, &queries[1]),
+                self.resolve_commit(snapshots, files)
+            )?;
+            let commit = changes.commits.pop().unwrap_or_default();
+            return match_by_order(&commit, files, [old_digests, new_digests], spool).await;
         }
         let mut converted = Vec::new();
         if is_altered && !is_truncated {
@@ -265,7 +297,7 @@ impl Rewrite {
                 new_line = after.check_result(new_lines.try_next().await).await?;
             }
             let new_tid = new_tid.unwrap_or_else(|| Absence::Untraceable.format_tid().into());
-            write_successor(&mut writer, [fields[0], &new_tid], has_other_writes).await?;
+            write_successor(&mut writer, [fields[0], &new_tid], false).await?;
         }
         if is_truncated && copy_count < row_count {
             return Ok(PositionMap::AllRows(Absence::Deleted));

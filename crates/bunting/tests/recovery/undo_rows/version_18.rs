@@ -27,6 +27,22 @@ async fn respects_temporal_and_unenforced_constraints_and_virtual_columns() {
             ..temporal
         },
         Case {
+            name: "replaced-periods",
+            mistake: "DELETE FROM sales",
+            later: "DELETE FROM prices; INSERT INTO prices VALUES (1, '[0,20)')",
+            expected: Some("1|[0,20)"),
+            expected_result: "conflict_count=2",
+            ..temporal
+        },
+        Case {
+            name: "split-period",
+            mistake: "DELETE FROM sales",
+            later: "DELETE FROM prices WHERE during @> 5; UPDATE prices SET during = '[0,1)'; INSERT INTO prices VALUES (1, '[1,9)')",
+            expected: Some("1|[0,1) 1|[1,9) [1,2) [3,7)"),
+            expected_result: "sales+2~0-0",
+            ..temporal
+        },
+        Case {
             name: "overlapping-parent",
             later: "INSERT INTO prices VALUES (1, '[8,20)')",
             expected: Some("1|[0,5) 1|[8,20) [1,2)"),

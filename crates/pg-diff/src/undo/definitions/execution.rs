@@ -106,7 +106,7 @@ impl<'a> SchemaExecution<'a> {
     }
 
     /// Recreates everything else, and fails unless the definitions equal those before the steps.
-    pub async fn run_after_rows(mut self, transaction: &mut Transaction<'_>) -> Result<()> {
+    pub async fn run_after_rows(&mut self, transaction: &mut Transaction<'_>) -> Result<()> {
         for reversal in self.reversals {
             transaction.run_statement(DEFINITION_SETTINGS).await?;
             self.set_names(transaction, &reversal.names).await?;
@@ -125,6 +125,10 @@ impl<'a> SchemaExecution<'a> {
                 .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
                 .await?;
         }
+        Ok(())
+    }
+
+    pub async fn set_final_names(mut self, transaction: &mut Transaction<'_>) -> Result<()> {
         self.set_names(transaction, &self.final_names.clone()).await
     }
 

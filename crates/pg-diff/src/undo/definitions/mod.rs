@@ -249,6 +249,12 @@ impl SchemaReversal {
         self.oid_entries.is_some()
     }
 
+    pub(crate) fn recreates_foreign_keys(&self) -> bool {
+        self.changes.iter().any(|change| {
+            matches!(change, Change::Drop(entry) if entry.fields.get("contype").is_some_and(|it| it == "f"))
+        })
+    }
+
     /// `histories` are those of the later steps.
     pub(super) async fn read_later_digests(
         &mut self,
