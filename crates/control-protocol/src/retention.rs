@@ -20,6 +20,8 @@ use types::{BranchId, Lsn, Timestamp};
 const PAGE_NODE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A tenant with less unexpired log than this is maintained only a few times per window.
 const BUSY_LOG_BYTES_MIN: u64 = 64 << 20;
+/// Less log than this after a branch's last commit does not justify a compute's start.
+const TRAILING_LOG_BYTES_MIN: u64 = 8 << 20;
 
 /// What one maintenance job found out about a branch.
 pub struct Progress {
@@ -27,6 +29,8 @@ pub struct Progress {
     horizon: Option<Horizon>,
     /// The size and the last commit time of the committed log above the horizon, if it has commits.
     unexpired: Option<(u64, Timestamp)>,
+    /// Much log follows the last commit, which has expired. A horizon passes it only at another commit.
+    needs_commit: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +46,11 @@ pub struct HorizonAdvance {
     pub progress: Vec<Progress>,
     /// Why some branch's horizon did not advance.
     pub failure: Option<Error>,
+}
+
+pub fn iter_branches_needing_commit(progress: &[Progress]) -> impl Iterator<Item = BranchId> {
+    let needing = progress.iter().filter(|each| each.needs_commit);
+    needing.map(|each| each.branch)
 }
 
 pub fn iter_collectable_branches(tenant: &TenantRecord) -> impl Iterator<Item = &BranchRecord> {
@@ -147,6 +156,12 @@ async fn find_horizon(
         horizon,
         unexpired: has_newer_commits(cut)
             .then_some((archived.lsn.bytes_since(cut.lsn), archived.max_commit_time)),
+        needs_commit: !has_newer_commits(cut)
+            && time > branch.created_at.max(cut.max_commit_time)
+            && archived.lsn >= cut.lsn + TRAILING_LOG_BYTES_MIN
+            && branch.state == BranchState::Live
+            && !branch.is_promotion_pending
+            && !logs::is_quorum_destroyed(environment, branch),
     })
 }
 
@@ -224,7 +239,7 @@ pub fn choose_next_delay(
             }
             // The collection at the last horizon is repeated.
             (None, Some(_)) => Some(interval),
-            (None, None) => None,
+            (None, None) => each.needs_commit.then_some(interval),
         });
     let parents: std::collections::BTreeSet<_> = tenant
         .iter_branches()

@@ -34,6 +34,7 @@ mod templates;
 mod tenant_deletion;
 mod tenants;
 mod tokens;
+mod trailing_log;
 mod undo;
 mod verify;
 

@@ -1,6 +1,6 @@
 //! One maintenance job of a tenant: its unfinished work, and then its cleanup.
 
-use crate::{Controller, promotion, purge};
+use crate::{Controller, promotion, purge, trailing_log};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView,
@@ -66,6 +66,7 @@ pub async fn apply_retention(
     if purged.branches.len() < tenant.branches.len() {
         collect_branches(controller, &purged, &mut failure).await;
     }
+    trailing_log::commit_empty_transactions(controller, &purged, &advance.progress).await;
     let delay = retention::choose_next_delay(controller, &purged, &advance.progress, time.now);
     failure.map_or(Ok(delay), Err)
 }

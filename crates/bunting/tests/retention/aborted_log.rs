@@ -1,36 +1,71 @@
 //! Log that follows a branch's last commit.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use test_cluster::wait_until;
+use test_cluster::{get_current_time, query_i64, wait_for_value, wait_until};
 
 use crate::support::*;
 
 const WINDOW: Duration = Duration::from_secs(5);
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: log after the last commit is not deleted")]
-async fn log_of_a_rolled_back_load_expires_without_a_later_commit() {
+/// The load is rolled back and its compute suspended, or else the compute's host dies during it.
+async fn check_expiry(is_rolled_back: bool) {
     let builder =
         configure_cleanup(WINDOW).with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
     let cluster = builder.start().await;
     let database = Database::create(&cluster, 10, 1).await;
     let client = database.branch.wait_for_connection().await;
-    let load = "BEGIN; CREATE TABLE staging AS SELECT md5(id::text) FROM generate_series(1, 300000) id; ROLLBACK";
-    let load_lsn = read_flushed_lsn(&client).await + (1 << 20);
+    client
+        .batch_execute("CREATE UNLOGGED TABLE carts AS SELECT 7")
+        .await
+        .unwrap();
+    let load =
+        "BEGIN; CREATE TABLE staging AS SELECT md5(id::text) FROM generate_series(1, 300000) id";
+    let load_lsn = read_flushed_lsn(&client).await + (12 << 20);
     client.batch_execute(load).await.unwrap();
-    cluster.suspend_compute(&database.branch).await;
-    wait_until("the load is archived", async || {
+    if is_rolled_back {
+        client.batch_execute("ROLLBACK").await.unwrap();
+        cluster.suspend_compute(&database.branch).await;
+    } else {
+        wait_until("the load is archived", async || {
+            let ranges = database.list_log_ranges(&cluster).await;
+            ranges.iter().any(|&(start, _)| start > load_lsn)
+        })
+        .await;
+        cluster.restart_node("compute-1").await;
+    }
+    let check_restore = async || {
+        let time = get_current_time();
+        let copy = cluster.restore_branch(&database.branch, "now").await;
+        database.check_copy(&copy, time).await;
+    };
+    // This also archives the whole log.
+    check_restore().await;
+    wait_for_value("the load's log is deleted", LONG_TIMEOUT, async || {
         let ranges = database.list_log_ranges(&cluster).await;
-        ranges.iter().any(|&(start, _)| start > load_lsn)
+        ranges
+            .iter()
+            .all(|&(start, _)| start > load_lsn)
+            .then_some(())
     })
     .await;
-    let deadline = Instant::now() + 5 * WINDOW;
-    while database.list_log_ranges(&cluster).await[0].0 <= load_lsn {
-        assert!(
-            Instant::now() < deadline,
-            "known issue: log after the last commit is not deleted"
-        );
-        tokio::time::sleep(WINDOW / 10).await;
-    }
+    let client = database.branch.wait_for_connection().await;
+    assert_eq!(
+        query_i64(&client, "SELECT count(*) FROM carts").await,
+        i64::from(is_rolled_back)
+    );
+    wipe_caches(&cluster).await;
+    check_restore().await;
+    database.check_head().await;
+    cluster.run_command(&["verify", "ledger"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_of_a_rolled_back_load_expires_without_a_later_commit() {
+    check_expiry(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_of_a_crashed_load_expires_without_a_later_commit() {
+    check_expiry(false).await;
 }
