@@ -151,7 +151,7 @@ async fn observe_cluster(
     tokio::time::sleep(duration).await;
     let result = workload.wait_for_commits().await;
     workload.context.recorder.record_event(Event::Scenario {
-        name: "external faults".to_owned(),
+        name: EXTERNAL_SCENARIO.to_owned(),
         interval: Interval::end_now(start),
     });
     finish_workload(workload, result).await?;

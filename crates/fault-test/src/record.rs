@@ -22,6 +22,8 @@ pub const NO_TRANSACTION: TransactionId = 0;
 pub const ORDINARY_CHAIN_COUNT: usize = 6;
 /// The chain of single commits, which scenarios and the copier send.
 pub const SINGLE_COMMIT_CHAIN_INDEX: usize = ORDINARY_CHAIN_COUNT - 1;
+/// The scenario of `--observe`, whose faults can last any time.
+pub const EXTERNAL_SCENARIO: &str = "external faults";
 
 pub fn get_time() -> Time {
     jiff::Timestamp::now().as_microsecond()
@@ -54,6 +56,7 @@ pub enum Event {
     },
     Read(Read),
     CopyRequest(CopyRequest),
+    Opening(Opening),
     Operation(Operation),
     Lookup(Lookup),
     HistoryListing(HistoryListing),
@@ -118,6 +121,10 @@ impl Interval {
     pub fn end_now(start: Time) -> Self {
         let end = get_time();
         Self { start, end }
+    }
+
+    pub fn get_duration(self) -> Time {
+        self.end - self.start
     }
 }
 
@@ -206,8 +213,24 @@ pub struct CopyRequest {
 #[serde(rename_all = "snake_case")]
 pub enum CopyOutcome {
     Created,
-    Refused { nearest_reachable: Option<Time> },
-    Failed { message: String },
+    Refused {
+        nearest_reachable: Option<Time>,
+    },
+    Failed {
+        message: String,
+        /// Absent if the command printed no error object.
+        code: Option<String>,
+    },
+}
+
+/// The two waits of a client that opens a copy. The client may be idle between them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub branch: String,
+    /// From the first request, also a failed or refused one, until the copy existed.
+    pub creation: Interval,
+    /// From the first connection attempt until all rows were read.
+    pub first_read: Interval,
 }
 
 /// A part of a URL whose meaning an [`Operation`] can change.

@@ -24,6 +24,15 @@ pub(super) fn check_copies(
         for problem in find_window_problems(index, request) {
             report_problem(report, Promise::Refusals, request, &problem);
         }
+        if let CopyOutcome::Failed { message, code } = &request.outcome {
+            let follows_fault = index.has_fault(Interval {
+                start: request.interval.start - RESTORE_DELAY_MAX,
+                ..request.interval
+            });
+            if !follows_fault || code.as_ref().is_some_and(|code| code != "unavailable") {
+                report_problem(report, Promise::Opening, request, message);
+            }
+        }
         let Some(read) = index.find_first_read(&request.branch) else {
             continue;
         };

@@ -5,6 +5,7 @@
 //! that forest, and each snapshot is as far along the path as the times of the events require.
 
 mod copies;
+mod delays;
 mod history;
 mod listings;
 mod operations;
@@ -22,9 +23,9 @@ use crate::record::*;
 use history::{Forest, Histories};
 pub use report::Report;
 
-/// SQLSTATE classes that mean "try again": connection, rollback, resources, lock, shutdown and
-/// I/O. The workload causes no other error in a correct database.
-const TRANSIENT_SQLSTATE_CLASSES: [&str; 6] = ["08", "40", "53", "55", "57", "58"];
+/// SQLSTATE classes and codes that mean "try again": connection, rollback, connection limit, lock
+/// timeout and shutdown. A read waits for its page, so no fault excuses an I/O error.
+const TRANSIENT_SQLSTATE_CLASSES: [&str; 5] = ["08", "40", "53300", "55P03", "57"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,6 +58,8 @@ pub enum Promise {
     Undo,
     /// The cluster serves again with no operator.
     Recovery,
+    /// A copy opens within a minute. Its request fails only during a fault, and only as `unavailable`.
+    Opening,
 }
 
 /// The events of a record, by type.
@@ -73,7 +76,10 @@ struct EventIndex<'a> {
     lookups: Vec<&'a Lookup>,
     history_listings: Vec<&'a HistoryListing>,
     undos: Vec<&'a Undo>,
+    openings: Vec<&'a Opening>,
     scenario_intervals: Vec<Interval>,
+    /// Until this time, something other than the test may have kept nodes down.
+    external_faults_end: Time,
     quorum_outages: Vec<Interval>,
 }
 
@@ -108,6 +114,7 @@ pub fn check_record(events: &[Event]) -> Report {
     listings::check_listings(&index, &forest, &histories, &mut report);
     operations::check_operations(&index, &mut report);
     undos::check_undos(&index, &mut report);
+    delays::check_openings(&index, &mut report);
     check_quorum_outages(&index, &mut report);
     report
 }
@@ -131,7 +138,13 @@ fn index_events<'a>(events: &'a [Event], report: &mut Report) -> EventIndex<'a> 
             Event::Operation(operation) => index.operations.push(operation),
             Event::Lookup(lookup) => index.lookups.push(lookup),
             Event::HistoryListing(listing) => index.history_listings.push(listing),
-            Event::Scenario { interval, .. } => index.scenario_intervals.push(*interval),
+            Event::Opening(opening) => index.openings.push(opening),
+            Event::Scenario { name, interval } => {
+                index.scenario_intervals.push(*interval);
+                if name == EXTERNAL_SCENARIO {
+                    index.external_faults_end = interval.end;
+                }
+            }
             Event::QuorumOutage { interval } => index.quorum_outages.push(*interval),
             Event::Undo(undo) => index.undos.push(undo),
             Event::LedgerRead {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use serde::Serialize;
 
 use super::Promise;
+use super::delays::check_commit_gap;
 use crate::record::*;
 
 /// One fault can spoil every later read, so only the earliest violations are kept.
@@ -39,7 +40,7 @@ pub struct Report {
 pub struct ScenarioSummary {
     pub run_count: usize,
     /// The longest time without an acknowledgement on a branch under load. Includes the time for
-    /// which the scenario kept a quorum down, so it is not checked.
+    /// which the scenario kept a quorum down.
     pub commit_gap_max_seconds: f64,
 }
 
@@ -106,6 +107,7 @@ impl Report {
                         .values()
                         .map(|time| interval.end - time);
                     commit_gap_max = open_gaps.fold(commit_gap_max, Time::max);
+                    check_commit_gap(name, interval.start, commit_gap_max, &mut report);
                     let summary = report.scenarios.entry(name.clone()).or_default();
                     let gap_seconds = std::mem::take(&mut commit_gap_max) as f64 / 1e6;
                     summary.commit_gap_max_seconds =
@@ -120,6 +122,7 @@ impl Report {
                 Event::Settings(_)
                 | Event::Tenant(_)
                 | Event::Lookup(_)
+                | Event::Opening(_)
                 | Event::Failure { .. } => {}
             }
         }

@@ -240,7 +240,12 @@ fn detects_a_transaction_that_was_never_committed() {
 
 #[test]
 fn detects_an_error_that_indicates_damage() {
-    for (sqlstate, expected) in [("XX001", &[Atomicity][..]), ("57P01", &[])] {
+    for (sqlstate, expected) in [
+        ("XX001", &[Atomicity][..]),
+        ("58030", &[Atomicity]),
+        ("53100", &[Atomicity]),
+        ("57P01", &[]),
+    ] {
         let event = Event::SqlError {
             branch: MAIN.to_owned(),
             time: 0,
@@ -560,4 +565,58 @@ fn counts_a_stall_that_never_ends_as_a_commit_gap() {
     let record = build_record().add_event(Event::Scenario { name, interval });
     let report = check_record(&record.events);
     assert_eq!(report.scenarios["fault"].commit_gap_max_seconds, 58.0);
+}
+
+fn build_scenario(name: &str, start: Time, end: Time) -> Event {
+    let (name, interval) = (name.to_owned(), build_interval(start, end));
+    Event::Scenario { name, interval }
+}
+
+#[test]
+fn detects_a_commit_gap_above_a_minute() {
+    for (name, end, expected) in [
+        ("fault", 102, &[][..]),
+        ("fault", 103, &[Recovery]),
+        (EXTERNAL_SCENARIO, 103, &[]),
+    ] {
+        build_record()
+            .add_event(build_scenario(name, 40, end))
+            .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_a_copy_that_opens_after_a_minute() {
+    for (name, read_end, expected) in [
+        ("fault", 230, &[][..]),
+        ("fault", 231, &[Promise::Opening]),
+        (EXTERNAL_SCENARIO, 231, &[]),
+    ] {
+        let opening = Event::Opening(crate::record::Opening {
+            branch: COPY.to_owned(),
+            creation: build_interval(45, 75),
+            first_read: build_interval(200, read_end),
+        });
+        let record = build_record().add_event(build_scenario(name, 40, 50));
+        record.add_event(opening).expect_violations(expected);
+    }
+}
+
+#[test]
+fn excuses_a_failed_copy_only_as_unavailable_during_a_fault() {
+    for (code, time, expected) in [
+        ("unavailable", 45, &[][..]),
+        ("internal", 45, &[Promise::Opening]),
+        ("unavailable", 30, &[Promise::Opening]),
+        ("unavailable", 70, &[Promise::Opening]),
+    ] {
+        let outcome = CopyOutcome::Failed {
+            message: String::new(),
+            code: Some(code.to_owned()),
+        };
+        build_record()
+            .add_event(build_scenario("fault", 40, 50))
+            .request_copy((MAIN, COPY), time, None, outcome)
+            .expect_violations(expected);
+    }
 }

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::Injector;
+use super::compute::{find_compute, kill_postmaster};
 use crate::cluster::{Paused, kill_nodes, pause_node, stop_node};
 use crate::disk::erase_directory;
 use crate::record::{ReadKind, get_time};
@@ -237,7 +238,34 @@ impl Injector<'_> {
             self.cluster.change_store_faults(&["--clear"]).await?;
             self.cluster.start_node(&killed_node).await?;
         }
-        self.interrupt_object_store().await
+        self.interrupt_object_store().await?;
+        self.interrupt_object_store_with_empty_caches().await
+    }
+
+    /// The reads of the branches under load must wait for the outage's end, and not fail.
+    async fn interrupt_object_store_with_empty_caches(&mut self) -> anyhow::Result<()> {
+        let page_nodes = self.shuffle_nodes::<2>(Role::PageNode).await?;
+        let session = self.workload.idle_branch.connect_with_retries().await?;
+        session.commit_on_cached_pages().await?;
+        let (host, pid) = find_compute(&*self.choose_branch()?).await?;
+        kill_nodes(&page_nodes.each_ref())?;
+        // A page node with an empty disk needs the other objects to start.
+        let layer_outage = ["--outage", "--prefix=layers/"];
+        self.cluster.change_store_faults(&layer_outage).await?;
+        for node in &page_nodes {
+            erase_directory(&node.data_dir)?;
+        }
+        self.start_nodes(&page_nodes).await?;
+        kill_postmaster(&self.cluster.find_node(&host).await?, pid)?;
+        self.cluster.change_store_faults(&["--outage"]).await?;
+        for _ in 0..OUTAGE_COMMIT_COUNT {
+            self.sleep_randomly(300..700).await;
+            let commit = session.commit_on_cached_pages();
+            commit
+                .await
+                .context("a commit while the page nodes are empty")?;
+        }
+        self.cluster.change_store_faults(&["--clear"]).await
     }
 
     /// A commit needs no object store. A page that no cache holds does, so every table is

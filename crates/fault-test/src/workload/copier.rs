@@ -22,6 +22,7 @@ const WRITTEN_COPY_COUNT_MAX: usize = 2;
 const UNREAD_COPY_COUNT_MAX: usize = 3;
 /// A refusal, and two attempts at the nearest instant, which can expire during a fault.
 const REQUEST_COUNT_MAX: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Copier {
     context: Arc<Context>,
@@ -126,20 +127,21 @@ impl Copier {
         })
     }
 
-    /// After a refusal, passes the nearest reachable instant straight back.
+    /// After a refusal, passes the nearest reachable instant straight back. Repeats a failed request.
     pub async fn create_copy(
         &self,
         source: &Branch,
         mut restore_time: Option<Time>,
     ) -> anyhow::Result<Option<Arc<Branch>>> {
-        let mut absent_names = Vec::new();
-        let mut copy = None;
-        for request_index in 0..REQUEST_COUNT_MAX {
+        let (mut absent_names, mut failed_names) = (Vec::new(), Vec::new());
+        let (start, mut copy) = (get_time(), None);
+        while absent_names.len() < REQUEST_COUNT_MAX {
             let name = self.context.generate_name("copy");
-            let request = self.request_copy(source, &name, restore_time, request_index > 0);
+            let request = self.request_copy(source, &name, restore_time, !absent_names.is_empty());
             match request.await {
                 Ok(json) => {
                     let branch = Branch {
+                        creation: Some(Interval::end_now(start)),
                         ledger: source.ledger,
                         ..Branch::from_json(&self.context, &json)?
                     };
@@ -152,12 +154,18 @@ impl Copier {
                         absent_names.push(name);
                         restore_time = Some(nearest);
                     }
+                    None if get_time() > start + convert_to_microseconds(RECOVERY_TIMEOUT) => {
+                        bail!("copies failed for {RECOVERY_TIMEOUT:?}: {error}");
+                    }
                     None => {
-                        self.delete_branch(&name).await?;
-                        break;
+                        failed_names.push(name);
+                        tokio::time::sleep(RETRY_DELAY).await;
                     }
                 },
             }
+        }
+        for name in failed_names {
+            self.delete_branch(&name).await?;
         }
         for name in absent_names {
             let arguments = ["branch", "show", &self.main.tenant, &name];
@@ -193,6 +201,7 @@ impl Copier {
             },
             Err(error) => CopyOutcome::Failed {
                 message: error.to_string(),
+                code: error.body["code"].as_str().map(str::to_owned),
             },
         };
         self.context

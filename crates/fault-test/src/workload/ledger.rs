@@ -17,6 +17,7 @@ use crate::wait::RECOVERY_TIMEOUT;
 const TIER_DIVISORS: [i64; 3] = [1, 8, 64];
 /// The rows that one transaction updates.
 pub const UPDATED_ROW_COUNT: i64 = TIER_DIVISORS.len() as i64 + 1;
+const ORDERED_KEY_COUNT: u128 = 20_000;
 const LOOKUP_COUNT: i64 = 128;
 const SCANNED_BLOCK_COUNT: i64 = 256;
 /// A lower bound.
@@ -151,19 +152,34 @@ impl Ledger {
     }
 
     /// Reads the whole table, and then the whole index. Only a bitmap scan avoids a miss for each row,
-    /// and `work_mem` keeps its bitmap exact.
+    /// and `work_mem` keeps its bitmap exact. A bitmap scan ignores the order of the keys, and may ignore
+    /// the visibility map, so an index-only scan of a random range is also compared with the table.
     pub fn build_full_query(self) -> LedgerQuery {
-        let sql = "
+        let key_distance = u128::MAX / self.count_rows() as u128;
+        let width = key_distance.saturating_mul(ORDERED_KEY_COUNT);
+        let first_key = random_range(0..=u128::MAX - width);
+        let is_in_range = format!(
+            "key BETWEEN '{first_key:032x}' AND '{:032x}'",
+            first_key + width
+        );
+        let sql = format!(
+            "
             SET LOCAL enable_seqscan = on;
             SELECT count(*) FILTER (WHERE is_expected(ledger, heads.sequence)), count(*)
                 FROM ledger LEFT JOIN heads USING (chain);
             SET LOCAL enable_seqscan = off;
+            SET LOCAL enable_sort = off;
+            SELECT (ARRAY(SELECT key FROM ledger WHERE {is_in_range} ORDER BY key) =
+                (SELECT array_agg(key ORDER BY uuid_send(key))
+                    FILTER (WHERE {is_in_range} AND chain >= 0) FROM ledger))::int;
             SET LOCAL enable_indexscan = off;
             SET LOCAL work_mem = '1GB';
-            SELECT count(*) FROM ledger WHERE key >= '00000000000000000000000000000000'";
+            SELECT count(*) FROM ledger WHERE key >= '00000000000000000000000000000000'"
+        );
+        let row_count = self.count_rows();
         LedgerQuery {
-            sql: sql.to_owned(),
-            expected: vec![self.count_rows(); 3],
+            sql,
+            expected: vec![row_count, row_count, 1, row_count],
         }
     }
 }

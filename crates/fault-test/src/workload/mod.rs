@@ -135,6 +135,8 @@ pub struct Branch {
     /// Identifies the branch in a list after a promotion has renamed it.
     created_at: String,
     url: String,
+    /// Of a copy: from its first request until it existed.
+    creation: Option<Interval>,
     /// Present on the branches of the dense tenant.
     ledger: Option<Ledger>,
     pub last_commit: watch::Sender<LastCommit>,
@@ -160,6 +162,7 @@ impl Branch {
             id: format!("{tenant}/{name}"),
             created_at: get_field("created_at")?,
             url: get_field("url")?,
+            creation: None,
             ledger: None,
             tenant,
             name,
@@ -266,7 +269,16 @@ impl Branch {
             tokio::time::timeout(ATTEMPT_TIMEOUT, read).await?
         };
         let description = format!("a read of {}", self.id);
-        retry_until_success(&description, 2 * RECOVERY_TIMEOUT, attempt).await
+        let start = get_time();
+        let has_tables = retry_until_success(&description, 2 * RECOVERY_TIMEOUT, attempt).await?;
+        if let Some(creation) = self.creation.filter(|_| kind == ReadKind::First) {
+            self.context.recorder.record_event(Event::Opening(Opening {
+                branch: self.id.clone(),
+                creation,
+                first_read: Interval::end_now(start),
+            }));
+        }
+        Ok(has_tables)
     }
 
     /// Checks every row of the dense tenant's table.
