@@ -129,6 +129,26 @@ fn mask_tuple_padding(page: &mut [u8], line_pointers_end: usize) {
     }
 }
 
+/// Older minor versions, such as 18.0, leave zero as the offset of the next multixact. Ingest may
+/// store it, and must then agree with the checkpoint of stock recovery.
+fn fill_next_multixact_offset(
+    state: &BootState,
+    segment_number: u32,
+    actual: &[u8],
+    expected: &mut [u8],
+) {
+    const OFFSETS_PER_SEGMENT: u32 = 32 * PAGE_BYTES as u32 / 4;
+    let checkpoint = CheckPoint::decode(&state.checkpoint).unwrap();
+    let index = (checkpoint.next_multixact % OFFSETS_PER_SEGMENT) as usize;
+    let entry = expected.as_chunks_mut::<4>().0.get_mut(index);
+    if let Some(entry @ [0, 0, 0, 0]) = entry
+        && checkpoint.next_multixact / OFFSETS_PER_SEGMENT == segment_number
+        && actual.as_chunks::<4>().0[index] != *entry
+    {
+        *entry = checkpoint.next_multixact_offset.max(1).to_le_bytes();
+    }
+}
+
 /// Either side may have one page of zeros that the other has not created yet.
 async fn check_slrus(branch: &TestBranch, state: &BootState, files: &mut Files, lsn: Lsn) {
     let mut paths = BTreeSet::new();
@@ -155,6 +175,9 @@ async fn check_slrus(branch: &TestBranch, state: &BootState, files: &mut Files, 
         let length = actual.len().max(expected.len());
         actual.resize(length, 0);
         expected.resize(length, 0);
+        if segment.slru == Slru::MultixactOffsets {
+            fill_next_multixact_offset(state, segment.segment_number, &actual, &mut expected);
+        }
         assert!(actual == expected, "{path} differs at {lsn}");
         assert!(paths.insert(path), "a segment is listed twice at {lsn}");
     }
