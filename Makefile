@@ -6,8 +6,12 @@ WEED ?= $(TOOLS)/seaweedfs/bin/weed
 CONDA_POSTGRESQL ?= $(if $(filter 0,$(shell id -u)),/var/cache/bunting,$(TOOLS))/conda-postgresql
 # The binary finds PostgreSQL in both of these directories.
 POSTGRESQL_18 := $(if $(filter 0,$(shell id -u)),/var/cache,$(HOME)/.cache)/bunting/postgresql-18
-# The tests whose subject differs between major versions. `test` repeats them on 18.
-VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_schema)$$/)
+# The tests whose subject differs between major versions, and the main faults. `test` repeats them on 18.
+VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_schema)$$/) \
+	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade)
+# The upgrade tests build the previous release from the history, which a shallow clone lacks.
+HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)
+RUNNABLE_TESTS = $(if $(HAS_HISTORY),all(),not test(/earlier_release::|the_earlier_release|rolling_upgrade/))
 CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
@@ -18,7 +22,7 @@ export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)
 install_conda_postgresql = { versions=$$(scripts/fetch-postgresql-tests --list-versions $(2)) && \
 	scripts/install-conda-packages $(1) "postgresql ==$$(echo "$$versions" | sed 's/|/|==/g')" $(3); }
 
-.PHONY: abi all build demo test test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: abi all build demo test test-binaries test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 all: build postgresql-18
 
@@ -28,13 +32,18 @@ build: postgresql
 demo: build
 	scripts/demo $(TARGET)/release/bunting
 
-test: postgresql postgresql-18 faketime chromium nextest
-	cargo nextest run --workspace --locked
-	cargo test --workspace --locked --doc
-	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '$(VERSION_SPECIFIC_TESTS)'
+# Builds the previous release beside the tests.
+test-binaries: postgresql postgresql-18 nextest
+	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_EARLIER_BINARY" || scripts/build-earlier-release,true) & \
+		cargo nextest run --workspace --locked --no-run; status=$$?; wait $$! && exit $$status
 
-test-18: postgresql postgresql-18 faketime chromium nextest
-	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked
+test: test-binaries faketime chromium
+	cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
+	cargo test --workspace --locked --doc
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '($(VERSION_SPECIFIC_TESTS)) & $(RUNNABLE_TESTS)'
+
+test-18: test-binaries faketime chromium
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
 
 # The storage suite on a second build, linked against an older glibc.
 # The selection of packages equals that of `test`, so nothing is rebuilt.

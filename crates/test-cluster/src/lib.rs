@@ -18,6 +18,8 @@
 
 mod clock;
 mod commands;
+mod earlier_release;
+mod mounts;
 mod nodes;
 mod operator;
 mod seaweedfs;
@@ -33,8 +35,10 @@ use pg_installation::{PG_CONFIG_VARIABLE, find_installation, format_path_list};
 
 pub use clock::TestClock;
 pub use commands::{Branch, CommandFailure};
+pub use earlier_release::get_earlier_binary_path;
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};
+pub use mounts::{enter_mount_namespace, mount_tmpfs};
 pub use pg_installation::{MajorVersion, get_test_version};
 pub use seaweedfs::SeaweedFs;
 pub use sql::{

@@ -15,7 +15,7 @@ use crate::workload::{
 const LOST_NODES: [&str; 2] = ["log-1", "log-2"];
 
 /// Returns a tenant with 100 archived rows.
-async fn create_shop(cluster: &TestCluster) -> (Branch, Client) {
+pub async fn create_shop(cluster: &TestCluster) -> (Branch, Client) {
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
     client
@@ -29,7 +29,7 @@ async fn create_shop(cluster: &TestCluster) -> (Branch, Client) {
     (main, client)
 }
 
-async fn check_rows(branch: &Branch) {
+pub async fn check_rows(branch: &Branch) {
     let client = branch.wait_for_connection().await;
     assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 100);
 }
@@ -65,7 +65,7 @@ async fn recover_main(cluster: &TestCluster, main: &Branch) {
         .await;
 }
 
-async fn remove_node(cluster: &TestCluster, name: &str) {
+pub async fn remove_node(cluster: &TestCluster, name: &str) {
     wait_until(&format!("{name} is removed"), async || {
         cluster.try_run(&["node", "remove", name]).await.is_ok()
     })

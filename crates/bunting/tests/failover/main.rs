@@ -6,6 +6,7 @@ mod computes;
 mod control;
 mod discovery;
 mod drains;
+mod earlier_release;
 mod fences;
 mod internal_api;
 mod known_issues;

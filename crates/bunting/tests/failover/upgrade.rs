@@ -1,7 +1,6 @@
-//! A rolling upgrade from `BUNTING_TEST_EARLIER_BINARY`, which defaults to the current binary.
+//! A rolling upgrade from the previous release.
 
 use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
-use std::path::PathBuf;
 use test_cluster::{get_binary_path, get_current_time};
 
 /// Roles alternate, so that each calls both earlier and later versions.
@@ -20,12 +19,10 @@ const UPGRADE_ORDER: [&str; 10] = [
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rolling_upgrade_keeps_every_commit_and_restores_exactly() {
-    let earlier_binary = std::env::var_os("BUNTING_TEST_EARLIER_BINARY");
-    let mut cluster =
+    let cluster =
         configure_cluster("--log-nodes 3 --page-nodes 2 --compute-hosts 2 --controllers 2")
-            .prepare();
-    cluster.set_binary(earlier_binary.map_or_else(get_binary_path, PathBuf::from));
-    cluster.start_all_nodes().await;
+            .start_earlier_release()
+            .await;
     let mut workload = Workload::create(cluster).await;
     workload.check_new_commits().await;
     let time_before_upgrade = get_current_time();

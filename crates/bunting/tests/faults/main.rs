@@ -64,6 +64,56 @@ fn promises_hold_while_log_disks_fail() {
 }
 
 #[test]
+fn promises_hold_while_logs_are_repaired() {
+    run_fault_test(&[
+        "empty-log-disk",
+        "old-log-disk",
+        "corrupt-log-disk",
+        "drain-log-nodes",
+        "destroy-log-node-after-reboot",
+        "lose-log-disk-in-repair",
+    ]);
+}
+
+#[test]
+fn promises_hold_while_computes_move_and_shards_split() {
+    run_fault_test(&[
+        "move-computes",
+        "shed-computes",
+        "split-by-load",
+        "split-shards",
+    ]);
+}
+
+#[test]
+fn promises_hold_while_nodes_restart_and_the_object_store_fails() {
+    run_fault_test(&[
+        "restart-each-node",
+        "disturb-object-store",
+        "overlap-faults-with-reboots",
+        "overlap-faults-in-repair",
+    ]);
+}
+
+#[test]
+fn each_scenario_is_an_argument_of_a_test() {
+    let mut command = Command::new(test_cluster::get_binary_path());
+    let help = command.args(["fault-test", "--help"]).output().unwrap();
+    let help = String::from_utf8(help.stdout).unwrap();
+    let items = help
+        .lines()
+        .filter_map(|line| line.trim().strip_prefix("- ")?.split_once(':'));
+    let literals: Vec<_> = items.map(|(name, _)| format!("{name:?}")).collect();
+    assert!(literals.len() >= 44, "{help}");
+    for literal in literals {
+        assert!(
+            include_str!("main.rs").contains(&literal),
+            "no test runs {literal}"
+        );
+    }
+}
+
+#[test]
 fn promises_hold_while_many_nodes_fail() {
     let report = run_fault_test(&[
         "lose-quorum",

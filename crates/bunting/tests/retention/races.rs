@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bench::ledger::{Load, choose_instant};
 use futures::{StreamExt, stream};
@@ -17,6 +17,8 @@ use crate::support::*;
 
 const LOG_RATE: f64 = 0.15 * MEGABYTE;
 const DELETED_SHARE: f64 = 0.4;
+/// A restore waits at least this long for its log before it is refused. No pause of the short run is as long.
+const ARCHIVE_WAIT_MIN: Duration = Duration::from_secs(5);
 
 /// A branch that is written to, and that others are created from.
 struct Source {
@@ -144,6 +146,7 @@ impl Race {
     async fn request_branch(&self, name: String) -> bool {
         let (kind, expectation, arguments) = self.choose_request(&name);
         self.expectations.lock().unwrap().insert(name, expectation);
+        let requested_at = Instant::now();
         match self
             .cluster
             .try_run(&Vec::from_iter(arguments.split(' ')))
@@ -163,7 +166,8 @@ impl Race {
                 );
                 let is_expired = expectation.time < get_current_time() - self.retention;
                 // A controller that is paused while it waits for an upload gives up on it.
-                let is_unarchived = failure.get_message().contains("last archived point");
+                let is_unarchived = failure.get_message().contains("last archived point")
+                    && requested_at.elapsed() >= ARCHIVE_WAIT_MIN;
                 assert!(
                     is_expired || is_unarchived || !is_refusal,
                     "{arguments}: {failure:?}"

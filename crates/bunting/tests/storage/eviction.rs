@@ -137,6 +137,13 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
             && read_compute_metric(&cluster, "spill_file_bytes").await < 1e6
     })
     .await;
+    // The log has those pages, so a saved state needs none of the objects.
+    cluster.suspend_compute(&main).await;
+    main.connect_client().await;
+    wait_until("only the saved state remains", async || {
+        count_spilled_bytes(&cluster).await < 1 << 20
+    })
+    .await;
 }
 
 /// GIN, GiST and SP-GiST builds log their pages last, and concurrent builds have no transaction ID.

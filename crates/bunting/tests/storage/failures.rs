@@ -87,6 +87,7 @@ async fn load_waits_through_an_outage_of_the_spill_objects() {
         end_outage
     );
     // The table's pages are now in the cache, in the spill file and in objects.
+    check_table(&client, "items", row_count).await;
     cluster.suspend_compute(&main).await;
     check_table(&main.connect_client().await, "items", row_count).await;
 }

@@ -164,7 +164,8 @@ async fn unlogged_tables_survive_starts_that_serve_nobody() {
 /// enough dead rows of its own.
 #[tokio::test]
 async fn autovacuum_runs_on_a_tenant_that_suspends_often() {
-    let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "2s");
+    // A worker has half of the timeout to start.
+    let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "12s");
     let cluster = builder.start().await;
     let (main, client) = create_tenant(&cluster).await;
     let sql = "CREATE TABLE items (id integer)
@@ -178,13 +179,11 @@ async fn autovacuum_runs_on_a_tenant_that_suspends_often() {
         execute_sql(&main.connect_client().await, &sql).await;
         wait_until_suspended(&cluster, &main).await;
     }
-    // On a loaded machine, a worker may miss one run.
     let sql = "SELECT autovacuum_count, n_dead_tup FROM pg_stat_user_tables";
-    wait_until("autovacuum has removed the dead rows", async || {
-        wait_until_suspended(&cluster, &main).await;
-        query_rows(&main.connect_client().await, sql).await == [["1", "0"]]
-    })
-    .await;
+    assert_eq!(
+        query_rows(&main.connect_client().await, sql).await,
+        [["1", "0"]]
+    );
 }
 
 async fn wait_until_suspended(cluster: &TestCluster, branch: &Branch) {

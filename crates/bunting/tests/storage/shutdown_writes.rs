@@ -5,10 +5,9 @@ use test_cluster::query_i64;
 use crate::*;
 
 /// A GIN page whose right link is block 5911 has the special space of a sequence.
-#[tokio::test]
-async fn gin_page_that_resembles_a_sequence_is_current_after_a_suspension() {
-    let cluster = TestCluster::start().await;
-    let (main, client) = create_tenant(&cluster).await;
+/// Splits that page between two suspensions. Returns a query that counts 101 new rows through the index.
+async fn split_gin_page(cluster: &TestCluster) -> (Branch, String) {
+    let (main, client) = create_tenant(cluster).await;
     // Ascending keys give the index the same layout in every run.
     let sql = "CREATE FUNCTION make_tags(id integer) RETURNS text[] IMMUTABLE
             RETURN ARRAY[lpad(id::text, 6, '0') || make_payload(id)];
@@ -36,7 +35,30 @@ async fn gin_page_that_resembles_a_sequence_is_current_after_a_suspension() {
         SELECT count(*) FROM generate_series({id} - 50, {id} + 50) expected
         WHERE EXISTS (SELECT FROM documents WHERE make_tags(id) @> make_tags(expected))"
     );
+    (main, sql)
+}
+
+#[tokio::test]
+async fn gin_page_that_resembles_a_sequence_is_current_after_a_suspension() {
+    let cluster = TestCluster::start().await;
+    let (main, sql) = split_gin_page(&cluster).await;
     assert_eq!(query_i64(&main.connect_client().await, &sql).await, 101);
+}
+
+#[tokio::test]
+async fn outdated_gin_page_in_a_saved_state_of_the_earlier_release_is_ignored() {
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let mut cluster = builder.start_earlier_release().await;
+    let (main, sql) = split_gin_page(&cluster).await;
+    let count_rows = async || query_i64(&main.connect_client().await, &sql).await;
+    assert!(
+        count_rows().await < 101,
+        "the state must hold the outdated page"
+    );
+    cluster.suspend_compute(&main).await;
+    cluster.upgrade_all_nodes().await;
+    assert_eq!(count_rows().await, 101);
 }
 
 #[tokio::test]

@@ -118,7 +118,12 @@ async fn standby_applies_no_delta_of_a_chain_across_its_join_twice() {
     wait_until("a read uses the cached value", async || {
         node.store.update_coverage();
         log.check_read(&standby, [100], log.get_end_lsn()).await;
-        node.delta_count_max.swap(0, Ordering::Relaxed) == 0
+        let applied_count = node.delta_count_max.swap(0, Ordering::Relaxed);
+        assert!(
+            applied_count <= 4,
+            "a read applied {applied_count} of 4 deltas"
+        );
+        applied_count == 0
     })
     .await;
 }

@@ -4,52 +4,9 @@ use crate::{
     harness::{LogCluster, wait_for},
     reclaim::start_random_log,
 };
-use std::{fs, path::Path, process::Command, time::Duration};
-use tempfile::TempDir;
+use std::{fs, path::Path, time::Duration};
+use test_cluster::{enter_mount_namespace, mount_tmpfs};
 use tokio::time::timeout;
-
-const NAMESPACE_VARIABLE: &str = "BUNTING_TEST_IS_IN_NAMESPACE";
-
-/// Returns true inside a private mount namespace. Outside, runs the calling test again in one.
-fn enter_mount_namespace() -> bool {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
-        return true;
-    }
-    let directory = TempDir::new().unwrap();
-    let build_command = || {
-        let mut command = Command::new("unshare");
-        command.arg("--mount");
-        command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
-        command
-    };
-    let mut probe = build_command();
-    probe
-        .args(["mount", "-t", "tmpfs", "tmpfs"])
-        .arg(directory.path());
-    if !probe.status().is_ok_and(|status| status.success()) {
-        eprintln!("skipped: this user cannot mount a tmpfs in a private namespace");
-        return false;
-    }
-    let status = build_command()
-        .arg(std::env::current_exe().unwrap())
-        .args([
-            std::thread::current().name().unwrap(),
-            "--exact",
-            "--nocapture",
-        ])
-        .env(NAMESPACE_VARIABLE, "1")
-        .env("TMPDIR", directory.path())
-        .status();
-    assert!(status.unwrap().success());
-    false
-}
-
-fn mount_tmpfs(directory: &Path) {
-    fs::create_dir_all(directory).unwrap();
-    let mut command = Command::new("mount");
-    command.args(["-t", "tmpfs", "-o", "size=24800k", "tmpfs"]);
-    assert!(command.arg(directory).status().unwrap().success());
-}
 
 /// Leaves what an earlier release did: sparse segments at the end, and no free space.
 fn add_sparse_segments(directory: &Path) {
