@@ -57,10 +57,24 @@ pub(crate) fn check_column_names(new_branch: &str, table: &TablePair) -> Result<
     Ok(())
 }
 
-/// Refuses to recreate one of the tables `table_oids` if another relation has the name of one of its indexes.
-async fn check_index_names(old: &Session, new: &Session, table_oids: Vec<u32>) -> Result<()> {
-    let query = "SELECT json_object_agg(indexrelid::regclass::text, indrelid::regclass::text)::text FROM pg_index WHERE indrelid = ANY ($1)";
-    let tables: Vec<Option<String>> = old.query_values(query, &[&table_oids]).await?;
+/// Refuses to recreate one of the tables `table_oids` or of the `columns` if another relation has the name of one of its indexes.
+async fn check_index_names(
+    old: &Session,
+    new: &Session,
+    table_oids: Vec<u32>,
+    columns: &[(u32, i16)],
+) -> Result<()> {
+    let (column_tables, column_numbers): (Vec<u32>, Vec<i16>) = columns.iter().copied().unzip();
+    // The value is the name of the index's table, if that is to be recreated.
+    let query = "
+SELECT json_object_agg(indexrelid::regclass::text, CASE WHEN indrelid = ANY ($1) THEN indrelid::regclass::text END)::text
+FROM pg_index WHERE indrelid = ANY ($1) OR EXISTS (
+  SELECT FROM unnest($2::oid[], $3::int2[]) missing (table_oid, number)
+  WHERE table_oid = indrelid AND (number = ANY (indkey) OR number IN (
+    SELECT refobjsubid FROM pg_depend WHERE (classid, objid, refobjid) = ('pg_class'::regclass, indexrelid, indrelid))))";
+    let tables: Vec<Option<String>> = old
+        .query_values(query, &[&table_oids, &column_tables, &column_numbers])
+        .await?;
     let query = "SELECT key FROM json_each_text($1::text::json) WHERE to_regclass(key) IS NOT NULL AND to_regclass(value) IS NULL";
     match new
         .query_values::<String>(query, &[&tables[0]])
@@ -145,7 +159,13 @@ pub(crate) async fn build_repair(
     }
     let Comparison { old, new, .. } = comparison;
     if !missing_tables.is_empty() || !missing_columns.is_empty() {
-        check_index_names(old, new, missing_tables.iter().copied().collect()).await?;
+        check_index_names(
+            old,
+            new,
+            missing_tables.iter().copied().collect(),
+            &missing_columns,
+        )
+        .await?;
         let ancestor = comparison.get_ancestor_session();
         repair.schema_reversals =
             definitions::plan_restoration(old, new, ancestor, &missing_tables, &missing_columns)

@@ -250,20 +250,17 @@ async fn refuses_to_recreate_a_table_without_one_of_its_indexes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a recreated column lacks its index")]
 async fn does_not_recreate_a_column_without_its_index() {
-    let databases = Databases::create(
-        CREATE_INDEXED_TABLE,
-        "ALTER TABLE t DROP email; CREATE INDEX by_email ON t (id)",
-    );
-    if let Ok(entries) = databases.compare_tables(&["t"], true).await {
-        databases.run_sql("new", &crate::join_script(&entries));
-        let query = "SELECT count(*) FROM pg_indexes WHERE tablename = 't'";
-        assert_eq!(
-            databases.run_sql("new", query),
-            "3",
-            "known issue: a recreated column lacks its index"
+    for definition in ["(email)", "(lower(email))", "(id) WHERE email > ''"] {
+        let databases = Databases::create(
+            &CREATE_INDEXED_TABLE.replace("(email)", definition),
+            "ALTER TABLE t DROP email; CREATE INDEX by_email ON t (id)",
         );
+        let error = databases.compare_tables(&["t"], true).await.unwrap_err();
+        assert!(error.message.contains("index public.by_email"), "{error:?}");
+        databases.run_sql("new", "DROP INDEX by_email");
+        databases.run_sql("new", &databases.build_script(&["t"]).await);
+        databases.assert_same_results(&["SELECT pg_get_indexdef('by_email'::regclass)"]);
     }
 }
 
