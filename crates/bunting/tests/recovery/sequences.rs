@@ -443,6 +443,27 @@ async fn only_an_unreadable_sequence_fails_a_promotion_and_the_names_stay() {
     assert_eq!(query_value(&main, sql).await, 101);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_locked_unreadable_sequence_does_not_leave_a_promotion_pending() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.create_branch(&main, "copy").await;
+    let operator = cluster.connect_as_operator(&main).await;
+    for sql in [
+        "CREATE SEQUENCE public.private",
+        "BEGIN; DROP SEQUENCE public.private",
+    ] {
+        operator.batch_execute(sql).await.unwrap();
+    }
+    let failure = cluster.expect_failure(&PROMOTE_COPY).await;
+    assert!(
+        cluster.show_branch(&main).await["parent"].is_null(),
+        "{failure:?}"
+    );
+    operator.batch_execute("COMMIT").await.unwrap();
+    cluster.run_command(&PROMOTE_COPY).await;
+}
+
 /// Returns whether the promotion lists an unlogged sequence that `statements` have set back, or skips its values.
 async fn is_unlogged_reset_handled(statements: &str) -> bool {
     let cluster = TestCluster::start().await;

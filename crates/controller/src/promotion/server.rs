@@ -1,6 +1,6 @@
 //! Reads and sets the sequences of one server as the service role, which is not a superuser.
 
-use super::encoding::relay_without_conversion;
+use super::encoding::{decode_name, relay_without_conversion};
 use super::merge::MAINTENANCE_DATABASE;
 use super::sequence::{Sequence, State};
 use crate::service_sessions::ServiceDatabase;
@@ -99,6 +99,21 @@ impl Server {
     /// Also returns a session that was open throughout, and so ends if the compute has restarted since.
     pub async fn read_sequences(&self, database: &Database) -> Result<(Vec<Sequence>, Session)> {
         let (mut sequences, session) = self.list_sequences(database).await?;
+        // After the exchange, an error would keep the branch closed. The history then supplies the
+        // values of a sequence that is omitted here, as for a dropped one.
+        let is_unreadable = |it: &Sequence| !it.is_readable && it.owner.is_none();
+        if self.has_clients
+            && let Some(sequence) = sequences.iter().find(|it| is_unreadable(it))
+        {
+            return Err(ErrorCode::Forbidden
+                .with_message(format!(
+                    "no tenant role can read sequence {} of database {}",
+                    decode_name(&sequence.name),
+                    decode_name(&database.name)
+                ))
+                .into());
+        }
+        sequences.retain(|it| !is_unreadable(it));
         self.read_states(database, &session, &mut sequences).await?;
         Ok((sequences, session))
     }
