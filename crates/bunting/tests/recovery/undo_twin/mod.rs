@@ -7,6 +7,8 @@
 
 mod case;
 mod dropped_column;
+mod migrations;
+mod model;
 mod oracle;
 mod outcomes;
 mod record;
@@ -21,9 +23,9 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 
 use futures::{FutureExt, StreamExt};
-use test_cluster::{Branch, TestCluster};
+use test_cluster::{Branch, TestCluster, get_current_time};
 
-use crate::get_size;
+use crate::{get_size, run_sql};
 
 const DEFAULT_CASE_COUNT: u64 = 60;
 const SHORT_CASE_COUNT: u64 = 18;
@@ -55,10 +57,37 @@ async fn dropped_values_follow_their_rows_through_generated_commits() {
     check_seeds(SHORT_CASE_COUNT, dropped_column::check_case).await;
 }
 
+#[tokio::test]
+async fn undos_between_generated_migrations_are_exact_or_change_nothing() {
+    let coverage = check_seeds(SHORT_CASE_COUNT, migrations::check_case).await;
+    let get_count = |name| coverage.get(name).copied().unwrap_or(0);
+    let refusal_count = get_count("conflicts") + get_count("irreversible undos");
+    assert!(refusal_count < get_count("exact undos"), "{coverage:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: --only takes a reused key for an update")]
+async fn only_delete_conflicts_with_a_row_that_reused_the_key() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(
+        &main,
+        "CREATE TABLE t (id int PRIMARY KEY, tag int); INSERT INTO t VALUES (1, 1)",
+    )
+    .await;
+    let since = format!("--since={}", get_current_time());
+    run_sql(&main, "DELETE FROM t; INSERT INTO t VALUES (1, 2)").await;
+    let result = cluster
+        .try_run(&["undo", "shop", &since, "--only=delete"])
+        .await;
+    let failure = result.expect_err("known issue: --only takes a reused key for an update");
+    assert_eq!(failure.get_code(), "conflict");
+}
+
 async fn check_seeds(
     default_case_count: u64,
     check_case: impl AsyncFn(&TestCluster, &Branch, u64, &RefCell<String>) -> Coverage,
-) {
+) -> BTreeMap<&'static str, usize> {
     let first_seed = get_size("BUNTING_TEST_SEED", 0);
     let case_count = get_size("BUNTING_TEST_CASE_COUNT", default_case_count);
     let cluster = &TestCluster::start().await;
@@ -106,4 +135,5 @@ async fn check_seeds(
         case_count < DEFAULT_CASE_COUNT || coverage.values().all(|count| *count > 0),
         "the generator no longer covers every kind of case: {coverage:?}"
     );
+    coverage
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::record::{Key, Record, Row, RowId, get_key};
-use super::schema::Schema;
+use super::record::{Key, Record, Row, RowChange, RowId, get_key};
+use super::schema::{ForeignKey, Schema};
 
 /// The values that each row can have after the undo.
 pub struct Outcomes<'a> {
@@ -52,19 +52,33 @@ impl Outcomes<'_> {
         })
     }
 
-    /// Whether a row that another commit wrote, or whose reversal may be skipped, may refer to `key`.
-    fn may_keep_child(&self, parent_index: usize, key: &Key) -> bool {
+    /// Returns the changes of the reference `columns` of `child_id`, split before the first of the mistake.
+    fn split_reference_changes(&self, child_id: RowId, columns: &[String]) -> [Vec<&RowChange>; 2] {
+        let changes = self.record.changes.get(&child_id).into_iter().flatten();
+        let mut earlier =
+            Vec::from_iter(changes.filter(|it| {
+                get_key(it.old.as_ref(), columns) != get_key(it.new.as_ref(), columns)
+            }));
+        let index = earlier.iter().take_while(|it| !it.is_mistake).count();
+        let later = earlier.split_off(index);
+        [earlier, later]
+    }
+
+    /// Whether a child may keep or get back a reference to `key` that was set while `parent_id` had that key.
+    fn may_keep_child(&self, parent_id: RowId, key: &Key) -> bool {
+        let parent = (parent_id, key.clone());
         self.rows.iter().any(|(id, values)| {
-            let mut changes = self.record.changes.get(id).into_iter().flatten();
-            let mut foreign_keys = self.schema.tables[id.table_index].foreign_keys.iter();
-            self.record.changes.contains_key(id)
-                && (values.contains(&self.record.current.rows.get(id))
-                    || changes.any(|change| !change.is_mistake))
-                && foreign_keys.any(|it| {
-                    it.parent_index == parent_index
-                        && values
-                            .iter()
-                            .any(|row| get_key(*row, &it.columns).as_ref() == Some(key))
+            let foreign_keys = self.schema.tables[id.table_index].foreign_keys.iter();
+            foreign_keys
+                .filter(|it| it.parent_index == parent_id.table_index)
+                .any(|foreign_key| {
+                    let [earlier, later] = self.split_reference_changes(*id, &foreign_key.columns);
+                    values.iter().any(|row| {
+                        let is_current = *row == self.record.current.rows.get(id);
+                        let change = later.last().filter(|_| is_current).or(earlier.last());
+                        get_key(*row, &foreign_key.columns).as_ref() == Some(key)
+                            && change.is_some_and(|it| it.new_parents.contains(&parent))
+                    })
                 })
         })
     }
@@ -100,23 +114,25 @@ impl Outcomes<'_> {
         })
     }
 
-    /// Whether another commit has taken `key` from a row that `child_id` referred to before the mistake.
-    fn has_lost_parent(&self, child_id: RowId, parent_index: usize, key: &Key) -> bool {
-        let columns = &self.schema.tables[parent_index].key_columns;
+    /// Whether the row from which the mistake removed the reference of `child_id` has lost `key` to another
+    /// commit, and no row has its values instead.
+    fn has_lost_parent(&self, child_id: RowId, foreign_key: &ForeignKey, key: &Key) -> bool {
+        let (index, current) = (foreign_key.parent_index, &self.record.current.rows);
+        let columns = &self.schema.tables[index].key_columns;
         let has_key = |row: Option<&Row>| get_key(row, columns).as_ref() == Some(key);
-        let mistakes = self.record.changes[&child_id]
-            .iter()
-            .filter(|it| it.is_mistake);
-        mistakes
-            .flat_map(|it| &it.old_parents)
-            .any(|(id, old_key)| {
-                let mut changes = self.record.changes.get(id).into_iter().flatten();
-                (id.table_index, old_key) == (parent_index, key)
-                    && !has_key(self.record.current.rows.get(id))
-                    && changes.any(|it| {
-                        !it.is_mistake && has_key(it.old.as_ref()) && !has_key(it.new.as_ref())
-                    })
-            })
+        let [_, later] = self.split_reference_changes(child_id, &foreign_key.columns);
+        let mut parents = later.iter().take(1).flat_map(|it| &it.old_parents);
+        parents.any(|(id, old_key)| {
+            let mut changes = self.record.changes.get(id).into_iter().flatten();
+            (id.table_index, old_key) == (index, key)
+                && !has_key(current.get(id))
+                && changes.any(|it| {
+                    !it.is_mistake
+                        && has_key(it.old.as_ref())
+                        && !has_key(it.new.as_ref())
+                        && current.values().all(|row| Some(row) != it.old.as_ref())
+                })
+        })
     }
 
     pub fn violates_constraint(
@@ -140,14 +156,14 @@ impl Outcomes<'_> {
                     || (is_restored && self.has_wrong_parent(id, foreign_key.parent_index, &key))
                     || (is_restored
                         && !self.is_certain
-                        && self.has_lost_parent(id, foreign_key.parent_index, &key))
+                        && self.has_lost_parent(id, foreign_key, &key))
             })
         });
         let removes_referenced_key = table.has_key
             && get_key(current, &table.key_columns).is_some_and(|key| {
                 let loses_key = get_key(reversed, &table.key_columns).as_ref() != Some(&key);
                 self.is_key_missing(index, &key) && self.is_key_referenced(index, &key)
-                    || !self.is_certain && loses_key && self.may_keep_child(index, &key)
+                    || !self.is_certain && loses_key && self.may_keep_child(id, &key)
             });
         // Both values have one digit, so their literals compare as the numbers do.
         let fails_check = table.has_check && reversed.is_some_and(|row| row["low"] > row["high"]);

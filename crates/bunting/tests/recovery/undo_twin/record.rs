@@ -110,6 +110,7 @@ pub struct RowChange {
     pub new: Option<Row>,
     /// The rows to which `old` refers, with their keys.
     pub old_parents: Vec<(RowId, Key)>,
+    pub new_parents: Vec<(RowId, Key)>,
     /// Of `old` and of `new`.
     pub partition_oids: [Option<String>; 2],
     /// False for a move to another partition, and for a write after a script was printed.
@@ -160,6 +161,7 @@ impl Record {
                     old: self.current.rows.get(&id).cloned(),
                     new: snapshot.rows.get(&id).cloned(),
                     old_parents: self.current.list_parents(schema, id),
+                    new_parents: snapshot.list_parents(schema, id),
                     is_after_script: self.has_printed_script,
                     is_traceable: !self.has_printed_script
                         && partition_oids[0] == partition_oids[1],

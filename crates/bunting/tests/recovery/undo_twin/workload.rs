@@ -190,15 +190,18 @@ impl<'a> Workload<'a> {
     }
 
     pub async fn is_blocking_session(&self) -> bool {
-        let sql = "SELECT FROM pg_locks
-            WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
-        !query_rows(&self.sessions[Writer::Other as usize], sql)
-            .await
-            .is_empty()
+        is_blocking_session(&self.sessions[Writer::Other as usize]).await
     }
 
     pub async fn commit_concurrent_transaction(&self) {
         self.run_sql(Writer::Other, "COMMIT /* during the undo */")
             .await;
     }
+}
+
+/// Whether another session waits for a lock of `client`.
+pub async fn is_blocking_session(client: &Client) -> bool {
+    let sql = "SELECT FROM pg_locks
+        WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+    !query_rows(client, sql).await.is_empty()
 }
