@@ -15,14 +15,6 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 const STORED_BYTES_MAX: u64 = 8 << 20;
 const STORED_BATCHES_MAX: usize = 900;
 const UPLOADS_PER_TRIM: u64 = 16;
-/// In lower case. The rest of a message is omitted after any of these.
-const SECRET_MARKERS: [&str; 5] = [
-    "password",
-    "scram-sha-256$",
-    "postgres://",
-    "postgresql://",
-    "at or near \"'",
-];
 
 #[derive(Default)]
 struct Pending {
@@ -60,15 +52,8 @@ impl LogCapture {
             // A line without the SQLSTATE and the process ID is not PostgreSQL's.
             self.is_message_visible = line.get(5..7) == Some(" [");
         }
-        if !self.is_message_visible {
-            return;
-        }
-        match find_secret(line) {
-            Some(offset) => {
-                self.is_message_visible = false;
-                self.append_line(format!("{} [redacted]", &line[..offset]));
-            }
-            None => self.append_line(line.to_owned()),
+        if self.is_message_visible {
+            self.append_line(line.to_owned());
         }
     }
 
@@ -92,19 +77,6 @@ impl LogCapture {
         pending.lines.push((self.last_time, line));
         self.pending.1.notify_one();
     }
-}
-
-/// Returns the offset from which `line` may hold a secret.
-fn find_secret(line: &str) -> Option<usize> {
-    let message = line.split_once("] ").map_or("", |(_, message)| message);
-    if line.starts_with("28P01") && message.starts_with("FATAL:  password authentication failed") {
-        return None;
-    }
-    let line = line.to_ascii_lowercase();
-    SECRET_MARKERS
-        .iter()
-        .filter_map(|marker| Some(line.find(marker)? + marker.len()))
-        .min()
 }
 
 async fn upload_batches(

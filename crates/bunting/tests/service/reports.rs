@@ -29,6 +29,7 @@ async fn log_explains_a_slow_query_without_passwords_or_other_branches() {
     for statement in [
         "SET log_min_duration_statement = 0; SET auto_explain.log_min_duration = 0",
         "CREATE ROLE app PASSWORD\n'secret-value'",
+        "SELECT md5('secret-value'), md5($$secret-value$$)",
         "SELECT count(*) FROM generate_series(1, 123456)",
     ] {
         client.batch_execute(statement).await.unwrap();
@@ -36,6 +37,10 @@ async fn log_explains_a_slow_query_without_passwords_or_other_branches() {
     let plan = "Function Scan on generate_series";
     let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
     while !lines.next_line().await.unwrap().unwrap().contains(plan) {}
+    client
+        .batch_execute("SELECT 'secret-value'::uuid")
+        .await
+        .unwrap_err();
     client.batch_execute("SELECT 1 / 0").await.unwrap_err();
     cluster.suspend_compute(&main).await;
     let read_log = async |arguments: &str| {

@@ -9,6 +9,7 @@ mod extensions;
 mod imports;
 mod installation;
 mod process;
+mod redaction;
 mod self_test;
 mod server_log;
 mod usage;
@@ -26,7 +27,7 @@ pub use installation::{Build, Installation};
 pub use process::{Command, Launcher, Process};
 pub use self_test::run_self_test;
 pub use server_log::ServerLog;
-pub use usage::{ServerCpuClock, read_server_memory};
+pub use usage::{ServerCpuClock, list_children, read_server_memory};
 
 /// The only superuser. It has no password, and logs in only through the operator socket.
 pub const ADMIN_ROLE: &str = "bunting_admin";

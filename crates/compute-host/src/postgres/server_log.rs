@@ -1,5 +1,6 @@
 //! Forwarding PostgreSQL's log to the host's, and learning from it when the server is ready.
 
+use super::redaction::Redactor;
 use crate::log_capture::LogCapture;
 use futures::StreamExt;
 use tokio::{net::unix::pipe, sync::watch};
@@ -59,28 +60,33 @@ async fn forward_lines(
 ) {
     let codec = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LINE_BYTES_MAX);
     let mut lines = FramedRead::new(output, codec);
+    let mut redactor = Redactor::default();
     while let Some(line) = lines.next().await {
         let Ok(line) = line else {
             // After an overlong line, the stream yields `None` once and then resumes.
             lines.next().await;
+            redactor.omit_rest();
             if let Some(capture) = &mut capture {
                 capture.skip_overlong_line();
             }
             continue;
         };
         let line = String::from_utf8_lossy(&line);
-        if let Some(capture) = &mut capture
-            && state.borrow().is_ready
-        {
-            capture.capture_line(&line);
-        }
         if !state.borrow().is_ready {
             tracing::debug!(%line, "postgres");
             state.send_modify(|state| {
                 state.is_ready = line.ends_with(READY_MESSAGE);
                 state.startup_lines.push(line.into_owned());
             });
-        } else if is_operator_warning(&line) {
+            continue;
+        }
+        let Some(line) = redactor.redact_line(&line) else {
+            continue;
+        };
+        if let Some(capture) = &mut capture {
+            capture.capture_line(&line);
+        }
+        if is_operator_warning(&line) {
             tracing::warn!(%line, "postgres");
         } else {
             tracing::trace!(%line, "postgres");
