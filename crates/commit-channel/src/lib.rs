@@ -25,6 +25,9 @@ pub const WAKEUP_VARIABLE: &str = "BUNTING_COMMIT_WAKEUP";
 /// Set if a contended commit may release its locks before it is durable.
 pub const EARLY_RELEASE_VARIABLE: &str = "BUNTING_COMMIT_EARLY_RELEASE";
 
+/// Holds the limit on the private memory of each process, in bytes, if there is one.
+pub const PROCESS_MEMORY_VARIABLE: &str = "BUNTING_PROCESS_MEMORY_BYTES";
+
 /// The directory, relative to the data directory, of the only socket that admits a superuser.
 pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
 

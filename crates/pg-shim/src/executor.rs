@@ -1,11 +1,30 @@
-//! The hook around each run of a plan.
+//! The hooks around each run of a plan, and on the relations of each plan and `COPY`.
 
 use crate::{abi::*, commit, prefetch};
 
 /// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
-    unsafe { ExecutorRun_hook = Some(run_executor) };
+    unsafe {
+        ExecutorRun_hook = Some(run_executor);
+        ExecutorCheckPerms_hook = Some(check_permissions);
+    }
+}
+
+unsafe extern "C" fn check_permissions(
+    #[cfg(feature = "v18")] _range_table: *mut List,
+    requests: *mut List,
+    _reports_violation: bool,
+) -> bool {
+    // SAFETY: the arguments are PostgreSQL's.
+    unsafe {
+        let requests = iter_list::<PermissionRequest>(requests).map(|request| &*request);
+        for request in requests.filter(|request| request.relid != 0) {
+            crate::verifiers::check_columns(request);
+            crate::collations::check_relation(request.relid);
+        }
+    }
+    true
 }
 
 unsafe extern "C" fn run_executor(

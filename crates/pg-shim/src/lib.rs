@@ -21,6 +21,7 @@ mod symbols;
 mod abi;
 mod client;
 mod closed_databases;
+mod collations;
 mod commit;
 mod confined_transactions;
 mod executor;
@@ -37,6 +38,7 @@ mod service_functions;
 mod service_role;
 mod settings;
 mod utility;
+mod verifiers;
 
 use crate::abi::Pg_magic_struct;
 use symbols::pad_name;
@@ -58,12 +60,14 @@ extern "C" fn initialize_shim() {
 #[unsafe(no_mangle)]
 extern "C" fn _PG_init() {
     process::raise_out_of_memory_score();
+    process::limit_private_memory();
     files::install_hooks();
     commit::install_hooks();
     executor::install_hooks();
     prefetch::install_hooks();
     privileges::install_hooks();
     utility::install_hooks();
+    verifiers::install_hooks();
     settings::lock_settings();
 }
 

@@ -5,9 +5,9 @@
 //! those. This module adds what PostgreSQL has no rule for.
 
 use crate::abi::{
-    AuthIdRelationId, ClientAuthentication_hook, EMIT_MESSAGE_OIDS, OAT_DROP, OAT_FUNCTION_EXECUTE,
-    OAT_POST_ALTER, OAT_POST_CREATE, ObjectAccessType, Port, STATUS_OK, TableSpaceRelationId,
-    get_role_oid, object_access_hook, superuser, superuser_arg,
+    self, AuthIdRelationId, ClientAuthentication_hook, EMIT_MESSAGE_OIDS, OAT_DROP,
+    OAT_FUNCTION_EXECUTE, OAT_POST_ALTER, OAT_POST_CREATE, ObjectAccessType, Port, STATUS_OK,
+    TableSpaceRelationId, get_role_oid, object_access_hook, superuser, superuser_arg,
 };
 use crate::report::{Level, Report};
 use commit_channel::OPERATOR_SOCKET_DIRECTORY;
@@ -18,7 +18,7 @@ use std::{
     path::Path,
 };
 
-const OWNER_ROLE: &CStr = c"owner";
+pub const OWNER_ROLE: &CStr = c"owner";
 
 const SUPERUSER_LOGIN: Report = Report {
     level: Level::Fatal,
@@ -79,6 +79,22 @@ unsafe extern "C" fn check_login(port: *mut Port, status: c_int) {
     crate::commit::register_client();
 }
 
+/// Returns the previous user and security context, which the caller or an abort restores.
+///
+/// # Safety
+///
+/// Must run inside a transaction.
+pub unsafe fn become_superuser() -> (abi::Oid, c_int) {
+    let (mut user, mut context) = (0, 0);
+    // SAFETY: as for this function.
+    unsafe {
+        abi::GetUserIdAndSecContext(&mut user, &mut context);
+        let elevated_context = context | abi::SECURITY_LOCAL_USERID_CHANGE as c_int;
+        abi::SetUserIdAndSecContext(abi::BOOTSTRAP_SUPERUSERID, elevated_context);
+    }
+    (user, context)
+}
+
 pub fn is_operator_socket(socket: c_int) -> bool {
     // SAFETY: the socket stays open, and is not closed here. A TCP socket yields an error below.
     let stream = ManuallyDrop::new(unsafe { UnixStream::from_raw_fd(socket) });
@@ -102,6 +118,9 @@ unsafe extern "C" fn check_object_access(
         }
         crate::extensions::check_object_access(access, catalog, object);
         let report = match (access, catalog) {
+            (OAT_POST_CREATE, crate::abi::RelationRelationId) => {
+                return crate::collations::check_relation(object);
+            }
             // Also for a superuser, because the page service cannot ingest the record.
             (OAT_POST_CREATE, TableSpaceRelationId) => return TABLESPACE_CREATION.raise_error(),
             (OAT_DROP | OAT_POST_ALTER, AuthIdRelationId)

@@ -14,6 +14,24 @@ pub fn raise_out_of_memory_score() {
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
 }
 
+/// Children inherit the limit, which does not count shared memory.
+pub fn limit_private_memory() {
+    let text = std::env::var(commit_channel::PROCESS_MEMORY_VARIABLE).unwrap_or_default();
+    if let Ok(byte_count) = text.parse() {
+        let mut limit = libc::rlimit {
+            rlim_cur: 0,
+            rlim_max: 0,
+        };
+        // SAFETY: `limit` outlives both calls.
+        unsafe {
+            if libc::getrlimit(libc::RLIMIT_DATA, &mut limit) == 0 {
+                limit.rlim_cur = limit.rlim_cur.min(byte_count);
+                libc::setrlimit(libc::RLIMIT_DATA, &limit);
+            }
+        }
+    }
+}
+
 /// Each child of the postmaster asks for a signal at its death, and reacts only when it next
 /// waits. This makes that signal SIGKILL. The arguments are variadic in C, and arrive in registers.
 #[unsafe(no_mangle)]

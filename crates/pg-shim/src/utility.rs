@@ -35,6 +35,11 @@ unsafe extern "C" fn process_utility(
         let drops_owned = (*(*statement).utilityStmt).type_ == crate::abi::T_DropOwnedStmt;
         let is_top_level_set = context == crate::abi::PROCESS_UTILITY_TOPLEVEL
             && service_role::get_command_name((*statement).utilityStmt) == c"SET";
+        // Such a command stores nothing, and must work in a failed transaction.
+        let controls_transaction =
+            (*(*statement).utilityStmt).type_ == crate::abi::T_TransactionStmt;
+        let previous_user = crate::collations::is_predefined_refresh((*statement).utilityStmt)
+            .then(|| crate::privileges::become_superuser());
 
         // A command that ends a transaction, such as CALL, may free `statement` and `text`.
         standard_ProcessUtility(
@@ -47,6 +52,12 @@ unsafe extern "C" fn process_utility(
             destination,
             completion,
         );
+        if let Some((user, context)) = previous_user {
+            crate::abi::SetUserIdAndSecContext(user, context);
+        }
+        if !controls_transaction {
+            crate::collations::check_loaded_collations();
+        }
         if is_top_level_set && !service_role::is_service_session() {
             confined_transactions::update_mode();
         }

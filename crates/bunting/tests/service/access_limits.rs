@@ -1,6 +1,6 @@
-//! Audit records and tokens during an outage of the object store, and secrets in copies.
+//! Audit records and tokens during an outage of the object store.
 
-use test_cluster::{TestCluster, query_i64, wait_until};
+use test_cluster::{TestCluster, wait_until};
 
 use crate::{access::build_request, rest_api::send_request};
 
@@ -67,29 +67,5 @@ async fn tenant_token_reads_a_url_during_an_outage() {
     assert_eq!(
         status, 200,
         "known issue: a tenant's token needs the catalog"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a copy reveals the verifiers of its source's roles")]
-async fn owner_of_a_copy_reads_no_verifier_of_its_source() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    let sql = "CREATE ROLE clerk LOGIN PASSWORD 'secret'";
-    main.connect_client()
-        .await
-        .batch_execute(sql)
-        .await
-        .unwrap();
-    let client = cluster
-        .create_branch(&main, "copy")
-        .await
-        .connect_client()
-        .await;
-    let sql = "GRANT pg_read_all_data TO owner; SELECT count(rolpassword) FROM pg_authid";
-    assert_eq!(
-        query_i64(&client, sql).await,
-        0,
-        "known issue: a copy reveals the verifiers of its source's roles"
     );
 }

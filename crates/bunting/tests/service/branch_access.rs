@@ -67,8 +67,11 @@ async fn password_opens_one_branch_and_follows_its_name_in_a_promotion() {
     let [main, copy, restored] = branches.try_into().unwrap();
 
     let session = copy.connect_client().await;
-    let sql = "GRANT pg_read_all_data TO owner; SELECT count(rolpassword) FROM pg_authid";
-    assert_eq!(query_text(&session, sql).await, "0");
+    let sql = "SELECT count(rolpassword) FROM pg_authid";
+    assert_eq!(
+        query_text(&cluster.connect_as_operator(&copy).await, sql).await,
+        "0"
+    );
     let without_password = copy.url.replace(&format!(":{}", copy.get_password()), "");
     assert!(try_connect(&without_password).await.is_err());
     // A server that cannot read a verifier refuses every password.

@@ -236,8 +236,11 @@ async fn check_fixture(path: &Path) {
     } else {
         check_credentials(&cluster).await;
     }
-    let sql = "GRANT pg_read_all_data TO owner; SELECT count(rolpassword) FROM pg_authid";
-    assert_eq!(read(&copy, sql).await, "0");
+    let sql = "SELECT count(rolpassword) FROM pg_authid";
+    assert_eq!(
+        query_text(&cluster.connect_as_operator(&copy).await, sql).await,
+        "0"
+    );
     assert_password_is_refused(&main, &copy).await;
     assert_password_is_refused(&copy, &main).await;
     assert_passwords_are_separate(&rotate_passwords(&cluster).await).await;

@@ -17,6 +17,15 @@ const CARELESS_SCRIPT: &str = "
       PERFORM * FROM previous; INSERT INTO previous DEFAULT VALUES;
     END IF; END $$";
 
+/// Ends the trusted script, as it does those of `cube` and `seg`.
+const SEARCH_PATH_CHANGE: &str = ";
+    DO $$ DECLARE old_path pg_catalog.text := pg_catalog.current_setting('search_path'); BEGIN
+      PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+      ASSERT current_schema = 'pg_catalog';
+      PERFORM pg_catalog.set_config('search_path', old_path, true);
+      ASSERT current_schema = 'public';
+    END $$";
+
 /// Only a superuser gets as far as the error about the missing file.
 const PRIVILEGED_CALL: &str = "pg_read_file('missing-file')";
 
@@ -72,7 +81,16 @@ fn write_installation(directory: &Path) {
             format!("default_version = 1\n{control}"),
         )
         .unwrap();
-        fs::write(format!("{prefix}--1.sql"), CARELESS_SCRIPT).unwrap();
+        let ending = if name == "stock_trusted" {
+            SEARCH_PATH_CHANGE
+        } else {
+            ""
+        };
+        fs::write(
+            format!("{prefix}--1.sql"),
+            [CARELESS_SCRIPT, ending].concat(),
+        )
+        .unwrap();
     }
     let (path, original) = (directory.join("pg_config"), format_pg_configs(&[V18]));
     let script = format!("#!/bin/sh\n[ $1 = --sharedir ] && exec dirname $0\nexec {original} $1");

@@ -120,3 +120,6 @@ pub unsafe fn get_selected_columns(
     // SAFETY: as for this function.
     Some(unsafe { (*table).selectedCols })
 }
+
+/// An element of the list that `ExecutorCheckPerms_hook` checks.
+pub type PermissionRequest = RangeTblEntry;

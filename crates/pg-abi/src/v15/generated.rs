@@ -905,12 +905,18 @@ pub const XLOG_FPI_FOR_HINT: u32 = 160;
 pub const XLOG_FPI: u32 = 176;
 pub const XLOG_OVERWRITE_CONTRECORD: u32 = 208;
 pub const PG_CONTROL_FILE_SIZE: u32 = 8192;
+pub const CollationRelationId: u32 = 3456;
+pub const Anum_pg_collation_collversion: u32 = 11;
 pub const DEFAULT_COLLATION_OID: u32 = 100;
 pub const ConstraintRelationId: u32 = 2606;
 pub const DatabaseRelationId: u32 = 1262;
 pub const PostgresDbOid: u32 = 5;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
 pub const DbRoleSettingRelationId: u32 = 2964;
+pub const DependRelationId: u32 = 2608;
+pub const DependReferenceIndexId: u32 = 2674;
+pub const Anum_pg_depend_refclassid: u32 = 4;
+pub const Anum_pg_depend_refobjid: u32 = 5;
 pub const InheritsRelationId: u32 = 2611;
 pub const LargeObjectMetadataRelationId: u32 = 2995;
 pub const NamespaceRelationId: u32 = 2615;
@@ -926,6 +932,8 @@ pub const PROVOLATILE_IMMUTABLE: u8 = 105u8;
 pub const PROVOLATILE_STABLE: u8 = 115u8;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
 pub const RewriteRelationId: u32 = 2618;
+pub const StatisticRelationId: u32 = 2619;
+pub const Anum_pg_statistic_starelid: u32 = 1;
 pub const TableSpaceRelationId: u32 = 1213;
 pub const DEFAULTTABLESPACE_OID: u32 = 1663;
 pub const GLOBALTABLESPACE_OID: u32 = 1664;
@@ -960,12 +968,15 @@ pub const BM_TAG_VALID: u32 = 33554432;
 pub const XLOG_STANDBY_LOCK: u32 = 0;
 pub const XLOG_RUNNING_XACTS: u32 = 16;
 pub const XLOG_INVALIDATIONS: u32 = 32;
+pub const F_OIDEQ: u32 = 184;
+pub const F_OIDNE: u32 = 185;
 pub const F_NEXTVAL: u32 = 1574;
-pub const F_SET_CONFIG: u32 = 2078;
 pub const F_PG_EXTENSION_CONFIG_DUMP: u32 = 3086;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
+pub const F_PG_COLLATION_ACTUAL_VERSION: u32 = 3448;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
+pub const F_REGCOLLATIONIN: u32 = 4193;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
 pub const PG_WAIT_EXTENSION: u32 = 117440512;
 pub type Oid = ffi::c_uint;
@@ -2042,21 +2053,12 @@ pub type IndexBulkDeleteCallback = ::std::option::Option<
     unsafe extern "C" fn(itemptr: ItemPointer, state: *mut ffi::c_void) -> bool,
 >;
 pub type IndexScanDesc = *mut IndexScanDescData;
+pub type SysScanDesc = *mut SysScanDescData;
 pub const UNIQUE_CHECK_NO: IndexUniqueCheck = 0;
 pub const UNIQUE_CHECK_YES: IndexUniqueCheck = 1;
 pub const UNIQUE_CHECK_PARTIAL: IndexUniqueCheck = 2;
 pub const UNIQUE_CHECK_EXISTING: IndexUniqueCheck = 3;
 pub type IndexUniqueCheck = ffi::c_uint;
-#[repr(C)]
-#[derive(Debug)]
-pub struct PlannerInfo {
-    _unused: [u8; 0],
-}
-#[repr(C)]
-#[derive(Debug)]
-pub struct IndexPath {
-    _unused: [u8; 0],
-}
 pub const AMPROP_UNKNOWN: IndexAMProperty = 0;
 pub const AMPROP_ASC: IndexAMProperty = 1;
 pub const AMPROP_DESC: IndexAMProperty = 2;
@@ -2751,6 +2753,16 @@ pub struct ParallelIndexScanDescData {
     pub ps_offset: Size,
     pub ps_snapshot_data: __IncompleteArrayField<ffi::c_char>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SysScanDescData {
+    pub heap_rel: Relation,
+    pub irel: Relation,
+    pub scan: *mut TableScanDescData,
+    pub iscan: *mut IndexScanDescData,
+    pub snapshot: *mut SnapshotData,
+    pub slot: *mut TupleTableSlot,
+}
 pub type sig_atomic_t = __sig_atomic_t;
 pub type socklen_t = __socklen_t;
 #[repr(C)]
@@ -2858,6 +2870,11 @@ pub const LockTupleShare: LockTupleMode = 1;
 pub const LockTupleNoKeyExclusive: LockTupleMode = 2;
 pub const LockTupleExclusive: LockTupleMode = 3;
 pub type LockTupleMode = ffi::c_uint;
+#[repr(C)]
+#[derive(Debug)]
+pub struct PartitionBoundInfoData {
+    _unused: [u8; 0],
+}
 #[repr(C)]
 #[derive(Debug)]
 pub struct PartitionKeyData {
@@ -3239,6 +3256,12 @@ pub struct AlterTableCmd {
     pub behavior: DropBehavior,
     pub missing_ok: bool,
     pub recurse: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterCollationStmt {
+    pub type_: NodeTag,
+    pub collname: *mut List,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6053,6 +6076,8 @@ pub type ExecutorRun_hook_type = ::std::option::Option<
 >;
 pub type ExecutorFinish_hook_type =
     ::std::option::Option<unsafe extern "C" fn(queryDesc: *mut QueryDesc)>;
+pub type ExecutorCheckPerms_hook_type =
+    ::std::option::Option<unsafe extern "C" fn(arg1: *mut List, arg2: bool) -> bool>;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct AggStatePerTransData {
@@ -6329,6 +6354,328 @@ pub const B_WAL_WRITER: BackendType = 10;
 pub const B_ARCHIVER: BackendType = 11;
 pub const B_LOGGER: BackendType = 12;
 pub type BackendType = ffi::c_uint;
+pub type Relids = *mut Bitmapset;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct QualCost {
+    pub startup: Cost,
+    pub per_tuple: Cost,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PlannerGlobal {
+    pub type_: NodeTag,
+    pub boundParams: ParamListInfo,
+    pub subplans: *mut List,
+    pub subroots: *mut List,
+    pub rewindPlanIDs: *mut Bitmapset,
+    pub finalrtable: *mut List,
+    pub finalrowmarks: *mut List,
+    pub resultRelations: *mut List,
+    pub appendRelations: *mut List,
+    pub relationOids: *mut List,
+    pub invalItems: *mut List,
+    pub paramExecTypes: *mut List,
+    pub lastPHId: Index,
+    pub lastRowMarkId: Index,
+    pub lastPlanNodeId: ffi::c_int,
+    pub transientPlan: bool,
+    pub dependsOnRole: bool,
+    pub parallelModeOK: bool,
+    pub parallelModeNeeded: bool,
+    pub maxParallelHazard: ffi::c_char,
+    pub partition_directory: PartitionDirectory,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PlannerInfo {
+    pub type_: NodeTag,
+    pub parse: *mut Query,
+    pub glob: *mut PlannerGlobal,
+    pub query_level: Index,
+    pub parent_root: *mut PlannerInfo,
+    pub plan_params: *mut List,
+    pub outer_params: *mut Bitmapset,
+    pub simple_rel_array: *mut *mut RelOptInfo,
+    pub simple_rel_array_size: ffi::c_int,
+    pub simple_rte_array: *mut *mut RangeTblEntry,
+    pub append_rel_array: *mut *mut AppendRelInfo,
+    pub all_baserels: Relids,
+    pub nullable_baserels: Relids,
+    pub join_rel_list: *mut List,
+    pub join_rel_hash: *mut HTAB,
+    pub join_rel_level: *mut *mut List,
+    pub join_cur_level: ffi::c_int,
+    pub init_plans: *mut List,
+    pub cte_plan_ids: *mut List,
+    pub multiexpr_params: *mut List,
+    pub eq_classes: *mut List,
+    pub ec_merging_done: bool,
+    pub canon_pathkeys: *mut List,
+    pub left_join_clauses: *mut List,
+    pub right_join_clauses: *mut List,
+    pub full_join_clauses: *mut List,
+    pub join_info_list: *mut List,
+    pub all_result_relids: Relids,
+    pub leaf_result_relids: Relids,
+    pub append_rel_list: *mut List,
+    pub row_identity_vars: *mut List,
+    pub rowMarks: *mut List,
+    pub placeholder_list: *mut List,
+    pub fkey_list: *mut List,
+    pub query_pathkeys: *mut List,
+    pub group_pathkeys: *mut List,
+    pub window_pathkeys: *mut List,
+    pub distinct_pathkeys: *mut List,
+    pub sort_pathkeys: *mut List,
+    pub part_schemes: *mut List,
+    pub initial_rels: *mut List,
+    pub upper_rels: [*mut List; 8usize],
+    pub upper_targets: [*mut PathTarget; 8usize],
+    pub processed_tlist: *mut List,
+    pub update_colnos: *mut List,
+    pub grouping_map: *mut AttrNumber,
+    pub minmax_aggs: *mut List,
+    pub planner_cxt: MemoryContext,
+    pub total_table_pages: Cardinality,
+    pub tuple_fraction: Selectivity,
+    pub limit_tuples: Cardinality,
+    pub qual_security_level: Index,
+    pub hasJoinRTEs: bool,
+    pub hasLateralRTEs: bool,
+    pub hasHavingQual: bool,
+    pub hasPseudoConstantQuals: bool,
+    pub hasAlternativeSubPlans: bool,
+    pub hasRecursion: bool,
+    pub agginfos: *mut List,
+    pub aggtransinfos: *mut List,
+    pub numOrderedAggs: ffi::c_int,
+    pub hasNonPartialAggs: bool,
+    pub hasNonSerialAggs: bool,
+    pub wt_param_id: ffi::c_int,
+    pub non_recursive_path: *mut Path,
+    pub curOuterRels: Relids,
+    pub curOuterParams: *mut List,
+    pub isAltSubplan: *mut bool,
+    pub isUsedSubplan: *mut bool,
+    pub join_search_private: *mut ffi::c_void,
+    pub partColsUpdated: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PartitionSchemeData {
+    pub strategy: ffi::c_char,
+    pub partnatts: int16,
+    pub partopfamily: *mut Oid,
+    pub partopcintype: *mut Oid,
+    pub partcollation: *mut Oid,
+    pub parttyplen: *mut int16,
+    pub parttypbyval: *mut bool,
+    pub partsupfunc: *mut FmgrInfo,
+}
+pub type PartitionScheme = *mut PartitionSchemeData;
+pub const RELOPT_BASEREL: RelOptKind = 0;
+pub const RELOPT_JOINREL: RelOptKind = 1;
+pub const RELOPT_OTHER_MEMBER_REL: RelOptKind = 2;
+pub const RELOPT_OTHER_JOINREL: RelOptKind = 3;
+pub const RELOPT_UPPER_REL: RelOptKind = 4;
+pub const RELOPT_OTHER_UPPER_REL: RelOptKind = 5;
+pub const RELOPT_DEADREL: RelOptKind = 6;
+pub type RelOptKind = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RelOptInfo {
+    pub type_: NodeTag,
+    pub reloptkind: RelOptKind,
+    pub relids: Relids,
+    pub rows: Cardinality,
+    pub consider_startup: bool,
+    pub consider_param_startup: bool,
+    pub consider_parallel: bool,
+    pub reltarget: *mut PathTarget,
+    pub pathlist: *mut List,
+    pub ppilist: *mut List,
+    pub partial_pathlist: *mut List,
+    pub cheapest_startup_path: *mut Path,
+    pub cheapest_total_path: *mut Path,
+    pub cheapest_unique_path: *mut Path,
+    pub cheapest_parameterized_paths: *mut List,
+    pub direct_lateral_relids: Relids,
+    pub lateral_relids: Relids,
+    pub relid: Index,
+    pub reltablespace: Oid,
+    pub rtekind: RTEKind,
+    pub min_attr: AttrNumber,
+    pub max_attr: AttrNumber,
+    pub attr_needed: *mut Relids,
+    pub attr_widths: *mut int32,
+    pub lateral_vars: *mut List,
+    pub lateral_referencers: Relids,
+    pub indexlist: *mut List,
+    pub statlist: *mut List,
+    pub pages: BlockNumber,
+    pub tuples: Cardinality,
+    pub allvisfrac: f64,
+    pub eclass_indexes: *mut Bitmapset,
+    pub subroot: *mut PlannerInfo,
+    pub subplan_params: *mut List,
+    pub rel_parallel_workers: ffi::c_int,
+    pub amflags: uint32,
+    pub serverid: Oid,
+    pub userid: Oid,
+    pub useridiscurrent: bool,
+    pub fdwroutine: *mut FdwRoutine,
+    pub fdw_private: *mut ffi::c_void,
+    pub unique_for_rels: *mut List,
+    pub non_unique_for_rels: *mut List,
+    pub baserestrictinfo: *mut List,
+    pub baserestrictcost: QualCost,
+    pub baserestrict_min_security: Index,
+    pub joininfo: *mut List,
+    pub has_eclass_joins: bool,
+    pub consider_partitionwise_join: bool,
+    pub top_parent_relids: Relids,
+    pub part_scheme: PartitionScheme,
+    pub nparts: ffi::c_int,
+    pub boundinfo: *mut PartitionBoundInfoData,
+    pub partbounds_merged: bool,
+    pub partition_qual: *mut List,
+    pub part_rels: *mut *mut RelOptInfo,
+    pub live_parts: *mut Bitmapset,
+    pub all_partrels: Relids,
+    pub partexprs: *mut *mut List,
+    pub nullable_partexprs: *mut *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IndexOptInfo {
+    pub type_: NodeTag,
+    pub indexoid: Oid,
+    pub reltablespace: Oid,
+    pub rel: *mut RelOptInfo,
+    pub pages: BlockNumber,
+    pub tuples: Cardinality,
+    pub tree_height: ffi::c_int,
+    pub ncolumns: ffi::c_int,
+    pub nkeycolumns: ffi::c_int,
+    pub indexkeys: *mut ffi::c_int,
+    pub indexcollations: *mut Oid,
+    pub opfamily: *mut Oid,
+    pub opcintype: *mut Oid,
+    pub sortopfamily: *mut Oid,
+    pub reverse_sort: *mut bool,
+    pub nulls_first: *mut bool,
+    pub opclassoptions: *mut *mut bytea,
+    pub canreturn: *mut bool,
+    pub relam: Oid,
+    pub indexprs: *mut List,
+    pub indpred: *mut List,
+    pub indextlist: *mut List,
+    pub indrestrictinfo: *mut List,
+    pub predOK: bool,
+    pub unique: bool,
+    pub immediate: bool,
+    pub hypothetical: bool,
+    pub amcanorderbyop: bool,
+    pub amoptionalkey: bool,
+    pub amsearcharray: bool,
+    pub amsearchnulls: bool,
+    pub amhasgettuple: bool,
+    pub amhasgetbitmap: bool,
+    pub amcanparallel: bool,
+    pub amcanmarkpos: bool,
+    pub amcostestimate: ::std::option::Option<unsafe extern "C" fn()>,
+}
+pub const VOLATILITY_UNKNOWN: VolatileFunctionStatus = 0;
+pub const VOLATILITY_VOLATILE: VolatileFunctionStatus = 1;
+pub const VOLATILITY_NOVOLATILE: VolatileFunctionStatus = 2;
+pub type VolatileFunctionStatus = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PathTarget {
+    pub type_: NodeTag,
+    pub exprs: *mut List,
+    pub sortgrouprefs: *mut Index,
+    pub cost: QualCost,
+    pub width: ffi::c_int,
+    pub has_volatile_expr: VolatileFunctionStatus,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ParamPathInfo {
+    pub type_: NodeTag,
+    pub ppi_req_outer: Relids,
+    pub ppi_rows: Cardinality,
+    pub ppi_clauses: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Path {
+    pub type_: NodeTag,
+    pub pathtype: NodeTag,
+    pub parent: *mut RelOptInfo,
+    pub pathtarget: *mut PathTarget,
+    pub param_info: *mut ParamPathInfo,
+    pub parallel_aware: bool,
+    pub parallel_safe: bool,
+    pub parallel_workers: ffi::c_int,
+    pub rows: Cardinality,
+    pub startup_cost: Cost,
+    pub total_cost: Cost,
+    pub pathkeys: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IndexPath {
+    pub path: Path,
+    pub indexinfo: *mut IndexOptInfo,
+    pub indexclauses: *mut List,
+    pub indexorderbys: *mut List,
+    pub indexorderbycols: *mut List,
+    pub indexscandir: ScanDirection,
+    pub indextotalcost: Cost,
+    pub indexselectivity: Selectivity,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AppendRelInfo {
+    pub type_: NodeTag,
+    pub parent_relid: Index,
+    pub child_relid: Index,
+    pub parent_reltype: Oid,
+    pub child_reltype: Oid,
+    pub translated_vars: *mut List,
+    pub num_child_cols: ffi::c_int,
+    pub parent_colnos: *mut AttrNumber,
+    pub parent_reloid: Oid,
+}
+pub type get_relation_info_hook_type = ::std::option::Option<
+    unsafe extern "C" fn(
+        root: *mut PlannerInfo,
+        relationObjectId: Oid,
+        inhparent: bool,
+        rel: *mut RelOptInfo,
+    ),
+>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct LocationLen {
+    pub location: ffi::c_int,
+    pub length: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct JumbleState {
+    pub jumble: *mut ffi::c_uchar,
+    pub jumble_len: Size,
+    pub clocations: *mut LocationLen,
+    pub clocations_buf_size: ffi::c_int,
+    pub clocations_count: ffi::c_int,
+    pub highest_extern_param_id: ffi::c_int,
+}
+pub type post_parse_analyze_hook_type = ::std::option::Option<
+    unsafe extern "C" fn(pstate: *mut ParseState, query: *mut Query, jstate: *mut JumbleState),
+>;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct buftag {
@@ -6659,16 +7006,41 @@ unsafe extern "C" {
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ffi::c_void);
     pub fn OidFunctionCall0Coll(functionId: Oid, collation: Oid) -> Datum;
+    pub fn OidFunctionCall1Coll(functionId: Oid, collation: Oid, arg1: Datum) -> Datum;
+    pub fn OidInputFunctionCall(
+        functionId: Oid,
+        str_: *mut ffi::c_char,
+        typioparam: Oid,
+        typmod: int32,
+    ) -> Datum;
     pub static mut needs_fmgr_hook: needs_fmgr_hook_type;
     pub static mut fmgr_hook: fmgr_hook_type;
+    pub fn ScanKeyInit(
+        entry: ScanKey,
+        attributeNumber: AttrNumber,
+        strategy: StrategyNumber,
+        procedure: RegProcedure,
+        argument: Datum,
+    );
     pub fn tbm_begin_iterate(tbm: *mut TIDBitmap) -> *mut TBMIterator;
     pub fn tbm_iterate(iterator: *mut TBMIterator) -> *mut TBMIterateResult;
     pub fn tbm_end_iterate(iterator: *mut TBMIterator);
+    pub fn lappend(list: *mut List, datum: *mut ffi::c_void) -> *mut List;
     pub fn list_free(list: *mut List);
     pub fn bms_is_member(x: ffi::c_int, a: *const Bitmapset) -> bool;
     pub fn RelationIdGetRelation(relationId: Oid) -> Relation;
     pub fn RelationClose(relation: Relation);
     pub fn RelationGetIndexList(relation: Relation) -> *mut List;
+    pub fn systable_beginscan(
+        heapRelation: Relation,
+        indexId: Oid,
+        indexOK: bool,
+        snapshot: Snapshot,
+        nkeys: ffi::c_int,
+        key: ScanKey,
+    ) -> SysScanDesc;
+    pub fn systable_getnext(sysscan: SysScanDesc) -> HeapTuple;
+    pub fn systable_endscan(sysscan: SysScanDesc);
     pub static mut ShmemVariableCache: VariableCache;
     pub fn ReadNextFullTransactionId() -> FullTransactionId;
     pub fn GetNewObjectId() -> Oid;
@@ -6720,6 +7092,8 @@ unsafe extern "C" {
     pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
     pub fn AbortBufferIO();
+    pub fn table_open(relationId: Oid, lockmode: LOCKMODE) -> Relation;
+    pub fn table_close(relation: Relation, lockmode: LOCKMODE);
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
         RelcacheInitFileInval: *mut bool,
@@ -6807,6 +7181,7 @@ unsafe extern "C" {
         page_std: bool,
     ) -> XLogRecPtr;
     pub fn log_newpage_buffer(buffer: Buffer, page_std: bool) -> XLogRecPtr;
+    pub fn get_collation_oid(collname: *mut List, missing_ok: bool) -> Oid;
     pub static mut object_access_hook: object_access_hook_type;
     pub fn getExtensionOfObject(classId: Oid, objectId: Oid) -> Oid;
     pub fn DeconstructFkConstraintRow(
@@ -6861,6 +7236,7 @@ unsafe extern "C" {
     pub static mut ExecutorStart_hook: ExecutorStart_hook_type;
     pub static mut ExecutorRun_hook: ExecutorRun_hook_type;
     pub static mut ExecutorFinish_hook: ExecutorFinish_hook_type;
+    pub static mut ExecutorCheckPerms_hook: ExecutorCheckPerms_hook_type;
     pub fn standard_ExecutorStart(queryDesc: *mut QueryDesc, eflags: ffi::c_int);
     pub fn standard_ExecutorRun(
         queryDesc: *mut QueryDesc,
@@ -6904,17 +7280,45 @@ unsafe extern "C" {
     pub fn restore_stack_base(base: pg_stack_base_t);
     pub static mut MyBackendType: BackendType;
     pub fn GetBackendTypeDesc(backendType: BackendType) -> *const ffi::c_char;
+    pub fn GetUserId() -> Oid;
     pub fn GetOuterUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
     pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ffi::c_int);
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
+    pub fn makeVar(
+        varno: ffi::c_int,
+        varattno: AttrNumber,
+        vartype: Oid,
+        vartypmod: int32,
+        varcollid: Oid,
+        varlevelsup: Index,
+    ) -> *mut Var;
+    pub fn makeConst(
+        consttype: Oid,
+        consttypmod: int32,
+        constcollid: Oid,
+        constlen: ffi::c_int,
+        constvalue: Datum,
+        constisnull: bool,
+        constbyval: bool,
+    ) -> *mut Const;
+    pub fn makeFuncExpr(
+        funcid: Oid,
+        rettype: Oid,
+        args: *mut List,
+        funccollid: Oid,
+        inputcollid: Oid,
+        fformat: CoercionForm,
+    ) -> *mut FuncExpr;
     pub fn planstate_tree_walker(
         planstate: *mut PlanState,
         walker: ::std::option::Option<unsafe extern "C" fn() -> bool>,
         context: *mut ffi::c_void,
     ) -> bool;
+    pub static mut get_relation_info_hook: get_relation_info_hook_type;
+    pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
     pub fn BackgroundWorkerShmemSize() -> Size;
     pub fn RequestCheckpoint(flags: ffi::c_int);
     pub static mut ShutdownRequestPending: sig_atomic_t;
@@ -6966,9 +7370,12 @@ unsafe extern "C" {
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn get_guc_variables() -> *mut *mut config_generic;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
+    pub fn get_attnum(relid: Oid, attname: *const ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
+    pub fn get_rel_name(relid: Oid) -> *mut ffi::c_char;
+    pub fn get_rel_relkind(relid: Oid) -> ffi::c_char;
     pub fn check_enable_rls(relid: Oid, checkAsUser: Oid, noError: bool) -> ffi::c_int;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);

@@ -102,3 +102,6 @@ pub unsafe fn get_selected_columns(
         Some((*(*cell).ptr_value.cast::<RTEPermissionInfo>()).selectedCols)
     }
 }
+
+/// An element of the list that `ExecutorCheckPerms_hook` checks.
+pub type PermissionRequest = RTEPermissionInfo;

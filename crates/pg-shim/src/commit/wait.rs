@@ -123,6 +123,8 @@ unsafe extern "C" fn epoll_wait(
 
 /// PostgreSQL calls this for warnings because `log_min_messages` is fixed at `warning`.
 unsafe extern "C" fn handle_log_message(message: *mut ErrorData) {
+    // SAFETY: this is the log hook.
+    unsafe { crate::collations::check_message(message) };
     let Some(lsn) = get_awaited_lsn() else { return };
     // SAFETY: PostgreSQL passes a valid message, whose function name is null or a C string.
     unsafe {

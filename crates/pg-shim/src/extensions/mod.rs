@@ -14,7 +14,7 @@ use crate::report::{Level, Report};
 use libc::FILE;
 use std::{
     cell::RefCell,
-    ffi::{CStr, CString, c_char, c_int},
+    ffi::{CStr, CString, c_char},
     ptr::null_mut,
     sync::LazyLock,
 };
@@ -23,8 +23,23 @@ use types::names::ALLOWED_EXTENSIONS_VARIABLE;
 static ALLOWED_NAMES: LazyLock<String> =
     LazyLock::new(|| std::env::var(ALLOWED_EXTENSIONS_VARIABLE).unwrap_or_default());
 
-/// How the scripts of PostgreSQL's trusted extensions remove the tenant's schema from their path.
-const SEARCH_PATH_CHANGE: &str = "pg_catalog.set_config('search_path'";
+/// How the scripts of PostgreSQL's trusted extensions remove the tenant's schema from their path, and
+/// equivalent commands. [`script_guard`] refuses those functions, with which a captured name could
+/// reach any setting. PostgreSQL reads no more than the file's size, so no replacement is longer.
+const SEARCH_PATH_REPLACEMENTS: [(&str, &str); 3] = [
+    (
+        "old_path pg_catalog.text := pg_catalog.current_setting('search_path')",
+        "old_path pg_catalog.text",
+    ),
+    (
+        "PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true)",
+        "SHOW search_path INTO old_path;SET LOCAL search_path=pg_catalog,pg_temp",
+    ),
+    (
+        "PERFORM pg_catalog.set_config('search_path', old_path, true)",
+        "EXECUTE 'SET LOCAL search_path=' || old_path",
+    ),
+];
 
 const UNNUMBERED_VERSION: Report = Report {
     level: Level::Error,
@@ -57,12 +72,25 @@ unsafe extern "C" fn fopen(path: *const c_char, mode: *const c_char) -> *mut FIL
                 && versions.ends_with(".sql")
                 && abi::creating_extension
             {
-                begin_script(path, name, versions);
+                begin_script(name, versions);
+                if let Some(script) = replace_search_path_calls(path) {
+                    return open_memory_stream(script.as_bytes());
+                }
             }
         }
         let open_real = || call_next!(fopen(path: *const c_char, mode: *const c_char) -> *mut FILE);
         crate::files::open_stream(CStr::from_ptr(path), CStr::from_ptr(mode), open_real)
     }
+}
+
+/// Returns `None` unless the script at `path` has all of the calls.
+fn replace_search_path_calls(path: &str) -> Option<String> {
+    let script = std::fs::read_to_string(path).ok()?;
+    SEARCH_PATH_REPLACEMENTS
+        .iter()
+        .try_fold(script, |script, (call, command)| {
+            script.contains(call).then(|| script.replace(call, command))
+        })
 }
 
 fn is_allowed(name: &str) -> bool {
@@ -86,13 +114,11 @@ fn open_memory_stream(content: &[u8]) -> *mut FILE {
 /// # Safety
 ///
 /// Must run inside a transaction. May raise a PostgreSQL error.
-unsafe fn begin_script(path: &str, name: &str, versions: &str) {
+unsafe fn begin_script(name: &str, versions: &str) {
     // SAFETY: as for this function.
     unsafe {
         let is_elevated = !abi::superuser_arg(abi::GetOuterUserId());
-        let sets_search_path = !is_allowed(name)
-            && std::fs::read_to_string(path).is_ok_and(|text| text.contains(SEARCH_PATH_CHANGE));
-        script_guard::set_enabled(is_elevated, sets_search_path);
+        script_guard::set_enabled(is_elevated);
         if !is_elevated || !is_allowed(name) || !abi::superuser() {
             return;
         }
@@ -162,10 +188,7 @@ unsafe fn run_as_superuser(template: &str, list_oids: impl Fn() -> Vec<Oid>) {
     });
     // SAFETY: as for this function.
     unsafe {
-        let (mut user, mut context) = (0, 0);
-        abi::GetUserIdAndSecContext(&mut user, &mut context);
-        let elevated_context = context | abi::SECURITY_LOCAL_USERID_CHANGE as c_int;
-        abi::SetUserIdAndSecContext(abi::BOOTSTRAP_SUPERUSERID, elevated_context);
+        let (user, context) = crate::privileges::become_superuser();
         let nesting_level = abi::NewGUCNestLevel();
         abi::set_config_option(
             c"search_path".as_ptr(),

@@ -45,7 +45,6 @@ const UNREADABLE_RELATION: Report = Report {
 thread_local! {
     static NEXT_LOOKUP_HOOK: Cell<abi::needs_fmgr_hook_type> = const { Cell::new(None) };
     static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
-    static SETS_SEARCH_PATH: Cell<bool> = const { Cell::new(false) };
     /// Precedes the OIDs of the objects that the current statement creates.
     static FIRST_OID: Cell<Oid> = const { Cell::new(0) };
 }
@@ -58,9 +57,8 @@ pub unsafe fn record_first_oid() {
     FIRST_OID.set(unsafe { abi::GetNewObjectId() });
 }
 
-/// Applies until the next script starts. With `sets_search_path`, the script may read and change settings.
-pub fn set_enabled(is_enabled: bool, sets_search_path: bool) {
-    SETS_SEARCH_PATH.set(sets_search_path);
+/// Applies until the next script starts.
+pub fn set_enabled(is_enabled: bool) {
     IS_ENABLED.set(is_enabled);
     let own_hook: unsafe extern "C" fn(Oid) -> bool = check_function_lookup;
     // SAFETY: a backend has one thread.
@@ -107,7 +105,6 @@ pub unsafe fn check_object_access(access: ObjectAccessType, catalog: Oid, oid: O
         let get_distance = |oid: Oid| oid.wrapping_sub(FIRST_OID.get());
         if access != abi::OAT_FUNCTION_EXECUTE
             || get_distance(oid) <= get_distance(abi::GetNewObjectId())
-            || oid == abi::F_SET_CONFIG && SETS_SEARCH_PATH.get()
         {
             return;
         }
@@ -127,7 +124,7 @@ unsafe fn is_privileged_function(oid: Oid, role: Oid) -> bool {
     // SAFETY: a script runs inside a transaction, and the function exists.
     unsafe {
         let name = CStr::from_ptr(abi::get_func_name(oid)).to_bytes();
-        let reads_settings = SETTING_FUNCTION_NAMES.contains(&name) && !SETS_SEARCH_PATH.get();
+        let reads_settings = SETTING_FUNCTION_NAMES.contains(&name);
         !abi::can_execute_function(role, oid)
             || name.starts_with(STATISTICS_FUNCTION_PREFIX)
             || reads_settings && !abi::can_join_role(role, abi::ROLE_PG_READ_ALL_SETTINGS)

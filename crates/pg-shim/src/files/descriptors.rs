@@ -18,7 +18,11 @@ pub struct Segment {
 #[derive(Clone, Copy)]
 pub enum Descriptor {
     Segment(Segment),
-    Wal { start_lsn: u64 },
+    Wal {
+        start_lsn: u64,
+    },
+    /// A WAL segment before it has its name.
+    NewWal,
     Temporary,
     QueryTexts,
 }
@@ -54,7 +58,10 @@ pub fn get_descriptor(number: c_int) -> Option<Descriptor> {
 pub fn get_segment(number: c_int) -> Option<Segment> {
     match get_descriptor(number)? {
         Descriptor::Segment(segment) => Some(segment),
-        Descriptor::Wal { .. } | Descriptor::Temporary | Descriptor::QueryTexts => None,
+        Descriptor::Wal { .. }
+        | Descriptor::NewWal
+        | Descriptor::Temporary
+        | Descriptor::QueryTexts => None,
     }
 }
 

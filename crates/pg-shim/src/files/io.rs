@@ -127,6 +127,12 @@ unsafe extern "C" fn pwrite(
                 wal::write_wal(start_lsn + offset as u64, bytes);
                 return length as ssize_t;
             }
+            // PostgreSQL writes the last byte to set the size. That would fail on a full disk.
+            Some(Descriptor::NewWal) => {
+                let file = BorrowedFd::borrow_raw(number);
+                let result = rustix::fs::ftruncate(file, offset as u64 + length as u64);
+                return convert_result(result.map(|()| length as ssize_t));
+            }
             Some(Descriptor::Temporary) => {
                 let end = offset as u64 + length as u64;
                 if let Err(error) = resize_temporary_file(number, |size| size.max(end)) {
@@ -192,7 +198,7 @@ unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t)
                     return convert_result(Err(error));
                 }
             }
-            Some(Descriptor::Wal { .. } | Descriptor::QueryTexts) | None => {}
+            Some(Descriptor::Wal { .. } | Descriptor::NewWal | Descriptor::QueryTexts) | None => {}
         }
         call_next!(write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t)
     }
@@ -223,7 +229,9 @@ unsafe extern "C" fn ftruncate(number: c_int, length: off_t) -> c_int {
         Some(Descriptor::Temporary) => {
             resize_temporary_file(number, |_| length as u64).map(|()| truncate_real())
         }
-        Some(Descriptor::Wal { .. } | Descriptor::QueryTexts) | None => Ok(truncate_real()),
+        Some(Descriptor::Wal { .. } | Descriptor::NewWal | Descriptor::QueryTexts) | None => {
+            Ok(truncate_real())
+        }
     })
 }
 

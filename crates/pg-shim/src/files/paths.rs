@@ -25,6 +25,7 @@ const TEMPORARY_DIRECTORIES: [&str; 2] = ["base/pgsql_tmp/", "pg_dynshmem/"];
 enum PathKind {
     Segment(FileName),
     Wal { start_lsn: u64 },
+    NewWal,
     Temporary,
     Snapshot,
     QueryTexts,
@@ -46,6 +47,8 @@ unsafe fn classify_path(path: *const c_char) -> PathKind {
         PathKind::Segment(name)
     } else if let Some(lsn) = wal_name.and_then(pg_wal::layout::parse_segment_name) {
         PathKind::Wal { start_lsn: lsn.0 }
+    } else if wal_name.is_some_and(|name| name.starts_with("xlogtemp.")) {
+        PathKind::NewWal
     } else if TEMPORARY_DIRECTORIES
         .iter()
         .any(|directory| path.starts_with(directory))
@@ -106,6 +109,7 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: mode_t) -> c_
         let opened = match classify_path(path) {
             PathKind::Snapshot | PathKind::Other => return open_real(),
             PathKind::QueryTexts => Ok((open_real(), Descriptor::QueryTexts)),
+            PathKind::NewWal => Ok((open_real(), Descriptor::NewWal)),
             PathKind::Segment(name) => open_segment(name, flags),
             PathKind::Wal { start_lsn } => Ok((open_real(), Descriptor::Wal { start_lsn })),
             PathKind::Temporary => {

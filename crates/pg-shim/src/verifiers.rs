@@ -1,0 +1,99 @@
+//! Keeps password verifiers from the members of `pg_read_all_data`. A copy has the roles of its
+//! source, so a password that is guessed from a verifier would open the source.
+
+use crate::abi::{self, Oid};
+use crate::report::{Level, Report};
+use std::{
+    ffi::{CStr, c_int, c_void},
+    ptr::null_mut,
+};
+
+/// Catalogs and their columns. A value of `pg_statistic` can be a verifier.
+const HIDDEN_COLUMNS: [(&CStr, &[&CStr]); 5] = [
+    (c"pg_authid", &[c"rolpassword"]),
+    (c"pg_shadow", &[c"passwd"]),
+    (c"pg_statistic", &[c"stavalues1", c"stavalues2"]),
+    (c"pg_toast_1260", &[c"chunk_data"]),
+    (c"pg_toast_2619", &[c"chunk_data"]),
+];
+
+const VERIFIER_READ: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied: a tenant role cannot read a column that can hold password verifiers",
+    hint: c"Use pg_roles or pg_stats, and pg_dumpall --no-role-passwords.",
+};
+
+/// The shim is the first preloaded library, so there is no earlier hook to call.
+pub fn install_hooks() {
+    // SAFETY: the postmaster has one thread.
+    unsafe { abi::get_relation_info_hook = Some(hide_role_statistics) };
+}
+
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error.
+pub unsafe fn check_columns(request: &abi::PermissionRequest) {
+    if request.relid >= abi::FirstNormalObjectId || request.requiredPerms == 0 {
+        return;
+    }
+    // SAFETY: as for this function. The statement has locked the relation.
+    unsafe {
+        let role = match request.checkAsUser {
+            // The script of a tenant's extension runs as a superuser.
+            0 if abi::creating_extension => abi::GetOuterUserId(),
+            0 => abi::GetUserId(),
+            view_owner => view_owner,
+        };
+        let is_selected = |number: i16| {
+            let member = c_int::from(number) - abi::FirstLowInvalidHeapAttributeNumber;
+            abi::bms_is_member(member, request.selectedCols)
+        };
+        // Number 0 is the whole row.
+        let is_read = |column: &&CStr| {
+            is_selected(0) || is_selected(abi::get_attnum(request.relid, column.as_ptr()))
+        };
+        let name = CStr::from_ptr(abi::get_rel_name(request.relid));
+        let mut catalogs = HIDDEN_COLUMNS.iter();
+        if catalogs.any(|(catalog, columns)| *catalog == name && columns.iter().any(is_read))
+            && !abi::superuser_arg(role)
+            && role != abi::get_role_oid(crate::service_role::SERVICE_ROLE.as_ptr(), true)
+        {
+            VERIFIER_READ.raise_error();
+        }
+    }
+}
+
+/// Adds `starelid <> 'pg_authid'` to each scan of `pg_statistic`, for the view `pg_stats`.
+unsafe extern "C" fn hide_role_statistics(
+    planner: *mut abi::PlannerInfo,
+    oid: Oid,
+    _has_children: bool,
+    relation: *mut abi::RelOptInfo,
+) {
+    if oid != abi::StatisticRelationId {
+        return;
+    }
+    // SAFETY: the planner reads an entry's security conditions after this hook.
+    unsafe {
+        let create_list = |items: &[*mut c_void]| {
+            items
+                .iter()
+                .fold(null_mut(), |list, item| abi::lappend(list, *item))
+        };
+        let (index, number) = ((*relation).relid, abi::Anum_pg_statistic_starelid);
+        let column = abi::makeVar(index as _, number as _, abi::OIDOID, -1, 0, 0);
+        let (length, value) = (size_of::<Oid>() as _, abi::AuthIdRelationId as _);
+        let constant = abi::makeConst(abi::OIDOID, -1, 0, length, value, false, true);
+        let (arguments, form) = (
+            create_list(&[column.cast(), constant.cast()]),
+            abi::COERCE_EXPLICIT_CALL,
+        );
+        let condition = abi::makeFuncExpr(abi::F_OIDNE, abi::BOOLOID, arguments, 0, 0, form);
+        let entry = *(*planner).simple_rte_array.add(index as usize);
+        let conditions = create_list(&[condition.cast()]);
+        (*entry).securityQuals = abi::lappend((*entry).securityQuals, conditions.cast());
+        let level = (*(*entry).securityQuals).length as _;
+        (*planner).qual_security_level = (*planner).qual_security_level.max(level);
+    }
+}
