@@ -42,6 +42,9 @@ pub struct BranchDetails {
     #[serde(default)]
     pub standby_page_nodes: Vec<String>,
     pub compute: Option<Compute>,
+    /// Whether the compute has stopped serving, and only its host has its unlogged tables so far.
+    #[serde(default)]
+    pub is_suspension_pending: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

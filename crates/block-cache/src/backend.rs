@@ -273,6 +273,9 @@ impl Backend {
         let Some(name) = self.cache.get_file_name(file) else {
             return Ok(());
         };
+        if kind == WriteKind::Shutdown {
+            self.cache.record_shutdown_step();
+        }
         if number < self.cache.get_block_count(file) {
             // Only the saved state outlives the cache. Whether it can hold a block does not depend on
             // the page's content, so it never gets a version that a discarded write has replaced.

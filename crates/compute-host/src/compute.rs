@@ -24,7 +24,7 @@ use std::{
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use types::ComputeSpec;
+use types::{ComputeSpec, Lsn};
 
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -302,13 +302,22 @@ impl HostedCompute {
 
     /// Kills the server, or suspends it if a kill would empty unlogged relations.
     pub fn request_lossless_stop(&self) {
-        let storage = self.storage.get().and_then(Weak::upgrade);
-        let needs_shutdown = storage.is_some_and(|storage| storage.has_unlogged_relations());
-        self.request_stop(if needs_shutdown {
+        self.request_stop(if self.has_unlogged_relations() {
             StopMode::Suspend
         } else {
             StopMode::Kill
         });
+    }
+
+    pub fn has_unlogged_relations(&self) -> bool {
+        let storage = self.storage.get().and_then(Weak::upgrade);
+        storage.is_some_and(|storage| storage.has_unlogged_relations())
+    }
+
+    /// Returns a value that changes while a clean stop makes progress.
+    pub fn get_stop_progress(&self) -> Option<(u64, Option<Lsn>)> {
+        let storage = self.storage.get()?.upgrade()?;
+        Some((storage.count_shutdown_steps(), storage.get_committed_lsn()))
     }
 
     pub fn record_storage(&self, storage: &Arc<ComputeStorage>) {

@@ -3,9 +3,11 @@
 use crate::{
     compute::{ComputeGuard, HostedCompute},
     copy_starts::CopyStarts,
+    late_moves::LateMoves,
     lifecycle,
     load::LoadReporter,
     log::{LogThreads, start_log_threads},
+    memory_scores::LargestTenant,
     options::ComputeOptions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
     releases::{Assignment, Releases},
@@ -40,6 +42,7 @@ pub struct Host {
     pub accounts: Accounts,
     pub launcher: Launcher,
     pub copy_starts: CopyStarts,
+    pub late_moves: LateMoves,
     pub snapshots: Snapshots,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
@@ -62,6 +65,7 @@ struct ComputeRegistry {
     /// The highest value seen in any spec.
     writer_generations: HashMap<BranchKey, u32>,
     usage: UsageTable,
+    largest_tenant: LargestTenant,
     releases: Releases,
 }
 
@@ -90,6 +94,7 @@ impl Host {
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
             copy_starts: CopyStarts::new(options.concurrent_copy_starts),
+            late_moves: LateMoves::default(),
             snapshots: Snapshots::default(),
             log_threads: start_log_threads(
                 &node.client,
@@ -290,6 +295,12 @@ impl Host {
 
     pub fn get_average_sample(&self, key: BranchKey) -> Sample {
         self.registry.lock().usage.get_average_sample(key)
+    }
+
+    pub fn uses_most_memory(&self, tenant: TenantId) -> bool {
+        let registry = &mut *self.registry.lock();
+        let samples = registry.usage.iter_memory_samples();
+        registry.largest_tenant.find_tenant(samples) == Some(tenant)
     }
 
     pub fn has_neighbour(&self, tenant: TenantId) -> bool {

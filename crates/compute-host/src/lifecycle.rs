@@ -52,6 +52,8 @@ enum Outcome {
 pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
     let start_time = Instant::now();
     let initial_spec = compute.get_spec();
+    host.suspend_move_source((initial_spec.branch.log.key, initial_spec.writer_generation))
+        .await;
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {
             let run = Run {
@@ -313,6 +315,7 @@ impl Run<'_> {
                 has_clients,
             };
             self.host.record_usage(key, sample);
+            monitor.set_memory_score(self.host.uses_most_memory(key.tenant));
             let has_neighbour = self.host.has_neighbour(key.tenant);
             self.apply_rates(server, has_neighbour);
             monitor

@@ -12,7 +12,8 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use commit_channel::{
-    EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY, WAKEUP_VARIABLE,
+    EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY,
+    PROCESS_MEMORY_VARIABLE, WAKEUP_VARIABLE,
 };
 use compute_storage::ComputeStorage;
 use futures::future::OptionFuture;
@@ -26,6 +27,9 @@ use std::{
     time::Instant,
 };
 use types::{ComputeSpec, Lsn};
+
+/// Without a memory limit, a process gets an error past this share of the host's memory.
+const PROCESS_MEMORY_PERCENT_MAX: u64 = 75;
 
 /// Dropping it kills the processes.
 pub struct Server {
@@ -86,6 +90,10 @@ impl Server {
         let preparation_time = start_time.elapsed();
 
         let storage = Arc::new(prepared.storage);
+        if storage.has_unlogged_relations() {
+            host.announce_restart((spec.branch.log.key, spec.writer_generation))
+                .await?;
+        }
         let lag_max = host.options.ingest_lag_max.as_u64();
         let checkpoint_end =
             log.start_shipping(&start, prepared.checkpoint_wal, storage.clone(), lag_max);
@@ -266,6 +274,15 @@ pub fn create_command(
         .unwrap_or(host.options.early_lock_release)
     {
         command.set_variable(EARLY_RELEASE_VARIABLE, "1");
+    }
+    if host
+        .options
+        .get_limits(&spec.settings)
+        .memory_bytes
+        .is_none()
+    {
+        let byte_count = host.load.capacity.memory_bytes / 100 * PROCESS_MEMORY_PERCENT_MAX;
+        command.set_variable(PROCESS_MEMORY_VARIABLE, byte_count.to_string());
     }
     let library_path = format!(
         "/proc/self/fd/{}",

@@ -25,6 +25,8 @@ const BUSY_MILLICORES_MIN: u32 = 750;
 const SMOOTHING_SAMPLE_COUNT: u32 = 6;
 /// Reading the memory costs a file for each process.
 const MEMORY_SAMPLE_INTERVAL: Duration = Duration::from_secs(8);
+/// Memory grows only with CPU use, so a sample also expires after this much CPU time.
+const MEMORY_SAMPLE_CPU_TIME: Duration = Duration::from_millis(100);
 /// Above any real use, and low enough that sums of samples fit a `u32` after a CPU clock has jumped.
 const SAMPLE_MILLICORES_MAX: u32 = 1_000_000;
 
@@ -77,6 +79,11 @@ impl UsageTable {
             })
     }
 
+    pub fn iter_memory_samples(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        let entries = self.0.iter();
+        entries.map(|(key, usage)| (key.tenant, usage.last_sample.memory_bytes))
+    }
+
     pub fn has_neighbour(&self, tenant: TenantId) -> bool {
         let mut others = self.0.iter().filter(|(key, _)| key.tenant != tenant);
         others.any(|(_, usage)| usage.last_sample.has_clients && !usage.last_sample.is_busy())
@@ -96,7 +103,9 @@ pub struct UsageMonitor<'a> {
     clock: Option<ServerCpuClock>,
     cpu_time: Duration,
     sampled_at: Instant,
-    memory_sample: Option<(Instant, u64)>,
+    /// When it was read, the CPU time by then, and the bytes.
+    memory_sample: Option<(Instant, Duration, u64)>,
+    is_largest_tenant: bool,
     has_idle_priority: bool,
 }
 
@@ -108,6 +117,7 @@ impl<'a> UsageMonitor<'a> {
             cpu_time: Duration::ZERO,
             sampled_at: Instant::now(),
             memory_sample: None,
+            is_largest_tenant: true,
             has_idle_priority: false,
         }
     }
@@ -127,15 +137,27 @@ impl<'a> UsageMonitor<'a> {
     }
 
     pub fn measure_memory_bytes(&mut self) -> u64 {
-        self.memory_sample
-            .take_if(|(time, _)| time.elapsed() >= MEMORY_SAMPLE_INTERVAL);
+        self.memory_sample.take_if(|(time, cpu_time, _)| {
+            time.elapsed() >= MEMORY_SAMPLE_INTERVAL
+                || self.cpu_time >= *cpu_time + MEMORY_SAMPLE_CPU_TIME
+        });
         let read_sample = || {
             (
                 Instant::now(),
+                self.cpu_time,
                 read_server_memory(self.server.postmaster.get_id()),
             )
         };
-        self.memory_sample.get_or_insert_with(read_sample).1
+        self.memory_sample.get_or_insert_with(read_sample).2
+    }
+
+    pub fn set_memory_score(&mut self, is_largest_tenant: bool) {
+        if std::mem::replace(&mut self.is_largest_tenant, is_largest_tenant) != is_largest_tenant {
+            crate::memory_scores::set_memory_score(
+                self.server.postmaster.get_id(),
+                is_largest_tenant,
+            );
+        }
     }
 
     pub async fn set_idle_priority(&mut self, is_idle: bool) {

@@ -11,6 +11,8 @@ use types::BranchKey;
 
 /// After this, a request fails and the stop continues. It is below the controller's timeout.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+/// A stop that has made no progress for this long no longer delays a fence.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Host {
     pub async fn stop_compute(&self, request: StopCompute) -> rpc::Result<()> {
@@ -29,10 +31,36 @@ impl Host {
 
     pub async fn revoke_compute(&self, request: RevokeCompute) -> rpc::Result<()> {
         let compute = self.revoke_earlier_generations((request.key, request.writer_generation));
-        if request.skips_upload_wait {
-            return limit_duration(stop_and_wait(compute, StopMode::Suspend)).await;
+        let stop = limit_duration(async {
+            self.suspend_move_source((request.key, request.writer_generation))
+                .await;
+            stop_and_wait(compute.clone(), StopMode::Suspend).await?;
+            if request.skips_upload_wait {
+                return Ok(());
+            }
+            self.wait_for_upload(request.key).await
+        });
+        let mut stop = std::pin::pin!(stop);
+        if let Ok(result) =
+            tokio::time::timeout(REQUEST_TIMEOUT - PROGRESS_TIMEOUT, &mut stop).await
+        {
+            return result;
         }
-        limit_duration(self.stop_and_upload(request.key, compute, StopMode::Suspend)).await
+        let get_progress = || compute.as_ref()?.get_stop_progress();
+        let earlier_progress = get_progress();
+        stop.await.map_err(|error| {
+            if error.kind == ErrorKind::Unavailable && get_progress() > earlier_progress {
+                return ErrorKind::LimitExceeded.with_message(error);
+            }
+            error
+        })
+    }
+
+    pub fn has_unsaved_state(&self, key: BranchKey) -> bool {
+        // The upload starts before the compute ends.
+        let compute = self.get_compute(key);
+        compute.is_some_and(|it| it.is_suspension_requested() && it.has_unlogged_relations())
+            || self.storage.list_uploads().contains(&key)
     }
 
     pub async fn hand_over_compute(
@@ -53,6 +81,10 @@ impl Host {
             let compute = self.get_compute(request.key);
             self.stop_and_upload(request.key, compute, StopMode::Suspend)
                 .await?;
+            self.late_moves.record_target(
+                (request.key, request.writer_generation),
+                request.target.clone(),
+            );
             hold.extend_for_move();
             Ok(drain.map_or(HandOverOutcome::Suspended, |_| {
                 HandOverOutcome::SessionsEnded

@@ -3,7 +3,7 @@
 //! That state is valid until a commit follows it, because a start commits before it serves a client.
 
 use crate::{
-    overlay::format_key,
+    overlay::{format_key, format_prefix},
     page_client::PageClient,
     saved_state::SavedState,
     saved_store::{SavedStore, format_state_key},
@@ -18,7 +18,7 @@ use types::{BranchKey, LogSpec, Lsn, boot::BootState};
 
 /// After more failed starts in a row, the last clean stop counts as a crash.
 const FAILED_START_COUNT_MAX: usize = 5000;
-/// How long a start waits for a host that is down to return and upload the state.
+/// How long a start waits for a host that is down to upload the next object of the state.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LOSS_METRIC: &str = "bunting_compute_saved_state_losses_total";
@@ -97,7 +97,7 @@ pub async fn load_last_state(
     branch: BranchKey,
     stop_lsns: &[Lsn],
 ) -> anyhow::Result<Option<SavedState>> {
-    let deadline = Instant::now() + UPLOAD_TIMEOUT;
+    let (mut deadline, mut object_count) = (Instant::now() + UPLOAD_TIMEOUT, 0);
     // The marker is read before the state, so an upload in between is not taken for a loss.
     let mut uploaded_lsn = None;
     loop {
@@ -117,6 +117,10 @@ pub async fn load_last_state(
         for &lsn in stop_lsns {
             let marker = objects.get_object(&format_marker_key(branch, lsn)).await?;
             uploaded_lsn = uploaded_lsn.or(marker.map(|_| lsn));
+        }
+        let listing = objects.list_objects(&format_prefix(branch)).await?;
+        if listing.len() > object_count {
+            (deadline, object_count) = (Instant::now() + UPLOAD_TIMEOUT, listing.len());
         }
         if uploaded_lsn.is_none() && Instant::now() >= deadline {
             metrics::counter!(LOSS_METRIC).increment(1);

@@ -321,6 +321,15 @@ impl ComputeStorage {
         saved_state::has_unlogged_relations(&self.compute)
     }
 
+    /// Increases while the shutdown checkpoint writes pages, and while `save_state` stores them.
+    pub fn count_shutdown_steps(&self) -> u64 {
+        self.compute.cache.count_shutdown_steps()
+    }
+
+    pub fn get_committed_lsn(&self) -> Option<Lsn> {
+        self.compute.pages.get_committed_lsn()
+    }
+
     /// Makes `save_state` send a copy to `host`, unless the state has unlogged relations.
     pub fn set_next_host(&self, host: Option<NodeAddress>) {
         *self.compute.next_host.lock() = host;

@@ -299,6 +299,7 @@ async fn store_pages(
         Some(writer) => Some(objects.stage_pages(writer, bytes.clone()).await),
         None => objects.upload_pages(bytes.clone()).await.ok(),
     };
+    compute.cache.record_shutdown_step();
     let blocks = object
         .iter()
         .flat_map(|object| OverlayBlock::list_in_object(object, &bytes));

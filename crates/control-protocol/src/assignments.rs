@@ -166,6 +166,7 @@ pub async fn leave_overloaded_host(
         let request = ReleaseCompute {
             key: tenant.get_key(branch),
             writer_generation: branch.writer_generation,
+            target: Some(planned.target.clone()),
             cpu_percent_min: if starts_none(&branch.compute_host) {
                 0
             } else {

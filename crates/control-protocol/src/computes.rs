@@ -16,7 +16,8 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use rpc::compute::{
-    ComputeStatus, GetCompute, ListComputes, StartCompute, StopCompute, StopMode, UpdateCompute,
+    ComputeStatus, GetCompute, HasUnsavedState, ListComputes, StartCompute, StopCompute, StopMode,
+    UpdateCompute,
 };
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress, Term};
@@ -83,6 +84,17 @@ pub async fn get_compute(
         }
         compute => compute,
     }
+}
+
+/// Returns false also if the compute's host does not answer.
+pub async fn is_suspension_pending(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> bool {
+    let key = tenant.get_key(branch);
+    let host = &branch.compute_host;
+    call_while_up(environment, host, &HasUnsavedState { key }, STATUS_TIMEOUT).await == Ok(true)
 }
 
 pub async fn stop_compute(

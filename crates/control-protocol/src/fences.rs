@@ -169,7 +169,13 @@ async fn suspend_revoked_compute(
         key: tenant.get_key(branch),
         writer_generation: branch.writer_generation,
     };
-    match call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await {
+    let response = loop {
+        match call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await {
+            Err(error) if error.kind == rpc::ErrorKind::LimitExceeded => {}
+            response => break response,
+        }
+    };
+    match response {
         // A host of the previous release stops any generation, so it must not be asked after a move.
         Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => {
             if tenant.is_deleted || branch.iter_reserved_names().next().is_some() {

@@ -136,8 +136,12 @@ pub async fn show_branch(
             .ok()
             .map(|(_, latest)| latest),
     };
+    let is_suspension_pending = compute.is_none()
+        && !controller.get_topology().is_down(&branch.compute_host)
+        && computes::is_suspension_pending(controller, &tenant, branch).await;
     let members = branch.log_configuration.iter_members();
     Ok(api::BranchDetails {
+        is_suspension_pending,
         branch: describe_branch(controller, &tenant, branch, authority)?,
         earliest_restorable: controller
             .get_retention()

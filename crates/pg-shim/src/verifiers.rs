@@ -20,7 +20,8 @@ const HIDDEN_COLUMNS: [(&CStr, &[&CStr]); 5] = [
 const VERIFIER_READ: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
-    message: c"permission denied: a tenant role cannot read a column that can hold password verifiers",
+    message:
+        c"permission denied: a tenant role cannot read a column that can hold password verifiers",
     hint: c"Use pg_roles or pg_stats, and pg_dumpall --no-role-passwords.",
 };
 

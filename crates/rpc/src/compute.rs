@@ -13,6 +13,8 @@ crate::define_requests! {
     UpdateCompute => (),
     StopCompute => (),
     RevokeCompute => (),
+    AnnounceRestart => (),
+    HasUnsavedState => bool,
     ReleaseCompute => bool,
     PreloadCompute => (),
     GetWorkingSet => Option<ComputeWorkingSet>,
@@ -66,6 +68,7 @@ pub struct StopCompute {
 
 /// Precedes a fence. The host starts no more computes below `writer_generation`, and suspends the
 /// one that runs, as for [`StopCompute`]. A compute of that generation or a later one continues.
+/// Fails with `LimitExceeded` if the stop outlasts the call but makes progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeCompute {
     pub key: BranchKey,
@@ -73,6 +76,22 @@ pub struct RevokeCompute {
     /// Makes the call return once the saved state is on the host's disk.
     #[serde(default)]
     pub skips_upload_wait: bool,
+}
+
+/// From the source of a move to its target: the catalog has not recorded the move in time, and
+/// `source` runs the compute again. The target suspends it there before it starts a later generation,
+/// and fails with `Superseded` if it has already seen one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceRestart {
+    pub key: BranchKey,
+    pub writer_generation: u32,
+    pub source: NodeAddress,
+}
+
+/// Returns whether a suspension has begun whose unlogged tables the object store does not have yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasUnsavedState {
+    pub key: BranchKey,
 }
 
 /// Prepares a move that ends no session. Returns true if the host has no compute of the branch, not
@@ -85,6 +104,8 @@ pub struct ReleaseCompute {
     /// Unless it is stopping, the host declines below this load. The caller's figure may include the
     /// stopped compute.
     pub cpu_percent_min: u32,
+    #[serde(default)]
+    pub target: Option<NodeAddress>,
 }
 
 /// Sent to the target of a move. Returns once it has read the pages that the compute on `spec.host`

@@ -86,6 +86,7 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
+    check_calls! { AnnounceRestart, HasUnsavedState }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,

@@ -373,7 +373,14 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
             "Standby page nodes",
             Some(details.standby_page_nodes.join(", ")).filter(|names| !names.is_empty()),
         ),
-        ("Compute", Some(format_compute(details.compute.as_ref()))),
+        (
+            "Compute",
+            Some(if details.is_suspension_pending {
+                "suspending".to_owned()
+            } else {
+                format_compute(details.compute.as_ref())
+            }),
+        ),
     ]);
     output.print_result(details, || format_fields(fields))
 }

@@ -231,3 +231,82 @@ async fn deletion_ends_a_compute_whose_host_is_cut_off_from_the_log() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_that_is_recorded_after_its_source_has_restarted_keeps_unlogged_tables() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster, "shop").await;
+    let spec = get_main_spec(&cluster, "shop").await;
+    let name = cluster.add_node("compute-host").await;
+    let address = cluster
+        .open_local_cluster()
+        .get_node(&name)
+        .unwrap()
+        .get_internal_address()
+        .to_string();
+    let target = types::NodeAddress {
+        name: name.clone(),
+        address,
+    };
+
+    // The two steps of a controller that pauses between them.
+    let (key, writer_generation) = (spec.branch.log.key, spec.writer_generation);
+    let request = rpc::compute::HandOverCompute {
+        key,
+        writer_generation,
+        target: Some(target.clone()),
+        may_end_sessions: true,
+        keeps_long_transactions: false,
+    };
+    create_client(&cluster)
+        .send_request(&spec.host.address, &request)
+        .await
+        .unwrap();
+    let session = main.wait_for_connection().await;
+    session
+        .batch_execute("INSERT INTO carts VALUES (0)")
+        .await
+        .unwrap();
+    let catalog = Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
+    let update = catalog.update_tenant(&tenant, move |record| {
+        record.move_compute(key.branch, writer_generation, &target)
+    });
+    let tenant = update.await.unwrap();
+    let spec = tenant.build_compute_spec(tenant.get_branch(key.branch).unwrap());
+    let address = spec.host.address.clone();
+    create_client(&cluster)
+        .call_with_timeout(&address, &StartCompute { spec }, test_cluster::WAIT_TIMEOUT)
+        .await
+        .unwrap();
+
+    assert_eq!(count_rows(&main).await, 1001);
+    assert_eq!(cluster.show_branch(&main).await["compute"]["host"], name);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fence_waits_for_as_long_as_the_shutdown_makes_progress() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster, "shop").await;
+    let session = main.connect_client().await;
+    session
+        .batch_execute("CREATE TABLE notes (content text)")
+        .await
+        .unwrap();
+    cluster
+        .run_command(&["tenant", "set", "shop", "--log-rate=2000"])
+        .await;
+    // The shutdown checkpoint follows 100 s of log, which exceeds the timeout of one request.
+    let sql = "DO $$ BEGIN FOR number IN 1..190 LOOP
+        INSERT INTO notes VALUES (repeat('x', 1000)); ROLLBACK; END LOOP; END $$";
+    session.batch_execute(sql).await.unwrap();
+    for command in ["delete", "undelete"] {
+        cluster
+            .run_command(&["branch", command, "shop", "main"])
+            .await;
+    }
+    cluster
+        .run_command(&["tenant", "set", "shop", "--log-rate=0"])
+        .await;
+    assert_eq!(count_rows(&main).await, 1000);
+}

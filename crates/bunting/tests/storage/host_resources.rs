@@ -59,7 +59,6 @@ async fn query_texts_and_snapshot_files_stay_within_the_budget() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: no default memory limit")]
 async fn compute_cannot_take_all_of_its_hosts_memory() {
     let builder = configure_small_computes().with_environment("BUNTING_MEMORY_CAPACITY", "128MiB");
     let cluster = builder.start().await;
@@ -67,5 +66,46 @@ async fn compute_cannot_take_all_of_its_hosts_memory() {
     let result = client
         .batch_execute("SELECT length(repeat('x', 256 << 20))")
         .await;
-    assert!(result.is_err(), "known issue: no default memory limit");
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
+}
+
+#[tokio::test]
+async fn kernel_would_end_the_tenant_with_the_most_memory_although_its_processes_are_smaller() {
+    let cluster = TestCluster::start().await;
+    let (mut sessions, mut pids) = (Vec::new(), Vec::new());
+    for (name, session_count, mebibytes) in [("neighbor", 1, 64), ("shop", 12, 24)] {
+        let main = cluster.create_tenant(name).await;
+        let sql = format!(
+            "SELECT pg_backend_pid() WHERE set_config('test.filler', repeat('x', {mebibytes} << 20), false) > ''"
+        );
+        for _ in 0..session_count {
+            let session = main.connect_client().await;
+            pids.push(query_i64(&session, &sql).await);
+            sessions.push(session);
+        }
+    }
+    let read_score = |pid| {
+        let text = std::fs::read_to_string(format!("/proc/{pid}/oom_score")).unwrap();
+        text.trim().parse::<u32>().unwrap()
+    };
+    wait_until("the neighbor has the lowest score", async || {
+        pids[1..]
+            .iter()
+            .all(|pid| read_score(*pid) > read_score(pids[0]))
+    })
+    .await;
+}
+
+/// A shutdown checkpoint may have to create a segment while the disk is full.
+#[tokio::test]
+async fn new_wal_segment_needs_no_disk_block() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let operator = cluster.connect_as_operator(&main).await;
+    execute_sql(&operator, "SELECT pg_switch_wal(); CREATE TABLE items ()").await;
+    let name = query_text(&operator, "SELECT pg_walfile_name(pg_current_wal_lsn())").await;
+    let pid = cluster.get_postmaster_pid(&main).await;
+    let file = std::fs::File::open(format!("/proc/{pid}/cwd/pg_wal/{name}")).unwrap();
+    let first_data = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(0));
+    assert_eq!(first_data, Err(rustix::io::Errno::NXIO));
 }

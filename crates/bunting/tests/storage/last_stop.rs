@@ -71,6 +71,10 @@ async fn start_waits_for_a_pending_upload_and_refuses_a_missing_one() {
         .inject_faults(&[DENY_UPLOADS, &["--method=PUT"]].concat())
         .await;
     expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    assert_eq!(
+        cluster.show_branch(&main).await["is_suspension_pending"],
+        true
+    );
     cluster.pause_node(&first_host);
     tokio::join!(check_rows(&main), async {
         wait_until("the other host starts the branch", async || {
@@ -86,6 +90,10 @@ async fn start_waits_for_a_pending_upload_and_refuses_a_missing_one() {
     });
 
     cluster.suspend_compute(&main).await;
+    assert_eq!(
+        cluster.show_branch(&main).await["is_suspension_pending"],
+        false
+    );
     cluster
         .run_command(&["compute", "move", "shop", "main"])
         .await;
@@ -115,5 +123,40 @@ async fn down_fails_instead_of_killing_a_host_with_unlogged_tables() {
     let failure = cluster.expect_failure(&["down"]).await;
     assert!(failure.get_message().contains("--kill"), "{failure:?}");
     cluster.start_all_nodes().await;
+    check_rows(&main).await;
+}
+
+#[tokio::test]
+async fn start_waits_for_as_long_as_the_upload_makes_progress() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    let objects = cluster.connect_object_store();
+    let key = objects
+        .list_objects("compute/")
+        .await
+        .unwrap()
+        .remove(0)
+        .key;
+    let (prefix, _) = key.rsplit_once('/').unwrap();
+    check_rows(&main).await;
+    // The names of the host's objects start with an LSN.
+    let fault = [
+        "--denial-rate=1",
+        "--method=PUT",
+        &format!("--prefix={prefix}/0"),
+    ];
+    cluster.inject_faults(&fault).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    cluster.add_node("compute-host").await;
+    cluster.pause_node("compute-1");
+    let _connection = connect_in_background(&main);
+    for number in 0..8 {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let key = format!("{prefix}/part-{number}.pages");
+        objects.put_object(&key, "".into()).await.unwrap();
+    }
+    cluster.clear_faults().await;
+    cluster.resume_node("compute-1");
     check_rows(&main).await;
 }
