@@ -7,6 +7,7 @@
 
 mod case;
 mod dropped_column;
+mod known_issues;
 mod migrations;
 mod model;
 mod oracle;
@@ -23,9 +24,9 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 
 use futures::{FutureExt, StreamExt};
-use test_cluster::{Branch, TestCluster, get_current_time};
+use test_cluster::{Branch, TestCluster};
 
-use crate::{get_size, run_sql};
+use crate::get_size;
 
 const DEFAULT_CASE_COUNT: u64 = 60;
 const SHORT_CASE_COUNT: u64 = 18;
@@ -63,25 +64,6 @@ async fn undos_between_generated_migrations_are_exact_or_change_nothing() {
     let get_count = |name| coverage.get(name).copied().unwrap_or(0);
     let refusal_count = get_count("conflicts") + get_count("irreversible undos");
     assert!(refusal_count < get_count("exact undos"), "{coverage:?}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: --only takes a reused key for an update")]
-async fn only_delete_conflicts_with_a_row_that_reused_the_key() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_sql(
-        &main,
-        "CREATE TABLE t (id int PRIMARY KEY, tag int); INSERT INTO t VALUES (1, 1)",
-    )
-    .await;
-    let since = format!("--since={}", get_current_time());
-    run_sql(&main, "DELETE FROM t; INSERT INTO t VALUES (1, 2)").await;
-    let result = cluster
-        .try_run(&["undo", "shop", &since, "--only=delete"])
-        .await;
-    let failure = result.expect_err("known issue: --only takes a reused key for an update");
-    assert_eq!(failure.get_code(), "conflict");
 }
 
 async fn check_seeds(

@@ -136,6 +136,19 @@ impl Versions<'_> {
             )?;
         }
         for id in BTreeSet::from_iter(self.0.iter().flat_map(|it| it.columns.keys())) {
+            if let [Some(before), Some(after), Some(current), Some(actual)] =
+                self.0.map(|it| it.columns.get(id))
+            {
+                let columns = [before, after, current];
+                check_equal(
+                    &actual.name,
+                    reverse_value(columns.map(|it| &it.name), is_selected)?,
+                )?;
+                let expected =
+                    reverse_value(columns.map(|it| (&it.type_name, it.default)), is_selected)?;
+                check_equal((&actual.type_name, actual.default), expected)?;
+                continue;
+            }
             let expected = reverse_value(inputs.map(|it| it.columns.get(id)), is_selected)?;
             check_equal(actual.columns.get(id), expected)?;
         }
