@@ -38,6 +38,10 @@ pub(crate) async fn list_events(
             .await
     });
     try_join_all(shards.collect::<Vec<_>>()).await?;
+    let _permits = registry
+        .listing_queue
+        .acquire_permits(spec.log.key.tenant)
+        .await?;
     let log = LineageLog(&branch);
     branch
         .run_with_repair(|| {

@@ -11,6 +11,7 @@ mod error;
 mod hint_bits;
 mod history;
 mod ingest;
+mod listing_queue;
 mod memory;
 mod prefetch;
 mod purged_files;

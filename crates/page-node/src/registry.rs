@@ -4,6 +4,7 @@
 use crate::admission::Admission;
 use crate::branch::{Branch, BranchIdentity, BranchLease};
 use crate::hint_bits::StatusCache;
+use crate::listing_queue::ListingQueue;
 use crate::memory::MemoryPlan;
 use crate::prefetch::RESTORE_PREFETCHES_MAX;
 use crate::{BranchTimeouts, templates::Templates};
@@ -35,6 +36,7 @@ pub(crate) struct BranchRegistry {
     pub timeouts: BranchTimeouts,
     pub templates: Templates,
     pub admission: Admission,
+    pub listing_queue: ListingQueue,
     pub log_budget: ReadBudget,
     pub status_cache: StatusCache,
     pub cache_usage: watch::Sender<CacheUsage>,
@@ -84,6 +86,7 @@ impl BranchRegistry {
             background_runtime: Handle::current(),
             templates: Templates::new(node.objects.clone(), node.data_directory.join("layers")),
             admission: Admission::new(plan.pages_in_flight_max),
+            listing_queue: ListingQueue::new(plan.budget.as_u64()),
             log_budget: ReadBudget::new(plan.log_bytes),
             status_cache: StatusCache::new(plan.status_cache_bytes),
             cache_usage: watch::Sender::default(),

@@ -84,3 +84,21 @@ async fn page_node_stays_within_its_memory_budget_with_large_tenants() {
 async fn page_node_stays_within_its_memory_budget_with_many_tenants() {
     check_budget(select_size(32, 96), 10_000).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_stays_within_its_memory_budget_with_concurrent_history_searches() {
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_PAGE_MEMORY_BUDGET", BUDGET_BYTES);
+    let cluster = builder.start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let sql = "DO $$ BEGIN FOR number IN 1..3000 LOOP
+        EXECUTE format('CREATE TABLE items_%s (id integer PRIMARY KEY)', number); COMMIT;
+        END LOOP; END $$";
+    client.batch_execute(sql).await.unwrap();
+    let searches =
+        (0..24).map(|_| cluster.run_command(&["history", "shop", "--search", "items_500"]));
+    for history in join_all(searches).await {
+        assert_eq!(history["events"][0]["kind"], "create_table", "{history}");
+    }
+    check_peak_memory(&cluster, "concurrent searches");
+}
