@@ -1,7 +1,9 @@
 //! Changes the members of logs by joint consensus. Each step can be cancelled and repeated.
 
 use crate::{
-    Environment, computes, confirmation,
+    Environment,
+    clock::run_until_timeout,
+    computes, confirmation,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
     logs, lost_disks,
@@ -9,11 +11,14 @@ use crate::{
     records::{is_purging, map_branches},
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use types::{BranchId, LogConfiguration, LogMember};
 
 /// Keeps a tenant that rotates its password continuously from holding up a pass.
 const ROTATION_RETRY_COUNT: usize = 4;
+/// So few membership changes of a tenant do not justify a request to every compute host.
+const UNORDERED_CHANGES_MAX: usize = 100;
+const COMPUTE_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RepairOutcome {
@@ -137,7 +142,9 @@ async fn attempt_log_repairs(
     let branches = tenant
         .iter_branches()
         .filter(|branch| !is_purging(branch) && !is_abandoned(environment, tenant, branch));
-    let results = map_branches(branches, async |branch| {
+    let mut branches = Vec::from_iter(branches);
+    sort_by_urgency(environment, &topology, &mut branches).await;
+    let results = map_branches(branches.into_iter(), async |branch| {
         let fence = lost_disks::fence_returned_disks(environment, &topology, tenant, branch).await;
         let outcome = repair_log(environment, &topology, tenant, branch, rebalances).await;
         fence.and(outcome)
@@ -149,6 +156,24 @@ async fn attempt_log_repairs(
         total.is_degraded |= outcome.is_degraded;
     }
     Ok(total)
+}
+
+/// Puts the branches with a running compute first, because only their logs have unarchived commits.
+async fn sort_by_urgency(
+    environment: &impl Environment,
+    topology: &Topology,
+    branches: &mut [&BranchRecord],
+) {
+    let change_count = branches
+        .iter()
+        .filter_map(|branch| choose_target(topology, branch, false))
+        .count();
+    if change_count > UNORDERED_CHANGES_MAX {
+        let listing = computes::list_running_computes(environment);
+        let running = run_until_timeout(environment, COMPUTE_LISTING_TIMEOUT, listing).await;
+        let ids = BTreeSet::from_iter(running.iter().flatten().map(|compute| compute.key.branch));
+        branches.sort_by_key(|branch| !ids.contains(&branch.id));
+    }
 }
 
 async fn repair_log(

@@ -17,6 +17,7 @@ mod maintenance;
 mod outage_routes;
 mod partial_failures;
 mod partitioned_controllers;
+mod repair_order;
 mod self_checks;
 mod sessions;
 mod stalled_reads;
