@@ -137,6 +137,13 @@ impl HostEnd {
         self.shared.control.is_lease_requested.load(SeqCst)
     }
 
+    /// Makes each commit wait for `lag` before it is stamped, and for `lead` before its reply.
+    pub fn set_clock_error(&self, lead: Duration, lag: Duration) {
+        let control = &self.shared.control;
+        control.clock_lead.store(lead.as_nanos() as u64, SeqCst);
+        control.clock_lag.store(lag.as_nanos() as u64, SeqCst);
+    }
+
     /// Lets PostgreSQL serve until `expiry`, in nanoseconds on `CLOCK_BOOTTIME`. A request in the
     /// second half of that time asks for a renewal. Has no effect after `revoke_lease`.
     pub fn set_lease(&self, expiry: u64) {

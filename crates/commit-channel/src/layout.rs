@@ -52,6 +52,9 @@ pub(crate) struct Control {
     pub lease_renewal_time: AtomicU64,
     pub is_lease_requested: AtomicBool,
     pub lease_event: Event,
+    /// How far the wall clock is ahead of the log nodes' clocks, and behind them, in nanoseconds.
+    pub clock_lead: AtomicU64,
+    pub clock_lag: AtomicU64,
     /// Set while the compute is about to move.
     pub is_draining: AtomicBool,
     pub is_space_requested: AtomicBool,

@@ -90,6 +90,14 @@ impl PostgresEnd {
         self.shared.published_lsn.load(SeqCst)
     }
 
+    pub fn get_clock_lead(&self) -> Duration {
+        Duration::from_nanos(self.shared.control.clock_lead.load(SeqCst))
+    }
+
+    pub fn get_clock_lag(&self) -> Duration {
+        Duration::from_nanos(self.shared.control.clock_lag.load(SeqCst))
+    }
+
     pub fn get_rate_limit(&self) -> Option<u64> {
         Some(self.shared.pacing.bytes_per_second_max.load(SeqCst)).filter(|rate| *rate > 0)
     }

@@ -145,7 +145,10 @@ impl Driver {
         for (observer, event) in events {
             match event {
                 Event::Commit(lsn) => observer.on_commit(lsn),
-                Event::Lease(expiry) => observer.on_lease(expiry),
+                Event::Lease(expiry, clock_error) => {
+                    observer.on_clock_error(clock_error);
+                    observer.on_lease(expiry);
+                }
                 Event::Stop(reason) => observer.on_stop(reason),
                 Event::Stall => observer.on_stall(),
             }

@@ -14,7 +14,8 @@ mod timer;
 mod writer;
 
 pub use log_protocol::{
-    Designations, LEASE_DURATION, LogPosition, MissingConfirmation, StopReason, WriterStart,
+    ClockError, Designations, LEASE_DURATION, LogPosition, MissingConfirmation, StopReason,
+    WriterStart,
 };
 pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
 pub use timer::get_monotonic_time;

@@ -1,7 +1,7 @@
 //! One proposer, the channels to its members, and what has been reported about it.
 
 use crate::{WriterObserver, deferral_trial::DeferralTrial};
-use log_protocol::{Proposer, StopReason};
+use log_protocol::{ClockError, Proposer, StopReason};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use types::{DiskId, Lsn};
@@ -18,7 +18,7 @@ pub(crate) struct Channel {
 
 pub(crate) enum Event {
     Commit(Lsn),
-    Lease(Duration),
+    Lease(Duration, ClockError),
     Stop(StopReason),
     Stall,
 }
@@ -106,7 +106,8 @@ impl Session {
             && expiry > self.reported.lease_expiry
         {
             self.reported.lease_expiry = expiry;
-            events.push((observer.clone(), Event::Lease(expiry)));
+            let clock_error = self.proposer.get_clock_error();
+            events.push((observer.clone(), Event::Lease(expiry, clock_error)));
         }
         if let Some(reason) = self.proposer.get_stop_reason() {
             events.extend(self.observer.take().zip(Some(Event::Stop(reason))));

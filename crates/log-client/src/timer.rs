@@ -13,9 +13,10 @@ pub fn get_monotonic_time() -> Duration {
 }
 
 pub(crate) fn get_now() -> Now {
+    // In this order, a delay between the reads looks like a slow round trip, not a clock error.
     Now {
-        monotonic: get_monotonic_time(),
         wall: Timestamp::now(),
+        monotonic: get_monotonic_time(),
     }
 }
 

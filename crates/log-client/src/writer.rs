@@ -2,7 +2,9 @@
 
 use crate::{LogClient, driver::SessionHandle, session::Session, timer::get_now};
 use bytes::Bytes;
-use log_protocol::{Goal, LEASE_DURATION, MissingConfirmation, Proposer, StopReason, WriterStart};
+use log_protocol::{
+    ClockError, Goal, LEASE_DURATION, MissingConfirmation, Proposer, StopReason, WriterStart,
+};
 use std::{sync::Arc, time::Duration};
 use types::{Attestation, LogSpec, Lsn, Payload, Timestamp};
 
@@ -13,6 +15,8 @@ pub trait WriterObserver: Send + Sync {
     fn on_commit(&self, lsn: Lsn);
     /// Reads may be served until `expiry`, on `CLOCK_BOOTTIME`.
     fn on_lease(&self, expiry: Duration);
+    /// Precedes each `on_lease`. A writer that stamps commits must wait out the error.
+    fn on_clock_error(&self, _error: ClockError) {}
     /// The writer will neither commit nor renew its lease again.
     fn on_stop(&self, reason: StopReason);
     /// An election, a commit, a lease or an inquiry has made no progress for 0.5 s; repeats until

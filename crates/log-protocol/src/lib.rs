@@ -5,6 +5,7 @@
 //! `docs/internals/log-protocol.md` gives the safety arguments.
 
 mod acceptor;
+mod clock_error;
 mod confirmation;
 mod designation;
 mod history;
@@ -19,6 +20,7 @@ mod replicator;
 mod state;
 
 pub use acceptor::{Acceptor, Context, Outcome};
+pub use clock_error::ClockError;
 pub use confirmation::{Confirmation, StatusVersion};
 pub use designation::Designations;
 pub use history::{LogPosition, TermHistory};

@@ -1,42 +1,9 @@
 //! Expected failures: each test asserts the right result for one of the README's known issues.
 
 use crate::workload::configure_cluster;
-use jiff::SignedDuration;
 use std::time::Duration;
-use test_cluster::{TestClock, TestCluster, get_current_time, query_i64};
+use test_cluster::TestCluster;
 use tokio::time::{sleep, timeout};
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a restore follows the compute host's clock")]
-async fn restore_holds_an_acknowledged_commit_although_the_host_clock_is_ahead() {
-    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
-    clock.set_offset(SignedDuration::from_millis(300));
-    cluster.stop_node("compute-1").await;
-    cluster
-        .start_node_with_environment("compute-1", &clock.get_environment())
-        .await;
-    let main = cluster.create_tenant("shop").await;
-    let client = main.wait_for_connection().await;
-    client.batch_execute("CREATE TABLE items ()").await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    // A commit that takes longer than the clock's error hides it.
-    for row_count in 1..20 {
-        client
-            .batch_execute("INSERT INTO items DEFAULT VALUES")
-            .await
-            .unwrap();
-        let copy = cluster.restore_branch(&main, get_current_time()).await;
-        assert_eq!(
-            query_i64(
-                &copy.wait_for_connection().await,
-                "SELECT count(*) FROM items"
-            )
-            .await,
-            row_count,
-            "known issue: a restore follows the compute host's clock"
-        );
-    }
-}
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a passed session hangs on a paused host")]

@@ -8,6 +8,7 @@ mod discovery;
 mod drains;
 mod earlier_release;
 mod fences;
+mod host_clock;
 mod internal_api;
 mod known_issues;
 mod log_repair;

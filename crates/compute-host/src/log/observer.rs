@@ -1,9 +1,9 @@
 //! Passes the log writer's events to PostgreSQL and to the compute's task.
 
 use commit_channel::HostEnd;
-use log_client::{StopReason, WriterObserver};
+use log_client::{ClockError, StopReason, WriterObserver};
 use rpc::ErrorKind;
-use std::time::Duration;
+use std::{sync::Once, time::Duration};
 use tokio::sync::{Notify, SetOnce, watch};
 use types::Lsn;
 
@@ -14,6 +14,7 @@ pub struct Observer {
     /// On `CLOCK_BOOTTIME`.
     pub lease_expiry: watch::Sender<Duration>,
     pub failure: SetOnce<rpc::Error>,
+    clock_warning: Once,
 }
 
 impl Observer {
@@ -24,6 +25,7 @@ impl Observer {
             stalled: Notify::new(),
             lease_expiry: watch::Sender::default(),
             failure: SetOnce::new(),
+            clock_warning: Once::new(),
         }
     }
 
@@ -44,6 +46,18 @@ impl WriterObserver for Observer {
         self.channel.set_lease(expiry.as_nanos() as u64);
         self.lease_expiry
             .send_modify(|latest| *latest = expiry.max(*latest));
+    }
+
+    fn on_clock_error(&self, error: ClockError) {
+        self.channel.set_clock_error(error.lead, error.lag);
+        if error != ClockError::default() {
+            self.clock_warning.call_once(|| {
+                tracing::warn!(
+                    ?error,
+                    "the wall clock differs from the log nodes' clocks, which delays each commit"
+                );
+            });
+        }
     }
 
     fn on_stop(&self, reason: StopReason) {

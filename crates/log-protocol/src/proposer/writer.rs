@@ -1,7 +1,7 @@
 //! The operations of a proposer whose goal is `Write`.
 
 use super::{Phase, Proposer, StopReason, WriterStart};
-use crate::{Command, LogPosition, Now, poll::Poll, replicator::Replicator};
+use crate::{ClockError, Command, LogPosition, Now, poll::Poll, replicator::Replicator};
 use std::time::Duration;
 use types::{DiskId, Frame, Payload, Timestamp};
 
@@ -68,6 +68,12 @@ impl Proposer {
     /// Returns the monotonic time until which a running writer may serve reads.
     pub fn get_lease_expiry(&self) -> Option<Duration> {
         self.get_running_writer().map(Replicator::get_lease_expiry)
+    }
+
+    pub fn get_clock_error(&self) -> ClockError {
+        self.get_running_writer()
+            .map(Replicator::get_clock_error)
+            .unwrap_or_default()
     }
 
     /// Returns false while the caller should hold back frames, which bounds memory.

@@ -2,7 +2,7 @@
 
 use super::{PeerPhase, RETRY_DELAY, Replicator};
 use crate::{
-    Answer, Command, LEASE_DURATION, Now, lease::LEASE_DURATION_MIN, output::Outbox,
+    Answer, ClockError, Command, LEASE_DURATION, Now, lease::LEASE_DURATION_MIN, output::Outbox,
     quorum::has_quorum,
 };
 use std::time::Duration;
@@ -34,6 +34,16 @@ impl HeldLease {
 impl Replicator {
     pub fn get_lease_expiry(&self) -> Duration {
         self.lease.expiry
+    }
+
+    /// Returns the error that all members which granted the current lease report.
+    pub fn get_clock_error(&self) -> ClockError {
+        self.peers
+            .iter()
+            .filter(|peer| peer.lease_expiry >= self.lease.expiry)
+            .map(|peer| peer.clock_error)
+            .reduce(ClockError::get_common_error)
+            .unwrap_or_default()
     }
 
     pub fn is_lease_requested(&self) -> bool {
@@ -79,6 +89,8 @@ impl Replicator {
         let peer = &mut self.peers[index];
         peer.is_clock_skewed = !plausible_times.contains(&granted_at);
         if !peer.is_clock_skewed {
+            peer.clock_error
+                .record_sample(now.wall - round_trip..=now.wall, granted_at);
             peer.lease_expiry = peer.lease_expiry.max(requested_at + duration);
         }
         let expiries = self.peers.iter().map(|peer| peer.lease_expiry);

@@ -6,7 +6,9 @@
 mod lease;
 mod transfer;
 
-use crate::{Answer, Command, LogPosition, Now, Rejection, Status, TermHistory, output::Outbox};
+use crate::{
+    Answer, ClockError, Command, LogPosition, Now, Rejection, Status, TermHistory, output::Outbox,
+};
 use std::{collections::VecDeque, time::Duration};
 use types::{DiskId, Frame, Lsn, Term};
 
@@ -58,6 +60,7 @@ pub(crate) struct Peer {
     timer: Option<Duration>,
     lease_expiry: Duration,
     is_clock_skewed: bool,
+    clock_error: ClockError,
 }
 
 impl Peer {
@@ -78,6 +81,7 @@ impl Peer {
             timer: None,
             lease_expiry: Duration::ZERO,
             is_clock_skewed: false,
+            clock_error: ClockError::default(),
         }
     }
 

@@ -146,6 +146,10 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
             XACT_EVENT_PRE_COMMIT => {
                 let has_xid = GetTopTransactionIdIfAny() != 0;
                 MUST_BE_DURABLE.store(has_xid, Relaxed);
+                // On the log nodes' clocks, the commit's timestamp must not precede its request.
+                if has_xid && let Some(channel) = get_channel() {
+                    std::thread::sleep(channel.get_clock_lag());
+                }
                 // PostgreSQL commits asynchronously if this is zero. The commit record overwrites it.
                 if has_xid && XactLastRecEnd == 0 {
                     XactLastRecEnd = 1;
@@ -198,6 +202,8 @@ extern "C" fn handle_resource_release(
         }
         channel.wait_until_durable(get_waiter_index(), lsn);
         early_release::finish_commit();
+        // On the log nodes' clocks, the acknowledgement must not precede the commit's timestamp.
+        std::thread::sleep(channel.get_clock_lead());
     }
 }
 
