@@ -22,8 +22,8 @@ use types::{BranchId, Lsn, RelationId, Timestamp};
 
 /// Each step starts two snapshot computes.
 const STEP_COUNT_MAX: usize = 100;
-/// The engine reads one step after another, so older snapshot computes are stopped.
-const IDLE_SNAPSHOT_COUNT_MAX: usize = 4;
+/// The engine reads two snapshots for each of up to four relations at once. Older snapshot computes are stopped.
+const IDLE_SNAPSHOT_COUNT_MAX: usize = 8;
 /// In a period that exceeds a limit, an unselected table with this many operations is only counted.
 const BUSY_OPERATION_COUNT: u64 = 1000;
 /// Belongs to the superuser, so it exists at every LSN.

@@ -206,6 +206,11 @@ async fn several_undos_add_up() {
     check_scenarios(&[
         ("earlier-format", &[USERS, KEYLESS, Mistake("DELETE FROM t WHERE id = 1"), Mistake("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"), Undo("1"), USE_EARLIER_FORMAT,
             Undo("1"), Refuse("0", "irreversible", "earlier Bunting version"), Expect("TABLE t", "2|bob|B 3|cy|C")]),
+        ("reversed-undo", &[
+            USERS, Mistake("UPDATE t SET name = ''; INSERT INTO t VALUES (4)"), Mistake(""), Undo("0.."), Undo("1.."),
+            Commit("UPDATE t SET name = '' WHERE id = 3"), Undo("0.. --skip-conflicts"), Expect("TABLE t", "1|ann|A 2|bob|B 3||C"),
+        ]),
+        ("moved-row", &[PARTITIONS, Mistake("UPDATE t SET id = 11 WHERE id = 1"), Undo("0 --only update"), Expect("TABLE t", "13|3 1|1 2|2")]),
         ("recreated-column", &[USERS, Mistake("DELETE FROM t WHERE id = 1"), DROP_IBAN, Undo("1"), Undo("0"), ORIGINAL_USERS]),
         ("large-objects", &[
             Commit("CREATE TABLE a AS SELECT lo_create(101) AS body; CREATE TABLE b AS SELECT lo_create(102) AS body"),
@@ -392,6 +397,9 @@ async fn rows_return_to_their_own_database_and_unit() {
 #[tokio::test]
 async fn a_row_that_reuses_a_key_is_another_row() {
     const REPLACE: Action = Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')");
+    const DEFERRED_ORDERS: Action = Commit(
+        "CREATE TABLE orders (id int, user_id int REFERENCES t INITIALLY DEFERRED); INSERT INTO orders VALUES (7, 1), (8, 2)",
+    );
     const LATER_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 1)");
     check_scenarios(&[
         ("merged-columns", &[
@@ -400,6 +408,11 @@ async fn a_row_that_reuses_a_key_is_another_row() {
             Expect("TABLE t", "1|ann|D 2|new|NULL 3|cy|C"),
         ]),
         ("later-child", &[USERS, ORDERS, REPLACE, LATER_ORDER, Undo("0 --skip-conflicts"), Expect(OWNERS, "8|new")]),
+        ("older-child", &[USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET id = id + 1"), Undo("0"), Expect(OWNERS, "8|ann 9|bob")]),
+        ("redirected-child", &[USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET user_id = 1"), Conflict("0")]),
+        ("inserted-child", &[
+            USERS, DEFERRED_ORDERS, REPLACE, Mistake("INSERT INTO orders VALUES (9, 1)"), Commit("UPDATE orders SET id = id + 1"), Conflict("0..1 --table t"),
+        ]),
         ("restored-child", &[
             USERS, ORDERS, REPLACE, LATER_ORDER, Mistake("DELETE FROM orders"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "8|new"),
         ]),
@@ -702,6 +715,7 @@ async fn a_restored_child_table_has_the_columns_of_its_parent() {
         ("not-converted", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5\nVACUUM FULL t"), Undo("0"), Expect("TABLE low", "1|1 2|2")]),
         ("truncated", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5; TRUNCATE high"), Undo("0"), Expect("TABLE t", "1|1 2|2")]),
         ("truncated-converted", &[PARTITIONS, DROP_LOW, Commit("TRUNCATE high; ALTER TABLE t ALTER n TYPE int USING n * 100; TRUNCATE high"), REFUSE]),
+        ("not-null", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET NOT NULL"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
         ("recreated", &[PARTITIONS, DROP_LOW, Mistake("ALTER TABLE t DROP n"), Undo("1"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
         ("domain", &[
             Commit("CREATE DOMAIN label AS text; CREATE TABLE t AS SELECT 1 AS id, label 'a'; CREATE TABLE child (label label) INHERITS (t)"),
@@ -771,4 +785,60 @@ async fn a_parent_is_never_identified_by_its_key_alone() {
             DELETE_ORDERS, Commit(REPLACE_USER), UPDATE_USERS, Commit("ALTER TABLE a RENAME TO b"), Undo("0 --skip-conflicts"), Expect(OWNERS, "7|ANN"),
         ]),
     ]).await;
+}
+
+#[tokio::test]
+async fn rows_with_more_than_800_columns_return_whole() {
+    const WIDEN: Action = Commit(
+        r#"DO $$ BEGIN EXECUTE (SELECT 'ALTER TABLE t ' || string_agg(format('ADD c%s int DEFAULT %s', n, n), ', ') FROM generate_series(1, 820) n); END $$
+           ALTER TABLE t ADD body oid; UPDATE t SET name = (ARRAY[E' "a\\,(\t\n)', '', NULL])[id], body = lo_create(0); CREATE TABLE original AS SELECT to_jsonb(t) FROM t"#,
+    );
+    const IS_ORIGINAL: Action = Expect(
+        "SELECT count(*), count(o) FROM t LEFT JOIN original o ON o.to_jsonb = to_jsonb(t)",
+        "3|3",
+    );
+    const REPLACE: Action = Mistake(
+        "DELETE FROM t WHERE id < 3 RETURNING lo_unlink(body); INSERT INTO t VALUES (2); UPDATE t SET c820 = 0",
+    );
+    check_scenarios(&[
+        (
+            "two-steps",
+            &[
+                USERS,
+                WIDEN,
+                ORDERS,
+                REPLACE,
+                Commit("CREATE TABLE other ()"),
+                Mistake("UPDATE t SET c1 = 0"),
+                Undo("0,1 --merge-columns"),
+                IS_ORIGINAL,
+            ],
+        ),
+        (
+            "keyless",
+            &[USERS, KEYLESS, WIDEN, REPLACE, Undo("0"), IS_ORIGINAL],
+        ),
+        (
+            "conflict",
+            &[
+                USERS,
+                WIDEN,
+                REPLACE,
+                Commit("UPDATE t SET c1 = 0"),
+                Conflict("0"),
+            ],
+        ),
+        (
+            "dropped-column",
+            &[
+                USERS,
+                WIDEN,
+                DROP_IBAN,
+                Commit("UPDATE t SET c1 = 1"),
+                Undo("0"),
+                IS_ORIGINAL,
+            ],
+        ),
+    ])
+    .await;
 }

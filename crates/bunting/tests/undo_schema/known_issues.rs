@@ -45,20 +45,11 @@ async fn an_accepted_undo_completes_after_its_commits_have_left_the_window() {
 
 /// Returns the value of `query` after the undo of `mistake`, or else the undo's error message.
 async fn query_after_undo(schema: &str, mistake: &str, query: &str) -> Result<String, String> {
-    query_after_later_commits([schema, mistake, ""], &["--apply"], query).await
-}
-
-async fn query_after_later_commits(
-    [schema, mistake, later]: [&str; 3],
-    flags: &[&str],
-    query: &str,
-) -> Result<String, String> {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, schema).await;
     let undo = run_mistake(&main, mistake).await;
-    run_transactions(&main, later).await;
-    match run_undo(&cluster, &undo, flags).await {
+    match run_undo(&cluster, &undo, &["--apply"]).await {
         Ok(_) => Ok(query_text(&main.connect_client().await, query).await),
         Err(failure) => Err(failure.get_message().to_owned()),
     }
@@ -135,7 +126,7 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
         "SELECT lo_from_bytea(101, 'a'), lo_from_bytea(102, 'b')",
     )
     .await;
-    let undo = run_mistake(&main, "SELECT lo_unlink(101)").await;
+    let undo = run_mistake(&main, "SELECT lo_put(101, 0, 'c')").await;
     let reader = main.connect_client().await;
     query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
     let query =
@@ -150,62 +141,5 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     assert!(
         result.is_some(),
         "known issue: an undo locks all large objects"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an updated child counts as a later one")]
-async fn a_replaced_parent_returns_beside_an_older_child_that_was_updated() {
-    let commits = [
-        "CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'old')
-         CREATE TABLE child (id int REFERENCES t INITIALLY DEFERRED, n int); INSERT INTO child VALUES (1, 0)",
-        "DELETE FROM t; INSERT INTO t VALUES (1, 'new')",
-        "UPDATE child SET n = 1",
-    ];
-    let result = query_after_later_commits(commits, &["--apply"], "SELECT name FROM t").await;
-    assert_eq!(
-        result.as_deref(),
-        Ok("old"),
-        "known issue: an updated child counts as a later one"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a later NOT NULL blocks a partition")]
-async fn a_restored_partition_gets_a_later_not_null_constraint() {
-    let commits = [
-        "CREATE TABLE t (name text) PARTITION BY LIST (name); CREATE TABLE rest PARTITION OF t DEFAULT; INSERT INTO t VALUES ('a')",
-        "DROP TABLE rest",
-        "ALTER TABLE t ALTER name SET NOT NULL",
-    ];
-    let result = query_after_later_commits(commits, &["--apply"], "SELECT name FROM t").await;
-    assert_eq!(
-        result.as_deref(),
-        Ok("a"),
-        "known issue: a later NOT NULL blocks a partition"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a reversed undo keeps its end")]
-async fn an_undo_without_until_can_be_repeated_after_its_reversal() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_transactions(
-        &main,
-        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)",
-    )
-    .await;
-    let undo = run_mistake(&main, "UPDATE t SET n = 1").await;
-    let reversal = run_mistake(&main, "").await;
-    for period in [&undo, &reversal] {
-        run_undo(&cluster, &period[..6], &["--apply"])
-            .await
-            .unwrap();
-    }
-    let result = run_undo(&cluster, &undo[..6], &["--apply"]).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a reversed undo keeps its end: {result:?}"
     );
 }

@@ -50,6 +50,21 @@ async fn recovery_commands_need_no_connection_of_the_tenant() {
         .await;
 }
 
+#[tokio::test]
+async fn an_unlinked_large_object_returns_beside_a_reader_of_another() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(&main, "SELECT lo_from_bytea(101, 'a'), lo_create(102)").await;
+    let undo = run_mistake(&main, "SELECT lo_unlink(101)").await;
+    let reader = main.connect_client().await;
+    query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
+    run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+    assert_eq!(
+        query_text(&reader, "SELECT encode(lo_get(101), 'escape')").await,
+        "a"
+    );
+}
+
 async fn exceed_commit_limit(branch: &Branch) {
     const CLIENT_COUNT: usize = 100;
     let sql = format!(

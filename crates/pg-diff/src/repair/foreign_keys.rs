@@ -89,8 +89,8 @@ impl<'a> Side<'a> {
                 .collect::<Option<_>>()?;
             // An update stages no value for a column that it leaves as it is.
             let keys = continue_list(columns.iter().enumerate().map(|(number, column)| {
-                let (old, name) = (&column.old, &column.definition.quoted_name);
-                format!("coalesce(s.{old}, p.{name}) AS key_{number}")
+                let (old, name) = (column.old.format_value("s"), &column.definition.quoted_name);
+                format!("coalesce({old}, p.{name}) AS key_{number}")
             }));
             let is_same_key =
                 join_conditions(columns.iter().map(|column| column.format_is_kept("s")));
@@ -162,7 +162,7 @@ fn format_child_reason(key: &ForeignKey) -> String {
     ))
 }
 
-fn format_parent_reason(key: &ForeignKey) -> String {
+pub(super) fn format_parent_reason(key: &ForeignKey) -> String {
     let (child, name) = (&key.child.name, &key.name);
     format_literal(&format!(
         "a row of {child} refers to the row by foreign key {name}"
@@ -281,18 +281,22 @@ JOIN {children} child ON {is_reference}{join}"
     let mut queries = vec![match child.select_removed() {
         Some(removed) => select_children(
             &current,
-            "child.version, removed.id AS removal_id, NULL::int8 AS restoration_id",
+            "child.version, removed.id AS removal_id, NULL::int8 AS restoration_id, child.table_oid, child.tid",
             &join_removed_children(&removed),
         ),
         None => select_children(
             &current,
-            "child.version, NULL::int8 AS removal_id, NULL::int8 AS restoration_id",
+            "child.version, NULL::int8 AS removal_id, NULL::int8 AS restoration_id, child.table_oid, child.tid",
             "",
         ),
     }];
     if let Some((added, versions)) = child.select_added().zip(child.select_old_versions()) {
         let join = format!("\nJOIN {versions} s ON s.id = child.id");
-        queries.push(select_children(&added, "s.old_version, NULL, s.id", &join));
+        queries.push(select_children(
+            &added,
+            "s.old_version, NULL, s.id, NULL, NULL",
+            &join,
+        ));
     }
     Some(join_with("\nUNION ALL ", queries))
 }
@@ -320,7 +324,7 @@ pub(super) fn select_restored_references(key: &ForeignKey, targets: &[Target]) -
     let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
     Some(format!(
         "SELECT child.id, NULL::int8 AS successor_id, step_index, {reason} AS reason, s.old_version AS version,
-  NULL::int8 AS removal_id, NULL::int8 AS restoration_id
+  NULL::int8 AS removal_id, NULL::int8 AS restoration_id, NULL::oid AS table_oid, NULL::tid AS tid
 FROM {children} child JOIN {versions} s ON s.id = child.id
 JOIN {parents} parent ON {is_reference} JOIN {steps} steps ON steps.id = parent.id
 WHERE NOT EXISTS (SELECT FROM {current} parent WHERE {is_reference})"

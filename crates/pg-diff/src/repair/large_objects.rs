@@ -1,7 +1,7 @@
 //! Reverses the changes of large objects. Each object is one change, whose ID is its negated OID.
 
 use super::constraints::{CONFLICTS, format_is_reversed};
-use super::target::{Target, TargetColumn};
+use super::target::Target;
 use super::transaction::Transaction;
 use crate::Result;
 use crate::spool::Extent;
@@ -73,51 +73,56 @@ pub(super) fn format_left_out_ids() -> String {
     format!("ARRAY(SELECT -object_oid::int8 FROM {STATES} EXCEPT SELECT id FROM {STAGING})")
 }
 
-fn iter_oid_columns<'a>(
-    targets: &'a [Target],
-) -> impl Iterator<Item = (&'a String, &'a TargetColumn)> {
+/// Iterates over the staging table of each column of type `oid`, and its old and new value in the change `c`.
+fn iter_oid_columns<'a>(targets: &'a [Target]) -> impl Iterator<Item = (&'a String, [String; 2])> {
     targets.iter().flat_map(|target| {
         let columns = target
             .columns
             .iter()
             .filter(|column| column.definition.base_type == "oid");
-        columns.map(|column| (&target.staging, column))
+        columns.map(|column| {
+            (
+                &target.staging,
+                [&column.old, &column.new].map(|it| it.format_value("c")),
+            )
+        })
     })
 }
 
 /// The condition that no staged row gains or loses a reference to the object `s`.
 pub(super) fn format_is_unreferenced(targets: &[Target]) -> String {
-    join_conditions(iter_oid_columns(targets).flat_map(|(staging, TargetColumn { old, new, .. })| {
-        [old, new].map(|value| {
-            format!("NOT EXISTS (SELECT FROM {staging} WHERE {value} = s.object_oid AND {old} IS DISTINCT FROM {new})")
+    join_conditions(iter_oid_columns(targets).flat_map(|(staging, [old, new])| {
+        [&old, &new].map(|value| {
+            format!("NOT EXISTS (SELECT FROM {staging} c WHERE {value} = s.object_oid AND {old} IS DISTINCT FROM {new})")
         })
     }))
 }
 
-/// Each object is compared under a lock that excludes its writers.
+/// Each object is compared under a lock that excludes its writers. One that is only recreated needs none,
+/// because the unique index on the OID detects a concurrent creation.
 /// An object stays as long as a row that refers to it does.
 pub(super) fn check_objects(targets: &[Target]) -> Vec<String> {
     let mut statements = Vec::new();
     if targets.iter().any(|target| target.history.is_none()) {
         // A comparison only creates objects. It skips a row whose object's OID has become another's.
-        statements.extend(iter_oid_columns(targets).map(|(staging, TargetColumn { old, new, .. })| {
+        statements.extend(iter_oid_columns(targets).map(|(staging, [old, new])| {
             format!(
-                "INSERT INTO {CONFLICTS} SELECT s.id, NULL, o.id FROM {STAGING} o JOIN {staging} s ON {old} = object_oid \
+                "INSERT INTO {CONFLICTS} SELECT c.id, NULL, o.id FROM {STAGING} o JOIN {staging} c ON {old} = object_oid \
                  WHERE {old} IS DISTINCT FROM {new}"
             )
         }));
     } else {
         statements.push(format!(
-            "SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING}"
+            "SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING} WHERE new_version IS NOT NULL"
         ));
     }
     statements.push(format!(
         "{TRUSTED_STATEMENT_PREFIX}INSERT INTO {CONFLICTS} SELECT id, 'the large object was written again' FROM {STAGING}\n\
          WHERE is_written_between OR new_version IS DISTINCT FROM {SELECT_VERSION}"
     ));
-    statements.extend(iter_oid_columns(targets).map(|(staging, TargetColumn { new, .. })| {
+    statements.extend(iter_oid_columns(targets).map(|(staging, [_, new])| {
         format!(
-            "INSERT INTO {CONFLICTS} SELECT o.id, NULL, s.id FROM {STAGING} o JOIN {staging} s ON {new} = object_oid \
+            "INSERT INTO {CONFLICTS} SELECT o.id, NULL, c.id FROM {STAGING} o JOIN {staging} c ON {new} = object_oid \
              WHERE o.old_version IS NULL"
         )
     }));

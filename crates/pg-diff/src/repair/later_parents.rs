@@ -10,7 +10,7 @@ use super::foreign_keys::select_current_parents;
 use super::input::STEP_SHIFT;
 use super::ledger::has_reversed_updates;
 use super::replacements::{LIST_COMMITTED, ORPHAN_REASON};
-use super::target::Target;
+use super::target::{Target, list_step_cuts};
 use super::tracing::Tracing;
 use super::transaction::Transaction;
 use crate::sql::{continue_list, format_literal, join_conditions, join_list};
@@ -21,7 +21,7 @@ use crate::undo::rewrites::{format_digest, list_copied_columns};
 use crate::undo::sessions::open_session;
 use crate::{Result, Session};
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use types::RelationId;
 
@@ -221,12 +221,12 @@ impl ParentCheck<'_, '_> {
             is_same.insert(id, is_equal);
             for (oid, old) in old.iter().filter(|_| !is_equal) {
                 let Some(new) = new.get(oid) else { continue };
-                let rows = (0..old.len().max(new.len()))
-                    .map(|index| (id, [old, new].map(|it| it[index % it.len()].tid.clone())));
+                let tids = [old, new]
+                    .map(|versions| Vec::from_iter(versions.iter().map(|it| it.tid.clone())));
                 candidates
                     .entry((*oid, [old[0].file, new[0].file]))
                     .or_default()
-                    .extend(rows);
+                    .push((id, tids));
             }
         }
         for ((oid, files), rows) in candidates {
@@ -234,7 +234,7 @@ impl ParentCheck<'_, '_> {
             let linked = self
                 .tracing
                 .list_linked_rows(self.transaction, oid, cuts, files, &rows);
-            is_same.extend(linked.await?.into_iter().map(|id| (id, true)));
+            is_same.extend(linked.await?.into_iter().map(|(id, _)| (id, true)));
         }
         Ok(is_same)
     }
@@ -317,17 +317,8 @@ impl ParentCheck<'_, '_> {
         self.transaction.create_table(&orphans, "id int8").await?;
         let script_length = self.transaction.get_script_length();
         self.transaction.create_table_as(PARENTS, &query).await?;
-        let mut steps = BTreeMap::new();
-        for target in targets {
-            let cuts = target
-                .history
-                .iter()
-                .flat_map(|it| &it.steps)
-                .map(|it| &it.cuts);
-            steps.extend(target.batches.iter().map(|it| it.step_index).zip(cuts));
-        }
         let mut later_ids = Vec::new();
-        for (step_index, step) in steps {
+        for (step_index, step) in list_step_cuts(targets) {
             let rows =
                 format!("FROM {PARENTS}, unnest(versions) version WHERE step_index = {step_index}");
             let query = format!("SELECT DISTINCT version {rows}");

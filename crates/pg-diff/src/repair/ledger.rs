@@ -4,9 +4,11 @@
 //! that it holds until it commits. So no change is reversed twice, whatever was killed when.
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
+use super::plan::format_is_same_row;
 use super::replacements::ORPHAN_REASON;
 use super::report::{format_kind, format_kind_literal};
 use super::selection::StagedSet;
+use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use crate::sql::{format_literal, join_list};
 use crate::undo::Options;
@@ -21,7 +23,8 @@ use types::{Lsn, Timestamp};
 pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
 /// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
 pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
-/// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`.
+/// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`,
+/// followed by 1 if that undo had reversed all changes of the table in one range of commits.
 const REVERSED_UNDO_KIND: &str = "'reversed undo'";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
 const ATTEMPT_PREFIX: &str = "'attempted '";
@@ -219,6 +222,35 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
         Ok(is_new)
     }
 
+    /// The reversal of a complete undo of the same commits has returned each row to the state that those left.
+    /// This makes the versions that it wrote the new versions of the changes.
+    pub(super) async fn adopt_reapplied_versions(
+        &self,
+        transaction: &mut Transaction<'_>,
+        targets: &[Target<'_>],
+    ) -> Result<()> {
+        let [Range { start, end }] = &self.commits[..] else {
+            return Ok(());
+        };
+        let entries = format!(
+            "FROM {LEDGER} entry WHERE kind = {REVERSED_UNDO_KIND} AND skipped_ids[2:] = '{{{},{},1}}'",
+            start.0, end.0
+        );
+        let query = format!("SELECT table_oid {entries}");
+        let oids: Vec<u32> = transaction.session.query_values(&query, &[]).await?;
+        for target in targets.iter().filter(|it| oids.contains(&it.table.oid)) {
+            let Target { staging, table, .. } = target;
+            let is_mergeable = target.format_is_mergeable("s", TargetColumn::format_current_value);
+            let update = format!(
+                "UPDATE {staging} s SET new_version = t.xmin FROM ONLY {} t WHERE s.new_version IS NOT NULL AND {}
+  AND t.xmin IN (SELECT entry.xmin {entries} AND entry.table_oid = {}) AND {is_mergeable}",
+                table.name, format_is_same_row(target), table.oid
+            );
+            transaction.run_statement(update).await?;
+        }
+        Ok(())
+    }
+
     /// Keeps the children `orphan_ids` a conflict in a repetition, which finds a row with their parent's key.
     /// Both parameters are queries.
     pub(super) fn record_orphans(&self, orphan_ids: &str, staged_ids: &str) -> String {
@@ -276,7 +308,8 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         format!(
             "WITH deleted AS (DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
   AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *)
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range)]
+INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range),
+  (kind IS NULL AND skipped_ids = '{{}}' AND commits <@ range)::int]
 FROM deleted, unnest(commits) range;
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
   EXISTS ({reversed} AND new_version IS NULL),

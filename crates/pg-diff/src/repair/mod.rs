@@ -12,6 +12,7 @@ pub(crate) mod input;
 pub(crate) mod large_objects;
 mod later_parents;
 pub(crate) mod ledger;
+mod older_children;
 mod plan;
 mod privileges;
 pub(crate) mod recreated_columns;
@@ -24,6 +25,7 @@ mod stage;
 mod target;
 mod tracing;
 pub(crate) mod transaction;
+mod wide_tables;
 
 use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use crate::spool::Spool;
@@ -263,6 +265,11 @@ impl Repair {
                 .run_statements(stage::copy_added_values(&targets))
                 .await?;
         }
+        if let Some(ledger) = &self.ledger {
+            ledger
+                .adopt_reapplied_versions(transaction, &targets)
+                .await?;
+        }
         let is_optimistic = is_optimistic && result.conflict_count == 0;
         self.find_conflicts(
             transaction,
@@ -448,8 +455,7 @@ impl Repair {
         }
         transaction.run_statements(checks).await?;
         if let Some((tracing, ledger)) = tracing.zip(self.ledger.as_ref()) {
-            replacements::check_children(transaction, tracing.snapshots, ledger, keys, targets)
-                .await?;
+            replacements::check_children(transaction, tracing, ledger, keys, targets).await?;
             later_parents::check_parents(transaction, tracing, keys, targets).await?;
         }
         if !is_optimistic || constraints::has_conflicts(transaction.session).await? {

@@ -56,13 +56,13 @@ pub(super) async fn plan_actions(
 /// The condition that `t` is the row of the change `s`.
 pub(super) fn format_is_same_row(target: &Target) -> String {
     let key_match = target
-        .format_key_match(|column| [column.format_current_value(), format!("s.{}", column.new)]);
+        .format_key_match(|column| [column.format_current_value(), column.new.format_value("s")]);
     key_match.unwrap_or_else(|| {
         let is_equal =
             join_conditions(target.list_identifying_columns().into_iter().map(|column| {
                 column.format_is_identical(
                     &column.format_current_value(),
-                    &format!("s.{}", column.new),
+                    &column.new.format_value("s"),
                 )
             }));
         format!("t.ctid = s.new_tid AND t.xmin = s.new_version AND {is_equal}")
@@ -94,8 +94,8 @@ pub(super) fn format_resulting_value(column: &TargetColumn) -> String {
         is_restored += &format!(" OR NOT {}", column.format_is_kept("s"));
     }
     format!(
-        "\n    CASE WHEN {is_restored} THEN s.{} WHEN s.old_version IS NOT NULL THEN {} END",
-        column.old,
+        "\n    CASE WHEN {is_restored} THEN {} WHEN s.old_version IS NOT NULL THEN {} END",
+        column.old.format_value("s"),
         column.format_current_value()
     )
 }

@@ -141,7 +141,11 @@ pub(super) async fn convert_to_refills(
         target.table.name
     ));
     transaction.refuse_rows(&query, error).await?;
-    let assignments = continue_list(others.iter().map(|it| format!("{} = {}", it.old, it.new)));
+    let assignments = continue_list(
+        others
+            .iter()
+            .map(|it| format!("{} = {}", it.old, it.new.format_value("s"))),
+    );
     let update =
         format!("UPDATE {staging} s SET id = id | {REFILL_BIT}{assignments}\nWHERE {lacks_values}");
     transaction.run_statement(update).await

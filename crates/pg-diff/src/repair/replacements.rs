@@ -1,18 +1,22 @@
 //! Keeps the children of a row from passing to another row to which the undo returns its key.
 //!
-//! That violates no foreign key. But a child that was written after the step belongs to the row that had
+//! That violates no foreign key. But a child that got its reference after the step belongs to the row that had
 //! the key by then. This also holds for a delete and an insert of one key, which are reversed as an update.
 
 use super::catalog::ForeignKey;
 use super::constraints::CONFLICTS;
-use super::foreign_keys::{select_replaced_references, select_restored_references};
+use super::foreign_keys::{
+    format_parent_reason, select_replaced_references, select_restored_references,
+};
 use super::ledger::Ledger;
+use super::older_children::format_older_children;
 use super::plan::ID;
-use super::target::Target;
+use super::target::{Target, list_step_cuts};
+use super::tracing::Tracing;
 use super::transaction::Transaction;
 use crate::Result;
 use crate::sql::{join_list, join_with};
-use crate::undo::Snapshots;
+use crate::undo::Cut;
 use crate::undo::sessions::open_session;
 
 /// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
@@ -36,10 +40,40 @@ pub(super) fn format_is_replacement(target: &Target) -> String {
     format!("EXISTS (SELECT FROM {REPLACEMENTS} replacement WHERE replacement.id = p.{ID})")
 }
 
+async fn remove_older_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    keys: &[ForeignKey],
+    start: Cut,
+) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Children {
+        table_oid: u32,
+        tids: Vec<String>,
+    }
+    for key in keys {
+        let reason = format_parent_reason(key);
+        let references =
+            format!("FROM {REFERENCES} WHERE reason = {reason} AND removal_id IS NULL");
+        let query = format!(
+            "SELECT table_oid::int8, array_agg(tid) AS tids {references} AND tid IS NOT NULL GROUP BY 1"
+        );
+        for Children { table_oid, tids } in transaction.session.query_records(&query, &[]).await? {
+            let older =
+                format_older_children(transaction, tracing, key, table_oid, &tids, start).await?;
+            let delete = format!(
+                "DELETE {references} AND table_oid = {table_oid} AND concat(tid, version) = ANY ({older})"
+            );
+            transaction.run_statement(delete).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Records a conflict for each such row with a later child, or a dependency on that child's removal.
 pub(super) async fn check_children(
     transaction: &mut Transaction<'_>,
-    snapshots: &dyn Snapshots,
+    tracing: &Tracing<'_>,
     ledger: &Ledger,
     keys: &[ForeignKey],
     targets: &[Target<'_>],
@@ -67,10 +101,13 @@ pub(super) async fn check_children(
         if xids.is_empty() {
             continue;
         }
-        let after = open_session(snapshots, step.end).await?;
+        let after = open_session(tracing.snapshots, step.end).await?;
         let earlier = join_list(after.query_values::<i64>(LIST_COMMITTED, &[&xids]).await?);
         let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
         transaction.run_statement(delete).await?;
+    }
+    if let Some(cuts) = list_step_cuts(targets).into_values().next() {
+        remove_older_children(transaction, tracing, keys, cuts.start).await?;
     }
     // A later child that is restored does not depend on the former holder of the key.
     let statements = format!(

@@ -110,7 +110,7 @@ pub(super) async fn list_conflicts(
     listed_ids: &mut Vec<i64>,
 ) -> Result<()> {
     let query = format!(
-        "SELECT DISTINCT ON (id) id, $1::text AS table, {key} AS key, reason FROM {staging}
+        "SELECT DISTINCT ON (id) id, $1::text AS table, {key} AS key, reason FROM {staging} s
          JOIN (SELECT id, min(reason) AS reason FROM {CONFLICTS} WHERE required_id IS NULL GROUP BY id) c USING (id)
          WHERE id <> ALL ($2)
          ORDER BY id LIMIT {}",

@@ -53,8 +53,11 @@ impl Repair {
         let mut sets = Vec::new();
         for target in targets {
             let pairs = target.list_identifying_columns().into_iter().map(|column| {
-                let (name, old, new) = (format_literal(&column.definition.name), &column.old, &column.new);
-                format!("{name}, (CASE WHEN new_version IS NULL THEN {old} ELSE {new} END)::text COLLATE \"C\"")
+                let (name, value) = (
+                    format_literal(&column.definition.name),
+                    column.format_last_value(),
+                );
+                format!("{name}, ({value})::text COLLATE \"C\"")
             });
             let selects_kind = target.get_cascade_conflict_ids().is_none();
             sets.push(StagedSet {

@@ -10,6 +10,7 @@ use super::replacements::REPLACEMENTS;
 use super::target::{Target, TargetColumn};
 use super::tracing::{self, Tracing};
 use super::transaction::Transaction;
+use super::wide_tables::pack_changes;
 use crate::Result;
 use crate::sql::{continue_list, join_conditions, join_list, join_with};
 use std::collections::BTreeSet;
@@ -105,6 +106,7 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
     let staging = &target.staging;
     let mut definitions =
         "id int8, old_tid tid, old_version xid, new_tid tid, new_version xid".to_owned();
+    let mut fields = Vec::new();
     for TargetColumn {
         definition,
         old,
@@ -113,7 +115,18 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
     } in &target.columns
     {
         let type_name = format!("{}{}", definition.base_type, definition.collation_clause);
-        definitions += &format!(",\n  {old} {type_name}, {new} {type_name}");
+        if target.is_wide {
+            fields.push(format!("{} {type_name}", old.name));
+        } else {
+            definitions += &format!(",\n  {old} {type_name}, {new} {type_name}");
+        }
+    }
+    if target.is_wide {
+        let row_type = format!("{staging}_values");
+        transaction
+            .create_table(&row_type, &join_list(fields))
+            .await?;
+        definitions += &format!(", old_values {row_type}, new_values {row_type}");
     }
     if target.batches.len() > 1 {
         definitions += ", key_step int8";
@@ -126,6 +139,10 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
     for (batch, numbers) in target.batches.iter().zip(&target.column_numbers) {
         let mut names = "id, old_tid, old_version, new_tid, new_version".to_owned();
         for side in ["old", "new"] {
+            if target.is_wide {
+                names += &format!(", {side}_values");
+                continue;
+            }
             for (index, number) in numbers.iter().enumerate() {
                 if let Some(number) = number {
                     names += &format!(", {side}_{number}");
@@ -148,10 +165,12 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
         join_list(legend)
     ));
     transaction.create_table(staging, &definitions).await?;
-    for (batch, load_target) in loads {
-        transaction
-            .load_rows(load_target, &batch.changes.extents)
-            .await?;
+    for (index, (batch, load_target)) in loads.into_iter().enumerate() {
+        let mut extents = batch.changes.extents.clone();
+        if target.is_wide {
+            extents = pack_changes(transaction, target, index).await?;
+        }
+        transaction.load_rows(load_target, &extents).await?;
     }
     transaction
         .run_statement(format!("ANALYZE {staging}"))
@@ -234,7 +253,7 @@ pub(super) fn copy_added_values(targets: &[Target]) -> Vec<String> {
 fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String {
     let staging = &target.staging;
     let key_match = target
-        .format_key_match(|column| [format!("l.{}", column.old), format!("e.{}", column.new)]);
+        .format_key_match(|column| [column.old.format_value("l"), column.new.format_value("e")]);
     let mut is_joined = "l.old_version = e.new_version".to_owned();
     let mut is_same_row = key_match
         .clone()
@@ -244,7 +263,7 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
         is_joined += &format!(" OR NOT e.is_written OR e.id & {REFILL_BIT} <> 0");
         if let Some(has_same_key) = key_match.filter(|_| merges_columns) {
             let is_mergeable =
-                target.format_is_mergeable("e", |column| format!("l.{}", column.old));
+                target.format_is_mergeable("e", |column| column.old.format_value("l"));
             is_joined += &format!(" OR {has_same_key} AND {is_mergeable}");
         }
     }
@@ -254,10 +273,11 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
     }
     let assignments = continue_list(target.columns.iter().map(|column| {
         let (old, is_kept) = (&column.old, column.format_is_kept("e"));
-        format!("\n    {old} = CASE WHEN {is_kept} THEN l.{old} ELSE e.{old} END")
+        let [later, earlier] = ["l", "e"].map(|change| old.format_value(change));
+        format!("\n    {old} = CASE WHEN {is_kept} THEN {later} ELSE {earlier} END")
     }));
     let keeps_key = target
-        .format_key_match(|column| [&column.old, &column.new].map(|it| format!("e.{it}")))
+        .format_key_match(|column| [&column.old, &column.new].map(|it| it.format_value("e")))
         .unwrap_or("true".to_owned());
     format!(
         "WITH pairs AS (
@@ -278,12 +298,7 @@ INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_join
 /// Makes one update of a delete and a later insert of the same key, or of equal rows without a key.
 fn pair_deletes_with_inserts(target: &Target) -> String {
     let staging = &target.staging;
-    let format_value = |column: &TargetColumn| {
-        format!(
-            "CASE WHEN new_version IS NULL THEN {} ELSE {} END",
-            column.old, column.new
-        )
-    };
+    let format_value = TargetColumn::format_last_value;
     let identity = match target.find_key() {
         Some((_, columns)) => join_list(columns.into_iter().map(format_value)),
         None => target.format_row_text(format_value),

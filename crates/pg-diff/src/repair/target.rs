@@ -3,16 +3,19 @@
 use super::catalog::{self, Column, Index, Sequence, Table};
 use super::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableHistory};
 use super::recreated_columns;
+use super::wide_tables::{COLUMN_COUNT_MAX, StagedValue};
 use crate::sql::{format_is_identical, format_literal, join_conditions, join_list};
-use crate::undo::Snapshots;
 use crate::undo::rewrites::list_rewrites;
+use crate::undo::{Cut, Snapshots};
 use crate::{Result, Session};
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 
 pub(super) struct TargetColumn {
     pub definition: Column,
     /// Its old and its new value in the staging table.
-    pub old: String,
-    pub new: String,
+    pub old: StagedValue,
+    pub new: StagedValue,
     /// Some update may change it.
     pub is_updated: bool,
     /// Every version of every batch has its value.
@@ -32,6 +35,8 @@ pub(super) struct Target<'a> {
     pub history: Option<&'a TableHistory>,
     /// `tracing.rs` finds its rows.
     pub is_traced: bool,
+    /// `wide_tables.rs` stages its values.
+    pub is_wide: bool,
     /// The temporary table of its changes.
     pub staging: String,
     /// The temporary table of its actions, which `plan.rs` describes.
@@ -73,6 +78,9 @@ impl<'a> Target<'a> {
         )?;
         let column_numbers =
             recreated_columns::match_columns(session, &table, &columns, batches, history).await?;
+        let numbers = column_numbers.iter().flat_map(|it| it.iter().enumerate());
+        let dropped_indexes: HashSet<_> = numbers.filter(|(_, number)| number.is_none()).collect();
+        let is_wide = columns.len() + dropped_indexes.len() > COLUMN_COUNT_MAX;
         let mut target = Self {
             table,
             columns: Vec::new(),
@@ -81,6 +89,7 @@ impl<'a> Target<'a> {
             column_numbers,
             history,
             is_traced: false,
+            is_wide,
             staging: format!("pg_temp.undo_changes_{index}"),
             plan: format!("pg_temp.undo_plan_{index}"),
             directly_updated: None,
@@ -207,9 +216,13 @@ impl<'a> Target<'a> {
         if self.is_traced {
             names.extend(["traced_tid", "is_written", "successor_id"]);
         }
-        names.extend(self.columns.iter().map(|column| column.new.as_str()));
         let mut assignments =
             Vec::from_iter(names.iter().map(|name| format!("{name} = {source}.{name}")));
+        assignments.extend(
+            self.columns
+                .iter()
+                .map(|it| format!("{} = {}", it.new, it.new.format_value(source))),
+        );
         // Neither version has a value for a column that is newer than both, so the row keeps its own.
         for TargetColumn {
             definition, old, ..
@@ -221,7 +234,8 @@ impl<'a> Target<'a> {
             assignments.extend(earlier.last().map(|index| {
                 let step_index = self.batches[index].step_index;
                 format!(
-                    "{old} = CASE WHEN {source}.id >> {STEP_SHIFT} > {step_index} THEN d.{old} END"
+                    "{old} = CASE WHEN {source}.id >> {STEP_SHIFT} > {step_index} THEN {} END",
+                    old.format_value("d")
                 )
             }));
         }
@@ -236,8 +250,8 @@ impl<'a> Target<'a> {
         }
         let is_in_every_batch = sources.len() == self.batches.len();
         TargetColumn {
-            old: format!("old_{}", definition.number),
-            new: format!("new_{}", definition.number),
+            old: StagedValue::new("old", definition.number, self.is_wide),
+            new: StagedValue::new("new", definition.number, self.is_wide),
             is_updated: sources.iter().any(|(_, is_updated)| **is_updated)
                 || self.has_deletes() && self.has_inserts()
                 || !is_in_every_batch
@@ -352,7 +366,7 @@ impl<'a> Target<'a> {
         let columns = self.columns.iter();
         let stored = columns.filter(|column| column.definition.generation_expression.is_none());
         join_conditions(stored.map(|column| {
-            let new_value = format!("{change}.{}", column.new);
+            let new_value = column.new.format_value(change);
             let is_intact = column.format_is_identical(&new_value, &format_later_value(column));
             let mut is_untouched = column.format_is_kept(change);
             if column.is_in_every_batch {
@@ -386,9 +400,15 @@ impl TargetColumn {
     /// The condition that the change `change` leaves this column as it is.
     pub fn format_is_kept(&self, change: &str) -> String {
         self.format_is_identical(
-            &format!("{change}.{}", self.old),
-            &format!("{change}.{}", self.new),
+            &self.old.format_value(change),
+            &self.new.format_value(change),
         )
+    }
+
+    /// Its value in the change `s`: the old one for a delete, and otherwise the new one.
+    pub fn format_last_value(&self) -> String {
+        let [old, new] = [&self.old, &self.new].map(|it| it.format_value("s"));
+        format!("CASE WHEN s.new_version IS NULL THEN {old} ELSE {new} END")
     }
 
     /// Its value in the table's row `t`, with the type that the temporary tables use.
@@ -398,4 +418,18 @@ impl TargetColumn {
             self.definition.quoted_name, self.definition.base_type
         )
     }
+}
+
+/// Returns the cuts of each step that changed one of `targets`, by its index.
+pub(super) fn list_step_cuts<'a>(targets: &[Target<'a>]) -> BTreeMap<u64, &'a Range<Cut>> {
+    let mut steps = BTreeMap::new();
+    for target in targets {
+        let cuts = target
+            .history
+            .into_iter()
+            .flat_map(|it| &it.steps)
+            .map(|it| &it.cuts);
+        steps.extend(target.batches.iter().map(|it| it.step_index).zip(cuts));
+    }
+    steps
 }

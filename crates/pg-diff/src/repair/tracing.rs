@@ -20,9 +20,11 @@ use super::{Repair, ledger, plan};
 use crate::spool::{LineWriter, Spool};
 use crate::sql::continue_list;
 use crate::undo::lineage::{Absence, Cut, PositionMap, RowTracer};
+use crate::undo::sessions::CONCURRENT_RELATION_COUNT;
 use crate::undo::step::refuse_moves;
 use crate::undo::{Snapshots, refuse_reversal};
 use crate::{Result, Session};
+use futures::{StreamExt, TryStreamExt};
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
@@ -68,19 +70,26 @@ impl<'a> Tracing<'a> {
                 .collect(),
             truncations: BTreeSet::new(),
         };
+        let (mut steps, mut step_reads, mut head_reads) = (Vec::new(), Vec::new(), Vec::new());
         for (identity, history) in &repair.histories {
             for (batch, step) in repair.tables[identity].batches.iter().zip(&history.steps) {
                 if step.may_copy_rows(batch) {
-                    let maps = tracing.read_step_maps(session, history.oid, step).await?;
-                    tracing
-                        .step_maps
-                        .insert((history.oid, batch.step_index), maps);
+                    steps.push((history.oid, batch.step_index));
+                    step_reads.push(tracing.read_step_maps(session, history.oid, step));
                 }
             }
             if history.is_refilled() || repair.options.merges_columns {
-                tracing.advance_to_head(session, history).await?;
+                head_reads.push(tracing.advance_to_head(session, history, None));
             }
         }
+        let (maps, tracers) = (
+            collect_reads(step_reads).await?,
+            collect_reads(head_reads).await?,
+        );
+        tracing.step_maps.extend(steps.into_iter().zip(maps));
+        tracing
+            .tracers
+            .extend(tracers.into_iter().map(|it| (it.table_oid, it)));
         Ok(tracing)
     }
 
@@ -121,12 +130,13 @@ impl<'a> Tracing<'a> {
     }
 
     async fn advance_to_head(
-        &mut self,
+        &self,
         session: &Session,
         history: &TableHistory,
-    ) -> Result<&mut RowTracer<'a>> {
+        tracer: Option<RowTracer<'a>>,
+    ) -> Result<RowTracer<'a>> {
         let (oid, step) = (history.oid, &history.steps[0]);
-        let mut tracer = match self.tracers.remove(&oid) {
+        let mut tracer = match tracer {
             Some(tracer) => tracer,
             None => {
                 self.start_tracer(session, oid, step.cuts.end, step.files[1])
@@ -137,19 +147,25 @@ impl<'a> Tracing<'a> {
         if let Some(table) = find_table(session, oid).await? {
             tracer.advance_to(head, table.filenode).await?;
         }
-        Ok(self.tracers.entry(oid).or_insert(tracer))
+        Ok(tracer)
     }
 
-    /// `files` and each of `rows` have a value for both ends of `cuts`. Returns each ID of which an earlier
-    /// and a later `ctid` are versions of one row.
+    /// `files` and each of `groups` have a value for both ends of `cuts`. Returns, with the ID of its group, each
+    /// later `ctid` whose row had one of the group's earlier `ctid`s. Adds nothing to a script.
     pub async fn list_linked_rows(
         &self,
         transaction: &mut Transaction<'_>,
         table_oid: u32,
         cuts: Range<Cut>,
         files: [RelationId; 2],
-        rows: &[(i64, [String; 2])],
-    ) -> Result<Vec<i64>> {
+        groups: &[(i64, [Vec<String>; 2])],
+    ) -> Result<Vec<(i64, String)>> {
+        #[derive(serde::Deserialize)]
+        struct LinkedRow {
+            id: i64,
+            tid: String,
+        }
+        let script_length = transaction.get_script_length();
         let (session, filenode) = (transaction.session, files[1].file_number);
         let mut tracer = self
             .start_tracer(session, table_oid, cuts.start, Some(files[0]))
@@ -157,11 +173,14 @@ impl<'a> Tracing<'a> {
         tracer.advance_to(cuts.end, filenode).await?;
         tracer.finish_maps(filenode).await?;
         let mut writer = LineWriter::new(self.spool);
-        for (id, [old_tid, expected_tid]) in rows {
-            for field in [id.to_string().as_str(), old_tid, expected_tid] {
-                writer.write_field(field.as_bytes());
+        for (id, [old_tids, expected_tids]) in groups {
+            let pairs = old_tids.iter().cycle().zip(expected_tids.iter().cycle());
+            for (old_tid, expected_tid) in pairs.take(old_tids.len().max(expected_tids.len())) {
+                for field in [&id.to_string(), old_tid, expected_tid] {
+                    writer.write_field(field.as_bytes());
+                }
+                writer.end_line().await?;
             }
-            writer.end_line().await?;
         }
         let columns = format!("id int8, old_tid tid, expected_tid tid, new_tid tid, {COLUMNS}");
         transaction.create_table(CANDIDATES, &columns).await?;
@@ -171,13 +190,14 @@ impl<'a> Tracing<'a> {
             .await?;
         apply_maps(transaction, CANDIDATES, &tracer.maps, "true").await?;
         let query = format!(
-            "SELECT id FROM {CANDIDATES} WHERE (id, coalesce(traced_tid, old_tid)) IN (SELECT id, expected_tid FROM {CANDIDATES})"
+            "SELECT id, coalesce(traced_tid, old_tid) AS tid FROM {CANDIDATES} INTERSECT SELECT id, expected_tid FROM {CANDIDATES}"
         );
-        let ids = session.query_values(&query, &[]).await?;
+        let rows: Vec<LinkedRow> = session.query_records(&query, &[]).await?;
         transaction
             .run_statement(format!("DROP TABLE {CANDIDATES}"))
             .await?;
-        Ok(ids)
+        transaction.truncate_script(script_length);
+        Ok(rows.into_iter().map(|it| (it.id, it.tid)).collect())
     }
 
     /// Makes one update of each row that a step's rewrite copied, and sets `successor_id`.
@@ -307,7 +327,7 @@ UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
         let definitions = columns.iter().map(|it| {
             format!(
                 "{} {}{}",
-                it.new, it.definition.base_type, it.definition.collation_clause
+                it.new.name, it.definition.base_type, it.definition.collation_clause
             )
         });
         let definitions = format!(
@@ -324,7 +344,10 @@ UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
             );
             transaction.run_statement(lock).await?;
         }
-        let tracer = self.advance_to_head(transaction.session, history).await?;
+        let tracer = self.tracers.remove(&history.oid);
+        let mut tracer = self
+            .advance_to_head(transaction.session, history, tracer)
+            .await?;
         tracer.finish_maps(target.table.filenode).await?;
         apply_maps(transaction, staging, &tracer.maps, IS_FOLLOWED).await?;
         let values = continue_list(columns.iter().map(|it| it.format_current_value()));
@@ -342,6 +365,11 @@ WHERE {IS_FOLLOWED} AND s.traced_tid IS NOT NULL",
             .run_statement(replace_versions(target, &versions))
             .await
     }
+}
+
+async fn collect_reads<T>(reads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    let results = futures::stream::iter(reads).buffered(CONCURRENT_RELATION_COUNT);
+    results.try_collect().await
 }
 
 /// Sets `traced_tid` of the changes `s` that satisfy `condition`.
@@ -382,14 +410,19 @@ fn replace_versions(target: &Target, versions: &str) -> String {
     let (staging, deleted) = (&target.staging, Absence::Deleted.format_tid());
     let is_refill = format!("s.id & {REFILL_BIT} <> 0");
     let has_same_key = target
-        .format_key_match(|column| ["v", "s"].map(|row| format!("{row}.{}", column.new)))
+        .format_key_match(|column| {
+            [
+                format!("v.{}", column.new.name),
+                column.new.format_value("s"),
+            ]
+        })
         .unwrap_or("false".to_owned());
     let columns = target.list_identifying_columns().into_iter();
     let assignments = continue_list(columns.flat_map(|column| {
         let is_replaced = format!("{is_refill} AND {}", column.format_is_kept("s"));
         [&column.old, &column.new].map(|value| {
-            let current = &column.new;
-            format!("\n  {value} = CASE WHEN {is_replaced} THEN v.{current} ELSE s.{value} END")
+            let (current, staged) = (&column.new.name, value.format_value("s"));
+            format!("\n  {value} = CASE WHEN {is_replaced} THEN v.{current} ELSE {staged} END")
         })
     }));
     format!(

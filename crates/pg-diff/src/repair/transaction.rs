@@ -24,7 +24,7 @@ pub(super) enum Statement {
 
 pub(crate) struct Transaction<'a> {
     pub session: &'a Session,
-    spool: &'a Arc<Spool>,
+    pub spool: &'a Arc<Spool>,
     statements: Vec<Statement>,
     pub writes_script: bool,
     /// It has failed for a reason that another attempt would find too.
@@ -136,9 +136,13 @@ impl<'a> Transaction<'a> {
         self.statements.len()
     }
 
+    pub fn truncate_script(&mut self, script_length: usize) {
+        self.statements.truncate(script_length);
+    }
+
     /// In a script, replaces the statements after `script_length` with the rows that they put in `table`.
     pub async fn replace_with_rows(&mut self, script_length: usize, table: &str) -> Result<()> {
-        self.statements.truncate(script_length);
+        self.truncate_script(script_length);
         if self.writes_script {
             let extents = spool_query(self.session, &format!("TABLE {table}"), self.spool).await?;
             let target = table.to_owned();

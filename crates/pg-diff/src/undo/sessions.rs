@@ -11,6 +11,9 @@ use types::Lsn;
 const SCAN_SETTINGS: &str =
     "SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0";
 
+/// Each rewrite or drop of a relation needs snapshot computes of its own. This many relations are read at once.
+pub(crate) const CONCURRENT_RELATION_COUNT: usize = 4;
+
 pub(crate) async fn open_session(snapshots: &dyn Snapshots, lsn: Lsn) -> Result<Session> {
     let settings = format!("{FORMAT_SETTINGS}{SESSION_SETTINGS}{SCAN_SETTINGS}");
     let session = snapshots.open_session(lsn).await?;

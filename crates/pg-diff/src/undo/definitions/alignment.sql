@@ -1,4 +1,4 @@
--- The commands that give a table the columns and check constraints which its partitioned table has gained
+-- The commands that give a table the columns and constraints which its partitioned table has gained
 -- since it was a partition. $1 is a JSON array of both names.
 WITH tables AS (SELECT ($1::text::json ->> 0)::regclass AS child, to_regclass($1::text::json ->> 1) AS parent)
 SELECT format('ALTER TABLE %s %s', child, action) FROM tables, LATERAL (
@@ -13,6 +13,9 @@ SELECT format('ALTER TABLE %s %s', child, action) FROM tables, LATERAL (
   FROM pg_attribute a LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_get_expr(adbin, adrelid) expression
   WHERE attrelid = parent AND attnum > 0 AND NOT attisdropped
     AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = child)
+  UNION ALL
+  SELECT NULL, format('ALTER %I SET NOT NULL', attname) FROM pg_attribute p JOIN pg_attribute c USING (attname)
+  WHERE (p.attrelid, c.attrelid) = (parent, child) AND p.attnotnull AND NOT c.attnotnull
   UNION ALL
   SELECT NULL, format('ADD CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)) FROM pg_constraint
   WHERE conrelid = parent AND contype = 'c' AND conname NOT IN (SELECT conname FROM pg_constraint WHERE conrelid = child)

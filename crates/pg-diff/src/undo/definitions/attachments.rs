@@ -89,12 +89,17 @@ impl Parent {
 }
 
 impl SchemaReversal {
-    pub(crate) async fn read_parents(&mut self, before: &Session, step_end: Cut) -> Result<()> {
+    /// Returns the tables that become partitions or inheritance children again.
+    pub(super) fn list_child_oids(&self) -> Vec<u32> {
         let detached = self
             .changes
             .iter()
             .filter(|it| matches!(it, Change::Drop(entry) if entry.id.catalog == "pg_inherits"));
-        let child_oids = Vec::from_iter(detached.map(|it| it.get_address().oid));
+        detached.map(|it| it.get_address().oid).collect()
+    }
+
+    pub(crate) async fn read_parents(&mut self, before: &Session, step_end: Cut) -> Result<()> {
+        let child_oids = self.list_child_oids();
         let query = "SELECT DISTINCT oid FROM pg_inherits JOIN pg_class ON oid = inhparent \
                      WHERE inhrelid = ANY ($1) AND relkind IN ('r', 'p')";
         for oid in before.query_values(query, &[&child_oids]).await? {

@@ -317,7 +317,14 @@ impl SchemaReversal {
             |it: &Entry| [&it.id.catalog, &it.description, &it.definition].map(String::clone);
         let identities: HashSet<_> = current.values().map(get_identity).collect();
         let is_reversed = |change: &Change| match change {
-            Change::Drop(entry) => identities.contains(&get_identity(entry)),
+            Change::Drop(entry) => {
+                let mut aligned = get_identity(entry);
+                // A partition gets the `NOT NULL` that its parent has gained.
+                aligned[2] = aligned[2].replace(r#""attnotnull": false"#, r#""attnotnull": true"#);
+                identities.contains(&get_identity(entry))
+                    || identities.contains(&aligned)
+                        && self.list_child_oids().contains(&entry.id.address.oid)
+            }
             Change::Create(entry) => !current.contains_key(&entry.id),
             Change::Alter { old, fields, .. } => current.get(&old.id).is_some_and(|now| {
                 fields

@@ -5,9 +5,10 @@ use super::changes::Change;
 use super::creation::StatementKind;
 use crate::sql::format_literal;
 use crate::undo::rewrites::{find_relation, list_rewrites};
-use crate::undo::sessions::open_session;
+use crate::undo::sessions::{CONCURRENT_RELATION_COUNT, open_session};
 use crate::undo::{Cut, Snapshots};
 use crate::{Result, Session};
+use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 use std::ops::Range;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -33,6 +34,38 @@ async fn read_state(session: &Session, oid: u32) -> Result<Option<SequenceState>
     Ok(session.query_records(&query, &[&oid]).await?.pop())
 }
 
+/// Returns `oid`, and the statement that gives the sequence the furthest state that it had within `cuts`.
+async fn plan_setval(
+    before: &Session,
+    snapshots: &dyn Snapshots,
+    oid: u32,
+    cuts: Range<Cut>,
+) -> Result<(u32, Option<String>)> {
+    let Some(sequence) = find_relation(before, oid).await? else {
+        return Ok((oid, None));
+    };
+    let mut state = read_state(before, oid).await?;
+    for rewrite in list_rewrites(snapshots, oid, sequence.file, cuts.clone()).await? {
+        if rewrite.commit.before != cuts.start.lsn {
+            let session = open_session(snapshots, rewrite.commit.before).await?;
+            state = state.max(read_state(&session, oid).await?);
+        }
+    }
+    let name = format_literal(&sequence.name);
+    let statement = state.map(
+        |SequenceState {
+             last_value,
+             is_called,
+             ..
+         }| {
+            format!(
+                "{TRUSTED_STATEMENT_PREFIX}SELECT FROM setval({name}, {last_value}, {is_called})"
+            )
+        },
+    );
+    Ok((oid, statement))
+}
+
 impl SchemaReversal {
     /// Makes each recreated sequence also continue after the values that it issued within the step `cuts`.
     pub async fn read_last_values(
@@ -41,31 +74,19 @@ impl SchemaReversal {
         snapshots: &dyn Snapshots,
         cuts: Range<Cut>,
     ) -> Result<()> {
-        for change in &self.changes {
-            let oid = change.get_address().oid;
-            if !matches!(change, Change::Drop(entry) if entry.id.catalog == "pg_sequence") {
-                continue;
-            }
-            let Some(sequence) = find_relation(before, oid).await? else {
-                continue;
-            };
-            let mut state = read_state(before, oid).await?;
-            for rewrite in list_rewrites(snapshots, oid, sequence.file, cuts.clone()).await? {
-                if rewrite.commit.before != cuts.start.lsn {
-                    let session = open_session(snapshots, rewrite.commit.before).await?;
-                    state = state.max(read_state(&session, oid).await?);
-                }
-            }
+        let reads = Vec::from_iter(
+            self.changes
+                .iter()
+                .filter(|it| matches!(it, Change::Drop(entry) if entry.id.catalog == "pg_sequence"))
+                .map(|it| plan_setval(before, snapshots, it.get_address().oid, cuts.clone())),
+        );
+        let mut reads = futures::stream::iter(reads).buffered(CONCURRENT_RELATION_COUNT);
+        while let Some((oid, text)) = reads.try_next().await? {
             let mut statements = self.creation.statements.iter_mut();
             let setval =
                 statements.find(|it| it.address.oid == oid && it.kind == StatementKind::Query);
-            if let Some((statement, state)) = setval.zip(state) {
-                statement.text = format!(
-                    "{TRUSTED_STATEMENT_PREFIX}SELECT FROM setval({}, {}, {})",
-                    format_literal(&sequence.name),
-                    state.last_value,
-                    state.is_called
-                );
+            if let Some((statement, text)) = setval.zip(text) {
+                statement.text = text;
             }
         }
         Ok(())
