@@ -7,6 +7,8 @@
 **Fix.** The executor's permission hook refuses that column, also in `pg_shadow`, a whole row, `COPY` or an extension's script. Autovacuum analyzes
 `pg_authid`, so verifiers are also in `pg_statistic` and its TOAST table. Their value columns are refused, and a planner hook hides the rows from `pg_stats`.
 
+**A wrong first version** hid those rows from the operator too. The comparison of a branch with stock recovery, which digests every catalog, showed it.
+
 **Rejected.** Returning NULL: `pg_dumpall` would silently drop the passwords. Removing the passwords in a copy: applications log in
 to a restored copy, and to a promoted one, with those that they have. So whoever is told such a password can still use it on the source.
 

@@ -66,6 +66,7 @@ pub unsafe fn check_columns(request: &abi::PermissionRequest) {
 }
 
 /// Adds `starelid <> 'pg_authid'` to each scan of `pg_statistic`, for the view `pg_stats`.
+/// The operator reads every row.
 unsafe extern "C" fn hide_role_statistics(
     planner: *mut abi::PlannerInfo,
     oid: Oid,
@@ -77,6 +78,12 @@ unsafe extern "C" fn hide_role_statistics(
     }
     // SAFETY: the planner reads an entry's security conditions after this hook.
     unsafe {
+        // The outer role is a tenant's in an extension's script.
+        if abi::superuser() && abi::superuser_arg(abi::GetOuterUserId()) {
+            // A cached plan must not serve another role.
+            (*(*planner).glob).dependsOnRole = true;
+            return;
+        }
         let create_list = |items: &[*mut c_void]| {
             items
                 .iter()

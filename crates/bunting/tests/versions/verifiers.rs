@@ -26,6 +26,13 @@ async fn owner_of_a_copy_reads_no_verifier_of_its_source() {
         }
         let sql = "SELECT count(*) FROM pg_stats entry WHERE entry::text ~ 'SCRAM-SHA-256[$]'";
         assert_eq!(query_i64(&owner, sql).await, 0);
+        let operator = cluster.connect_as_operator(&copy).await;
+        let statement = operator.prepare(sql).await.unwrap();
+        for (role, has_rows) in [("NONE", true), ("owner", false)] {
+            execute_sql(&operator, &format!("SET ROLE {role}")).await;
+            let row = operator.query_one(&statement, &[]).await.unwrap();
+            assert_eq!(row.get::<_, i64>(0) > 0, has_rows, "{role}");
+        }
         for source in [
             "pg_stats",
             "pg_roles",

@@ -375,7 +375,11 @@ fn detects_a_wrong_refusal() {
 fn excuses_a_refusal_during_a_fault_unless_the_service_named_that_instant() {
     let build_refusal = || {
         let (name, interval) = ("fault".to_owned(), build_interval(140, 210));
+        // Without these commits, the record would also have a stall.
         build_record()
+            .add_commit(MAIN, 9, 3)
+            .add_commit(MAIN, 13, 9)
+            .add_commit(MAIN, 17, 13)
             .add_event(Event::Scenario { name, interval })
             .add_refusal(150, Some(140))
     };
