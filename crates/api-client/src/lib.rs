@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use api::{ApiError, ErrorBody, ErrorCode, Preconditions, RequestTarget};
+use api::{ApiError, ErrorBody, ErrorCode, Preconditions};
 use reqwest::{Certificate, Url};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -21,8 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A restore or a GET leaves a controller that is silent for this long, if another one answers.
 const EARLY_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 const EARLY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// Background work changes the cluster's version too.
-const CLUSTER_VERSION_RETRY_COUNT: usize = 10;
+/// Limits the repetitions with preconditions that were read again.
+const PRECONDITION_RETRY_COUNT: usize = 10;
 
 /// Where the REST API is.
 #[derive(Clone, clap::Args)]
@@ -178,16 +178,16 @@ impl Service {
         self.query_resource(path, &[] as &[(); 0]).await
     }
 
-    /// Without `tenant_id`, deletes the tenant that has `name` at the start of this call.
+    /// Without `preconditions`, deletes the tenant that has `name` at the start of this call.
     pub async fn delete_tenant(
         &self,
         name: &str,
-        tenant_id: Option<String>,
+        preconditions: Option<Preconditions>,
         parameters: api::DeleteTenant,
     ) -> anyhow::Result<api::TenantName> {
         let path = ["tenants", name];
         let mut call = CallState::new(Method::DELETE, &path);
-        call.preconditions.tenant_id = tenant_id;
+        call.preconditions = preconditions.unwrap_or_default();
         self.send_request(call, |request| request.query(&parameters))
             .await
     }
@@ -264,11 +264,12 @@ impl Service {
         let sample = complete(self.http.post(self.urls[0].clone())).build()?;
         let bytes = sample.body().and_then(reqwest::Body::as_bytes);
         let body = serde_json::from_slice(bytes.unwrap_or(b"{}"))?;
-        if call.preconditions == Preconditions::default()
-            && let Some(target) = preconditions::find_target(&call.method, call.path, &body)
-        {
-            call.preconditions = self.read_preconditions(call.path, &target).await?;
+        let target = preconditions::find_target(&call.method, call.path, &body)
+            .filter(|_| call.preconditions == Preconditions::default());
+        if let Some(target) = &target {
+            call.preconditions = self.read_preconditions(call.path, target).await?;
         }
+        let target = target.unwrap_or_default();
         let mut retry_count = 0;
         loop {
             let error = match self.send_attempts(&mut call, &complete, &read).await {
@@ -278,15 +279,17 @@ impl Service {
             // An unanswered attempt may have been applied, and then reversed by a later request.
             if error.code != ErrorCode::PreconditionFailed
                 || call.has_unanswered_attempt
-                || call.preconditions.cluster_version.is_none()
-                || retry_count == CLUSTER_VERSION_RETRY_COUNT
+                || (call.preconditions.cluster_version.is_none()
+                    && call.preconditions.is_cached.is_none())
+                || retry_count == PRECONDITION_RETRY_COUNT
             {
                 return Err(call.convert_refusal(error).into());
             }
             retry_count += 1;
-            call.preconditions = self
-                .read_preconditions(call.path, &RequestTarget::default())
-                .await?;
+            call.preconditions = Preconditions {
+                request_time: call.preconditions.request_time.take(),
+                ..self.read_preconditions(call.path, &target).await?
+            };
         }
     }
 

@@ -32,8 +32,8 @@ pub struct BranchDetails {
     #[serde(flatten)]
     pub branch: Branch,
     pub earliest_restorable: String,
-    /// Null while neither the log nodes nor the archive can be read.
-    pub latest_restorable: Option<String>,
+    /// The word `unknown` while neither the log nodes nor the archive can be read.
+    pub latest_restorable: String,
     pub log_nodes: Vec<String>,
     /// How many of the log's three members answer with an intact disk. Commits need two.
     pub available_log_node_count: usize,

@@ -31,6 +31,12 @@ pub struct Preconditions {
     /// Each change of the retention window or of a node's membership changes it.
     #[serde(rename = "bunting-cluster-version")]
     pub cluster_version: Option<String>,
+    /// A purge needs a deleted tenant with no commit after this time, and no branch but `branch_id`.
+    #[serde(rename = "bunting-commit-time-max")]
+    pub commit_time_max: Option<String>,
+    /// Set in a response if the catalog was slow, so that the other values may be outdated.
+    #[serde(rename = "bunting-is-cached")]
+    pub is_cached: Option<String>,
 }
 
 /// What a request to change a tenant will act on.

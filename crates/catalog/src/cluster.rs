@@ -18,6 +18,7 @@ const FORMAT: Format = Format {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
+    /// Grows with every write. The upper 32 bits count the requests of operators.
     pub version: u64,
     /// What new tenants start from.
     pub templates: BTreeMap<MajorVersion, TemplateInfo>,
@@ -31,6 +32,16 @@ pub struct ClusterRecord {
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,
     pub retention: RetentionRecord,
+}
+
+impl ClusterRecord {
+    pub fn get_request_count(&self) -> u64 {
+        self.version >> u32::BITS
+    }
+
+    pub fn count_request(&mut self) {
+        self.version += 1 << u32::BITS;
+    }
 }
 
 impl Catalog {

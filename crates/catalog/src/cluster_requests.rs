@@ -7,10 +7,10 @@ fn get_request_key(operation: OperationId) -> String {
 }
 
 impl Catalog {
-    /// Returns the version of the cluster record to which `operation` may be applied, or `None` if
-    /// it has been. An attempt that succeeds later advances that version.
+    /// Returns the cluster record's request count at which `operation` may be applied, or `None` if
+    /// it has been. An attempt that succeeds later advances that count.
     pub async fn read_version_before(&self, operation: OperationId) -> Result<Option<u64>, Error> {
-        let version = self.get_cluster().await?.version;
+        let version = self.get_cluster().await?.get_request_count();
         let marker = self.objects.get_object(&get_request_key(operation)).await?;
         Ok(marker.is_none().then_some(version))
     }

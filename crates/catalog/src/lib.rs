@@ -7,6 +7,7 @@ mod changes;
 mod cluster;
 mod cluster_requests;
 mod final_operations;
+mod purged_creations;
 mod record;
 mod requests;
 mod retention;

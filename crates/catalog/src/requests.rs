@@ -97,6 +97,16 @@ impl TenantRecord {
         self.find_operation(operation).is_some() || self.find_created_branch(operation).is_some()
     }
 
+    pub fn may_have_forgotten_operations(&self) -> bool {
+        self.recent_operations.len() >= RECENT_OPERATION_COUNT_MAX
+    }
+
+    /// Refuses if the tenant has a branch other than `expected`, even a deleted one.
+    pub fn check_only_branch(&self, expected: Option<BranchId>) -> Result<(), Refusal> {
+        self.iter_branches()
+            .try_for_each(|branch| check_branch_id(branch, expected).map(drop))
+    }
+
     pub fn get_last_operation(&self) -> OperationId {
         let last = self.recent_operations.last();
         last.map_or(OperationId(0), |(operation, _)| *operation)

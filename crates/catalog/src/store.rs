@@ -352,6 +352,8 @@ impl Catalog {
     }
 
     pub async fn remove_deleted_tenant(&self, tenant: &TenantRecord) -> Result<(), Error> {
+        let prefix = crate::purged_creations::get_creation_prefix(tenant.id);
+        self.objects.delete_prefix(&prefix).await?;
         self.objects
             .delete_object(&get_deleting_key(tenant))
             .await?;

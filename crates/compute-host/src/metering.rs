@@ -1,6 +1,5 @@
 //! Stores each run's compute time and log volume by the hour.
 
-use object_client::ObjectClient;
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
@@ -20,7 +19,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 /// Meters a run until `ended`. `count_log_bytes` returns the log that it has made durable so far.
 pub async fn meter_run(
-    objects: ObjectClient,
+    node: node::Node,
     key: BranchKey,
     count_log_bytes: impl Fn() -> u64,
     ended: CancellationToken,
@@ -57,24 +56,28 @@ pub async fn meter_run(
             (sampled_at, counted_bytes) = (now, log_bytes);
         }
     };
-    let upload = async move {
-        let (prefix, run_id) = (format_usage_prefix(key.tenant), rand::random::<u64>());
-        let mut stored_hour = Timestamp::ZERO;
+    let (prefix, run_id) = (format_usage_prefix(key.tenant), rand::random::<u64>());
+    let format_key = |hour| {
+        format!(
+            "{}-{}-{run_id:016x}",
+            format_time_key(&prefix, hour),
+            key.branch
+        )
+    };
+    let (samples, stored_hour) = (receiver.clone(), parking_lot::Mutex::new(Timestamp::ZERO));
+    let upload = async {
         let mut has_failed = false;
         while std::mem::take(&mut has_failed) || receiver.changed().await.is_ok() {
             let hours = Vec::from_iter(
                 receiver
                     .borrow_and_update()
-                    .range(stored_hour..)
+                    .range(*stored_hour.lock()..)
                     .map(|(hour, usage)| (*hour, usage.clone())),
             );
             for (hour, usage) in hours {
-                let name = format!(
-                    "{}-{}-{run_id:016x}",
-                    format_time_key(&prefix, hour),
-                    key.branch
-                );
-                if let Err(error) = objects
+                let name = format_key(hour);
+                if let Err(error) = node
+                    .objects
                     .put_object(&name, USAGE_FORMAT.encode(&usage).into())
                     .await
                 {
@@ -83,9 +86,24 @@ pub async fn meter_run(
                     has_failed = true;
                     break;
                 }
-                stored_hour = hour;
+                *stored_hour.lock() = hour;
             }
         }
     };
-    tokio::join!(sample, upload);
+    // The host may exit before the last upload succeeds.
+    let sample_and_save = async {
+        sample.await;
+        let hours = samples.borrow().clone().split_off(&stored_hour.lock());
+        for (hour, usage) in &hours {
+            let (name, bytes) = (format_key(*hour), USAGE_FORMAT.encode(usage));
+            if let Err(error) = node.save_pending_upload(&name, &bytes).await {
+                tracing::warn!(name, %error, "cannot save the usage on this disk");
+            }
+        }
+        hours
+    };
+    let (saved_hours, ()) = tokio::join!(sample_and_save, upload);
+    for hour in saved_hours.into_keys() {
+        node.remove_pending_upload(&format_key(hour)).await;
+    }
 }

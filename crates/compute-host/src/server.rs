@@ -157,7 +157,7 @@ impl Server {
                 .saturating_sub(checkpoint_end.0)
         };
         host.metering_tasks.spawn(crate::metering::meter_run(
-            host.node.objects.clone(),
+            host.node.clone(),
             spec.branch.log.key,
             count_log_bytes,
             ended.clone(),

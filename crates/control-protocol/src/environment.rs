@@ -3,10 +3,14 @@
 #![expect(async_fn_in_trait, reason = "the simulation's futures are not `Send`")]
 
 use crate::{error::Result, placement::Topology, reversed_failovers::Failover, window::Retention};
-use catalog::{ArchivedHead, ClusterRecord, PasswordSeed, Refusal, RetentionRecord, TenantRecord};
+use catalog::{
+    ArchivedHead, ClusterRecord, OperationId, PasswordSeed, Refusal, RetentionRecord, TenantRecord,
+};
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchId, BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
+use types::{
+    BranchId, BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, TenantId, Timestamp,
+};
 
 pub trait Environment: BranchFactory + Clock + ClusterView + LogNodes + Network + Storage {}
 
@@ -69,6 +73,8 @@ pub trait Storage {
         tenant: &TenantRecord,
         change: impl RecordChange,
     ) -> StdResult<Arc<TenantRecord>, catalog::Error>;
+    /// Returns whether the branch that the request `creation` made has been purged.
+    async fn is_creation_purged(&self, tenant: TenantId, creation: OperationId) -> Result<bool>;
     /// Returns a record that was current during the call.
     async fn read_retention(&self) -> Result<RetentionRecord>;
     /// Adds `disks` to the cluster record's `destroyed_disks`. A new entry causes a repair pass.

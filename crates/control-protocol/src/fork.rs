@@ -453,13 +453,21 @@ async fn publish_branch(
 ) -> std::result::Result<Arc<TenantRecord>, Failure> {
     let (source, has_default_name) = (source.clone(), request.name.is_none());
     let expected = request.expected;
+    let reads_purges = tenant.may_have_forgotten_operations();
+    let is_purged = reads_purges
+        && environment
+            .is_creation_purged(tenant.id, new.operation)
+            .await?;
     let update = environment.update_tenant(tenant, move |record| {
         if record.find_created_branch(new.operation).is_some() {
             return Ok(());
         }
         record.check_preconditions(new.operation, &expected)?;
-        if record.is_applied(new.operation) {
+        if is_purged || record.is_applied(new.operation) {
             return Err(Refusal::RemovedResult { subject: "branch" });
+        }
+        if record.may_have_forgotten_operations() && !reads_purges {
+            return Err(Refusal::Outdated);
         }
         let current =
             record.find_expected_branch(&source.name, expected.branch, Authority::Tenant)?;

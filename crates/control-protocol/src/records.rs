@@ -8,6 +8,8 @@ use types::ShardId;
 
 /// How outdated a record may be where a compare-and-swap or a fence catches the consequences.
 pub const RECORD_AGE_MAX: Duration = Duration::from_secs(1);
+/// How long `get_available_tenant` waits for the catalog.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(1);
 const CONCURRENT_BRANCHES_MAX: usize = 16;
 
 /// Returns a record at most `age_max` old or, while the catalog is unavailable, the cached one.
@@ -16,7 +18,6 @@ pub async fn get_available_tenant(
     name: &str,
     age_max: Duration,
 ) -> Result<Arc<TenantRecord>> {
-    const READ_TIMEOUT: Duration = Duration::from_secs(1);
     let read = environment.get_tenant(name, age_max);
     let Some(cached) = environment.get_cached_tenant(name) else {
         return Ok(read.await?);

@@ -147,7 +147,7 @@ pub async fn show_branch(
             .get_retention()
             .get_suggested_start(&tenant, now)
             .to_string(),
-        latest_restorable: latest.map(|time| time.to_string()),
+        latest_restorable: latest.map_or("unknown".to_owned(), |time| time.to_string()),
         log_nodes: members.map(|member| member.node.name.clone()).collect(),
         available_log_node_count,
         page_nodes: get_page_node_names(&tenant),

@@ -1,7 +1,7 @@
 //! The real clocks, object store and network behind `control_protocol`.
 
 use crate::{Controller, health, maintenance, repair_status};
-use catalog::{ArchivedHead, RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, OperationId, RetentionRecord, TenantRecord};
 use control_protocol::{
     Clock, LogNodes, Network, RecordChange, Storage,
     error::{Error, Result},
@@ -10,7 +10,7 @@ use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use log_archive::Archive;
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{num::NonZeroU32, result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, Timestamp};
+use types::{BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, TenantId, Timestamp};
 
 /// Spaces the starts of membership changes evenly.
 pub struct RepairRate(DefaultDirectRateLimiter);
@@ -86,6 +86,10 @@ impl Storage for Controller {
         change: impl RecordChange,
     ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
         self.catalog.update_logs(tenant, change).await
+    }
+
+    async fn is_creation_purged(&self, tenant: TenantId, creation: OperationId) -> Result<bool> {
+        Ok(self.catalog.is_creation_purged(tenant, creation).await?)
     }
 
     async fn read_retention(&self) -> Result<RetentionRecord> {

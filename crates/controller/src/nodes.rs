@@ -178,9 +178,13 @@ pub async fn remove_node(
         )));
     }
     check_remaining_nodes(&topology, node)?;
-    let update = controller.update_expected_cluster(cluster_version, |cluster| {
+    if node.record.role == Role::LogNode && !controller.health.confirm_silence(name).await {
+        return Err(Error::new_invalid_value(format!(
+            "node {name} is running, because it answers this controller or a compute host; drain and stop it first"
+        )));
+    }
+    let update = controller.update_expected_cluster(cluster_version, false, |cluster| {
         cluster.destroyed_disks.extend(node.record.disk);
-        cluster.version += 1;
     });
     let is_draining = update.await?.draining_nodes.contains(name);
     controller.node.directory.remove_record(name).await?;
@@ -197,12 +201,11 @@ async fn store_draining(
     cluster_version: Option<u64>,
 ) -> Result<()> {
     let (topology, outcome) = (controller.get_topology(), parking_lot::Mutex::new(Ok(())));
-    let update = controller.update_expected_cluster(cluster_version, |cluster| {
+    let update = controller.update_expected_cluster(cluster_version, true, |cluster| {
         if is_draining {
             *outcome.lock() = add_draining_node(cluster, topology.clone(), name);
         } else {
             cluster.draining_nodes.remove(name);
-            cluster.version += 1;
         }
     });
     update.await?;

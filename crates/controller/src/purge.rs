@@ -115,11 +115,14 @@ pub async fn purge_branches(
             return Ok(None);
         };
         let stop = stop_branch(controller, tenant, branch);
-        Ok(
-            run_purge_pass(controller, (tenant.id, Some(branch.id)), at, stop)
-                .await?
-                .then_some(branch.id),
-        )
+        if !run_purge_pass(controller, (tenant.id, Some(branch.id)), at, stop).await? {
+            return Ok(None);
+        }
+        let catalog = &controller.catalog;
+        catalog
+            .record_purged_creation(tenant.id, branch.creation)
+            .await?;
+        Ok(Some(branch.id))
     });
     let mut purged = Vec::new();
     for result in results.await {

@@ -74,29 +74,29 @@ impl Controller {
         }
     }
 
-    /// Refuses to change a record whose version is not `expected_version`. `change` can advance the
-    /// version, so that it overrides a delayed request even if the record has its value already.
+    /// Refuses to change a record whose request count is not `expected_version`. With
+    /// `accepts_unchanged`, a record that `change` would not alter is no reason to refuse. A request
+    /// counts even if the record has its value already, so that it overrides a delayed one.
     pub async fn update_expected_cluster(
         &self,
         expected_version: Option<u64>,
+        accepts_unchanged: bool,
         change: impl Fn(&mut ClusterRecord),
     ) -> Result<ClusterRecord> {
-        let (was_expected, is_outdated) = (AtomicBool::new(false), AtomicBool::new(false));
+        let may_be_applied = AtomicBool::new(accepts_unchanged);
+        let is_outdated = AtomicBool::new(false);
         let update = self.catalog.update_cluster(|cluster| {
             let mut changed = cluster.clone();
             change(&mut changed);
-            let version = cluster.version;
-            let is_unchanged = *cluster
-                == ClusterRecord {
-                    version,
-                    ..changed.clone()
-                };
-            let is_expected = expected_version.is_none_or(|expected| expected == version);
-            // An unconfirmed write of this call may have advanced the version.
-            let is_applied = was_expected.fetch_or(is_expected, Ordering::Relaxed) && is_unchanged;
+            let is_expected =
+                expected_version.is_none_or(|expected| expected == cluster.get_request_count());
+            // An unconfirmed write of this call may have advanced the count.
+            let is_applied =
+                may_be_applied.fetch_or(is_expected, Ordering::Relaxed) && changed == *cluster;
             is_outdated.store(!is_expected && !is_applied, Ordering::Relaxed);
             if is_expected {
                 *cluster = changed;
+                cluster.count_request();
             }
         });
         let cluster = update.await?;

@@ -39,6 +39,47 @@ pub async fn delete_tenant(
     result
 }
 
+/// Makes a recoverable deletion final, unless a branch has a commit after `commit_time_max`.
+pub async fn purge_unchanged_tenant(
+    controller: &Controller,
+    name: &str,
+    commit_time_max: Timestamp,
+    request: ClientRequest,
+) -> Result<()> {
+    let catalog = &controller.catalog;
+    if catalog.is_deleted_by(name, request.operation).await? {
+        return finish_deletion(controller, name).await;
+    }
+    let tenant = catalog.read_stored_tenant(name).await?;
+    tenant.check_preconditions(request.operation, &request.expected)?;
+    tenant.check_only_branch(request.expected.branch)?;
+    let refuse_purge = |reason: &str| {
+        let message = format!("tenant {name:?} {reason}");
+        Err(Error::new(ErrorCode::PreconditionFailed, message))
+    };
+    if !tenant.is_deleted {
+        return refuse_purge("is not deleted");
+    }
+    for branch in tenant.iter_branches() {
+        fences::fence_if_needed(controller, &tenant, branch).await?;
+        let head = control_protocol::logs::resolve_head(controller, &tenant, branch).await?;
+        if head.position.max_commit_time > commit_time_max {
+            return refuse_purge(&format!("has a commit after {commit_time_max}"));
+        }
+    }
+    let update = catalog.update_deletion(name, |record| {
+        record.apply_once(&request, None, |record| {
+            // An undelete would have admitted further commits.
+            if record.get_last_operation() != tenant.get_last_operation() {
+                return Err(Refusal::Outdated);
+            }
+            record.end_recovery_period()
+        })
+    });
+    update.await?;
+    finish_deletion(controller, name).await
+}
+
 async fn mark_deleted(
     controller: &Controller,
     name: &str,

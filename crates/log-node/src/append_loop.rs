@@ -173,8 +173,17 @@ impl AppendLoop {
     /// Blocks in journal writes, so it needs a thread and a single-threaded runtime of its own.
     pub async fn serve_requests(mut self) -> Result<(), Failure> {
         let mut writer = Writer::new(self.shared.segments.clone());
+        let mut deadline = self.shared.serving_deadline.clone();
         while !self.is_stopping {
             poll_fn(|context| self.poll_input(context)).await;
+            if deadline
+                .wait_for(|end| Instant::now() < *end)
+                .await
+                .is_err()
+            {
+                // The service is stopping.
+                self.requests.clear();
+            }
             writer = self.run_round(writer).await?;
             // Refreshes the readiness of all sockets, so that a busy one starves no other.
             tokio::task::yield_now().await;

@@ -14,6 +14,7 @@ mod memory;
 mod reads;
 mod reclaim;
 mod recovery;
+mod removal;
 mod restart_record;
 mod scrub;
 mod service;

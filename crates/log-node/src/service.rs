@@ -75,7 +75,9 @@ impl LogService {
         );
         let (tasks, task_receiver) = mpsc::channel(TASK_QUEUE_LENGTH);
         let (unarchived_logs, unarchived_receiver) = mpsc::unbounded_channel();
+        let (deadline_sender, serving_deadline) = watch::channel(recovery_start);
         let shared = Arc::new(Shared {
+            serving_deadline,
             splits: SplitCache::new(settings.memory.split_bytes.into()),
             settings,
             disk: control.disk,
@@ -103,6 +105,10 @@ impl LogService {
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
         background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
         background_tasks.spawn(scrub::scrub_journal(shared.clone()));
+        background_tasks.spawn(crate::removal::watch_removal(
+            shared.clone(),
+            deadline_sender,
+        ));
         let append_thread =
             spawn_append_thread(shared.clone(), task_receiver, disk.restart_record)?;
         Ok(Self {

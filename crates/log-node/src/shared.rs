@@ -40,6 +40,8 @@ pub struct Shared {
     pub disk_reads: Semaphore,
     pub splits: SplitCache,
     pub started_at: Instant,
+    /// Has passed after a start or a pause, until [`crate::removal`] has read the catalog.
+    pub serving_deadline: watch::Receiver<Instant>,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.
     pub unarchived_logs: mpsc::UnboundedSender<BranchKey>,

@@ -21,6 +21,9 @@ const FORMAT: Format = Format {
 };
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(500);
+const REGISTRATION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// S3 rejects a request whose signature is older.
+const WRITE_DELAY_MAX: Duration = Duration::from_secs(15 * 60);
 const LISTING_AGE_MAX: Duration = Duration::from_secs(1);
 /// A controller that has not answered after this delay is raced against the next one.
 const CONTROLLER_HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -157,6 +160,39 @@ impl NodeDirectory {
         while self.get_recent_nodes(Role::Controller).await.is_empty() {
             tokio::time::sleep(REGISTRATION_RETRY_DELAY).await;
         }
+        let registered_at = Instant::now();
+        while registered_at.elapsed() < WRITE_DELAY_MAX {
+            tokio::time::sleep(REGISTRATION_CHECK_INTERVAL).await;
+            if let Err(error) = self.replace_late_registration(&key, &record).await {
+                tracing::debug!("cannot check this node's record: {error:#}");
+            }
+        }
+    }
+
+    /// Registers again if the delayed write of an earlier node of this name has replaced `record`.
+    async fn replace_late_registration(
+        &self,
+        key: &str,
+        record: &NodeRecord,
+    ) -> anyhow::Result<()> {
+        let Some(object) = self.objects.get_object(key).await? else {
+            return Ok(());
+        };
+        let stored: NodeRecord = FORMAT.decode(&object.bytes)?;
+        if stored == *record {
+            return Ok(());
+        }
+        let ping = self
+            .client
+            .call_with_timeout(&stored.node.address, &crate::Ping, STORE_TIMEOUT);
+        if !ping.await.is_ok_and(|status| status.record == stored) {
+            let bytes = FORMAT.encode(record).into();
+            let _ = self
+                .objects
+                .compare_and_swap(key, Some(&object.version), bytes)
+                .await?;
+        }
+        Ok(())
     }
 
     fn get_known_nodes_of(&self, role: Role) -> Vec<NodeRecord> {

@@ -4,6 +4,7 @@ mod directory;
 mod host_label;
 mod memory;
 mod options;
+mod pending_uploads;
 mod reachability;
 mod recent_tenants;
 mod record;
@@ -12,6 +13,7 @@ mod self_checks;
 mod silence;
 mod store_claim;
 mod store_clock;
+mod store_heartbeat;
 mod store_identity;
 mod store_probe;
 mod telemetry;
@@ -75,6 +77,7 @@ pub struct Node {
     pub shutdown: CancellationToken,
     store_id: tokio::sync::watch::Receiver<Option<StoreId>>,
     store_location: String,
+    store_gates: store_identity::StoreGates,
     store_clock: store_clock::StoreClock,
     load: Arc<AtomicU64>,
     condition: Arc<Mutex<Condition>>,
@@ -110,7 +113,7 @@ impl Node {
             own_address: address.clone(),
         };
         let claim = store_claim::StoreClaim::from_secret(options.cluster_secret.expose_value());
-        let (objects, store_id) =
+        let (objects, store_id, store_gates) =
             store_identity::connect_store(prober, claim, role, &data_directory)?;
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let condition = Condition {
@@ -133,6 +136,7 @@ impl Node {
             shutdown: watch_signals()?,
             store_id,
             store_location,
+            store_gates,
             store_clock: Arc::default(),
             load: Arc::default(),
             peer_tenants: Arc::default(),
@@ -144,6 +148,7 @@ impl Node {
         if role == Role::Controller {
             tasks::spawn_critical_loop("the store's clock", node.clone().watch_store_clock());
         }
+        node.resume_pending_uploads();
         Ok(node)
     }
 

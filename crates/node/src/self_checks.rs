@@ -27,19 +27,34 @@ pub fn start_self_checks(node: &Node) {
     }
 }
 
-/// Any successful call counts, so a node whose requests queue under load passes.
+/// A check needs a successful read and a successful write. Any call counts, so a node whose requests
+/// queue under load passes. An idle node tries every partition, because a busy one reaches them all.
 async fn watch_store(node: Node) {
     let objects = node.objects.with_bulk_timeout(STORE_REQUEST_TIMEOUT);
-    let key = format!("nodes/{}", node.address.name);
+    let keys = objects.choose_partition_keys(&format!("checks/{}", node.address.name));
     loop {
-        let (call_count, started_at) = (objects.count_successful_calls(), Instant::now());
+        let (call_counts, started_at) = (objects.count_successful_calls(), Instant::now());
         tokio::time::sleep(STORE_CHECK_INTERVAL).await;
-        let has_progressed = || objects.count_successful_calls() > call_count;
-        if !has_progressed() && started_at.elapsed() <= STORE_ROUND_DURATION_MAX {
-            let (objects, key) = (objects.clone(), key.clone());
-            let request = tokio::spawn(async move { objects.get_object(&key).await });
-            let _ = tokio::time::timeout(STORE_CHECK_TIMEOUT, request).await;
+        let has_succeeded = |is_write: bool| {
+            let index = usize::from(is_write);
+            objects.count_successful_calls()[index] > call_counts[index]
+        };
+        let has_progressed = || has_succeeded(false) && has_succeeded(true);
+        let mut requests = Vec::new();
+        for (key, is_write) in keys.iter().flat_map(|key| [(key, false), (key, true)]) {
+            if !has_succeeded(is_write) && started_at.elapsed() <= STORE_ROUND_DURATION_MAX {
+                let (objects, key) = (objects.clone(), key.clone());
+                requests.push(tokio::spawn(async move {
+                    if is_write {
+                        objects.put_object(&key, Default::default()).await
+                    } else {
+                        objects.get_object(&key).await.map(drop)
+                    }
+                }));
+            }
         }
+        let _ =
+            tokio::time::timeout(STORE_CHECK_TIMEOUT, futures::future::join_all(requests)).await;
         node.update_condition(|condition| {
             if started_at.elapsed() > STORE_ROUND_DURATION_MAX {
                 condition.successful_store_check_count = 0;

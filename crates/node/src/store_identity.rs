@@ -8,6 +8,7 @@
 use crate::{
     Role,
     store_claim::StoreClaim,
+    store_heartbeat::{check_heartbeat, send_heartbeats},
     store_probe::{Evidence, StoreProber},
 };
 use anyhow::{Context, bail, ensure};
@@ -26,6 +27,7 @@ use types::envelope::Format;
 
 const PREFIX: &str = "identity";
 const FILE_NAME: &str = "store.identity";
+const HEARTBEAT_FILE_NAME: &str = "store.heartbeat";
 const OBJECT_FORMAT: Format = Format {
     name: "store identity",
     magic: *b"BSID",
@@ -51,7 +53,28 @@ struct VerifiedStore {
     location: String,
 }
 
+#[derive(Clone)]
+pub struct StoreGates {
+    /// Ignores `write_gate`, so that two starting nodes can compare their stores.
+    pub probe_objects: ObjectClient,
+    pub is_suspended: watch::Sender<bool>,
+    request_gate: watch::Sender<bool>,
+    write_gate: watch::Sender<bool>,
+}
+
+impl StoreGates {
+    /// Follows a probe that this node could not write. Its peer may then use another location, which
+    /// can be a copy, so this node writes again only after a comparison.
+    pub fn suspend_writes(&self) {
+        self.is_suspended.send_modify(|is_suspended| {
+            self.write_gate.send_replace(false);
+            *is_suspended = true;
+        });
+    }
+}
+
 struct Verification {
+    gates: StoreGates,
     prober: StoreProber,
     claim: StoreClaim,
     role: Role,
@@ -79,7 +102,7 @@ pub fn connect_store(
     claim: StoreClaim,
     role: Role,
     data_directory: &Path,
-) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>)> {
+) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>, StoreGates)> {
     let path = data_directory.join(FILE_NAME);
     let stored: Option<VerifiedStore> = match std::fs::read(&path) {
         // A crash can tear the file. The node then verifies the store as at its first start.
@@ -91,11 +114,28 @@ pub fn connect_store(
     let known_id = stored
         .filter(|stored| stored.location == prober.location)
         .map(|stored| stored.id);
-    let (gated_objects, gate) = prober.objects.with_gate();
+    let (probe_objects, request_gate) = prober.objects.with_gate();
+    let (gated_objects, write_gate) = probe_objects.with_write_gate();
     // The same flags may reach another store. Only a log node discards data because it has uploaded it.
-    gate.send_replace(known_id.is_some() && role != Role::LogNode);
+    request_gate.send_replace(known_id.is_some() && role != Role::LogNode);
+    let gates = StoreGates {
+        probe_objects,
+        is_suspended: watch::Sender::new(false),
+        request_gate,
+        write_gate,
+    };
+    if role == Role::Controller {
+        let (objects, path) = (
+            gated_objects.clone(),
+            data_directory.join(HEARTBEAT_FILE_NAME),
+        );
+        tasks::spawn_critical_loop("the store's heartbeat", async move {
+            send_heartbeats(&objects, &path).await
+        });
+    }
     let (id_sender, id_receiver) = watch::channel(known_id);
     let verification = Verification {
+        gates: gates.clone(),
         prober,
         claim,
         role,
@@ -105,22 +145,29 @@ pub fn connect_store(
     tasks::spawn_critical_task("store verification", async move {
         let open_gate = |id| {
             id_sender.send_replace(Some(id));
-            gate.send_replace(true);
+            verification.gates.request_gate.send_replace(true);
+            verification.gates.write_gate.send_replace(true);
         };
-        let result = match known_id {
-            Some(_) => verification.verify_known_store(&gate).await,
-            None => verification.verify_store(open_gate).await,
+        let verify = async {
+            match known_id {
+                Some(_) => verification.verify_known_store().await,
+                None => verification.verify_store(open_gate).await,
+            }
         };
+        let result = tokio::try_join!(
+            verify,
+            verification.detect_moved_cluster(known_id.is_some())
+        );
         if let Err(error) = result {
             tracing::error!(
-                "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
+                "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster or to recover from a backup",
                 verification.prober.location,
                 verification.path.display()
             );
             std::process::exit(1);
         }
     });
-    Ok((gated_objects, id_receiver))
+    Ok((gated_objects, id_receiver, gates))
 }
 
 enum Decision {
@@ -129,47 +176,68 @@ enum Decision {
 }
 
 impl Verification {
-    async fn verify_known_store(&self, gate: &watch::Sender<bool>) -> anyhow::Result<()> {
+    async fn verify_known_store(&self) -> anyhow::Result<()> {
         let objects = &self.prober.objects;
         while let Err(error) = read_identity(objects, self.expected, false).await {
             let error = error.downcast::<object_client::Error>()?;
             tracing::warn!("waiting for {}: {error}", self.prober.location);
             sleep(BACKGROUND_RETRY_DELAY).await;
         }
-        let write_claim = async {
-            while self.claim.write_claim(objects).await.is_err() {
-                sleep(BACKGROUND_RETRY_DELAY).await;
-            }
-            Ok(())
-        };
-        tokio::try_join!(self.detect_moved_cluster(gate), write_claim).map(drop)
+        // A conflict can have closed the gate of any other role.
+        if self.role == Role::LogNode {
+            self.gates.request_gate.send_replace(true);
+        }
+        while self.claim.write_claim(objects).await.is_err() {
+            sleep(BACKGROUND_RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
-    /// Fails if the other nodes have moved to a copy of the store while this one was stopped.
-    async fn detect_moved_cluster(&self, gate: &watch::Sender<bool>) -> anyhow::Result<()> {
-        let mut conflict_count = 0;
+    /// Fails if the other nodes have moved to a copy of the store while this one was stopped, or
+    /// while its writes were suspended.
+    async fn detect_moved_cluster(&self, mut needs_comparison: bool) -> anyhow::Result<()> {
+        let (gates, mut conflict_count, mut was_suspended) = (&self.gates, 0, false);
+        gates
+            .request_gate
+            .subscribe()
+            .wait_for(|is_open| *is_open)
+            .await?;
+        let mut suspension = gates.is_suspended.subscribe();
         loop {
-            match self.prober.compare_with_all_peers().await {
+            let is_suspended = *suspension
+                .wait_for(|is_suspended| *is_suspended || needs_comparison)
+                .await?;
+            (needs_comparison, was_suspended) = (true, was_suspended || is_suspended);
+            let evidence = self.prober.compare_with_all_peers().await;
+            if is_suspended && evidence != Evidence::StoreFailure {
+                gates.is_suspended.send_replace(false);
+            }
+            match evidence {
                 Evidence::OtherStore(peer) => {
-                    gate.send_replace(false);
+                    gates.write_gate.send_replace(false);
+                    // A node that was running still answers probes, so that a mistaken peer exits first.
+                    if !was_suspended {
+                        gates.request_gate.send_replace(false);
+                    }
                     conflict_count += 1;
                     ensure!(
                         conflict_count < CONFLICTS_UNTIL_EXIT,
                         format_conflict(&peer)
                     );
                 }
-                Evidence::ProbeFailure(peer) => {
+                Evidence::ProbeFailure(peer) if self.role == Role::LogNode => {
                     tracing::warn!(
                         "{peer}, which cannot be compared with {}",
                         self.prober.location
                     );
                 }
                 evidence => {
-                    gate.send_replace(true);
+                    let is_suspended = suspension.borrow();
+                    gates.request_gate.send_replace(true);
+                    gates.write_gate.send_replace(!*is_suspended);
                     conflict_count = 0;
-                    if matches!(evidence, Evidence::SameStore | Evidence::Unsupported) {
-                        return Ok(());
-                    }
+                    needs_comparison =
+                        !matches!(evidence, Evidence::SameStore | Evidence::Unsupported);
                 }
             }
             sleep(BACKGROUND_RETRY_DELAY).await;
@@ -231,7 +299,7 @@ impl Verification {
             Evidence::NoPeer if is_controller || self.expected.is_none() => false,
             Evidence::ProbeFailure(peer) => {
                 return Ok(Decision::Wait(format!(
-                    "{peer}, which may be a copy and does not answer. Stop that node, or give it the new flags"
+                    "{peer}, which may be a copy and has failed a probe"
                 )));
             }
             _ => {
@@ -240,6 +308,9 @@ impl Verification {
                 ));
             }
         };
+        if !is_confirmed && self.expected.is_some() {
+            check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME)).await?;
+        }
         self.claim.write_claim(objects).await?;
         Ok(Decision::Accept { id, is_confirmed })
     }

@@ -16,7 +16,7 @@ const RESTART_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 rpc::define_requests! { GetStoreLocation => Option<String>, SetStoreProbe => () }
 
-/// Returns the bucket and the endpoints, once the node has verified them.
+/// Returns the bucket and the endpoints, once the node has verified them and unless it has suspended its writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStoreLocation;
 
@@ -36,12 +36,21 @@ impl SetStoreProbe {
 pub fn add_probe_routes(router: rpc::Router, node: &Node) -> rpc::Router {
     router
         .add_route(node.clone(), |node, _: GetStoreLocation| async move {
-            Ok(node.get_store_id().map(|_| node.store_location))
+            let is_suspended = *node.store_gates.is_suspended.borrow();
+            Ok(node
+                .get_store_id()
+                .filter(|_| !is_suspended)
+                .map(|_| node.store_location))
         })
         .add_route(node.clone(), |node, probe: SetStoreProbe| async move {
-            let (objects, key) = (node.objects.with_timeout(STORE_TIMEOUT), probe.get_key());
+            let gates = &node.store_gates;
+            let (objects, key) = (
+                gates.probe_objects.with_timeout(STORE_TIMEOUT),
+                probe.get_key(),
+            );
             let result = if probe.is_present {
-                objects.put_object(&key, Default::default()).await
+                let result = objects.put_object(&key, Default::default()).await;
+                result.inspect_err(|_| gates.suspend_writes())
             } else {
                 objects.delete_object(&key).await
             };
@@ -87,6 +96,10 @@ impl StoreProber {
             && let Some((peer, location)) = locations.next().await
         {
             strongest = strongest.max(self.compare_with_peer(peer, location).await);
+            if matches!(strongest, Evidence::ProbeFailure(_)) {
+                // The timeouts of many peers on a dead URL must not add up.
+                return strongest.max(self.compare_with_all_peers().await);
+            }
         }
         strongest
     }

@@ -68,6 +68,7 @@ pub struct ObjectClient {
     is_extensible: bool,
     is_hedged: bool,
     gate: Option<watch::Receiver<bool>>,
+    write_gate: Option<watch::Receiver<bool>>,
 }
 
 #[derive(Debug)]
@@ -80,7 +81,8 @@ struct Shared {
     read_permits: Semaphore,
     write_permits: Semaphore,
     hedge_permits: Semaphore,
-    successful_call_count: std::sync::atomic::AtomicU64,
+    /// Of reads, and of writes.
+    successful_call_counts: [std::sync::atomic::AtomicU64; 2],
     write_durations: write_durations::WriteDurations,
 }
 
@@ -120,7 +122,7 @@ impl ObjectClient {
             read_permits: Semaphore::new(READ_REQUESTS_MAX),
             write_permits: Semaphore::new(WRITE_REQUESTS_MAX),
             hedge_permits: Semaphore::new(HEDGED_REQUESTS_MAX),
-            successful_call_count: Default::default(),
+            successful_call_counts: Default::default(),
             write_durations: Default::default(),
         };
         Self {
@@ -130,14 +132,14 @@ impl ObjectClient {
             is_extensible: false,
             is_hedged: true,
             gate: None,
+            write_gate: None,
         }
     }
 
-    /// Counts the calls of all clones.
-    pub fn count_successful_calls(&self) -> u64 {
-        self.shared
-            .successful_call_count
-            .load(std::sync::atomic::Ordering::Relaxed)
+    /// Counts the reads and the PUTs of all clones.
+    pub fn count_successful_calls(&self) -> [u64; 2] {
+        let counts = self.shared.successful_call_counts.each_ref();
+        counts.map(|count| count.load(std::sync::atomic::Ordering::Relaxed))
     }
 
     /// A clone whose calls fail after `timeout`, queueing and retries included. The default is
@@ -186,6 +188,19 @@ impl ObjectClient {
         let mut client = self.clone();
         client.gate = Some(receiver);
         (client, sender)
+    }
+
+    /// Like [`Self::with_gate`], for writes and deletions only.
+    pub fn with_write_gate(&self) -> (Self, watch::Sender<bool>) {
+        let sender = watch::Sender::new(false);
+        let write_gate = Some(sender.subscribe());
+        (
+            Self {
+                write_gate,
+                ..self.clone()
+            },
+            sender,
+        )
     }
 
     /// Returns one key under `prefix` for each partition. The keys name the partitioning scheme.

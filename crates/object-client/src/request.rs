@@ -76,8 +76,11 @@ impl Request<'_> {
         let result = timeout_at(deadline, self.retry_attempt(&attempt, &mut last_error)).await;
         metrics::histogram!("bunting_object_store_request_seconds", &self.get_labels())
             .record(started_at.elapsed());
-        if let Ok(Ok(_)) = &result {
-            let call_count = &self.client.shared.successful_call_count;
+        if let Ok(Ok(_)) = &result
+            && self.method != Method::Delete
+        {
+            let index = usize::from(self.method == Method::Put);
+            let call_count = &self.client.shared.successful_call_counts[index];
             call_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         }
         result.unwrap_or_else(|_| Err(self.build_unavailable_error(last_error)))
@@ -92,17 +95,13 @@ impl Request<'_> {
         }
     }
 
-    async fn retry_attempt<T, F>(
-        self,
-        attempt: &impl Fn() -> F,
-        last_error: &mut String,
-    ) -> Result<T>
-    where
-        F: Future<Output = object_store::Result<T>>,
-    {
-        if let Some(gate) = &self.client.gate
-            && !*gate.borrow()
-        {
+    async fn wait_for_gates(self, last_error: &mut String) -> Result<()> {
+        let is_write = matches!(self.method, Method::Put | Method::Delete);
+        let write_gate = self.client.write_gate.as_ref().filter(|_| is_write);
+        for gate in self.client.gate.iter().chain(write_gate) {
+            if *gate.borrow() {
+                continue;
+            }
             let reason = "the store is not yet verified to be this cluster's";
             let initial_error = std::mem::replace(last_error, reason.to_owned());
             timeout_at(self.deadline, gate.clone().wait_for(|is_open| *is_open))
@@ -111,6 +110,17 @@ impl Request<'_> {
                 .map_err(|_| Error::Configuration(reason.to_owned()))?;
             *last_error = initial_error;
         }
+        Ok(())
+    }
+
+    async fn retry_attempt<T, F>(
+        self,
+        attempt: &impl Fn() -> F,
+        last_error: &mut String,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
         let permits = match self.method {
             Method::Get | Method::List => &self.client.shared.read_permits,
             Method::Put | Method::Delete => &self.client.shared.write_permits,
@@ -127,6 +137,7 @@ impl Request<'_> {
             attempt_timeout = attempt_timeout.max(durations.get_duration(self.byte_count) * 3);
         }
         loop {
+            self.wait_for_gates(last_error).await?;
             let permit = permits.acquire().await;
             let started_at = Instant::now();
             *last_error = match timeout(attempt_timeout, self.hedge_attempt(attempt)).await {

@@ -356,10 +356,7 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
             "Earliest restorable",
             Some(details.earliest_restorable.clone()),
         ),
-        (
-            "Latest restorable",
-            details.latest_restorable.clone().or(Some("unknown".into())),
-        ),
+        ("Latest restorable", Some(details.latest_restorable.clone())),
         (
             "Log nodes",
             Some(format!(

@@ -102,7 +102,8 @@ async fn latest_restorable_is_exact_or_absent_without_the_page_node() {
     lose_two_disks(&cluster).await;
     cluster.inject_faults(&["--outage", "--prefix=log/"]).await;
     let details = cluster.show_branch(&main).await;
-    assert!(details["latest_restorable"].is_null(), "{details}");
+    // The command line of the previous release reads only a string.
+    assert_eq!(details["latest_restorable"], "unknown");
     cluster.clear_faults().await;
     cluster.kill_node(page_node.as_str().unwrap());
     wait_for_node_state(&cluster, page_node.as_str().unwrap(), "down").await;
@@ -166,10 +167,9 @@ async fn remove_nodes_and_recover(cluster: &TestCluster, main: &Branch) {
     check_rows(main).await;
 }
 
-/// The removed nodes never restart, and no controller runs after their return.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
-async fn removed_log_nodes_that_resume_are_fenced_without_a_controller() {
+/// Removes two paused log nodes, replaces their branch, and stops the controller and the third log
+/// node. Returns whether the two have a fence once `return_node` has run for each.
+async fn check_fence_after_return(return_node: impl AsyncFn(&TestCluster, &str)) -> bool {
     let cluster = TestCluster::start().await;
     let (main, _client) = create_shop(&cluster).await;
     cluster.suspend_compute(&main).await;
@@ -185,15 +185,42 @@ async fn removed_log_nodes_that_resume_are_fenced_without_a_controller() {
 
     let client = log_client::LogClient::new(crate::internal_api::create_client(&cluster));
     let is_fenced = async || {
-        let head = client.resolve_head(&log).await.unwrap();
-        head.term.get_writer_generation() > log.writer_generation
+        let term = match client.resolve_head(&log).await {
+            Err(log_client::MaintenanceError::ElectionAbandoned { term }) => term,
+            result => result.unwrap().term,
+        };
+        term.get_writer_generation() > log.writer_generation
     };
-    cluster.resume_node("log-1");
-    assert!(is_fenced().await, "log-3 was not fenced");
     cluster.kill_node("log-3");
-    cluster.resume_node("log-2");
+    for name in LOST_NODES {
+        return_node(&cluster, name).await;
+    }
+    let has_fence = is_fenced().await;
+    cluster.start_node("log-3").await;
+    cluster.kill_node("log-2");
+    assert!(is_fenced().await, "log-3 was not fenced");
+    has_fence
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_that_resume_are_fenced_without_a_controller() {
+    assert!(check_fence_after_return(async |cluster, name| cluster.resume_node(name)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_that_restart_are_fenced_without_a_controller() {
+    assert!(check_fence_after_return(async |cluster, name| cluster.restart_node(name).await).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
+async fn removed_log_nodes_are_fenced_without_the_object_store() {
+    let resume_in_outage = async |cluster: &TestCluster, name: &str| {
+        cluster.inject_faults(&["--outage"]).await;
+        cluster.resume_node(name);
+    };
     assert!(
-        is_fenced().await,
+        check_fence_after_return(resume_in_outage).await,
         "known issue: two removed log nodes form an unfenced quorum"
     );
 }
@@ -250,4 +277,15 @@ async fn replacement_at_a_new_address_releases_a_log_with_a_rebooted_member() {
         .unwrap();
     wait_for_three_log_copies(&cluster, &main).await;
     check_rows(&main).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_node_that_only_the_controller_cannot_reach_is_not_removed() {
+    let cluster = configure_cluster("--log-nodes 4").start().await;
+    // A host lists the nodes at its start.
+    cluster.restart_node("compute-1").await;
+    crate::partial_failures::cut_off_node(&cluster, "controller-1", &["log-1"]).await;
+    wait_for_node_state(&cluster, "log-1", "down").await;
+    let failure = cluster.expect_failure(&["node", "remove", "log-1"]).await;
+    assert!(failure.get_message().contains("is running"), "{failure:?}");
 }

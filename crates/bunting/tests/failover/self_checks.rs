@@ -106,7 +106,6 @@ async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a node that cannot write to the store counts as up")]
 async fn page_node_that_can_only_read_the_store_counts_as_down() {
     let cluster = configure_cluster("--page-nodes 2").start().await;
     let main = cluster.create_tenant("shop").await;
@@ -121,7 +120,7 @@ async fn page_node_that_can_only_read_the_store_counts_as_down() {
         }
     };
     let result = tokio::time::timeout(Duration::from_secs(35), wait_for_diagnosis).await;
-    result.expect("known issue: a node that cannot write to the store counts as up");
+    result.expect("a node that cannot write to the store must count as down");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -204,10 +204,44 @@ async fn view_that_is_created_while_an_import_starts_widens_no_access() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an import misses a change of an existing object")]
 async fn view_that_is_altered_while_an_import_starts_widens_no_access() {
-    assert!(
-        !import_during_schema_change("ALTER VIEW report OWNER TO viewer").await,
-        "known issue: an import misses a change of an existing object"
+    assert!(!import_during_schema_change("ALTER VIEW report OWNER TO viewer").await);
+}
+
+#[tokio::test]
+async fn import_accepts_routine_maintenance_of_the_source_while_it_starts() {
+    let change = "TRUNCATE salaries; CREATE INDEX ON salaries (amount); VACUUM FULL ANALYZE";
+    assert!(import_during_schema_change(change).await);
+}
+
+#[tokio::test]
+async fn failed_import_revokes_the_memberships_that_it_has_granted() {
+    let (source, url) = start_source(
+        "CREATE ROLE staff; CREATE ROLE sales; CREATE ROLE owner IN ROLE staff; CREATE ROLE web IN ROLE staff, sales;
+         CREATE TABLE items (CHECK (current_database() = 'source')); INSERT INTO items DEFAULT VALUES;
+         GRANT ALL ON items TO web, owner, reader",
     );
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let sql = "CREATE ROLE staff; CREATE ROLE sales; CREATE ROLE web IN ROLE sales";
+    query_rows(&client, sql).await;
+    let list_memberships = "SELECT ARRAY(SELECT m::text FROM pg_auth_members m ORDER BY 1)";
+    let expected = query_text(&client, list_memberships).await;
+    let arguments = ["--from", &url, "--database=app"];
+    expect_refusal(&cluster, &arguments, &["check constraint"]).await;
+    assert_eq!(query_text(&client, list_memberships).await, expected);
+
+    source.run_sql("\\c source\nDELETE FROM items");
+    let lock_holder = connect_client(&url).await;
+    query_rows(&lock_holder, "BEGIN; LOCK items").await;
+    let occupy_target = async {
+        wait_for_blocked_session(&lock_holder).await;
+        query_rows(&client, "CREATE TABLE orders ()").await;
+        query_rows(&lock_holder, "COMMIT").await;
+    };
+    tokio::join!(
+        expect_refusal(&cluster, &arguments, &["cannot rename"]),
+        occupy_target
+    );
+    assert_eq!(query_text(&client, list_memberships).await, expected);
 }

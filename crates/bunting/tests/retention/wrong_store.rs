@@ -56,6 +56,94 @@ fn build_backup_command(
     command
 }
 
+fn build_backup_controller(cluster: &TestCluster, backup_url: &str) -> Command {
+    let mut command = build_backup_command(cluster, "controller", "controller-1", backup_url);
+    command
+        .args([
+            "--api-listen=127.0.0.1:0",
+            "--proxy-address",
+            &cluster.get_node("proxy-1").address.to_string(),
+        ])
+        .env(
+            "BUNTING_API_TOKEN",
+            cluster.open_local_cluster().get_api_token(),
+        );
+    command
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_refuses_a_backup_while_every_other_node_is_down() {
+    let cluster = TestCluster::start().await;
+    let (backup, backup_url) = copy_bucket(&cluster).await;
+    let copied = backup.get_object("heartbeat").await.unwrap();
+    let path = cluster
+        .get_node("controller-1")
+        .data_dir
+        .join("store.heartbeat");
+    let earlier = [
+        std::fs::read(&path).ok(),
+        copied.map(|object| object.bytes.to_vec()),
+    ];
+    let has_advanced = async || !earlier.contains(&std::fs::read(&path).ok());
+    wait_until("the controller has a later heartbeat", has_advanced).await;
+    for name in "controller-1 compute-1 page-1 log-1 log-2 log-3 proxy-1".split(' ') {
+        cluster.kill_node(name);
+    }
+    let mut command = build_backup_controller(&cluster, &backup_url);
+    expect_exit(&mut command, "an outdated copy").await;
+
+    backup.delete_object("nodes/controller-1").await.unwrap();
+    std::fs::remove_file(path.with_extension("identity")).unwrap();
+    let _controller = build_backup_controller(&cluster, &backup_url)
+        .spawn()
+        .unwrap();
+    let has_registered = async || {
+        backup
+            .get_object("nodes/controller-1")
+            .await
+            .unwrap()
+            .is_some()
+    };
+    wait_until("the controller recovers from the backup", has_registered).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_on_a_dead_url_delays_no_peer_and_writes_nothing_when_it_returns() {
+    let cluster = TestCluster::start().await;
+    for name in ["controller-1", "log-2"] {
+        cluster.stop_node(name).await;
+    }
+    let (backup, backup_url) = copy_bucket(&cluster).await;
+    backup.delete_object("nodes/log-2").await.unwrap();
+    cluster.inject_faults(&["--outage"]).await;
+    let _nodes = [
+        build_backup_controller(&cluster, &backup_url),
+        build_backup_command(&cluster, "log-node", "log-2", &backup_url),
+    ]
+    .map(|mut command| command.spawn().unwrap());
+    let path = cluster
+        .get_node("controller-1")
+        .data_dir
+        .join("store.identity");
+    wait_until("both nodes use the new URL", async || {
+        backup.get_object("nodes/log-2").await.unwrap().is_some()
+            && String::from_utf8_lossy(&std::fs::read(&path).unwrap()).contains(&backup_url)
+    })
+    .await;
+
+    let returned_at = std::time::SystemTime::now();
+    cluster.clear_faults().await;
+    let has_exited = async || cluster.read_log("page-1").contains("a copy of the other");
+    wait_until("page-1 refuses the original", has_exited).await;
+    let mut listing = cluster
+        .connect_object_store()
+        .list_objects("")
+        .await
+        .unwrap();
+    listing.retain(|info| info.modified_at >= returned_at && !info.key.starts_with("probes/"));
+    assert_eq!(listing, []);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn move_to_a_copy_ignores_a_proxy_and_stops_the_nodes_with_the_old_flags() {
     let cluster = TestCluster::start().await;
@@ -73,16 +161,7 @@ async fn move_to_a_copy_ignores_a_proxy_and_stops_the_nodes_with_the_old_flags()
     cluster.kill_node("object-store");
     let key = "nodes/controller-1";
     backup.delete_object(key).await.unwrap();
-    let _controller = build_backup_command(&cluster, "controller", "controller-1", &backup_url)
-        .args([
-            "--api-listen=127.0.0.1:0",
-            "--proxy-address",
-            &cluster.get_node("proxy-1").address.to_string(),
-        ])
-        .env(
-            "BUNTING_API_TOKEN",
-            cluster.open_local_cluster().get_api_token(),
-        )
+    let _controller = build_backup_controller(&cluster, &backup_url)
         .spawn()
         .unwrap();
     let has_registered = async || backup.get_object(key).await.unwrap().is_some();
@@ -101,9 +180,12 @@ async fn move_to_a_copy_ignores_a_proxy_and_stops_the_nodes_with_the_old_flags()
     .await;
     cluster.start_node("object-store").await;
     let objects = cluster.connect_object_store();
-    objects.delete_object("nodes/log-1").await.unwrap();
     let names = ["log-1", "page-1"];
     for name in names {
+        objects
+            .delete_object(&format!("nodes/{name}"))
+            .await
+            .unwrap();
         cluster.start_node(name).await;
     }
     for name in names {
@@ -111,6 +193,7 @@ async fn move_to_a_copy_ignores_a_proxy_and_stops_the_nodes_with_the_old_flags()
         wait_until(&format!("{name} refuses the original"), has_exited).await;
     }
     assert_eq!(objects.get_object("nodes/log-1").await.unwrap(), None);
+    assert_eq!(objects.get_object("nodes/page-1").await.unwrap(), None);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,21 +22,36 @@ async fn restart_compute_during_outage() -> TestCluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a pending audit record is lost with its controller")]
 async fn restart_is_audited_although_its_controller_stops_during_the_outage() {
     let cluster = restart_compute_during_outage().await;
     cluster.restart_node("controller-1").await;
-    cluster.clear_faults().await;
-    let log = cluster.run_command(&["tenant", "audit", "shop"]).await;
-    assert!(
-        log.to_string().contains("compute/restart"),
-        "known issue: a pending audit record is lost with its controller"
-    );
+    wait_for_audit_record(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restart_during_an_outage_is_audited_after_it() {
     let cluster = restart_compute_during_outage().await;
+    wait_for_audit_record(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn usage_is_stored_although_its_host_exits_during_an_outage() {
+    let cluster = TestCluster::start().await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=usage/"])
+        .await;
+    cluster.create_tenant("shop").await.connect_client().await;
+    cluster.stop_node("compute-1").await;
+    cluster.clear_faults().await;
+    cluster.start_node("compute-1").await;
+    wait_until("the usage is stored", async || {
+        let usage = cluster.run_command(&["tenant", "usage", "shop"]).await;
+        usage["log_bytes"].as_u64().unwrap() > 0
+    })
+    .await;
+}
+
+async fn wait_for_audit_record(cluster: &TestCluster) {
     cluster.clear_faults().await;
     wait_until("the audit log has the restart", async || {
         let log = cluster.run_command(&["tenant", "audit", "shop"]).await;

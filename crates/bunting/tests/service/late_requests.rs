@@ -65,8 +65,7 @@ async fn late_attempt_does_not_shorten_the_retention_again() {
     let (code, (is_applied, expected)) = proxy
         .run_with_late_attempt(&cluster, "retention set 1m --confirm", set_back)
         .await;
-    // The second attempt is refused if background work has advanced the version.
-    assert_eq!(code.as_str(), (!is_applied).then_some("unavailable"));
+    assert_eq!((code, is_applied), (Value::Null, true));
     assert_eq!(cluster.run_command(&["retention", "show"]).await, expected);
 
     for expected_window in ["1m", "7d"] {
@@ -160,7 +159,6 @@ async fn late_or_repeated_stop_leaves_the_next_compute_running() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a late registration displaces a running node")]
 async fn late_registration_does_not_displace_a_running_node() {
     let cluster = TestCluster::start().await;
     let unresponsive_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -193,42 +191,49 @@ async fn late_registration_does_not_displace_a_running_node() {
         list_nodes().await.contains(&later_node)
     })
     .await;
-    assert!(
-        !list_nodes().await.contains(&previous_record.node.address),
-        "known issue: a late registration displaces a running node"
-    );
+    let address = cluster
+        .open_local_cluster()
+        .get_node("compute-1")
+        .unwrap()
+        .get_internal_address();
+    wait_until("the running node is listed", async || {
+        list_nodes().await.contains(&format!("\"{address}\""))
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(
-    expected = "known issue: a failed import purges a branch that follows its last check"
-)]
-async fn failed_import_keeps_a_branch_that_follows_its_last_check() {
+async fn failed_import_keeps_a_branch_or_a_role_that_follows_its_last_check() {
     let cluster = TestCluster::start().await;
-    let proxy = ApiProxy::start(&cluster).await;
     let source = cluster.create_tenant("source").await;
     let sql =
         "CREATE TABLE items (CHECK (current_database() = 'app')); INSERT INTO items DEFAULT VALUES";
     test_cluster::query_rows(&source.connect_client().await, sql).await;
-    let pause = proxy.change_lock.write().await;
-    let command_line = format!("tenant import shop --from {}", source.url);
-    let mut import = std::pin::pin!(proxy.run_command(&cluster, &command_line));
-    tokio::select! {
-        output = &mut import => panic!("the import sent no deletion: {output}"),
-        () = proxy.deletion_arrived.notified() => {}
+    for name in ["branches", "roles"] {
+        let proxy = ApiProxy::start(&cluster).await;
+        let pause = proxy.change_lock.write().await;
+        let command_line = format!("tenant import {name} --from {}", source.url);
+        let mut import = std::pin::pin!(proxy.run_command(&cluster, &command_line));
+        tokio::select! {
+            output = &mut import => panic!("the import sent no deletion: {output}"),
+            () = proxy.deletion_arrived.notified() => {}
+        }
+        let main = test_cluster::Branch::from(
+            cluster.run_command(&["branch", "show", name, "main"]).await,
+        );
+        let (branch, query) = if name == "branches" {
+            (cluster.create_branch(&main, "copy").await, "SELECT")
+        } else {
+            let client = test_cluster::connect_client(&main.url.replace("/app", "/postgres")).await;
+            test_cluster::query_rows(&client, "CREATE ROLE web").await;
+            (main, "SELECT 'web'::regrole")
+        };
+        drop(pause);
+        let output = import.await.to_string();
+        assert!(output.contains("another client has used it"), "{output}");
+        let client = test_cluster::connect_client(&branch.url.replace("/app", "/postgres")).await;
+        test_cluster::query_rows(&client, query).await;
     }
-    cluster
-        .run_command(&["branch", "create", "shop", "copy"])
-        .await;
-    drop(pause);
-    import.await;
-    assert!(
-        cluster
-            .try_run(&["branch", "show", "shop", "copy"])
-            .await
-            .is_ok(),
-        "known issue: a failed import purges a branch that follows its last check"
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -252,5 +257,35 @@ async fn repetition_after_a_lost_response_keeps_a_later_retention() {
         cluster.run_command(&["retention", "show"]).await["retention"],
         "7d"
     );
-    assert_eq!(output["error"]["code"], "unavailable");
+    assert_eq!(output["error"], Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_succeeds_after_background_work_or_its_own_first_attempt() {
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
+    let cluster = builder.start().await;
+    let proxy = ApiProxy::start(&cluster).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    for is_delivered in [false, true] {
+        for command in [
+            "retention set 1h --confirm",
+            "retention set 7d",
+            "node drain compute-2",
+            "node undrain compute-2",
+        ] {
+            let first_attempt = proxy.intercept_next_change();
+            let pause = proxy.change_lock.write().await;
+            let change_record = async {
+                let request = first_attempt.await.unwrap();
+                if is_delivered {
+                    proxy.deliver_request(&request).await;
+                }
+                let update = catalog.update_cluster(|record| record.repaired_topology ^= 1);
+                update.await.unwrap();
+                drop(pause);
+            };
+            let (output, ()) = tokio::join!(proxy.run_command(&cluster, command), change_record);
+            assert_eq!(output["error"], Value::Null, "{command}");
+        }
+    }
 }

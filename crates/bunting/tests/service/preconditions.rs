@@ -202,11 +202,6 @@ async fn repetition_does_not_create_a_purged_branch_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the key of a purged branch is forgotten")]
 async fn repetition_does_not_create_a_purged_branch_again_after_2000_calls() {
-    let status = repeat_creation_after_purge(2000).await;
-    assert_eq!(
-        status, 404,
-        "known issue: the key of a purged branch is forgotten"
-    );
+    assert_eq!(repeat_creation_after_purge(2000).await, 404);
 }

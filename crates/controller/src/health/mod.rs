@@ -20,6 +20,9 @@ use types::{BranchId, Timestamp};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// These take longer than a compute host needs to notice a failed log node, and than the shortest
+/// pause after which a log node checks whether it was removed.
+const PINGS_UNTIL_REMOVAL: u32 = 12;
 
 #[derive(Default)]
 pub struct Health {
@@ -33,6 +36,25 @@ impl Health {
     /// Returns the last reply of node `name` to a ping.
     pub fn get_status(&self, name: &str) -> Option<NodeStatus> {
         self.nodes.lock().0.get(name)?.status.clone()
+    }
+
+    /// Waits until the log node `name` has missed `PINGS_UNTIL_REMOVAL` pings. Returns false if it
+    /// answers one, or if a compute host still reaches it then.
+    pub async fn confirm_silence(&self, name: &str) -> bool {
+        loop {
+            {
+                let nodes = self.nodes.lock();
+                match nodes.0.get(name) {
+                    None => return true,
+                    Some(node) if node.unanswered_ping_count == 0 => return false,
+                    Some(node) if node.unanswered_ping_count >= PINGS_UNTIL_REMOVAL => {
+                        return !nodes.is_reachable_for_others(node);
+                    }
+                    Some(_) => {}
+                }
+            }
+            tokio::time::sleep(PING_INTERVAL).await;
+        }
     }
 
     /// Returns the earliest of this controller's clock, the median of the log nodes' clocks, and

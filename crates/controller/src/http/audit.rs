@@ -34,7 +34,7 @@ const READ_ONLY_ROUTES: [&str; 2] = ["/{tenant}/diff", "/{tenant}/verify"];
 /// [`wait_for_audit_record`].
 const OVERLAPPED_ROUTES: [&str; 2] = ["/{tenant}/restores", "/{tenant}/branches"];
 /// These must work during an outage of the object store, so they wait only briefly for their
-/// record, which is then stored once the outage ends.
+/// record, which then stays on this disk until the outage ends.
 const UNBLOCKED_ROUTES: [&str; 2] = [
     "/{tenant}/branches/{branch}/compute/restart",
     "/{tenant}/branches/{branch}/compute/suspend",
@@ -127,6 +127,7 @@ pub async fn run_audited(
         rand::random::<u64>()
     );
     let objects = controller.node.objects.with_timeout(STORE_TIMEOUT);
+    let (node, pending_key) = (controller.node.clone(), key.clone());
     let store_record = move |record: &api::AuditRecord| {
         let (objects, key, bytes) = (objects.clone(), key.clone(), AUDIT_FORMAT.encode(record));
         async move {
@@ -139,8 +140,20 @@ pub async fn run_audited(
     let upload = store_record(&record).boxed().shared();
     tokio::spawn(upload.clone());
     let is_unblocked = UNBLOCKED_ROUTES.contains(&route);
+    let mut is_pending = false;
     if is_unblocked {
-        let _ = tokio::time::timeout(UNBLOCKED_WAIT_TIMEOUT, upload.clone()).await;
+        let result = tokio::time::timeout(UNBLOCKED_WAIT_TIMEOUT, upload.clone()).await;
+        is_pending = !matches!(result, Ok(Ok(())));
+        if is_pending {
+            let bytes = AUDIT_FORMAT.encode(&record);
+            if node
+                .save_pending_upload(&pending_key, &bytes)
+                .await
+                .is_err()
+            {
+                upload.clone().await?;
+            }
+        }
     } else if !OVERLAPPED_ROUTES.contains(&route) {
         upload.clone().await?;
     }
@@ -160,6 +173,9 @@ pub async fn run_audited(
                 break;
             }
             tokio::time::sleep(OUTCOME_RETRY_DELAY).await;
+        }
+        if is_pending {
+            node.remove_pending_upload(&pending_key).await;
         }
     });
     Ok(response)

@@ -31,6 +31,7 @@ pub struct PreconditionHeaders {
     pub compute_term: Option<Term>,
     pub writer_generation: Option<u32>,
     pub cluster_version: Option<u64>,
+    pub commit_time_max: Option<Timestamp>,
 }
 
 impl PreconditionHeaders {
@@ -59,9 +60,10 @@ impl<S: Sync> FromRequestParts<S> for PreconditionHeaders {
             fields.map(|(name, value)| (name.as_str(), String::from_utf8_lossy(value.as_bytes())));
         let headers: api::Preconditions =
             serde_json::from_value(fields.collect()).map_err(Error::new_invalid_value)?;
-        let request_time = headers
-            .request_time
-            .map(|text| parse_time(&text, Timestamp::now()));
+        let parse_optional_time = |text: Option<String>| {
+            text.map(|text| parse_time(&text, Timestamp::now()))
+                .transpose()
+        };
         Ok(Self {
             record: Preconditions {
                 tenant: parse_header(headers.tenant_id)?,
@@ -70,7 +72,8 @@ impl<S: Sync> FromRequestParts<S> for PreconditionHeaders {
                 token: super::extract::get_caller(parts).get_token_hash(),
                 last_operation: parse_header(headers.last_operation)?.map(OperationId),
             },
-            request_time: request_time.transpose()?,
+            request_time: parse_optional_time(headers.request_time)?,
+            commit_time_max: parse_optional_time(headers.commit_time_max)?,
             compute_term: parse_header(headers.compute_term)?.map(Term),
             writer_generation: parse_header(headers.writer_generation)?,
             cluster_version: parse_header(headers.cluster_version)?,
@@ -84,8 +87,9 @@ async fn read_cluster_preconditions(
     controller: State,
     _: Operator,
 ) -> Result<Json<api::Preconditions>> {
+    let cluster = controller.catalog.get_cluster().await?;
     Ok(Json(api::Preconditions {
-        cluster_version: Some(controller.catalog.get_cluster().await?.version.to_string()),
+        cluster_version: Some(cluster.get_request_count().to_string()),
         ..Default::default()
     }))
 }
@@ -121,7 +125,11 @@ async fn read_target_state(
         (_, RequestKind::Time) => return Ok(state),
         // These requests are served during an outage of the object store.
         (Some(branch), RequestKind::Copy | RequestKind::Restart) => {
-            records::get_tenant_with_branch(controller, name, branch).await
+            let started_at = std::time::Instant::now();
+            let tenant = records::get_tenant_with_branch(controller, name, branch).await;
+            let is_cached = started_at.elapsed() >= records::READ_TIMEOUT;
+            state.is_cached = is_cached.then(|| is_cached.to_string());
+            tenant
         }
         _ => controller
             .catalog

@@ -43,13 +43,19 @@ async fn set_retention(
     Body(body): Body<api::SetRetention>,
 ) -> Result<Json<api::Retention>> {
     let cluster_version = idempotency.preconditions.cluster_version;
-    if cluster_version.is_some() || !idempotency.has_key() {
+    if !idempotency.has_key() {
         return store_window(&controller, &body, cluster_version).await;
     }
     let operation = idempotency.derive_operation(&body);
     while let Some(version) = controller.catalog.read_version_before(operation).await? {
-        let response = match store_window(&controller, &body, Some(version)).await {
-            Err(error) if error.0.code == api::ErrorCode::PreconditionFailed => continue,
+        let expected_version = cluster_version.unwrap_or(version);
+        let response = match store_window(&controller, &body, Some(expected_version)).await {
+            Err(error)
+                if error.0.code == api::ErrorCode::PreconditionFailed
+                    && expected_version == version =>
+            {
+                continue;
+            }
             result => result?,
         };
         controller.catalog.record_cluster_request(operation).await?;
@@ -66,10 +72,9 @@ async fn store_window(
     let requested = parse_retention(&body.retention)
         .map_err(|reason| Error::new_invalid_value(format!("invalid retention: {reason}")))?;
     let clock = controller.start_request_clock().await;
-    let update = controller.update_expected_cluster(cluster_version, |cluster| {
+    let update = controller.update_expected_cluster(cluster_version, true, |cluster| {
         let now = clock.get_current_time(controller.as_ref());
         cluster.retention.set_window(requested.0, body.confirm, now);
-        cluster.version += 1;
     });
     let record = update.await?.retention;
     if record.window != requested.0 {

@@ -121,7 +121,13 @@ async fn delete_tenant(
     Parameters(query): Parameters<api::DeleteTenant>,
 ) -> Result<Json<api::TenantName>> {
     let request = idempotency.build_request(&query);
-    tenant_deletion::delete_tenant(&controller, &path.tenant, query.purge, request).await?;
+    let name = &path.tenant;
+    match idempotency.preconditions.commit_time_max {
+        Some(time) if query.purge => {
+            tenant_deletion::purge_unchanged_tenant(&controller, name, time, request).await?
+        }
+        _ => tenant_deletion::delete_tenant(&controller, name, query.purge, request).await?,
+    }
     tracing::info!(tenant = path.tenant, "deleted the tenant");
     Ok(Json(api::TenantName {
         tenant: path.tenant,

@@ -6,7 +6,9 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use super::archive::{Archive, Entry};
-use super::programs::{Session, check_output, query_lines, spawn_command};
+use super::programs::{
+    Session, check_output, is_connection_limit_error, query_lines, spawn_command,
+};
 use super::source::Source;
 
 const LIST_EXTENSIONS: &str = "SELECT name FROM pg_available_extensions";
@@ -53,7 +55,7 @@ impl ExtensionTables {
                 .await?,
         );
         if let Err(error) = &dumped
-            && error.to_string().contains("too many connections")
+            && is_connection_limit_error(error)
         {
             snapshot_session.close_connection().await?;
             return Ok(None);

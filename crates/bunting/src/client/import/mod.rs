@@ -31,7 +31,10 @@ use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
 use extension_tables::ExtensionTables;
 use omissions::Omissions;
-use programs::{check_output, find_dump_directory, run_psql, spawn_command, try_script};
+use programs::{
+    check_output, find_dump_directory, is_connection_limit_error, run_psql, spawn_command,
+    try_script,
+};
 use progress::Progress;
 use signals::Signals;
 use source::{Source, inspect_source, read_catalogs};
@@ -110,6 +113,7 @@ pub async fn import_tenant(
         options.database.as_deref().unwrap_or(DEFAULT_DATABASE),
     )?;
     let mut progress = Progress::new(source.estimated_row_count);
+    let mut memberships = roles::MembershipChanges::default();
     let copy = async {
         let (source_version, target_version) =
             (source.major_version, branch.postgres_major_version);
@@ -123,16 +127,22 @@ pub async fn import_tenant(
             let encoding = std::mem::take(&mut source.encoding);
             source = read_catalogs(source_url, encoding, &roles).await?;
         }
-        copy_database(
+        memberships.read_initial_state(&target_url).await?;
+        let (mut notes, omission_note) = copy_database(
             source_url,
             &source,
-            &target,
             &target_url,
             &program_directory,
             options.skip_unsupported,
             &mut progress,
         )
-        .await
+        .await?;
+        memberships.is_complete = true;
+        notes.extend(roles::complete_memberships(&source, &target_url, &target).await?);
+        notes.extend(roles::extend_restrictive_policies(&source, &target_url).await?);
+        notes.extend(source.list_differences());
+        notes.extend(omission_note);
+        Ok(notes)
     };
     let mut result = signals.run_cancellable(copy).await;
     progress.bar.finish_and_clear();
@@ -144,11 +154,18 @@ pub async fn import_tenant(
         };
         match publish.await {
             Ok(note) => notes.extend(note),
-            Err(error) if is_new_tenant || target.check_same_server().await.is_err() => {
-                result = Err(error)
+            // The copy is complete, and the user can rename it. Its policies rely on its memberships.
+            Err(error)
+                if !is_new_tenant
+                    && target.check_same_server().await.is_ok()
+                    && memberships
+                        .build_revocations(&source, &target)
+                        .await
+                        .is_ok_and(|script| script.is_empty()) =>
+            {
+                return Err(error);
             }
-            // The copy is complete, and the user can rename it.
-            Err(error) => return Err(error),
+            Err(error) => result = Err(error),
         }
     }
     match result {
@@ -166,13 +183,15 @@ pub async fn import_tenant(
         }
         Err(error) => {
             let removal = async {
+                let revocations = memberships.build_revocations(&source, &target).await?;
                 target.drop_staging_database().await?;
+                target.run_maintenance_script(&revocations, &[]).await?;
                 rollback::check_same_branch(service, &branch).await
             };
             Err(error.context(match removal.await {
                 Ok(()) => "the import failed".to_owned(),
                 Err(cause) => {
-                    format!("the import failed, and its database import_* may remain ({cause})")
+                    format!("the import failed, and its database import_* and its memberships may remain ({cause})")
                 }
             }))
         }
@@ -210,16 +229,15 @@ async fn open_branch(
     Ok((service.get_resource(&path).await?, false))
 }
 
-/// Returns notes on how the copy differs from the source.
+/// Returns notes on how the copy differs from the source, and the note on omitted objects.
 async fn copy_database(
     source_url: &str,
     source: &Source,
-    target: &TargetDatabase,
     target_url: &str,
     program_directory: &Path,
     skip_unsupported: bool,
     progress: &mut Progress,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<(Vec<String>, Option<String>)> {
     roles::copy_roles(source, target_url).await?;
     let mut notes = Vec::new();
     let privileges = serde_json::to_string(&source.database_privileges)?;
@@ -260,11 +278,7 @@ async fn copy_database(
     // An omitted or rejected entry also holds the object's REVOKE statements.
     let names = serde_json::to_string(&source.private_objects)?;
     run_psql(target_url, REVOKE_FROM_PUBLIC, &[("names", &names)]).await?;
-    notes.extend(roles::complete_memberships(source, target_url, target).await?);
-    notes.extend(roles::extend_restrictive_policies(source, target_url).await?);
-    notes.extend(source.list_differences());
-    notes.extend(omissions.format_note(&archive));
-    Ok(notes)
+    Ok((notes, omissions.format_note(&archive)))
 }
 
 /// Returns notes on the settings that were not copied.
@@ -305,7 +319,10 @@ async fn copy_objects(
             target_url,
         )
         .await?;
-        source.check_inspected_objects(&archive)?;
+        let is_checked = match source.check_inspected_objects(source_url, &archive).await {
+            Err(error) if is_connection_limit_error(&error) => false,
+            result => result.map(|()| true)?,
+        };
         let mut omissions = Omissions::new(&archive, source);
         let kinds = [
             EntryKind::Essential,
@@ -333,7 +350,7 @@ async fn copy_objects(
         archive
             .restore_data(target_url, &entries, stream, progress)
             .await?;
-        Ok((archive, omissions))
+        anyhow::Ok((archive, omissions, is_checked))
     };
     let (dumped, restored) = tokio::join!(dump.wait_with_output(), restore);
     let dumped = dumped?;
@@ -341,7 +358,11 @@ async fn copy_objects(
     if dumped.status.signal() != Some(SignalKind::pipe().as_raw_value()) {
         check_output(dumped).map_err(|error| source.encoding.add_hint(error))?;
     }
-    restored
+    let (archive, omissions, is_checked) = restored?;
+    if !is_checked {
+        source.check_inspected_objects(source_url, &archive).await?;
+    }
+    Ok((archive, omissions))
 }
 
 /// Populates the materialized views in dependency order. A view whose query fails stays unpopulated.

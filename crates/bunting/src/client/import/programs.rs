@@ -140,6 +140,10 @@ impl Session {
     }
 }
 
+pub fn is_connection_limit_error(error: &anyhow::Error) -> bool {
+    error.to_string().contains("too many connections")
+}
+
 /// Returns the server's message for a rejected statement. A lost connection has none.
 pub fn find_server_error(stderr: &str) -> Option<String> {
     let (_, message) = stderr.split_once("ERROR:  ")?;

@@ -28,6 +28,58 @@ SELECT format('ALTER POLICY %s TO %s, %s', item ->> 'policy', item ->> 'roles', 
 FROM json_array_elements(:'changes') item \gexec
 SELECT format('%s (%s)', item ->> 'policy', item ->> 'added_roles') FROM json_array_elements(:'changes') item ORDER BY 1";
 
+/// Defines a statement that reverses each membership and each ADMIN OPTION. A superuser grants a new
+/// role to its creator, who cannot revoke that.
+const REVOCATIONS: &str = "WITH revocations AS (
+SELECT parent_name, member_name, is_option,
+  format('REVOKE %s %I FROM %I;', CASE WHEN is_option THEN 'ADMIN OPTION FOR' END, parent_name, member_name) AS statement
+FROM pg_auth_members, pg_get_userbyid(roleid) parent_name, pg_get_userbyid(member) member_name, unnest(ARRAY[false, true]) is_option
+WHERE (admin_option OR NOT is_option) AND grantor NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)) ";
+
+/// Without the staging database, the copy was published although its confirmation was lost.
+const LIST_NEW_REVOCATIONS: &str = "SELECT statement FROM revocations
+JOIN json_to_recordset(:'memberships') AS memberships (member_name name, parent_name name) USING (member_name, parent_name)
+WHERE NOT :'initial_state'::jsonb ? statement AND (:is_complete OR member_name = current_user)
+  AND EXISTS (SELECT FROM pg_database WHERE datname = :'staging') ORDER BY NOT is_option";
+
+/// Tells the memberships that an import has granted from those that the tenant had.
+#[derive(Default)]
+pub struct MembershipChanges {
+    /// A JSON array of the statements of `REVOCATIONS`.
+    initial_state: Option<String>,
+    /// Set before `complete_memberships`. Until then, only the owner role gains any access.
+    pub is_complete: bool,
+}
+
+impl MembershipChanges {
+    pub async fn read_initial_state(&mut self, target_url: &str) -> anyhow::Result<()> {
+        let script =
+            format!("{REVOCATIONS} SELECT to_json(ARRAY(SELECT statement FROM revocations))");
+        self.initial_state = Some(String::from_utf8(
+            run_psql(target_url, &script, &[]).await?,
+        )?);
+        Ok(())
+    }
+
+    /// Returns the script that revokes the memberships that an unpublished import has granted.
+    pub async fn build_revocations(
+        &self,
+        source: &Source,
+        target: &TargetDatabase,
+    ) -> anyhow::Result<String> {
+        let Some(initial_state) = &self.initial_state else {
+            return Ok(String::new());
+        };
+        let variables = [
+            ("initial_state", initial_state.as_str()),
+            ("memberships", &serde_json::to_string(&source.memberships)?),
+            ("is_complete", &self.is_complete.to_string()),
+        ];
+        let script = [REVOCATIONS, LIST_NEW_REVOCATIONS].concat();
+        target.run_maintenance_script(&script, &variables).await
+    }
+}
+
 /// Returns the roles that the tenant has granted to its owner role as a JSON array, if it has any.
 pub async fn read_inherited_roles(target_url: &str) -> anyhow::Result<Option<String>> {
     let roles = String::from_utf8(run_psql(target_url, LIST_INHERITED_ROLES, &[]).await?)?;

@@ -50,8 +50,9 @@ pub struct Source {
     pub unproven_object_ids: BTreeSet<u32>,
     /// The names of the relations among them.
     pub unproven_relations: Vec<String>,
-    /// The OIDs of the views, functions, rules, triggers and policies that `access.sql` has read.
-    inspected_object_ids: BTreeSet<u32>,
+    /// The result of `object_versions.sql` from before `access.sql` ran.
+    #[serde(skip)]
+    object_versions: BTreeMap<u32, i32>,
     /// The extension's name for each quoted, qualified name of a configuration table.
     pub extension_tables: BTreeMap<String, String>,
     /// The extension's OID for each "SCHEMA NAME OWNER" of a configuration table or sequence.
@@ -104,12 +105,22 @@ impl Source {
             .collect()
     }
 
-    /// Fails if the dump's later snapshot has an object that can change what `access.sql` has proven.
-    pub fn check_inspected_objects(&self, archive: &Archive) -> anyhow::Result<()> {
+    /// Fails unless the objects of `archive` are still as `access.sql` has read them, and so were in
+    /// the dump's snapshot too.
+    pub async fn check_inspected_objects(
+        &self,
+        url: &str,
+        archive: &Archive,
+    ) -> anyhow::Result<()> {
+        let current_versions = read_object_versions(url).await?;
         for entry in &archive.entries {
+            let is_inspected = match self.object_versions.get(&entry.object_id) {
+                None => !entry.affects_access(),
+                version => version == current_versions.get(&entry.object_id),
+            };
             ensure!(
-                !entry.affects_access() || self.inspected_object_ids.contains(&entry.object_id),
-                "no rows were copied, because {} was created in the source while the import started; repeat the import",
+                is_inspected,
+                "{} was created or altered in the source while the import started; repeat the import",
                 entry.format_name()
             );
         }
@@ -129,6 +140,11 @@ impl Source {
             .args(snapshot_session.map(|session| format!("--snapshot={}", session.output)));
         command
     }
+}
+
+async fn read_object_versions(url: &str) -> anyhow::Result<BTreeMap<u32, i32>> {
+    let output = run_psql(url, include_str!("object_versions.sql"), &[]).await?;
+    Ok(serde_json::from_slice(&output)?)
 }
 
 pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyhow::Result<Source> {
@@ -152,6 +168,7 @@ pub async fn read_catalogs(
         ("encoding", encoding.text_encoding.as_str()),
         ("inherited_roles", inherited_roles),
     ];
+    let object_versions = read_object_versions(url).await?;
     let script = include_str!("source.sql").replace("{access.sql}", include_str!("access.sql"));
     let output = run_psql(url, &script, &variables).await;
     let mut source: Source =
@@ -170,6 +187,7 @@ pub async fn read_catalogs(
     );
     source.denied_system_privileges = list_system_privileges(url, false).await?;
     source.encoding = encoding;
+    source.object_versions = object_versions;
     Ok(source)
 }
 

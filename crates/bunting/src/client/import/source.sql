@@ -1,6 +1,8 @@
 -- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text,
 -- and `inherited_roles` is for access.sql.
 -- The caller replaces the file name in braces with that file's text.
+-- Compiling the query takes seconds, and running it milliseconds.
+SELECT count(set_config(name, 'off', false)) FROM pg_settings WHERE name = 'jit' \gset
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
        current_setting('server_version_num')::int >= 100000 AS is_version_10_or_later \gset
 
@@ -77,14 +79,6 @@ SELECT convert_from(convert(convert_to(json_build_object(
       CASE fields ->> 'datlocprovider' WHEN 'b' THEN 'builtin_locale' ELSE 'icu_locale' END,
       coalesce(fields ->> 'datlocale', fields ->> 'daticulocale'))
     FROM source, to_json(source) fields),
-  'inspected_object_ids', ARRAY(
-    SELECT oid::bigint FROM (
-      SELECT oid FROM pg_class WHERE relkind = 'v' UNION ALL SELECT oid FROM pg_proc
-      UNION ALL SELECT oid FROM pg_rewrite UNION ALL SELECT oid FROM pg_trigger
-\if :has_row_security
-      UNION ALL SELECT oid FROM pg_policy
-\endif
-    ) objects WHERE oid >= 16384),
   'unproven_object_ids', ARRAY(SELECT id::bigint FROM unproven_objects),
   'unproven_relations', ARRAY(TABLE unproven_relations ORDER BY 1),
   'unreplicated_relations', ARRAY(

@@ -67,6 +67,11 @@ const TERMINATE_IMPORT_SESSIONS: &str =
     "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
 WHERE application_name = :'staging' AND usename = current_user AND pid <> pg_backend_pid();";
 
+/// Prints the server's time, unless a transaction has written and is still open. Every commit with an
+/// earlier timestamp is then visible. The statement's time precedes its reading of the locks.
+const READ_IDLE_TIME: &str = r#"SELECT to_char(statement_timestamp() AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"')
+WHERE NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'transactionid')"#;
+
 const DROP_DATABASE: &str = r#"DROP DATABASE IF EXISTS :"database" WITH (FORCE)"#;
 
 pub struct TargetDatabase {
@@ -155,6 +160,23 @@ impl TargetDatabase {
             .await?;
         std::mem::swap(&mut self.name, &mut self.replaced_name);
         Ok(())
+    }
+
+    /// Returns a time up to which every commit is visible, or `None` while a transaction is writing.
+    pub async fn read_idle_time(&self) -> anyhow::Result<Option<String>> {
+        let time = self.run_maintenance_script(READ_IDLE_TIME, &[]).await?;
+        Ok((!time.is_empty()).then_some(time))
+    }
+
+    /// Adds the variable `staging` to `variables`, and returns the trimmed output.
+    pub async fn run_maintenance_script(
+        &self,
+        script: &str,
+        variables: &[(&str, &str)],
+    ) -> anyhow::Result<String> {
+        let variables = [variables, &[("staging", &self.staging_name)]].concat();
+        let output = run_psql(&self.format_url(MAINTENANCE_DATABASE), script, &variables).await?;
+        Ok(String::from_utf8_lossy(output.trim_ascii()).into_owned())
     }
 
     /// Returns whether a new tenant has any object besides the staging database and `copied_roles`.

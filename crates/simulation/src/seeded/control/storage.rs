@@ -2,11 +2,11 @@
 
 use super::Controller;
 use crate::seeded::world::World;
-use catalog::{ArchivedHead, RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, OperationId, RetentionRecord, TenantRecord};
 use control_protocol::{ClusterView, RecordChange, Storage, error::Result};
 use log_archive::Archive;
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchKey, DiskId, Lsn, Term, Timestamp};
+use types::{BranchKey, DiskId, Lsn, TenantId, Term, Timestamp};
 
 /// Tells the oracles each log's configuration, and the fences that the record claims.
 fn observe_record(world: &World, record: &TenantRecord) {
@@ -79,6 +79,11 @@ impl Storage for Controller {
     ) -> StdResult<Arc<TenantRecord>, catalog::Error> {
         self.access_catalog(self.catalog.update_logs(tenant, change))
             .await
+    }
+
+    async fn is_creation_purged(&self, tenant: TenantId, creation: OperationId) -> Result<bool> {
+        let read = self.catalog.is_creation_purged(tenant, creation);
+        Ok(self.store.run_operation(read).await?)
     }
 
     async fn read_retention(&self) -> Result<RetentionRecord> {
