@@ -240,8 +240,15 @@ impl Undo {
         if let Some(step) = steps.first_mut() {
             step.omitted_files = omitted_files;
         }
-        let mut plan =
-            Plan::read(&snapshots, steps, head.lsn, self.options.clone(), output).await?;
+        let mut plan = Plan::read(
+            &snapshots,
+            &target,
+            steps,
+            head.lsn,
+            self.options.clone(),
+            output,
+        )
+        .await?;
         plan.set_open_period(open_period);
         snapshots.databases.lock().clear();
         let mut result = plan.execute(&snapshots, target, self.mode, output).await?;

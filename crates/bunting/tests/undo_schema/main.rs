@@ -3,6 +3,7 @@
 mod crashes;
 mod definitions;
 mod exactness;
+mod identities;
 mod known_issues;
 mod limits;
 mod scenario;

@@ -61,6 +61,8 @@ pub(crate) struct StepHistory {
     /// The step dropped a column that the undo recreates.
     pub is_refilled: bool,
     pub has_only_refills: bool,
+    /// Rows moved to or from another partition.
+    pub has_moves: bool,
 }
 
 impl StepHistory {

@@ -10,8 +10,9 @@ use super::report::{format_kind, format_kind_literal};
 use super::selection::StagedSet;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
-use crate::sql::{format_literal, join_list};
+use crate::sql::{format_literal, join_list, join_with};
 use crate::undo::Options;
+use crate::undo::definitions::{SchemaReversal, report_conflict};
 use crate::{Result, Session};
 use api::{ErrorCode, RowChangeKind};
 use serde::Deserialize;
@@ -28,6 +29,8 @@ pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
 const REVERSED_UNDO_KIND: &str = "'reversed undo'";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
 const ATTEMPT_PREFIX: &str = "'attempted '";
+/// In the `kind` of an entry for `pg_class`, precedes the `change_keys` that an undo has reversed.
+const SCHEMA_CHANGES_PREFIX: &str = "'schema changes '";
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -38,6 +41,8 @@ pub(crate) struct Ledger {
     /// The tables that the request selects, or `None` for all.
     pub selected_oids: Option<HashSet<u32>>,
     pub open_period: Option<OpenPeriod>,
+    /// The result of `list_reversed_keys` when the schema changes were planned.
+    pub reversed_keys: HashSet<String>,
 }
 
 /// A period for which the request has no `until`. The first attempt to apply it ends it, also for each repetition.
@@ -170,7 +175,7 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
         transaction.run_statement(insert).await
     }
 
-    fn format_commits(&self) -> String {
+    pub(super) fn format_commits(&self) -> String {
         let ranges = self
             .commits
             .iter()
@@ -195,13 +200,53 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
         )
     }
 
-    /// Writes an entry for `pg_class`, unless an undo of the same commits has made these schema changes.
+    /// Returns the `change_keys` of the schema changes that undos of the same commits have reversed.
+    pub async fn list_reversed_keys(&self, session: &Session) -> Result<HashSet<String>> {
+        let query = format!(
+            "SELECT string_to_table(substr(kind, length({SCHEMA_CHANGES_PREFIX}) + 1), ' ') FROM {LEDGER} \
+             WHERE commits = {} AND kind ^@ {SCHEMA_CHANGES_PREFIX}",
+            self.format_commits()
+        );
+        Ok(HashSet::from_iter(session.query_values(&query, &[]).await?))
+    }
+
+    /// Whether an undo of the same commits has reversed all changes of the table.
+    pub(super) async fn has_reversed_table(
+        &self,
+        session: &Session,
+        table_oid: u32,
+    ) -> Result<bool> {
+        let query = format!(
+            "SELECT EXISTS (SELECT FROM {LEDGER} WHERE commits = {} AND table_oid = $1 AND kind IS NULL AND skipped_ids = '{{}}')",
+            self.format_commits()
+        );
+        Ok(session.query_values(&query, &[&table_oid]).await?[0])
+    }
+
+    /// Writes the entries for `pg_class`, unless undos of the same commits have made these schema changes.
     /// Returns whether it did.
     pub(super) async fn record_schema_changes(
         &self,
         transaction: &mut Transaction<'_>,
+        reversals: &[SchemaReversal],
         descriptions: &[String],
     ) -> Result<bool> {
+        if reversals.is_empty() && self.reversed_keys.is_empty() {
+            return Ok(false);
+        }
+        let keys = BTreeSet::from_iter(reversals.iter().flat_map(|it| &it.change_keys));
+        let recorded = self.list_reversed_keys(transaction.session).await?;
+        let recorded_count = keys.iter().filter(|key| recorded.contains(**key)).count();
+        if !recorded.is_superset(&self.reversed_keys) || (1..keys.len()).contains(&recorded_count) {
+            transaction.is_refused = true;
+            let cause = "a concurrent undo has changed some of these objects; repeat the command";
+            return Err(report_conflict(cause.to_owned()));
+        }
+        if recorded_count == keys.len() {
+            return Ok(false);
+        }
+        let keys = join_with(" ", keys);
+        // An earlier release writes and reads only the entry with this digest.
         let (commits, is_named) = (self.format_commits(), self.format_is_named());
         let digest = format!("md5({})", format_literal(&descriptions.join(";")));
         let fields = format!("{commits}, 'pg_class'::regclass::oid, {digest}");
@@ -215,7 +260,8 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
         if is_new {
             let statements = format!(
                 "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = 'pg_class'::regclass AND NOT commits && {commits};
-INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENTRIES})"
+INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENTRIES}),
+  (gen_random_uuid(), {commits}, 'pg_class'::regclass, {SCHEMA_CHANGES_PREFIX} || '{keys}', false, {HAS_COLUMN_ENTRIES})"
             );
             transaction.run_statement(statements).await?;
         }

@@ -17,6 +17,7 @@ mod plan;
 mod privileges;
 pub(crate) mod recreated_columns;
 pub(crate) mod recreated_objects;
+mod replacement_halves;
 mod replacements;
 pub(crate) mod report;
 pub(crate) mod roles;
@@ -188,9 +189,9 @@ impl Repair {
             .iter()
             .flat_map(|it| it.descriptions.clone())
             .collect();
-        if let Some(ledger) = self.ledger.as_ref().filter(|_| !reversals.is_empty())
+        if let Some(ledger) = &self.ledger
             && !ledger
-                .record_schema_changes(transaction, &result.schema_changes)
+                .record_schema_changes(transaction, reversals, &result.schema_changes)
                 .await?
         {
             (reversals, result.schema_changes) = (&[], Vec::new());
@@ -210,7 +211,7 @@ impl Repair {
             }
         }
         let mut targets = self
-            .lock_tables(transaction, snapshots, changes_schema, &mut result)
+            .lock_tables(transaction, snapshots, reversals, &mut result)
             .await?;
         let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
         let mut keys = catalog::list_foreign_keys(session, &table_oids).await?;
@@ -240,13 +241,17 @@ impl Repair {
             objects.stage_changes(transaction).await?;
         }
         let sets = self.list_staged_sets(&targets);
-        let is_refilled = |target: &Target| {
-            changes_schema && target.history.is_some_and(TableHistory::is_refilled)
-        };
+        let is_refilled = |target: &Target| has_refills(reversals, target.history);
         for (index, set) in sets.iter().enumerate() {
-            let refilled_target = targets.get(index).filter(|target| is_refilled(target));
-            self.select_changes(transaction, set, refilled_target, &mut result)
-                .await?;
+            let target = targets.get(index);
+            self.select_changes(
+                transaction,
+                set,
+                target,
+                target.is_some_and(is_refilled),
+                &mut result,
+            )
+            .await?;
         }
         report_progress("locking and checking rows", change_count);
         table_oids.extend(
@@ -357,19 +362,23 @@ impl Repair {
         &self,
         transaction: &mut Transaction<'_>,
         snapshots: Option<&dyn Snapshots>,
-        changes_schema: bool,
+        reversals: &[SchemaReversal],
         result: &mut UndoResult,
     ) -> Result<Vec<Target<'_>>> {
         let session = transaction.session;
-        let mut targets = Vec::new();
+        let (mut targets, mut rejected_moves) = (Vec::new(), Vec::new());
         for (identity, changes) in &self.tables {
-            let (history, is_recreated) = (
-                self.histories.get(identity),
-                matches!(identity, Identity::Name(_)),
-            );
+            let history = self.histories.get(identity);
+            let mut recreated = reversals.iter().flat_map(|it| &it.recreated_tables);
+            let is_recreated =
+                history.is_some_and(|history| recreated.any(|it| it.oid == history.oid));
+            let is_refilled = has_refills(reversals, history);
             let mut identity = identity.clone();
             // Another table may have the name of one that an earlier undo has recreated.
-            if let Some(history) = history.filter(|_| is_recreated && !changes_schema) {
+            if let Some(history) = history
+                && matches!(identity, Identity::Name(_))
+                && !is_recreated
+            {
                 identity =
                     Identity::Number(recreated_objects::find_new_oid(session, history.oid).await?);
             }
@@ -395,16 +404,14 @@ impl Repair {
                 };
                 rejection = format!("the type of column {} has changed", column.quoted_name);
                 // Skipping the rows would leave a recreated table or column empty.
-                if changes_schema
-                    && (is_recreated || history.is_some_and(TableHistory::is_refilled))
-                {
+                if is_recreated || is_refilled {
                     return Err(refuse_reversal(format!(
                         "the rows of {}, because {rejection}",
                         changes.last_name
                     )));
                 }
             }
-            if changes_schema && history.is_some_and(TableHistory::is_refilled) {
+            if is_refilled {
                 let name = &changes.last_name;
                 let query = format!(
                     "SELECT WHERE to_regclass({}) IS NOT NULL",
@@ -415,8 +422,36 @@ impl Repair {
                 ));
                 transaction.refuse_rows(&query, error).await?;
             }
-            report::reject_table(&self.spool, changes, self.options.only, &rejection, result)
-                .await?;
+            if let (Some(ledger), Identity::Number(oid)) = (&self.ledger, identity)
+                && ledger.has_reversed_table(session, oid).await?
+            {
+                let counts = changes.batches.iter().map(|it| it.changes.count_rows());
+                result.already_reversed_row_count += counts.sum::<u64>();
+                continue;
+            }
+            if let Some(history) = history.filter(|it| it.steps.iter().any(|step| step.has_moves)) {
+                rejected_moves.push((history.root_oid, &changes.last_name));
+            }
+            report::reject_table(
+                &self.spool,
+                changes,
+                history,
+                self.options.only,
+                &rejection,
+                result,
+            )
+            .await?;
+        }
+        // The other half of such a move would be reversed alone.
+        for (root_oid, name) in rejected_moves {
+            let mut histories = targets.iter().filter_map(|it| it.history);
+            if (self.options.only.is_some() || self.options.skips_conflicts)
+                && histories.any(|it| it.root_oid == root_oid)
+            {
+                return Err(refuse_reversal(format!(
+                    "the rows that moved to or from {name}, which was dropped or converted since"
+                )));
+            }
         }
         Ok(targets)
     }
@@ -455,7 +490,15 @@ impl Repair {
         }
         transaction.run_statements(checks).await?;
         if let Some((tracing, ledger)) = tracing.zip(self.ledger.as_ref()) {
-            replacements::check_children(transaction, tracing, ledger, keys, targets).await?;
+            replacements::check_children(
+                transaction,
+                tracing,
+                ledger,
+                keys,
+                targets,
+                self.options.only.is_some(),
+            )
+            .await?;
             later_parents::check_parents(transaction, tracing, keys, targets).await?;
         }
         if !is_optimistic || constraints::has_conflicts(transaction.session).await? {
@@ -481,6 +524,12 @@ impl Repair {
             let table_oids = crate::sql::join_list(sets.iter().map(|set| &set.table_oid));
             statements.push(ledger.delete_other_entries(&table_oids));
             statements.extend(sets.iter().map(|set| ledger.write_entry(set)));
+            for (target, set) in targets.iter().zip(sets) {
+                let only = set.only.filter(|_| target.has_replacements());
+                statements.extend(
+                    only.and_then(|it| replacement_halves::write_entry(ledger, target, it)),
+                );
+            }
         }
         for target in targets {
             statements.extend(
@@ -492,6 +541,14 @@ impl Repair {
         }
         transaction.run_statements(statements).await
     }
+}
+
+/// Whether `reversals` recreate a column that the changes of `history` fill.
+fn has_refills(reversals: &[SchemaReversal], history: Option<&TableHistory>) -> bool {
+    let mut columns = reversals.iter().flat_map(|it| &it.recreated_columns);
+    history.is_some_and(|history| {
+        history.is_refilled() && columns.any(|it| it.table_oid == history.oid)
+    })
 }
 
 /// Returns `statements`, which write the tables `table_oids`, in a form that fires no trigger or rule.

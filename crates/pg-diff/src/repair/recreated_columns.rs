@@ -74,6 +74,7 @@ pub(super) async fn match_columns(
     history: Option<&TableHistory>,
 ) -> Result<Vec<Vec<Option<i16>>>> {
     let mut recreations = Recreations::default();
+    let is_undo = history.is_some();
     let history = history.filter(|history| history.oid == table.oid);
     if let Some(step) = history.map(|history| &history.steps[0]) {
         let query = format!(
@@ -95,6 +96,8 @@ pub(super) async fn match_columns(
         if let Identity::Name(name) = &source.identity {
             return match columns.iter().find(|column| column.name == *name) {
                 Some(column) => Ok(Some(column.number)),
+                // An earlier undo recreated the column, and a later commit dropped it.
+                None if is_undo => Ok(None),
                 None => Err(refuse_request(format!("{table} has no column {name:?}"))),
             };
         }
@@ -135,12 +138,9 @@ pub(super) async fn convert_to_refills(
     let staging = &target.staging;
     let lacks_values = format!("{was_reversed} AND s.old_version IS NOT NULL AND NOT ({is_empty})");
     let query = format!("SELECT FROM {staging} s WHERE {lacks_values} AND s.new_version IS NULL");
-    let error = refuse_reversal(format!(
-        "the dropped columns of {}, because an undo with --only has restored rows without them; \
-         reverse that undo first",
-        target.table.name
-    ));
-    transaction.refuse_rows(&query, error).await?;
+    transaction
+        .refuse_rows(&query, refuse_partial_rows(target))
+        .await?;
     let assignments = continue_list(
         others
             .iter()
@@ -149,4 +149,12 @@ pub(super) async fn convert_to_refills(
     let update =
         format!("UPDATE {staging} s SET id = id | {REFILL_BIT}{assignments}\nWHERE {lacks_values}");
     transaction.run_statement(update).await
+}
+
+pub(super) fn refuse_partial_rows(target: &Target) -> api::ApiError {
+    refuse_reversal(format!(
+        "the dropped columns of {}, because an undo with --only has restored rows without them; \
+         reverse that undo first",
+        target.table.name
+    ))
 }

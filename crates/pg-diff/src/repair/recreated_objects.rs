@@ -63,7 +63,7 @@ FROM (TABLE earlier UNION SELECT old_oid::oid, new_oid FROM objects) entries",
 }
 
 /// Returns `old_oid` if no undo has recreated the object.
-pub(super) async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
+pub(crate) async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
     let query = format!(
         "SELECT skipped_ids[1]::oid FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY age(xmin)"
     );

@@ -77,6 +77,7 @@ pub(super) async fn check_children(
     ledger: &Ledger,
     keys: &[ForeignKey],
     targets: &[Target<'_>],
+    selects_kind: bool,
 ) -> Result<()> {
     let steps = &ledger.commits;
     let queries = keys
@@ -92,19 +93,34 @@ pub(super) async fn check_children(
         return Ok(());
     }
     transaction.create_table_as(REFERENCES, &query).await?;
+    // A child that the step wrote may have got its reference in it. If the undo covers that write, it removes the reference.
+    let is_covered = match &ledger.selected_oids {
+        _ if selects_kind => "tid IS NULL".to_owned(),
+        Some(oids) => format!(
+            "(tid IS NULL OR table_oid = ANY ('{{{}}}'))",
+            join_list(oids)
+        ),
+        None => "true".to_owned(),
+    };
     for (index, step) in steps.iter().enumerate() {
-        // A child whose reference the undo removes got it from the named commits.
-        let references =
-            format!("FROM {REFERENCES} WHERE step_index = {index} AND removal_id IS NULL");
-        let query = format!("SELECT DISTINCT version::text::int8 {references}");
-        let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
-        if xids.is_empty() {
-            continue;
+        for (lsn, negation) in [(step.end, ""), (step.start, "NOT ")] {
+            let references = format!(
+                "FROM {REFERENCES} WHERE step_index = {index} AND removal_id IS NULL AND {negation}{is_covered}"
+            );
+            let query = format!("SELECT DISTINCT version::text::int8 {references}");
+            let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
+            if xids.is_empty() {
+                continue;
+            }
+            let snapshot = open_session(tracing.snapshots, lsn).await?;
+            let earlier = join_list(
+                snapshot
+                    .query_values::<i64>(LIST_COMMITTED, &[&xids])
+                    .await?,
+            );
+            let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
+            transaction.run_statement(delete).await?;
         }
-        let after = open_session(tracing.snapshots, step.end).await?;
-        let earlier = join_list(after.query_values::<i64>(LIST_COMMITTED, &[&xids]).await?);
-        let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
-        transaction.run_statement(delete).await?;
     }
     if let Some(cuts) = list_step_cuts(targets).into_values().next() {
         remove_older_children(transaction, tracing, keys, cuts.start).await?;

@@ -1,7 +1,7 @@
 //! Counts a repair's actions and lists its conflicts.
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
-use super::input::{HEADER_FIELD_COUNT, TableChanges};
+use super::input::{HEADER_FIELD_COUNT, TableChanges, TableHistory};
 use super::plan::{ID, KEEPS, TID};
 use super::stage::MOVES;
 use super::target::Target;
@@ -130,11 +130,13 @@ pub(super) async fn list_conflicts(
 pub(super) async fn reject_table(
     spool: &Arc<Spool>,
     table: &TableChanges,
+    history: Option<&TableHistory>,
     only: Option<RowChangeKind>,
     reason: &str,
     result: &mut UndoResult,
 ) -> Result<()> {
-    for batch in &table.batches {
+    for (index, batch) in table.batches.iter().enumerate() {
+        let step = history.map(|it| &it.steps[index]);
         for extent in &batch.changes.extents {
             for line in String::from_utf8_lossy(&spool.read_extent(extent).await?).lines() {
                 let fields: Vec<&str> = line.split('\t').skip(1).collect();
@@ -145,7 +147,13 @@ pub(super) async fn reject_table(
                         [_, None] => (RowChangeKind::Delete, values),
                         _ => (RowChangeKind::Update, values),
                     };
-                if only.is_some_and(|only| only != kind) {
+                // The halves of a copied or moved row are not paired here.
+                let may_be_update = step.is_some_and(|step| {
+                    step.has_moves || step.may_copy_rows(batch) && kind == RowChangeKind::Delete
+                });
+                if only.is_some_and(|only| {
+                    only != kind && !(only == RowChangeKind::Update && may_be_update)
+                }) {
                     continue;
                 }
                 result.conflict_count += 1;

@@ -3,7 +3,7 @@
 use super::input::REFILL_BIT;
 use super::target::Target;
 use super::transaction::Transaction;
-use super::{Repair, large_objects, recreated_columns, report};
+use super::{Repair, large_objects, recreated_columns, replacement_halves, report};
 use crate::Result;
 use crate::sql::{format_literal, join_list};
 use api::{RowChangeKind, UndoResult, UndoTable};
@@ -60,6 +60,14 @@ impl Repair {
                 format!("{name}, ({value})::text COLLATE \"C\"")
             });
             let selects_kind = target.get_cascade_conflict_ids().is_none();
+            let mut left_out_ids = format!(
+                "'{{{}}}'::int8[]",
+                join_list(target.history.iter().flat_map(|it| &it.left_out_ids))
+            );
+            if only.is_some() && selects_kind && target.has_replacements() {
+                let ids = replacement_halves::format_id_table(target);
+                left_out_ids += &format!(" || ARRAY(TABLE {ids})");
+            }
             sets.push(StagedSet {
                 reported_name: &target.table.root_name,
                 table_oid: target.format_oid(),
@@ -67,10 +75,7 @@ impl Repair {
                 planned_changes: report::select_planned_changes(target),
                 key: format!("json_object(ARRAY[{}]::text[])", join_list(pairs)),
                 only: self.options.only.filter(|_| selects_kind),
-                left_out_ids: format!(
-                    "'{{{}}}'::int8[]",
-                    join_list(target.history.iter().flat_map(|it| &it.left_out_ids))
-                ),
+                left_out_ids,
                 is_left_out: is_other_kind.clone().filter(|_| selects_kind),
             });
         }
@@ -94,22 +99,34 @@ impl Repair {
     }
 
     /// Removes the changes that an earlier undo has reversed, and those that the request leaves out.
-    /// `refilled_target` is the table of `set`, if this transaction has recreated some of its columns.
+    /// `target` is the table of `set`. With `is_refilled`, this transaction has recreated some of its columns.
     pub(super) async fn select_changes(
         &self,
         transaction: &mut Transaction<'_>,
         set: &StagedSet<'_>,
-        refilled_target: Option<&Target<'_>>,
+        target: Option<&Target<'_>>,
+        is_refilled: bool,
         result: &mut UndoResult,
     ) -> Result<()> {
         if let Some(ledger) = &self.ledger {
             let mut was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
-            if let Some(target) = refilled_target {
+            if let Some(target) = target.filter(|_| is_refilled) {
                 was_reversed += &format!(" AND s.id & {REFILL_BIT} = 0");
                 recreated_columns::convert_to_refills(transaction, target, &was_reversed).await?;
             }
             let counts = set.remove_changes(transaction, &was_reversed).await?;
             result.already_reversed_row_count += report::sum_counts(&counts);
+            if let Some(target) = target.filter(|it| it.has_replacements()) {
+                replacement_halves::select_halves(
+                    transaction,
+                    ledger,
+                    target,
+                    set.only,
+                    is_refilled,
+                    result,
+                )
+                .await?;
+            }
         }
         if let Some(is_left_out) = &set.is_left_out {
             report::add_counts(

@@ -33,7 +33,7 @@ pub(super) async fn stage_changes(
         if let Some(tracing) = &mut tracing {
             tracing.link_steps(transaction, target).await?;
         }
-        set_initial_values(transaction, target).await?;
+        set_initial_values(transaction, target, "true").await?;
         earlier_steps.extend(target.batches[1..].iter().map(|batch| batch.step_index));
         if target.table.is_partition && (target.has_deletes() || target.has_inserts()) {
             partitions.push(target);
@@ -177,8 +177,12 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
         .await
 }
 
-/// Gives the deleted rows a value for each column that was added since.
-async fn set_initial_values(transaction: &mut Transaction<'_>, target: &Target<'_>) -> Result<()> {
+/// Gives the deleted rows that satisfy `condition` a value for each column that was added since.
+pub(super) async fn set_initial_values(
+    transaction: &mut Transaction<'_>,
+    target: &Target<'_>,
+    condition: &str,
+) -> Result<()> {
     let staging = &target.staging;
     for (index, batch) in target.batches.iter().enumerate() {
         let mut assignments = Vec::new();
@@ -194,7 +198,7 @@ async fn set_initial_values(transaction: &mut Transaction<'_>, target: &Target<'
         if !assignments.is_empty() {
             let (assignments, step_index) = (join_list(assignments), batch.step_index);
             let mut statement = format!(
-                "UPDATE {staging} SET {assignments} WHERE new_version IS NULL AND id >> {STEP_SHIFT} = {step_index}"
+                "UPDATE {staging} SET {assignments} WHERE new_version IS NULL AND id >> {STEP_SHIFT} = {step_index} AND {condition}"
             );
             // The shim refuses `nextval` with the privileges of the service role.
             if assignments.contains("nextval(") {

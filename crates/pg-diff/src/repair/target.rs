@@ -210,14 +210,17 @@ impl<'a> Target<'a> {
         numbers.position(|number| *number == Some(column.number))
     }
 
+    /// Iterates over the columns of the staging table that locate a change's new version.
+    pub fn iter_new_version_fields(&self) -> impl Iterator<Item = &'static str> {
+        let traced = ["traced_tid", "is_written", "successor_id"].into_iter();
+        let traced = traced.filter(|_| self.is_traced);
+        ["new_tid", "new_version"].into_iter().chain(traced)
+    }
+
     /// Returns the assignments that give the staged delete `d` the new version of the change `source`.
     pub fn format_new_version(&self, source: &str) -> String {
-        let mut names = vec!["new_tid", "new_version"];
-        if self.is_traced {
-            names.extend(["traced_tid", "is_written", "successor_id"]);
-        }
-        let mut assignments =
-            Vec::from_iter(names.iter().map(|name| format!("{name} = {source}.{name}")));
+        let names = self.iter_new_version_fields();
+        let mut assignments = Vec::from_iter(names.map(|name| format!("{name} = {source}.{name}")));
         assignments.extend(
             self.columns
                 .iter()

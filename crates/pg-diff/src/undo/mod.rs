@@ -87,6 +87,7 @@ impl Plan {
     /// `steps` are in log order. A table that they do not know by its name is looked up at `head`.
     pub async fn read(
         snapshots: &impl Snapshots,
+        now: &Session,
         steps: Vec<Step>,
         head: Lsn,
         options: Options,
@@ -105,6 +106,7 @@ impl Plan {
         reader.repair.reports_progress = true;
         let ledger = reader.repair.ledger.get_or_insert_default();
         ledger.commits = steps.iter().map(|step| step.before..step.after).collect();
+        ledger.reversed_keys = ledger.list_reversed_keys(now).await?;
         let first_lsn = steps.first().map_or(head, |step| step.before);
         for (step_index, step) in steps.into_iter().enumerate().rev() {
             let pools = [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));

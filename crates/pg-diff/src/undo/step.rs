@@ -198,13 +198,16 @@ impl StepReader<'_> {
         let cuts = start..end;
         let acquire_sessions =
             || async { tokio::try_join!(pools[0].acquire_session(), pools[1].acquire_session()) };
-        let (mut refilled_tables, mut dropped_tables) = (HashSet::new(), HashSet::new());
+        let (mut refilled_tables, mut dropped_tables) = (HashSet::new(), HashSet::<u32>::new());
         if step.has_catalog_changes {
             let (before, after) = acquire_sessions().await?;
             // `--only` selects a kind of row change, and so no schema change.
             let no_tables = self.repair.options.only.map(|_| HashSet::new());
             let table_oids = no_tables.as_ref().or(self.selection.as_ref());
-            let mut reversal = definitions::plan_reversal(&before, &after, table_oids).await?;
+            let reversed_keys = &self.repair.ledger.get_or_insert_default().reversed_keys;
+            let (earlier, mut reversal) =
+                definitions::plan_reversal(&before, &after, table_oids, step_index, reversed_keys)
+                    .await?;
             reversal.read_parents(&before, cuts.end).await?;
             if step.commits.len() > 1 {
                 reversal
@@ -217,22 +220,12 @@ impl StepReader<'_> {
             reversal
                 .read_later_digests(pools[0].snapshots, &self.repair.histories)
                 .await?;
-            for identity in reversal
-                .dropped_tables
-                .iter()
-                .copied()
-                .map(Identity::Number)
-            {
-                self.repair.tables.remove(&identity);
-                self.repair.histories.remove(&identity);
+            for reversal in earlier.iter().chain([&reversal]) {
+                self.register_objects(reversal);
+                dropped_tables.extend(&reversal.dropped_tables);
+                let columns = reversal.recreated_columns.iter();
+                refilled_tables.extend(columns.map(|column| column.table_oid));
             }
-            dropped_tables.clone_from(&reversal.dropped_tables);
-            refilled_tables.extend(
-                reversal
-                    .recreated_columns
-                    .iter()
-                    .map(|column| column.table_oid),
-            );
             self.add_schema_reversal(reversal);
         }
         let includes_cascades = self.repair.options.includes_cascades;
@@ -401,7 +394,12 @@ impl StepReader<'_> {
         Ok(())
     }
 
-    fn add_schema_reversal(&mut self, reversal: SchemaReversal) {
+    /// Records the tables and columns that `reversal` drops or recreates.
+    fn register_objects(&mut self, reversal: &SchemaReversal) {
+        for oid in &reversal.dropped_tables {
+            self.repair.tables.remove(&Identity::Number(*oid));
+            self.repair.histories.remove(&Identity::Number(*oid));
+        }
         for table in &reversal.recreated_tables {
             self.recreated_tables.insert(table.oid, table.name.clone());
         }
@@ -409,6 +407,9 @@ impl StepReader<'_> {
             self.recreated_columns
                 .insert((column.table_oid, column.number), column.name.clone());
         }
+    }
+
+    fn add_schema_reversal(&mut self, reversal: SchemaReversal) {
         let result = &mut self.repair.initial_result;
         result
             .left_out_schema_changes
@@ -574,6 +575,7 @@ impl StepReader<'_> {
                 files: versions.list_files(),
                 is_refilled,
                 has_only_refills: net_changes.is_empty() && !versions.has_other_file(),
+                has_moves: net_changes.iter().any(|it| it.other_filenode.is_some()),
             });
             let entry = self.repair.tables.entry(identity).or_insert(TableChanges {
                 last_name: table.name.clone(),

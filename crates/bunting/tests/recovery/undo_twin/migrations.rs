@@ -157,10 +157,7 @@ impl Case<'_> {
             .filter(|index| repeats || self.periods[*index].reversed.is_empty());
         let index = indexes.choose(&mut self.random).unwrap_or(0);
         let period = self.periods[index].clone();
-        // `only_delete_conflicts_with_a_row_that_reused_the_key` shows the known issue.
-        let permits_only = !period.has_replacement_or_move();
-        let cascades = permits_only
-            && self.commit_counts[index] == 1
+        let cascades = self.commit_counts[index] == 1
             && period.deletes_parent()
             && self.random.random_bool(0.5);
         let (mut table_id, mut operation) = (Some(PARENT_TABLE.to_owned()), Some("delete"));
@@ -174,7 +171,6 @@ impl Case<'_> {
                 .random_bool(0.2)
                 .then(|| self.choose_item(["delete", "update", "insert"]));
         }
-        let operation = operation.filter(|_| permits_only);
         let name = table_id.and_then(|id| period.before.get(&id)?.name.clone());
         let mut options = Vec::from_iter(name.iter().map(|name| format!("--table={name}")));
         options.extend(operation.map(|operation| format!("--only={operation}")));

@@ -7,7 +7,6 @@
 
 mod case;
 mod dropped_column;
-mod known_issues;
 mod migrations;
 mod model;
 mod oracle;

@@ -205,18 +205,6 @@ impl Versions<'_> {
 }
 
 impl Period {
-    /// Whether a row has taken the key of another, or may have moved to another partition. `--only`
-    /// classifies such changes by key and partition instead of by row.
-    pub fn has_replacement_or_move(&self) -> bool {
-        self.before.iter().any(|(id, old)| {
-            let mut new_rows = self.after.get(id).into_iter().flat_map(|it| &it.rows);
-            new_rows.any(|(tag, new)| match old.rows.get(tag) {
-                Some(row) => id == PARTITIONED_TABLE && row["id"] != new["id"],
-                None => old.rows.values().any(|row| row["id"] == new["id"]),
-            })
-        })
-    }
-
     pub fn deletes_parent(&self) -> bool {
         let tables = self
             .before

@@ -5,19 +5,14 @@ use super::entries::{Address, Entries, Entry};
 use crate::{Result, Session};
 use std::collections::{HashMap, HashSet};
 
-const NAME_FIELDS: [&str; 13] = [
-    "attname",
-    "conname",
-    "nspname",
-    "polname",
-    "proname",
-    "pronamespace",
-    "relname",
-    "relnamespace",
-    "stxname",
-    "stxnamespace",
-    "tgname",
+pub(super) const NAME_FIELDS: [&str; 9] = [
+    "attname", "conname", "nspname", "polname", "proname", "relname", "stxname", "tgname",
     "typname",
+];
+pub(super) const NAMESPACE_FIELDS: [&str; 4] = [
+    "pronamespace",
+    "relnamespace",
+    "stxnamespace",
     "typnamespace",
 ];
 pub(super) const NOT_NULL_FIELD: &str = "attnotnull";
@@ -69,7 +64,7 @@ impl Change {
     }
 
     pub fn is_rename(&self) -> bool {
-        self.alters_field(&NAME_FIELDS)
+        self.alters_field(&NAME_FIELDS) || self.alters_field(&NAMESPACE_FIELDS)
     }
 
     /// Describes the change, or with `is_reversed` its reversal.
@@ -77,7 +72,7 @@ impl Change {
         let entry = self.get_entry();
         let (object, catalog) = (&entry.description, entry.id.catalog.as_str());
         if let Self::Alter { new, fields, .. } = self {
-            if !fields.iter().all(|it| NAME_FIELDS.contains(&it.as_str())) {
+            if !fields.iter().all(|it| is_name_field(it)) {
                 return format!("alter {object} ({catalog}.{})", fields.join(", "));
             }
             let (from, to) = if is_reversed {
@@ -99,6 +94,10 @@ impl Change {
             _ => format!("{verb} {object}"),
         }
     }
+}
+
+fn is_name_field(field: &str) -> bool {
+    NAME_FIELDS.contains(&field) || NAMESPACE_FIELDS.contains(&field)
 }
 
 pub(super) fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
@@ -203,9 +202,9 @@ pub(super) fn list_irreversible<'a>(
         .collect();
     let is_reversible = |change: &Change| {
         if let Change::Alter { fields, .. } = change {
-            return fields.iter().all(|it| {
-                NAME_FIELDS.contains(&it.as_str()) || it == NOT_NULL_FIELD || it == "comment"
-            });
+            return fields
+                .iter()
+                .all(|it| is_name_field(it) || it == NOT_NULL_FIELD || it == "comment");
         }
         let entry = change.get_entry();
         let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());

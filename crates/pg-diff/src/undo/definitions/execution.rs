@@ -3,7 +3,7 @@
 //! A definition names other objects as they were called before its step. Those that were renamed since
 //! get that name again until the end of the transaction, so each name resolves to the original object.
 
-use super::changes::Change;
+use super::changes::{Change, NAME_FIELDS, NAMESPACE_FIELDS};
 use super::creation::{Statement, StatementKind};
 use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
@@ -83,14 +83,8 @@ impl<'a> SchemaExecution<'a> {
             reversal.check_later_changes(transaction).await?;
             reversal.drop_created_objects(transaction).await?;
             execution.set_names(transaction, &reversal.names).await?;
-            for address in reversal.list_renamed() {
-                execution.final_names.extend(
-                    reversal
-                        .names
-                        .get(&address)
-                        .map(|name| (address, name.clone())),
-                );
-            }
+            execution.reverse_final_names(reversal);
+            reversal.check_later_properties(transaction).await?;
             let creation = &reversal.creation;
             run_creation(transaction, &creation.statements[..creation.early_count]).await?;
             transaction
@@ -110,6 +104,9 @@ impl<'a> SchemaExecution<'a> {
         for reversal in self.reversals {
             transaction.run_statement(DEFINITION_SETTINGS).await?;
             self.set_names(transaction, &reversal.names).await?;
+            reversal
+                .check_required_tables(transaction, self.reversals)
+                .await?;
             let creation = &reversal.creation;
             for statements in creation.statements[creation.early_count..]
                 .chunk_by(|left, right| left.evaluates_rows() == right.evaluates_rows())
@@ -128,8 +125,33 @@ impl<'a> SchemaExecution<'a> {
         Ok(())
     }
 
+    /// The name and the schema are reversed independently, because a later commit may have changed the other.
+    fn reverse_final_names(&mut self, reversal: &SchemaReversal) {
+        for change in reversal.changes.iter().filter(|it| it.is_rename()) {
+            let address = change.get_address();
+            let Some(old) = reversal.names.get(&address) else {
+                continue;
+            };
+            let name = self.final_names.entry(address).or_insert(old.clone());
+            if change.alters_field(&NAME_FIELDS) {
+                name.name.clone_from(&old.name);
+            }
+            if change.alters_field(&NAMESPACE_FIELDS) {
+                name.namespace = old.namespace;
+            }
+        }
+    }
+
     pub async fn set_final_names(mut self, transaction: &mut Transaction<'_>) -> Result<()> {
-        self.set_names(transaction, &self.final_names.clone()).await
+        let names = self.final_names.clone();
+        self.set_names(transaction, &names).await?;
+        let mut holders = self.final_names.iter();
+        match holders.find(|(address, _)| !names.contains_key(address)) {
+            Some((_, Name { name, .. })) => Err(report_conflict(format!(
+                "a later commit has given the name {name:?} to another relation"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Gives each existing object its name in `names`. Two objects may exchange their names, so all

@@ -8,6 +8,7 @@ mod changes;
 mod creation;
 mod entries;
 mod execution;
+mod later_objects;
 mod objects;
 mod renames;
 mod sequences;
@@ -61,6 +62,8 @@ pub struct SchemaReversal {
     pub descriptions: Vec<String>,
     /// The step's changes outside the selected tables, and its maintenance commands.
     pub left_out: Vec<String>,
+    /// Identify `changes` among those of all steps.
+    pub change_keys: Vec<String>,
     changes: Vec<Change>,
     /// Recreates what the step dropped.
     creation: Creation,
@@ -92,12 +95,15 @@ pub struct RecreatedColumn {
 }
 
 /// Plans the reversal of the catalog changes between two snapshots: those of `table_oids`, or all.
-/// Both sessions must have the search path `pg_catalog`.
+/// Both sessions must have the search path `pg_catalog`. Returns the reversal of the changes that have
+/// `reversed_keys`, which an earlier undo has run, and that of the others.
 pub async fn plan_reversal(
     before: &Session,
     after: &Session,
     table_oids: Option<&HashSet<u32>>,
-) -> Result<SchemaReversal> {
+    step_index: u64,
+    reversed_keys: &HashSet<String>,
+) -> Result<(Option<SchemaReversal>, SchemaReversal)> {
     let (old, new) = entries::list_changed_entries(before, after).await?;
     let mut left_out = changes::list_changes(old, new);
     let mut changes = match table_oids {
@@ -109,8 +115,28 @@ pub async fn plan_reversal(
         None => std::mem::take(&mut left_out),
     };
     left_out.extend(changes.extract_if(.., |change| change.is_maintenance()));
-    let mut reversal = plan_changes(before, after, changes).await?;
+    let format_key = |change: &Change| {
+        let Address { class, oid, sub } = change.get_address();
+        format!("{step_index}.{class}.{oid}.{sub}")
+    };
+    let reversed =
+        Vec::from_iter(changes.extract_if(.., |it| reversed_keys.contains(&format_key(it))));
+    let mut earlier = None;
+    if !reversed.is_empty() {
+        earlier = Some(plan_step_changes(before, after, reversed).await?);
+    }
+    let mut reversal = plan_step_changes(before, after, changes).await?;
+    reversal.change_keys = reversal.changes.iter().map(format_key).collect();
     reversal.left_out = describe_changes(&left_out, false);
+    Ok((earlier, reversal))
+}
+
+async fn plan_step_changes(
+    before: &Session,
+    after: &Session,
+    changes: Vec<Change>,
+) -> Result<SchemaReversal> {
+    let mut reversal = plan_changes(before, after, changes).await?;
     let mut named = std::mem::take(&mut reversal.creation.referenced);
     named.extend(reversal.list_renamed());
     reversal.oid_entries =
