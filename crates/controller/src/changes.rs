@@ -9,7 +9,7 @@ use std::{ops::Range, time::Duration};
 use types::changes::{ChangeQuery, ChangeSet, CommitSelection, merge_block_ranges};
 use types::{BranchId, Lsn, RelationId, ShardId};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Controller {
     /// Covers every commit of `branch`'s lineage that was acknowledged before the call. Refuses a
@@ -89,4 +89,16 @@ pub fn find_divergence(tenant: &TenantRecord, branches: [&BranchRecord; 2]) -> O
     let pairs = left.iter().rev().zip(right.iter().rev());
     let shared = pairs.take_while(|(left, right)| left.0 == right.0);
     shared.last().map(|(left, right)| left.1.min(right.1))
+}
+
+/// Returns the lowest position from which cleanup has kept the whole history of `branch`'s lineage.
+pub fn find_retained_start(tenant: &TenantRecord, branch: &BranchRecord) -> Lsn {
+    let mut start = Lsn::MAX;
+    for each in tenant.iter_lineage(branch) {
+        start = start.min(each.horizon.cut.lsn);
+        if start > each.start.lsn {
+            break;
+        }
+    }
+    start
 }

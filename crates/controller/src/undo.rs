@@ -1,9 +1,15 @@
 //! Runs an undo: finds the commits, starts the computes that the engine reads, and runs the engine.
 
-use crate::{Controller, service_sessions::ServiceDatabase};
+use crate::{
+    Controller,
+    changes::{QUERY_TIMEOUT, find_retained_start},
+    service_sessions::ServiceDatabase,
+};
 use api::{ErrorCode, UndoMode, UndoResult};
 use catalog::{Authority, TenantRecord};
 use control_protocol::{
+    Storage,
+    calls::call_while_up,
     error::{Error, Result},
     logs,
 };
@@ -14,11 +20,13 @@ use pg_diff::{
     undo::{Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
 use rpc::ingress::ServiceSetup;
+use rpc::lineage::{GetSequenceExtrema, ListPastSequences};
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::history::WriteCounts;
-use types::{BranchId, Lsn, RelationId, Timestamp};
+use types::sequences::SequenceExtrema;
+use types::{BranchId, FileId, Fork, Lsn, RelationId, ShardId, Timestamp};
 
 /// Each step starts two snapshot computes.
 const STEP_COUNT_MAX: usize = 100;
@@ -125,6 +133,14 @@ impl Snapshots for SnapshotComputes<'_> {
             return std::future::ready(Ok(self.head)).boxed();
         }
         self.undo.resolve_head().map_err(|error| error.0).boxed()
+    }
+
+    fn read_sequence_extrema(
+        &self,
+        file: RelationId,
+    ) -> BoxFuture<'_, pg_diff::Result<(SequenceExtrema, bool)>> {
+        let read = self.undo.read_sequence_extrema(file, self.head.lsn);
+        read.map_err(|error| error.0).boxed()
     }
 }
 
@@ -291,6 +307,40 @@ impl Undo {
             lsn: head.position.lsn,
             time: head.position.max_commit_time,
         })
+    }
+
+    async fn read_sequence_extrema(
+        &self,
+        file: RelationId,
+        through_lsn: Lsn,
+    ) -> Result<(SequenceExtrema, bool)> {
+        let tenant = self
+            .controller
+            .get_current_tenant(&self.tenant.name)
+            .await?;
+        let branch = tenant.get_live_branch(self.branch)?;
+        let after = find_retained_start(&tenant, branch);
+        let shard = ShardId::for_block(
+            FileId::Relation(file, Fork::Main),
+            0,
+            tenant.page_shards.len() as u8,
+        );
+        let spec = tenant.build_branch_spec(branch);
+        let range = ListPastSequences {
+            spec,
+            shard,
+            after,
+            through_lsn,
+        };
+        let request = GetSequenceExtrema {
+            range,
+            files: vec![file],
+        };
+        let node = &tenant.page_shards[usize::from(shard.index)].node;
+        let mut extrema =
+            call_while_up(self.controller.as_ref(), node, &request, QUERY_TIMEOUT).await?;
+        let is_complete = tenant.iter_lineage(branch).all(|it| after <= it.start.lsn);
+        Ok((extrema.pop().unwrap_or_default(), is_complete))
     }
 
     async fn open_snapshot(

@@ -56,50 +56,16 @@ async fn query_after_undo(schema: &str, mistake: &str, query: &str) -> Result<St
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an earlier restart is not detected")]
-async fn a_sequence_that_was_restarted_earlier_passes_distant_restored_values() {
+#[should_panic(expected = "known issue: a setval within the commit is not detected")]
+async fn a_sequence_without_a_column_passes_the_restored_values_after_setval() {
     let schema =
-        "CREATE TABLE t (id serial); SELECT setval('t_id_seq', 5000); INSERT INTO t DEFAULT VALUES
-        SELECT setval('t_id_seq', 1)";
-    let query = "SELECT (nextval('t_id_seq') > 5001)::text";
-    let is_advanced = query_after_undo(schema, "DELETE FROM t", query)
-        .await
-        .unwrap();
+        "CREATE SEQUENCE ids; CREATE TABLE t AS SELECT nextval('ids') FROM generate_series(1, 9)";
+    let query = "SELECT (nextval('ids') > 9)::text";
+    let result = query_after_undo(schema, "DELETE FROM t; SELECT setval('ids', 1)", query).await;
     assert_eq!(
-        is_advanced, "true",
-        "known issue: an earlier restart is not detected"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an explicit value counts as a restart")]
-async fn a_sequence_that_was_never_restarted_keeps_its_value() {
-    let schema = "CREATE TABLE t (id serial); INSERT INTO t VALUES (DEFAULT), (500)";
-    let query = "SELECT (nextval('t_id_seq') < 500)::text";
-    let is_kept = query_after_undo(schema, "DELETE FROM t", query)
-        .await
-        .unwrap();
-    assert_eq!(
-        is_kept, "true",
-        "known issue: an explicit value counts as a restart"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a routine blocks a domain column")]
-async fn a_domain_column_returns_with_a_routine_that_reads_it() {
-    let schema = "CREATE DOMAIN code AS text NOT NULL DEFAULT 'x'; CREATE TABLE t (id int, code code); INSERT INTO t VALUES (1, 'a')
-        CREATE FUNCTION get_code() RETURNS text BEGIN ATOMIC SELECT code::text FROM t; END";
-    let result = query_after_undo(
-        schema,
-        "ALTER TABLE t DROP code CASCADE",
-        "SELECT get_code()",
-    )
-    .await;
-    assert_eq!(
-        result.as_deref(),
-        Ok("a"),
-        "known issue: a routine blocks a domain column"
+        result.unwrap(),
+        "true",
+        "known issue: a setval within the commit is not detected"
     );
 }
 

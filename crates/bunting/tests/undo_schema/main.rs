@@ -3,10 +3,12 @@
 mod crashes;
 mod definitions;
 mod exactness;
+mod expressions;
 mod identities;
 mod known_issues;
 mod limits;
 mod scenario;
+mod sequences;
 mod service_role;
 mod version_18;
 

@@ -6,8 +6,9 @@
 use super::past_names::{self, PastName, PastNames};
 use super::sequence::Sequence;
 use crate::Controller;
+pub use crate::changes::find_retained_start;
 use api::ErrorCode;
-use catalog::{BranchRecord, TenantRecord};
+use catalog::TenantRecord;
 use control_protocol::{Storage, calls::call_while_up, error::Result};
 use futures::future::try_join_all;
 use rpc::lineage::{GetSequenceExtrema, ListPastSequences};
@@ -29,18 +30,6 @@ pub struct PastSequence {
     pub names: BTreeSet<PastName>,
     /// Of the issued values that its current state, if it has one, does not imply.
     pub extrema: SequenceExtrema,
-}
-
-/// Returns the lowest position from which cleanup has kept the whole history of `branch`'s lineage.
-pub fn find_retained_start(tenant: &TenantRecord, branch: &BranchRecord) -> Lsn {
-    let mut start = Lsn::MAX;
-    for each in tenant.iter_lineage(branch) {
-        start = start.min(each.horizon.cut.lsn);
-        if start > each.start.lsn {
-            break;
-        }
-    }
-    start
 }
 
 impl History {

@@ -3,12 +3,8 @@
 use super::catalog::{ReplicaTrigger, Table};
 use super::constraints::{CONFLICTS, format_is_reversed};
 use super::plan::{ID, KEEPS, TID};
-use super::target::{Target, TargetColumn};
-use crate::sql::{format_literal, join_list};
-use types::names::TRUSTED_STATEMENT_PREFIX;
-
-/// In values of a sequence.
-const COLLISION_DISTANCE_MAX: u32 = 1000;
+use super::target::Target;
+use crate::sql::join_list;
 
 /// PostgreSQL checks a unique index at each row, so a value must be released before it is taken:
 /// deletes come first, then the updates that others wait for, the other updates, and the inserts.
@@ -78,43 +74,4 @@ pub(super) fn disable_replica_triggers(table: &Table, mut statements: Vec<String
         statements.push(format!("ALTER TABLE ONLY {name} ENABLE {mode} {object}"));
     }
     statements
-}
-
-/// Advances a restarted sequence past the restored values that it had issued. If there are none, the
-/// argument of `setval` is NULL and it does nothing.
-///
-/// Its value before the commits bounds those, unless it had been restarted by then. That is assumed if
-/// it had no value, if it has another file than at first, as after `RESTART`, or if it would soon issue a
-/// restored value. Otherwise a distant value may have been chosen to stay clear of the sequence. One in
-/// the far half of its range would exhaust it.
-pub(super) fn advance_sequence(target: &Target, column: &TargetColumn) -> Option<String> {
-    let (old_value, definition) = (column.old_sequence.as_ref()?.last_value, &column.definition);
-    let restores_values = target.has_deletes() || target.has_updates() && column.is_updated;
-    let sequence = definition
-        .sequence
-        .as_ref()
-        .filter(|_| definition.is_number() && restores_values)?;
-    let (aggregate, sign, after, before) = if sequence.is_ascending {
-        ("max", '+', ">=", "<=")
-    } else {
-        ("min", '-', "<=", ">=")
-    };
-    let (name, plan) = (&definition.quoted_name, &target.plan);
-    let next_value = format!(
-        "(SELECT last_value::numeric {sign} is_called::int FROM {})",
-        sequence.name
-    );
-    let (literal, was_unused) = (format_literal(&sequence.name), old_value.is_none());
-    let old_value = old_value.map_or("NULL".to_owned(), |value| value.to_string());
-    // A comparison's old branch has the correct value.
-    let is_undo = target.history.is_some();
-    let is_near =
-        format!("abs({name} - {next_value}) < {COLLISION_DISTANCE_MAX} * abs(seqincrement)");
-    Some(format!(
-        "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan}
-WHERE {name} {after} {next_value} AND ({name} {before} {old_value} OR {name} {before} (
-  SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle AND {is_undo}
-    AND ({was_unused} OR pg_relation_filenode(seqrelid) <> seqrelid
-      OR EXISTS (SELECT FROM {plan} WHERE {name} {after} {next_value} AND {is_near}))))"
-    ))
 }

@@ -4,11 +4,14 @@
 use crate::{Result, Session};
 use serde::Deserialize;
 use std::collections::BTreeSet;
+use types::RelationId;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 #[derive(Clone, Deserialize)]
 pub(crate) struct Sequence {
+    pub oid: u32,
     pub name: String,
+    pub file: RelationId,
     pub is_ascending: bool,
     /// `None` if it has issued no value, or the session may not read it.
     pub last_value: Option<i64>,
@@ -40,6 +43,10 @@ pub(crate) struct Column {
     pub domain_checks: Vec<String>,
     /// The sequence of its default or identity.
     pub sequence: Option<Sequence>,
+    /// Its default is more than a call of `nextval`.
+    pub has_computed_default: bool,
+    /// The OID of its generation expression, if that calls a function which is not built in.
+    pub generation_oid: Option<u32>,
 }
 
 impl Column {
@@ -63,6 +70,8 @@ impl Column {
 pub(super) struct Check {
     pub description: String,
     pub expression: String,
+    /// Its name without quotes, if it is `NOT VALID`.
+    pub invalid_name: Option<String>,
 }
 
 /// A trigger or a rule that `session_replication_role = replica` does not disable.

@@ -27,9 +27,13 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
                                FROM pg_attribute a WHERE a.attrelid = typrelid AND a.attnum > 0) inner_part)
              SELECT part FROM parts WHERE part IS NOT NULL) AS type_parts,
        CASE WHEN seqrelid IS NOT NULL THEN json_build_object(
-           'name', seqrelid::regclass, 'is_ascending', seqincrement > 0,
+           'oid', seqrelid::int8, 'name', seqrelid::regclass,
+           'file', ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()), pg_relation_filenode(seqrelid)]::int8[],
+           'is_ascending', seqincrement > 0,
            'last_value', CASE WHEN has_sequence_privilege(seqrelid, 'SELECT') THEN pg_sequence_last_value(seqrelid) END)
-       END AS sequence
+       END AS sequence,
+       coalesce(pg_get_expr(adbin, adrelid) !~ '^\(*nextval\(''([^'']|'''')*''(::\w+|\))*$', false) AS has_computed_default,
+       CASE WHEN attgenerated <> '' AND adbin::text ~ 'funcid \d{5}' THEN d.oid::int8 END AS generation_oid
 FROM pg_attribute
 LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
 CROSS JOIN LATERAL (
@@ -41,14 +45,17 @@ CROSS JOIN LATERAL (
     SELECT format_type(type, modifier) AS base_type, domains FROM chain ORDER BY cardinality(domains) DESC LIMIT 1
 ) base
 LEFT JOIN LATERAL (
-    SELECT seqrelid, seqincrement FROM pg_sequence
-    WHERE seqrelid IN (
-        SELECT refobjid FROM pg_depend
+    SELECT seqrelid, seqincrement FROM pg_sequence JOIN (
+        SELECT refobjid, 1 FROM pg_depend
         WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass
         UNION ALL
+        SELECT refobjid, 2 FROM pg_depend
+        WHERE classid = 'pg_type'::regclass AND objid = atttypid AND refclassid = 'pg_class'::regclass AND d.oid IS NULL
+        UNION ALL
         -- Only the root of a partition tree has the identity.
-        SELECT pg_get_serial_sequence(coalesce(pg_partition_root(attrelid), attrelid::regclass)::text, attname)::regclass)
-    LIMIT 1
+        SELECT pg_get_serial_sequence(coalesce(pg_partition_root(attrelid), attrelid::regclass)::text, attname)::regclass, 3
+    ) candidates (seqrelid, precedence) USING (seqrelid)
+    ORDER BY precedence LIMIT 1
 ) sequences ON true
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
 ORDER BY attnum

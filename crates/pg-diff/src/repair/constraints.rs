@@ -4,7 +4,8 @@
 //! that another action resolves is a dependency on that action, and any other is a conflict. Every
 //! subset of the actions that has no conflict and is closed under dependencies is therefore valid.
 
-use super::catalog::Index;
+use super::catalog::{Check, Index};
+use super::invalid_checks::is_exempt;
 use super::plan::{ID, KEEPS, TID};
 use super::target::Target;
 use super::transaction::Transaction;
@@ -104,14 +105,20 @@ pub(super) fn may_add_entries(target: &Target, index: &Index) -> bool {
 }
 
 fn check_row_conditions(target: &Target) -> Option<String> {
-    let (plan, violation) = (&target.plan, format_violation(target)?);
+    let (plan, violation) = (
+        &target.plan,
+        format_violation(target, |check| !is_exempt(target, check))?,
+    );
     Some(format!(
         "INSERT INTO {CONFLICTS} SELECT * FROM (SELECT {ID}, {violation} FROM {plan} p WHERE {KEEPS}) checked (id, reason) WHERE reason IS NOT NULL"
     ))
 }
 
 /// Returns an expression that describes a condition which the row `p` violates, or else is NULL.
-pub(super) fn format_violation(target: &Target) -> Option<String> {
+pub(super) fn format_violation(
+    target: &Target,
+    is_selected: impl Fn(&Check) -> bool,
+) -> Option<String> {
     let mut cases = String::new();
     let mut add_case = |condition: &str, description: &str| {
         let reason = format_literal(&format!("the row would violate {description}"));
@@ -130,7 +137,7 @@ pub(super) fn format_violation(target: &Target) -> Option<String> {
             add_case(&condition, &format!("the domain of column {name}"));
         }
     }
-    for check in &target.table.checks {
+    for check in target.table.checks.iter().filter(|it| is_selected(it)) {
         add_case(&check.expression, &check.description);
     }
     (!cases.is_empty()).then(|| format!("CASE{cases}\n  END"))

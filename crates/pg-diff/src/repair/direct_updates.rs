@@ -27,6 +27,10 @@ pub(super) fn has_independent_updates(target: &Target, keys: &[ForeignKey]) -> b
         && !target.has_inserts()
         && !target.has_deletes()
         && target.table.replica_triggers.is_empty()
+        && !target
+            .columns
+            .iter()
+            .any(|column| column.has_same_generation)
         && iter_assigned_columns(target).next().is_some()
         && !iter_assigned_columns(target).any(|column| column.definition.is_always_identity)
         && !target.indexes.iter().any(|it| may_add_entries(target, it))
@@ -47,7 +51,7 @@ pub(super) async fn update_intact_rows(
     let search_condition = target
         .find_key()
         .map_or("t.ctid = s.new_tid", |_| &is_same_row);
-    if let Some(violation) = format_violation(target) {
+    if let Some(violation) = format_violation(target, |_| true) {
         // Without `CASE`, a constraint could raise an error on the values of two different rows.
         let row = plan::select_resulting_rows(target, &format!("true AS {KEEPS}"), "");
         is_valid =

@@ -63,6 +63,8 @@ pub(crate) struct StepHistory {
     pub has_only_refills: bool,
     /// Rows moved to or from another partition.
     pub has_moves: bool,
+    /// The names of the table's checks that were `NOT VALID` before the step.
+    pub invalid_checks: Vec<String>,
 }
 
 impl StepHistory {

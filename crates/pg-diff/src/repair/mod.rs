@@ -7,8 +7,10 @@ mod apply;
 pub(crate) mod catalog;
 mod constraints;
 mod direct_updates;
+mod evaluation;
 mod foreign_keys;
 pub(crate) mod input;
+pub(crate) mod invalid_checks;
 pub(crate) mod large_objects;
 mod later_parents;
 pub(crate) mod ledger;
@@ -22,6 +24,7 @@ mod replacements;
 pub(crate) mod report;
 pub(crate) mod roles;
 mod selection;
+pub(crate) mod sequences;
 mod stage;
 mod target;
 mod tracing;
@@ -34,6 +37,7 @@ use crate::undo::definitions::{SchemaExecution, SchemaReversal};
 use crate::undo::{Options, Snapshots, refuse_reversal};
 use crate::{Output, Result, Session};
 use api::{ErrorCode, UndoMode, UndoResult};
+use evaluation::EVALUATION_SETTINGS;
 use input::{Identity, TableChanges, TableHistory};
 use large_objects::LargeObjects;
 use ledger::{LEDGER, Ledger};
@@ -78,6 +82,8 @@ pub(crate) struct Repair {
     /// The OID of a partitioned table, and a step in which the halves of its moves may have different IDs.
     pub unpaired_moves: BTreeSet<(u32, u64)>,
     pub large_objects: Option<LargeObjects>,
+    /// From `sequences::list_restarted`.
+    pub restarted_sequences: Vec<catalog::Sequence>,
     pub ledger: Option<Ledger>,
     pub reports_progress: bool,
     /// The parts of the result that are known before the transaction.
@@ -95,6 +101,7 @@ impl Repair {
             role_names: BTreeSet::new(),
             unpaired_moves: BTreeSet::new(),
             large_objects: None,
+            restarted_sequences: Vec::new(),
             ledger: None,
             reports_progress: false,
             initial_result: UndoResult::default(),
@@ -175,7 +182,7 @@ impl Repair {
         };
         let mut result = self.initial_result.clone();
         let begin = format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS}"
+            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS};\n{EVALUATION_SETTINGS}"
         );
         transaction.begin_confined(&begin).await?;
         if let Some(ledger) = &self.ledger {
@@ -288,6 +295,7 @@ impl Repair {
             if is_refilled(target) {
                 tracing::check_refills(transaction, target).await?;
             }
+            evaluation::check_generated_values(transaction, target).await?;
         }
         if let Some(tracing) = tracing.as_ref().filter(|_| self.options.skips_conflicts) {
             tracing
@@ -331,8 +339,18 @@ impl Repair {
             "writing rows",
             result.tables.iter().map(report::sum_counts).sum(),
         );
+        let lifted_checks = invalid_checks::drop_violated_checks(transaction, &targets).await?;
         self.apply_actions(transaction, &targets, &sets).await?;
+        for target in &targets {
+            for column in &target.columns {
+                sequences::advance_sequence(transaction, snapshots, target, column).await?;
+            }
+        }
+        if result.tables.iter().any(|it| it.inserted + it.updated > 0) {
+            sequences::advance_restarted(transaction, &self.restarted_sequences).await?;
+        }
         transaction.add_to_script(bypass.end);
+        transaction.run_statements(lifted_checks).await?;
         schema.run_after_rows(transaction).await?;
         let restored_oids = Vec::from_iter(targets.iter().map(|target| target.table.oid));
         if let Some(tracing) = tracing.filter(|_| changes_schema) {
@@ -530,14 +548,6 @@ impl Repair {
                     only.and_then(|it| replacement_halves::write_entry(ledger, target, it)),
                 );
             }
-        }
-        for target in targets {
-            statements.extend(
-                target
-                    .columns
-                    .iter()
-                    .filter_map(|column| apply::advance_sequence(target, column)),
-            );
         }
         transaction.run_statements(statements).await
     }

@@ -4,7 +4,8 @@ SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, relispartition AS is_p
        (pg_identify_object(c.tableoid, c.oid, 0)).identity AS name,
        (pg_identify_object(c.tableoid, coalesce(pg_partition_root(c.oid), c.oid), 0)).identity AS root_name,
        ARRAY(SELECT json_build_object('description', format('check constraint %I', conname),
-                                      'expression', pg_get_expr(conbin, conrelid))
+                                      'expression', pg_get_expr(conbin, conrelid),
+                                      'invalid_name', CASE WHEN NOT convalidated THEN conname END)
              FROM pg_constraint k WHERE conrelid = c.oid AND contype = 'c'
                AND (convalidated OR to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false')
              UNION ALL

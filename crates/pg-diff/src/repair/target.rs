@@ -21,7 +21,10 @@ pub(super) struct TargetColumn {
     /// Every version of every batch has its value.
     pub is_complete: bool,
     pub is_in_every_batch: bool,
+    /// The furthest state of its sequence before any step.
     pub old_sequence: Option<Sequence>,
+    /// It has a `generation_oid`, and that expression generated its old values.
+    pub has_same_generation: bool,
 }
 
 pub(super) struct Target<'a> {
@@ -262,8 +265,17 @@ impl<'a> Target<'a> {
             is_complete: is_in_every_batch && sources.iter().all(|(source, _)| source.is_complete),
             is_in_every_batch,
             old_sequence: sources
-                .last()
-                .and_then(|(source, _)| source.definition.sequence.clone()),
+                .iter()
+                .filter_map(|(source, _)| source.definition.sequence.clone())
+                .max_by_key(Sequence::get_progress),
+            has_same_generation: is_in_every_batch
+                && definition.generation_oid.is_some()
+                && sources.iter().all(|(source, _)| match source.identity {
+                    Identity::Number(_) => {
+                        source.definition.generation_oid == definition.generation_oid
+                    }
+                    Identity::Name(_) => true,
+                }),
             definition,
         }
     }

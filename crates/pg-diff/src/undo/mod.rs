@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use step::StepReader;
 use types::changes::{ChangeQuery, ChangeSet, Commit};
 use types::history::WriteCounts;
+use types::sequences::SequenceExtrema;
 use types::{Lsn, RelationId};
 
 /// A superuser must run this in a database before `Plan::execute` or a script runs there.
@@ -66,6 +67,11 @@ pub trait Snapshots: Sync {
     fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>>;
     /// Returns the end of the commits that the session of the undo's transaction can see.
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
+    /// Reads the retained log of a sequence's `file`. Also returns whether no log has expired.
+    fn read_sequence_extrema(
+        &self,
+        file: RelationId,
+    ) -> BoxFuture<'_, Result<(SequenceExtrema, bool)>>;
 }
 
 #[derive(Clone, Debug, Default)]

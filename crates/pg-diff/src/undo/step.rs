@@ -15,7 +15,7 @@ use crate::repair::input::{
 };
 use crate::repair::ledger::LEDGER;
 use crate::repair::report::add_counts;
-use crate::repair::roles;
+use crate::repair::{invalid_checks, roles, sequences};
 use crate::{Output, Result};
 use api::{ErrorCode, UndoTable};
 use serde::Deserialize;
@@ -375,6 +375,12 @@ impl StepReader<'_> {
                 }
             }
         }
+        let mut batches = self.repair.tables.values().flat_map(|it| &it.batches);
+        if batches.any(|it| it.step_index == step_index && it.changes.delete_count > 0) {
+            let (before, after) = acquire_sessions().await?;
+            let restarted = sequences::list_restarted(&before, &after).await?;
+            self.repair.restarted_sequences.extend(restarted);
+        }
         if !object_oids.is_empty() {
             let (before, after) = acquire_sessions().await?;
             let oids = Vec::from_iter(object_oids.iter().copied());
@@ -570,7 +576,9 @@ impl StepReader<'_> {
             let identity = recreated_name.map_or(Identity::Number(table.oid), Identity::Name);
             let history = self.repair.histories.entry(identity.clone()).or_default();
             (history.oid, history.root_oid) = (table.oid, table.root_oid);
+            let before = versions.pools[0].acquire_session().await?;
             history.steps.push(StepHistory {
+                invalid_checks: invalid_checks::list_names(&before, table.oid).await?,
                 cuts: versions.cuts.clone(),
                 files: versions.list_files(),
                 is_refilled,

@@ -9,6 +9,8 @@ use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// The lowest rank in `statements.sql` that follows the rows.
 const FIRST_RANK_AFTER_ROWS: i32 = 50;
+/// That of the owner of a routine that follows the rows. An earlier statement may need the routine, and run it.
+const LATE_OWNER_RANK: i32 = 53;
 /// Those of domains and generated columns, of defaults, of indexes and checks, and of `REFRESH`.
 const EVALUATING_RANKS: [RangeInclusive<i32>; 4] = [50..=51, 56..=56, 61..=71, 97..=97];
 
@@ -118,6 +120,12 @@ fn sort_statements(
         .filter(|(_, statement)| statement.kind == StatementKind::Definition)
         .map(|(index, statement)| (statement.address, index))
         .collect();
+    let late_owners: HashMap<Address, usize> = statements
+        .iter()
+        .enumerate()
+        .filter(|(_, it)| it.kind == StatementKind::Owner && it.rank == LATE_OWNER_RANK)
+        .map(|(index, statement)| (statement.address, index))
+        .collect();
     let mut creation = Creation::default();
     let mut is_visited = vec![false; statements.len()];
     for (root_index, root) in statements.iter().enumerate() {
@@ -141,6 +149,7 @@ fn sort_statements(
                 None => {
                     creation.statements.push(statements[index].clone());
                     stack.pop();
+                    stack.extend(late_owners.get(address).filter(|it| !is_visited[**it]));
                 }
             }
         }

@@ -20,7 +20,7 @@ use types::names::TRUSTED_STATEMENT_PREFIX;
 /// Tenant-defined code may have changed these since the transaction began.
 const DEFINITION_SETTINGS: &str =
     "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp;
-SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = off";
+SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = off; SET LOCAL TimeZone = 'UTC'";
 
 const CAN_CREATE: &str = "SELECT coalesce(
   has_schema_privilege(to_regrole($1), to_regnamespace($2), 'CREATE'), true)";
@@ -53,7 +53,7 @@ pub(crate) struct SchemaExecution<'a> {
     reversals: &'a [SchemaReversal],
     /// The names that renamed objects must have at the end of the transaction.
     final_names: Names,
-    /// Restores the search path of the rows' statements, on which a tenant's function may rely.
+    /// Restores the search path and the time zone of the rows' statements, on which a tenant's function may rely.
     restore_path: String,
 }
 
@@ -71,16 +71,15 @@ impl<'a> SchemaExecution<'a> {
         if reversals.is_empty() {
             return Ok(execution);
         }
-        let search_path: Vec<String> = transaction
-            .session
-            .query_values("SHOW search_path", &[])
-            .await?;
+        let query = "SELECT pg_catalog.current_setting(pg_catalog.unnest(ARRAY['search_path', 'TimeZone']))";
+        let settings: Vec<String> = transaction.session.query_values(query, &[]).await?;
         transaction.run_statement(DEFINITION_SETTINGS).await?;
         for reversal in reversals {
             execution
                 .set_names(transaction, &execution.final_names.clone())
                 .await?;
             reversal.check_later_changes(transaction).await?;
+            reversal.read_issued_values(transaction).await?;
             reversal.drop_created_objects(transaction).await?;
             execution.set_names(transaction, &reversal.names).await?;
             execution.reverse_final_names(reversal);
@@ -92,8 +91,9 @@ impl<'a> SchemaExecution<'a> {
                 .await?;
         }
         execution.restore_path = format!(
-            "{TRUSTED_STATEMENT_PREFIX}SELECT FROM set_config('search_path', {}, true)",
-            format_literal(&search_path[0])
+            "{TRUSTED_STATEMENT_PREFIX}SELECT FROM set_config('search_path', {}, true) path, set_config('TimeZone', {}, true) zone",
+            format_literal(&settings[0]),
+            format_literal(&settings[1])
         );
         transaction.run_statement(&execution.restore_path).await?;
         Ok(execution)
@@ -118,6 +118,7 @@ impl<'a> SchemaExecution<'a> {
                 transaction.run_statement(DEFINITION_SETTINGS).await?;
             }
             reversal.verify_definitions(transaction).await?;
+            reversal.advance_replaced_sequences(transaction).await?;
             transaction
                 .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
                 .await?;

@@ -11,6 +11,7 @@ mod execution;
 mod later_objects;
 mod objects;
 mod renames;
+mod replaced_sequences;
 mod sequences;
 
 pub(crate) use execution::{SchemaExecution, report_conflict};
@@ -77,6 +78,7 @@ pub struct SchemaReversal {
     names: Names,
     /// The tables that get a child back.
     parents: Vec<attachments::Parent>,
+    replaced_sequences: Vec<replaced_sequences::Replacement>,
 }
 
 pub struct RecreatedTable {
@@ -127,6 +129,7 @@ pub async fn plan_reversal(
     }
     let mut reversal = plan_step_changes(before, after, changes).await?;
     reversal.change_keys = reversal.changes.iter().map(format_key).collect();
+    reversal.read_replaced_sequences(before, after).await?;
     reversal.left_out = describe_changes(&left_out, false);
     Ok((earlier, reversal))
 }

@@ -12,7 +12,7 @@
             FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')) AS definition,
          format('ALTER TABLE ONLY %s ALTER %I', attrelid::regclass, attname) AS alter_column,
          -- A domain's default and constraints would apply to the empty column, so it is filled as the base type.
-         -- That fails if a child table or a routine needs the domain.
+         -- That fails if a child table needs the domain.
          CASE WHEN typtype = 'd' AND attgenerated = '' AND (typnotnull OR typdefaultbin IS NOT NULL OR NOT EXISTS (
            SELECT FROM pg_inherits JOIN pg_attribute child ON child.attrelid = inhrelid
            WHERE inhparent = a.attrelid AND child.attname = a.attname AND child.attislocal
@@ -27,6 +27,12 @@
            (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
            pg_get_expr(typdefaultbin, 0)) END AS required_default
   FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE attnum > 0
+), late_routines (oid) AS (
+  -- These need a column that has its domain only after the rows.
+  SELECT objid FROM entries e JOIN columns ON (attrelid, attnum) = (e.oid, e.sub)
+    JOIN pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_proc'::regclass, e.class, e.oid, e.sub)
+  WHERE catalog = 'pg_attribute' AND base_type IS NOT NULL AND attrelid NOT IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
+  UNION SELECT objid FROM late_routines JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_proc'::regclass, oid)
 )
 SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL (
   SELECT 10 AS rank, 'definition' AS kind, 'CREATE SCHEMA ' || identity AS text WHERE catalog = 'pg_namespace'
@@ -56,8 +62,8 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
         CASE WHEN typnotnull AND NOT (TABLE has_not_null_constraints) THEN 'NOT NULL' END) END
   FROM pg_type t WHERE catalog = 'pg_type' AND t.oid = e.oid
   UNION ALL
-  -- A function's body has no recorded dependencies, so all functions precede the rows.
-  SELECT 48, 'definition', regexp_replace(pg_get_functiondef(p.oid), '^CREATE OR REPLACE', 'CREATE')
+  -- A function's body has no recorded dependencies, so all other functions precede the rows.
+  SELECT CASE WHEN p.oid IN (TABLE late_routines) THEN 52 ELSE 48 END, 'definition', regexp_replace(pg_get_functiondef(p.oid), '^CREATE OR REPLACE', 'CREATE')
   FROM pg_proc p JOIN pg_language l ON l.oid = prolang
   WHERE catalog = 'pg_proc' AND p.oid = e.oid AND prokind <> 'a' AND lanpltrusted
   UNION ALL
@@ -222,7 +228,7 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   WHERE catalog = 'pg_description' AND identity IS NOT NULL
   UNION ALL
   -- A function runs as its owner while the rows are restored, so it and what it may read get theirs first.
-  SELECT CASE WHEN type IN ('function', 'schema', 'sequence', 'table') THEN 49 ELSE 93 END,
+  SELECT CASE WHEN e.oid IN (TABLE late_routines) THEN 53 WHEN type IN ('function', 'schema', 'sequence', 'table') THEN 49 ELSE 93 END,
          'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
                                        namespace::regnamespace, owner::regrole)::text
   FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL

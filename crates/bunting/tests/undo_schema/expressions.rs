@@ -1,0 +1,73 @@
+//! Checks, generated columns and routines treat restored rows as they did before.
+
+use crate::scenario::{Action, Action::*, check_scenarios};
+
+const DELETE_ALL: Action = Mistake("DELETE FROM t");
+
+#[tokio::test]
+async fn expressions_are_evaluated_with_the_settings_of_the_tenant() {
+    const DAYS: Action = Commit(
+        "CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END'
+         CREATE TABLE t (at timestamptz CHECK (at > '2000-01-01 00:00+00'), day date GENERATED ALWAYS AS (get_day(at)) STORED)
+         INSERT INTO t VALUES ('2020-01-01 20:00+00')",
+    );
+    const IS_LOCAL_DAY: Action = Expect("SELECT day FROM t", "2020-01-02");
+    const DATABASE_ZONE: Action = Commit("ALTER DATABASE app SET timezone = 'Asia/Tokyo'");
+    check_scenarios(&[
+        ("database-zone", &[DATABASE_ZONE, DAYS, DELETE_ALL, Undo("0"), IS_LOCAL_DAY, Mistake("UPDATE t SET at = now()"), Undo("1"), IS_LOCAL_DAY]),
+        ("dropped-table", &[DATABASE_ZONE, DAYS, Mistake("DROP TABLE t"), Undo("0"), IS_LOCAL_DAY, Mistake("ALTER TABLE t DROP day"), Undo("1"), IS_LOCAL_DAY]),
+        ("role-zone", &[
+            Commit("ALTER DATABASE app SET timezone = 'America/Lima'; ALTER ROLE owner SET timezone = 'Asia/Tokyo'"), DAYS,
+            Commit("ALTER TABLE t ADD CHECK (at::date = '2020-01-02')"), DELETE_ALL, Undo("0"), IS_LOCAL_DAY,
+        ]),
+        ("text-search", &[
+            Commit("ALTER DATABASE app SET default_text_search_config = german"),
+            Commit("CREATE FUNCTION get_words(text) RETURNS tsvector IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN to_tsvector($1); END'
+                CREATE TABLE t (body text, words tsvector GENERATED ALWAYS AS (get_words(body)) STORED); INSERT INTO t VALUES ('die Katzen')"),
+            DELETE_ALL, Undo("0"), Expect("SELECT words FROM t", "'katz':2"),
+        ]),
+        ("dropped-configuration", &[
+            DAYS, Commit("CREATE TEXT SEARCH CONFIGURATION own (COPY = german); ALTER DATABASE app SET default_text_search_config = own"),
+            DELETE_ALL, Commit("DROP TEXT SEARCH CONFIGURATION own"), Undo("0"), Expect("SELECT day FROM t", "2020-01-01"),
+        ]),
+        ("session-zone", &[
+            DAYS, Commit("SET timezone = 'Asia/Tokyo'; UPDATE t SET at = at"), Mistake("UPDATE t SET at = now()"), DELETE_ALL,
+            Refuse("0..1", "irreversible", "generated column day"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn rows_return_that_are_older_than_a_check() {
+    const ROWS: Action = Commit(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, note text); INSERT INTO t VALUES (1, -1, 'a'), (2, 2, 'b')",
+    );
+    const CHECK: Action = Commit(
+        "ALTER TABLE t ADD CONSTRAINT positive CHECK (n > 0) NOT VALID; COMMENT ON CONSTRAINT positive ON t IS 'kept'",
+    );
+    const ORIGINAL_ROWS: Action = Expect("TABLE t", "1|-1|a 2|2|b");
+    const CHECKS: &str = "SELECT conrelid::regclass, convalidated, obj_description(oid) FROM pg_constraint WHERE conname = 'positive'";
+    check_scenarios(&[
+        ("deleted", &[ROWS, CHECK, DELETE_ALL, Undo("0"), ORIGINAL_ROWS, Expect(CHECKS, "t|f|kept")]),
+        ("updated", &[ROWS, CHECK, Mistake("UPDATE t SET n = 5"), Undo("0"), ORIGINAL_ROWS]),
+        ("dropped-column", &[ROWS, CHECK, Mistake("ALTER TABLE t DROP note"), Undo("0"), ORIGINAL_ROWS]),
+        ("later-check", &[ROWS, DELETE_ALL, CHECK, Conflict("0")]),
+        ("partitions", &[
+            Commit("CREATE TABLE t (id int, n int) PARTITION BY LIST (id); CREATE TABLE a PARTITION OF t FOR VALUES IN (1)
+                CREATE TABLE b PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (1, -1), (2, -2)"),
+            CHECK, Commit("CREATE TABLE c PARTITION OF t DEFAULT; ALTER TABLE c VALIDATE CONSTRAINT positive"), DELETE_ALL, Undo("0"),
+            Expect("TABLE t", "1|-1 2|-2"), Expect(CHECKS, "a|f|NULL b|f|NULL c|t|NULL t|f|kept"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_domain_column_returns_with_the_routines_that_read_it() {
+    check_scenarios(&[
+        ("domain-routine", &[
+            Commit("CREATE DOMAIN code AS text NOT NULL DEFAULT 'x'; CREATE TABLE t (id int, code code); INSERT INTO t VALUES (1, 'a')
+                CREATE FUNCTION get_code() RETURNS text BEGIN ATOMIC SELECT code::text FROM t; END; CREATE FUNCTION get_upper() RETURNS text RETURN upper(get_code())"),
+            Mistake("ALTER TABLE t DROP code CASCADE"), Undo("0"), Expect("SELECT get_upper()", "A"),
+        ]),
+    ]).await;
+}

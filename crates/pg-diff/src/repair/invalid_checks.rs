@@ -1,0 +1,73 @@
+//! Restores rows that are older than a `NOT VALID` check and violate it.
+//!
+//! PostgreSQL applies such a check to every write, so the transaction drops it and adds it again.
+
+use super::catalog::Check;
+use super::constraints::format_is_reversed;
+use super::plan::{ID, KEEPS};
+use super::target::Target;
+use super::transaction::Transaction;
+use crate::{Result, Session};
+
+/// The statement that drops the check $2 of the table $1, followed by those that add it as it is.
+/// Only the table that defines an inherited check can drop it.
+const FORMAT_STATEMENTS: &str = "
+WITH RECURSIVE ancestors (oid) AS (SELECT $1::oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid
+), root AS (SELECT * FROM pg_constraint WHERE conrelid IN (TABLE ancestors) AND conname = $2 AND coninhcount = 0 LIMIT 1
+), tables (oid) AS (SELECT conrelid FROM root UNION SELECT inhrelid FROM tables JOIN pg_inherits ON inhparent = oid
+), copies AS (SELECT * FROM pg_constraint WHERE conrelid IN (TABLE tables) AND conname = $2)
+SELECT statement FROM (
+  SELECT 1, format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) FROM root
+  UNION ALL SELECT 2, format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM root
+  UNION ALL SELECT 3, format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM copies WHERE convalidated
+  UNION ALL SELECT 4, format('COMMENT ON CONSTRAINT %I ON %s IS ', conname, conrelid::regclass)
+    || quote_literal(obj_description(oid, 'pg_constraint')) FROM copies
+) statements (number, statement) WHERE statement IS NOT NULL ORDER BY number";
+
+pub(crate) async fn list_names(session: &Session, table_oid: u32) -> Result<Vec<String>> {
+    let query = "SELECT conname::text FROM pg_constraint WHERE conrelid = $1 AND contype = 'c' AND NOT convalidated";
+    session.query_values(query, &[&table_oid]).await
+}
+
+/// Whether the old versions of `target` may have violated `check`, and its rows still may.
+pub(super) fn is_exempt(target: &Target, check: &Check) -> bool {
+    let history = target.history.zip(check.invalid_name.as_ref());
+    history.is_some_and(|(history, name)| {
+        history
+            .steps
+            .iter()
+            .all(|step| step.invalid_checks.contains(name))
+    })
+}
+
+/// Returns the statements that add the checks again.
+pub(super) async fn drop_violated_checks(
+    transaction: &mut Transaction<'_>,
+    targets: &[Target<'_>],
+) -> Result<Vec<String>> {
+    let (session, mut additions) = (transaction.session, Vec::new());
+    for target in targets {
+        for check in target
+            .table
+            .checks
+            .iter()
+            .filter(|it| is_exempt(target, it))
+        {
+            let query = format!(
+                "SELECT EXISTS (SELECT FROM {} p WHERE CASE WHEN {KEEPS} AND {} THEN NOT ({}) END)",
+                target.plan,
+                format_is_reversed(&format!("p.{ID}")),
+                check.expression
+            );
+            if session.query_values(&query, &[]).await?[0] {
+                let mut statements: Vec<String> = session
+                    .query_values(FORMAT_STATEMENTS, &[&target.table.oid, &check.invalid_name])
+                    .await?;
+                // Another partition may have caused the drop.
+                additions.extend(statements.split_off(statements.len().min(1)));
+                transaction.run_statements(statements).await?;
+            }
+        }
+    }
+    Ok(additions)
+}

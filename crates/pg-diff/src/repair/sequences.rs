@@ -1,0 +1,182 @@
+//! Advances the sequences that would issue a restored value again.
+
+use super::catalog::Sequence;
+use super::target::{Target, TargetColumn};
+use super::transaction::Transaction;
+use crate::sql::format_literal;
+use crate::undo::Snapshots;
+use crate::{Result, Session};
+use serde::Deserialize;
+use types::names::TRUSTED_STATEMENT_PREFIX;
+use types::sequences::SequenceExtrema;
+
+/// In values of a sequence.
+const COLLISION_DISTANCE_MAX: u32 = 1000;
+
+/// The logged sequences that belong to no column, so that only an application or a routine calls them.
+const LIST_UNATTACHED: &str = "
+SELECT c.oid::int8 AS oid, seqrelid::regclass AS name, ARRAY[d.oid, relfilenode]::int8[] AS file, seqincrement > 0 AS is_ascending,
+  pg_sequence_last_value(seqrelid) AS last_value
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid, pg_database d
+WHERE datname = current_database() AND relpersistence = 'p' AND NOT seqcycle AND has_sequence_privilege(seqrelid, 'SELECT')
+  AND seqrelid NOT IN (SELECT refobjid FROM pg_depend WHERE classid = 'pg_attrdef'::regclass
+    UNION ALL SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i', 'e'))";
+
+impl Sequence {
+    /// Orders the states of a sequence by how far it has advanced.
+    pub(super) fn get_progress(&self) -> Option<i64> {
+        self.last_value
+            .map(|value| if self.is_ascending { value } else { !value })
+    }
+
+    /// Returns the furthest value from which the sequence went back.
+    fn get_bound(&self, extrema: SequenceExtrema) -> Option<i64> {
+        if self.is_ascending {
+            extrema.maximum
+        } else {
+            extrema.minimum
+        }
+    }
+
+    /// Returns the statement that advances the sequence `name` to this state, if it was set back since.
+    /// A snapshot has the logged value, which is `log_cnt` steps ahead.
+    fn format_restoration(&self, name: &str) -> Option<String> {
+        let (value, literal) = (self.last_value?, format_literal(name));
+        let (file_number, sign) = (
+            self.file.file_number,
+            if self.is_ascending { 1 } else { -1 },
+        );
+        Some(format!(
+            "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {value}) FROM {name}, pg_sequence
+WHERE seqrelid = {literal}::regclass AND NOT seqcycle AND sign(seqincrement) = {sign} AND {value} BETWEEN seqmin AND seqmax
+  AND {sign} * ({value} - last_value::numeric) >= is_called::int
+    + CASE WHEN pg_relation_filenode(seqrelid) = {file_number} THEN log_cnt * abs(seqincrement::numeric) ELSE 0 END"
+        ))
+    }
+}
+
+/// Returns the earlier state of each sequence without a column that was set back between two snapshots.
+pub(crate) async fn list_restarted(before: &Session, after: &Session) -> Result<Vec<Sequence>> {
+    let query = [TRUSTED_STATEMENT_PREFIX, LIST_UNATTACHED].concat();
+    let (mut old, new): (Vec<Sequence>, Vec<Sequence>) = tokio::try_join!(
+        before.query_records(&query, &[]),
+        after.query_records(&query, &[])
+    )?;
+    let new = std::collections::HashMap::<_, _>::from_iter(new.iter().map(|it| (it.oid, it)));
+    old.retain(|old| {
+        new.get(&old.oid)
+            .is_some_and(|new| new.file != old.file || new.get_progress() < old.get_progress())
+    });
+    Ok(old)
+}
+
+/// Any restored row may have a value of the sequences from `list_restarted`.
+pub(super) async fn advance_restarted(
+    transaction: &mut Transaction<'_>,
+    restarted: &[Sequence],
+) -> Result<()> {
+    for old in restarted {
+        let query = "SELECT seqrelid::regclass::text FROM pg_sequence WHERE seqrelid = $1";
+        let names: Vec<String> = transaction.session.query_values(query, &[&old.oid]).await?;
+        let statements = names.iter().filter_map(|name| old.format_restoration(name));
+        transaction.run_statements(statements.collect()).await?;
+    }
+    Ok(())
+}
+
+/// Advances the sequence of `column` past the restored values that it, or one that it replaced, had issued.
+///
+/// The value before the commits bounds those, and so does one from which the log shows the sequence going back.
+/// Without that log, a restart is assumed if the sequence had no value or would soon issue a restored one. It
+/// also is if it has another file than at first, as after `RESTART`. Otherwise a distant value may have been chosen
+/// to stay clear of the sequence. One in the far half of its range would exhaust it.
+pub(super) async fn advance_sequence(
+    transaction: &mut Transaction<'_>,
+    snapshots: Option<&dyn Snapshots>,
+    target: &Target<'_>,
+    column: &TargetColumn,
+) -> Result<()> {
+    let definition = &column.definition;
+    let restores_values = target.has_deletes() || target.has_updates() && column.is_updated;
+    let sequences = column
+        .old_sequence
+        .as_ref()
+        .zip(definition.sequence.as_ref());
+    let Some((old, sequence)) = sequences.filter(|_| restores_values) else {
+        return Ok(());
+    };
+    if !definition.is_number() || definition.has_computed_default {
+        // The values do not tell which of the sequence's they were made of.
+        let mut furthest = old.clone();
+        // A snapshot before the commit already shows a `setval` of its transaction.
+        if let Some(snapshots) = snapshots {
+            let (extrema, _) = snapshots.read_sequence_extrema(sequence.file).await?;
+            let logged = Sequence {
+                last_value: sequence.get_bound(extrema),
+                ..sequence.clone()
+            };
+            furthest = std::cmp::max_by_key(furthest, logged, Sequence::get_progress);
+        }
+        let statement = furthest.format_restoration(&sequence.name);
+        return transaction.run_statements(Vec::from_iter(statement)).await;
+    }
+    let (aggregate, sign, after, before) = if sequence.is_ascending {
+        ("max", '+', ">=", "<=")
+    } else {
+        ("min", '-', "<=", ">=")
+    };
+    let (name, plan, literal) = (
+        &definition.quoted_name,
+        &target.plan,
+        format_literal(&sequence.name),
+    );
+    let next_value = format!(
+        "(SELECT last_value::numeric {sign} is_called::int FROM {})",
+        sequence.name
+    );
+    let format_is_within =
+        |bound: Option<i64>| bound.map_or("false".to_owned(), |it| format!("{name} {before} {it}"));
+    let (is_ahead, mut was_issued) = (
+        format!("{name} {after} {next_value}"),
+        format_is_within(old.last_value),
+    );
+    // A comparison has no snapshots, and its old branch has the correct value.
+    if let Some(snapshots) = snapshots {
+        #[derive(Deserialize)]
+        struct Origin {
+            is_as_old_as_table: bool,
+        }
+        let query = format!(
+            "{TRUSTED_STATEMENT_PREFIX}SELECT s.xmin = t.xmin AND relpersistence = 'p' AS is_as_old_as_table
+FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid, pg_type t
+WHERE seqrelid = $1 AND typrelid = coalesce(pg_partition_root($2::oid), $2) AND NOT seqcycle
+  AND EXISTS (SELECT FROM {plan} WHERE {is_ahead} AND NOT {was_issued})"
+        );
+        let origins: Vec<Origin> = transaction
+            .session
+            .query_records(&query, &[&sequence.oid, &target.table.oid])
+            .await?;
+        let mut was_restarted = format!(
+            "{} OR EXISTS (SELECT FROM {plan} WHERE {is_ahead} AND abs({name} - {next_value}) < {COLLISION_DISTANCE_MAX} * abs(seqincrement))",
+            old.last_value.is_none()
+        );
+        if let Some(origin) = origins.first() {
+            let (extrema, is_complete) = snapshots.read_sequence_extrema(sequence.file).await?;
+            was_issued += &format!(" OR {}", format_is_within(sequence.get_bound(extrema)));
+            if is_complete && origin.is_as_old_as_table {
+                was_restarted = "false".to_owned();
+            }
+        }
+        was_issued += &format!(
+            " OR {name} {before} (
+  SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle
+    AND (pg_relation_filenode(seqrelid) <> seqrelid OR {was_restarted}))"
+        );
+    }
+    // Without such a value, the argument of `setval` is NULL and it does nothing.
+    let statement = format!(
+        "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan}
+WHERE {is_ahead} AND {name} {before} (SELECT seq{aggregate} FROM pg_sequence WHERE seqrelid = {literal}::regclass) AND ({was_issued})"
+    );
+    transaction.run_statement(statement).await
+}
