@@ -1,8 +1,8 @@
 //! Asks the page service what commits changed. Starts no compute.
 
-use crate::Controller;
+use crate::{Controller, history_leases::HistoryLease};
 use catalog::{BranchRecord, TenantRecord};
-use control_protocol::{ClusterView, calls::call_while_up, error::Result, logs};
+use control_protocol::{calls::call_while_up, error::Result, logs};
 use futures::future::try_join_all;
 use rpc::lineage::{ListChangedBlocks, ResolveChanges};
 use std::{ops::Range, time::Duration};
@@ -13,23 +13,18 @@ pub const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Controller {
     /// Covers every commit of `branch`'s lineage that was acknowledged before the call. Refuses a
-    /// selection that reaches outside the retention window.
+    /// selection that reaches outside the retention window of `lease`.
     pub async fn resolve_changes(
         &self,
         tenant: &TenantRecord,
         branch: &BranchRecord,
         query: ChangeQuery,
+        lease: &HistoryLease,
     ) -> Result<ChangeSet> {
-        let now = self.start_request_clock().await.received_at;
-        let retention = self.get_retention();
-        let check_time = |time: types::Timestamp| {
-            if time.max(tenant.created_at) < retention.get_start(tenant, now) {
-                return Err(retention.refuse_early_time(tenant, time, now));
-            }
-            Ok(())
-        };
+        let mut since_time = None;
         if let CommitSelection::Period { since, .. } = query.selection {
-            check_time(since)?;
+            lease.check_time(tenant, since)?;
+            since_time = Some(since);
         }
         let request = ResolveChanges {
             spec: tenant.build_branch_spec(branch),
@@ -38,10 +33,11 @@ impl Controller {
         };
         let node = &tenant.page_shards[0].node;
         let changes = call_while_up(self, node, &request, QUERY_TIMEOUT).await?;
-        changes
-            .commits
-            .iter()
-            .try_for_each(|commit| check_time(commit.time))?;
+        let times = changes.commits.iter().map(|commit| commit.time);
+        if let Some(time) = times.chain(since_time).min() {
+            lease.check_time(tenant, time)?;
+            lease.confirm_time(self, tenant, time).await?;
+        }
         Ok(changes)
     }
 

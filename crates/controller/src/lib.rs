@@ -15,6 +15,7 @@ mod dns;
 mod early_start;
 mod environment;
 mod health;
+mod history_leases;
 mod http;
 mod late_placement;
 mod maintenance;

@@ -1,6 +1,6 @@
 //! One maintenance job of a tenant: its unfinished work, and then its cleanup.
 
-use crate::{Controller, promotion, purge, trailing_log};
+use crate::{Controller, history_leases, promotion, purge, trailing_log};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView,
@@ -55,7 +55,11 @@ pub async fn apply_retention(
     controller: &Controller,
     tenant: Arc<TenantRecord>,
 ) -> Result<Option<Duration>> {
-    let time = retention::read_cleanup_time(controller).await?;
+    let mut time = retention::read_cleanup_time(controller).await?;
+    // A lease that is written after this listing keeps only later history than `time` removes.
+    if let Some(kept) = history_leases::find_kept_time(controller, tenant.id, time.now).await? {
+        time.horizon_time = time.horizon_time.min(kept);
+    }
     let advance = retention::advance_horizons(controller, tenant, time).await?;
     let (tenant, mut failure) = (advance.tenant, advance.failure);
     let (_, purged) = tokio::join!(

@@ -3,6 +3,7 @@
 use crate::{
     Controller,
     changes::{QUERY_TIMEOUT, find_retained_start},
+    history_leases::HistoryLease,
     service_sessions::ServiceDatabase,
 };
 use api::{ErrorCode, UndoMode, UndoResult};
@@ -41,6 +42,7 @@ pub struct Undo {
     pub controller: Arc<Controller>,
     pub tenant: Arc<TenantRecord>,
     pub branch: BranchId,
+    pub lease: HistoryLease,
     pub authority: Authority,
     pub database: String,
     pub selection: CommitSelection,
@@ -205,7 +207,7 @@ impl Undo {
     async fn resolve_query(&self, query: ChangeQuery) -> Result<ChangeSet> {
         let branch = self.tenant.get_live_branch(self.branch)?;
         self.controller
-            .resolve_changes(&self.tenant, branch, query)
+            .resolve_changes(&self.tenant, branch, query, &self.lease)
             .await
     }
 

@@ -7,6 +7,7 @@ mod expressions;
 mod identities;
 mod known_issues;
 mod limits;
+mod retention;
 mod scenario;
 mod sequences;
 mod service_role;

@@ -5,7 +5,7 @@ use super::{
     diff::{Permit, check_sql_names, stream_entries},
     extract::{Body, Idempotency, TenantPath, check_branch_name},
 };
-use crate::undo::Undo;
+use crate::{history_leases::HistoryLease, undo::Undo};
 use api::{UndoEntry, time::parse_time};
 use axum::response::Response;
 use control_protocol::error::{Error, Result};
@@ -51,6 +51,7 @@ async fn undo_commits(
         .await?;
     let permit = Permit::acquire(tenant.id)?;
     let undo = Undo {
+        lease: HistoryLease::acquire(&controller.0, tenant.id).await,
         controller: controller.0,
         branch: tenant.resolve_live_branch(&branch_name, &request)?,
         authority: request.authority,
