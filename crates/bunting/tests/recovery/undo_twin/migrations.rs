@@ -1,5 +1,5 @@
 //! One generated case in which periods of writes and DDL alternate with undos of any earlier period.
-//! Each undo must be exact by `model.rs`, or be refused and change nothing.
+//! Each undo must be exact by `model.rs`, or be refused for a cause in `refusals.rs` and change nothing.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -11,6 +11,7 @@ use super::Coverage;
 use super::model::{
     CHILD_TABLE, PARENT_TABLE, PARTITIONED_TABLE, Period, Selection, Tables, read_tables,
 };
+use super::refusals::{Circumstances, Statement, UNDO_SQL};
 use super::workload::is_blocking_session;
 
 const UNDO_COUNT: usize = 6;
@@ -61,6 +62,9 @@ struct Case<'a> {
     periods: Vec<Period>,
     /// For each of `periods`.
     commit_counts: Vec<usize>,
+    statements: Vec<Statement>,
+    /// For each of `periods`, its indexes in `statements`.
+    statement_ranges: Vec<std::ops::Range<usize>>,
 }
 
 impl Case<'_> {
@@ -97,9 +101,12 @@ impl Case<'_> {
     async fn run_statement(&mut self, templates: &str) {
         let tables = self.read_uncommitted().await;
         let get_table = |id: &str| tables.get(id).cloned().unwrap_or_default();
-        let table = get_table(&self.choose_table_id(&tables));
-        let sql = self
-            .choose_item(templates.lines())
+        let mut table_id = self.choose_table_id(&tables);
+        let (table, template) = (get_table(&table_id), self.choose_item(templates.lines()));
+        if template.contains("$child") {
+            table_id = CHILD_TABLE.to_owned();
+        }
+        let sql = template
             .replace(
                 "$create",
                 &format!("CREATE TABLE $table ({COLUMNS}); {INITIALIZE_TABLE}"),
@@ -119,6 +126,14 @@ impl Case<'_> {
         query_rows(&self.client, "SAVEPOINT trial").await;
         if self.client.batch_execute(&sql).await.is_ok() {
             *self.transcript.borrow_mut() += &format!("  {sql};\n");
+            let created = self.read_uncommitted().await.into_keys();
+            let table_ids = created
+                .filter(|id| !tables.contains_key(id))
+                .chain([table_id]);
+            self.statements.extend(table_ids.map(|table_id| Statement {
+                table_id,
+                sql: sql.clone(),
+            }));
         } else {
             query_rows(&self.client, "ROLLBACK TO trial").await;
         }
@@ -126,7 +141,8 @@ impl Case<'_> {
 
     async fn commit_period(&mut self) {
         let (before, since) = (self.copy_current(), get_current_time());
-        let commit_count = self.choose_item([1, 1, 1, 2, 3]);
+        let (commit_count, first_index) =
+            (self.choose_item([1, 1, 1, 2, 3]), self.statements.len());
         for _ in 0..commit_count {
             self.run_sql(&format!("BEGIN /* period {} */", self.periods.len()))
                 .await;
@@ -138,6 +154,8 @@ impl Case<'_> {
             self.past.push(read_tables(&self.client).await);
         }
         self.commit_counts.push(commit_count);
+        self.statement_ranges
+            .push(first_index..self.statements.len());
         self.periods.push(Period {
             arguments: [
                 format!("--since={since}"),
@@ -207,11 +225,18 @@ impl Case<'_> {
         if let Err(failure) = result {
             *self.transcript.borrow_mut() += &format!("-- refused: {:?}\n", failure.get_message());
             assert_eq!(actual, self.copy_current(), "{failure:?}");
-            return match failure.get_code() {
-                "conflict" => "conflicts",
-                "irreversible" => "irreversible undos",
-                _ => panic!("{failure:?}"),
+            let range = self.statement_ranges[index].clone();
+            let circumstances = Circumstances {
+                later: &self.statements[range.end..],
+                named: &self.statements[range],
+                selects_table: name.is_some(),
+                selects_operation: operation.is_some(),
+                cascades,
             };
+            let cause = circumstances.find_cause(failure.get_code(), failure.get_message());
+            return cause.unwrap_or_else(|| {
+                panic!("{}: no documented cause: {failure:?}", self.main.tenant)
+            });
         }
 
         // A name selects each table that has it before or after the period.
@@ -227,7 +252,16 @@ impl Case<'_> {
         let checked = period.clone().check_undo(&selection, &self.past, &actual);
         self.periods[index] =
             checked.unwrap_or_else(|error| panic!("{}: {error}", self.main.tenant));
-        let is_unchanged = actual == self.copy_current();
+        let current = self.copy_current();
+        let changed_ids = actual
+            .keys()
+            .chain(current.keys())
+            .filter(|id| actual.get(*id) != current.get(*id));
+        self.statements.extend(changed_ids.map(|id| Statement {
+            table_id: id.clone(),
+            sql: UNDO_SQL.to_owned(),
+        }));
+        let is_unchanged = actual == current;
         self.past.push(actual);
         if is_unchanged {
             "exact undos without a change"
@@ -259,6 +293,8 @@ pub async fn check_case(
         past: Vec::new(),
         periods: Vec::new(),
         commit_counts: Vec::new(),
+        statements: Vec::new(),
+        statement_ranges: Vec::new(),
     };
     case.run_sql(&format!(
         "CREATE SCHEMA eu; CREATE SEQUENCE tags; CREATE TABLE items ({COLUMNS}); CREATE TABLE eu.items ({COLUMNS});

@@ -12,6 +12,7 @@ mod model;
 mod oracle;
 mod outcomes;
 mod record;
+mod refusals;
 mod report;
 mod schema;
 mod statements;
@@ -60,9 +61,14 @@ async fn dropped_values_follow_their_rows_through_generated_commits() {
 #[tokio::test]
 async fn undos_between_generated_migrations_are_exact_or_change_nothing() {
     let coverage = check_seeds(SHORT_CASE_COUNT, migrations::check_case).await;
-    let get_count = |name| coverage.get(name).copied().unwrap_or(0);
-    let refusal_count = get_count("conflicts") + get_count("irreversible undos");
-    assert!(refusal_count < get_count("exact undos"), "{coverage:?}");
+    let refusals = coverage
+        .iter()
+        .filter(|(name, _)| !name.starts_with("exact"));
+    let refusal_count: usize = refusals.map(|(_, count)| count).sum();
+    assert!(
+        Some(&refusal_count) < coverage.get("exact undos"),
+        "{coverage:?}"
+    );
 }
 
 async fn check_seeds(

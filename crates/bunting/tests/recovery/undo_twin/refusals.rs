@@ -1,0 +1,183 @@
+//! The conflicts and refusals that the documents state for the generated migrations, and what each presupposes.
+
+use super::model::{CHILD_TABLE, PARENT_TABLE, PARTITIONED_TABLE};
+
+/// The `sql` of an undo that changed a table. It may have done what any statement does.
+pub const UNDO_SQL: &str = "undo";
+
+const ANY: &[&str] = &[""];
+const REWRITES: &[&str] = &[" TYPE ", "random()", "CLUSTER", "TRUNCATE"];
+const CONVERSIONS: &[&str] = &[" TYPE "];
+const DROPS: &[&str] = &["DROP "];
+const TABLE_DROPS: &[&str] = &["DROP TABLE"];
+const MIGRATIONS: &[&str] = &["ALTER ", "DROP ", "CREATE "];
+const NEW_NAMES: &[&str] = &["RENAME", "SET SCHEMA", "CREATE ", " ADD "];
+const KEY_UPDATES: &[&str] = &["SET id"];
+const KEY_REMOVALS: &[&str] = &["SET id", "DELETE", "TRUNCATE"];
+const WRITES: &[&str] = &["INSERT", "UPDATE", "DELETE", "TRUNCATE"];
+
+pub struct Statement {
+    pub table_id: String,
+    pub sql: String,
+}
+
+/// The statements around one undo.
+pub struct Circumstances<'a> {
+    pub named: &'a [Statement],
+    pub later: &'a [Statement],
+    pub selects_table: bool,
+    pub selects_operation: bool,
+    pub cascades: bool,
+}
+
+impl Statement {
+    fn has_keyword(&self, keywords: &[&str]) -> bool {
+        self.sql == UNDO_SQL || keywords.iter().any(|it| self.sql.contains(it))
+    }
+
+    fn has_foreign_key(&self) -> bool {
+        [PARENT_TABLE, CHILD_TABLE].contains(&&*self.table_id)
+    }
+
+    fn is_related(&self, other: &Self) -> bool {
+        self.table_id == other.table_id || self.has_foreign_key() && other.has_foreign_key()
+    }
+}
+
+impl Circumstances<'_> {
+    fn has_named(&self, keywords: &[&str]) -> bool {
+        self.named.iter().any(|it| it.has_keyword(keywords))
+    }
+
+    /// Whether a named statement with one of `keywords`, and one of `others` with one of `other_keywords`, affect one table.
+    fn has_pair(&self, keywords: &[&str], others: &[Statement], other_keywords: &[&str]) -> bool {
+        let mut named = self.named.iter().filter(|it| it.has_keyword(keywords));
+        named.any(|it| {
+            others
+                .iter()
+                .any(|other| other.is_related(it) && other.has_keyword(other_keywords))
+        })
+    }
+
+    fn has_later(&self, keywords: &[&str], later_keywords: &[&str]) -> bool {
+        self.has_pair(keywords, self.later, later_keywords)
+    }
+
+    /// Returns the name of the documented cause of an error, or `None` if none applies.
+    pub fn find_cause(&self, code: &str, message: &str) -> Option<&'static str> {
+        let is_partial = self.selects_table || self.selects_operation;
+        let splits_references = is_partial && self.named.iter().any(Statement::has_foreign_key);
+        // With `--table`, the named statements on other tables stay like later ones.
+        let remaining = self
+            .later
+            .iter()
+            .chain(self.named.iter().filter(|_| self.selects_table));
+        let has_taken_name =
+            remaining.clone().any(|it| it.has_keyword(NEW_NAMES)) && self.has_named(MIGRATIONS);
+        let has_lost_object =
+            self.has_later(MIGRATIONS, DROPS) || splits_references && self.has_named(DROPS);
+        let mut moves = self
+            .named
+            .iter()
+            .filter(|it| it.table_id == PARTITIONED_TABLE && it.has_keyword(KEY_UPDATES));
+        let has_moves = moves.next().is_some();
+        let causes = [
+            (
+                "conflict: later write",
+                "conflicts with later commits",
+                self.has_later(ANY, WRITES),
+            ),
+            (
+                "conflict: later conversion or drop",
+                "conflicts with later commits",
+                self.has_later(ANY, CONVERSIONS) || self.has_later(ANY, TABLE_DROPS),
+            ),
+            (
+                "conflict: unselected reference",
+                "conflicts with later commits",
+                splits_references,
+            ),
+            (
+                "conflict: unselected key or type",
+                "conflicts with later commits",
+                self.selects_operation
+                    && (self.has_named(KEY_REMOVALS) || self.has_named(CONVERSIONS)),
+            ),
+            (
+                "conflict: later write of a new object",
+                "a later commit has written",
+                self.has_later(&["CREATE ", " ADD "], WRITES),
+            ),
+            (
+                "conflict: later change of an object",
+                "a later commit has altered",
+                self.has_later(MIGRATIONS, MIGRATIONS),
+            ),
+            (
+                "conflict: later drop",
+                "a later commit has dropped",
+                has_lost_object,
+            ),
+            ("conflict: later drop", "does not exist", has_lost_object),
+            ("conflict: later drop", "needs the dropped", has_lost_object),
+            (
+                "conflict: later object on a new one",
+                "would also drop",
+                self.has_later(&["CREATE "], MIGRATIONS),
+            ),
+            ("conflict: taken name", "already exists", has_taken_name),
+            ("conflict: taken name", "has given the name", has_taken_name),
+            (
+                "conflict: restored foreign key",
+                "foreign key",
+                self.has_later(TABLE_DROPS, WRITES)
+                    || splits_references && self.has_named(TABLE_DROPS),
+            ),
+            (
+                "irreversible: conversion",
+                "cannot reverse: alter column",
+                self.has_named(CONVERSIONS),
+            ),
+            (
+                "irreversible: later conversion",
+                "because the type of column",
+                self.has_later(DROPS, CONVERSIONS),
+            ),
+            (
+                "irreversible: replaced table",
+                "another table has replaced it",
+                self.has_later(DROPS, TABLE_DROPS),
+            ),
+            (
+                "irreversible: later rewrite",
+                "cannot be followed",
+                self.has_later(DROPS, REWRITES),
+            ),
+            (
+                "irreversible: rows without a column",
+                "an undo with --only has restored",
+                self.has_later(DROPS, &[]),
+            ),
+            (
+                "irreversible: rewrite with --only",
+                "both rewrote the table",
+                self.selects_operation && self.has_pair(WRITES, self.named, REWRITES),
+            ),
+            (
+                "irreversible: rewrite with --cascade",
+                "the cascades to",
+                self.cascades && self.has_named(REWRITES),
+            ),
+            (
+                "irreversible: moves with --only",
+                "rows moved",
+                self.selects_operation && has_moves,
+            ),
+        ];
+        let mut causes = causes.into_iter();
+        let cause = causes.find(|(name, text, applies)| {
+            *applies && name.starts_with(code) && message.contains(text)
+        });
+        cause.map(|(name, ..)| name)
+    }
+}
