@@ -49,6 +49,9 @@ enum Entry<'a> {
         fork: (RelationId, Fork),
         block: u32,
     },
+    OmittedAborts {
+        newest_xid: u32,
+    },
 }
 
 pub enum Item<'a, 'b> {
@@ -68,6 +71,11 @@ pub enum Item<'a, 'b> {
         lsn: Lsn,
         fork: (RelationId, Fork),
         block: u32,
+    },
+    /// The rest of the batch can lack the abort of a transaction that is newer than `newest_xid`,
+    /// unless it has a record about that transaction's deferred effects.
+    OmittedAborts {
+        newest_xid: u32,
     },
 }
 
@@ -170,6 +178,10 @@ impl BatchEncoder {
         append_value(&mut self.entries, &Entry::Extension { gap, fork, block });
     }
 
+    pub fn push_omitted_aborts(&mut self, newest_xid: u32) {
+        append_value(&mut self.entries, &Entry::OmittedAborts { newest_xid });
+    }
+
     pub fn finish_batch(
         self,
         compressor: &mut zstd::bulk::Compressor,
@@ -226,6 +238,10 @@ impl RecordBatch {
                 Entry::Extension { gap, fork, block } => {
                     let lsn = state.advance_by(gap);
                     visit(Item::Extension { lsn, fork, block })?;
+                    continue;
+                }
+                Entry::OmittedAborts { newest_xid } => {
+                    visit(Item::OmittedAborts { newest_xid })?;
                     continue;
                 }
                 Entry::Change(change) => (state.xid, change),

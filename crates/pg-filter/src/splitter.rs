@@ -7,11 +7,15 @@ use pg_abi::{MajorVersion, with_version};
 use pg_wal::{Decoder, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
 use rustc_hash::FxHashMap;
 use types::changes::Change;
-use types::{FileId, Fork, Lsn, RelationId, ShardId};
+use types::{FileId, Fork, Lsn, RelationId, ShardId, is_earlier_id};
 
 /// Bounds the memory and the time of one translation.
 const BATCH_WAL_BYTES: u64 = 3 << 19;
 const COMPRESSION_LEVEL: i32 = 1;
+/// Every shard gets at least this many of a batch's aborts. One of them is almost always newer than
+/// each transaction with deferred effects from an earlier batch. Otherwise the shard reads the
+/// unfiltered log, as does a page node of release 5a2e65e after any omission.
+const BROADCAST_ABORTS_MIN: usize = 256;
 
 type ForkId = (RelationId, Fork);
 
@@ -88,6 +92,10 @@ struct Splitter {
     last_record_lsn: Lsn,
     /// Every shard knows that a fork has at least this many blocks.
     known_block_counts: FxHashMap<ForkId, u32>,
+    broadcast_abort_count: usize,
+    /// The newest transaction of which every shard has got a record.
+    newest_broadcast_xid: Option<u32>,
+    has_omitted_aborts: bool,
     /// Those of the current record.
     extensions: Vec<(ForkId, u32)>,
     changes: Vec<Change>,
@@ -98,11 +106,7 @@ impl Splitter {
     fn add_record(&mut self, record: &Record, bytes: &[u8]) -> Result<()> {
         (self.last_record_lsn, self.end_lsn) = (record.start_lsn, record.end_lsn);
         if is_needed_by_all_shards(record) {
-            // It may truncate or remove forks.
-            self.known_block_counts.clear();
-            self.encoders
-                .iter_mut()
-                .for_each(|encoder| encoder.push_record(record, bytes));
+            self.broadcast_record(record, bytes);
             return Ok(());
         }
         let shard_count = self.encoders.len() as u8;
@@ -144,6 +148,38 @@ impl Splitter {
         }
         Ok(())
     }
+
+    /// An abort that removes no files matters to other shards than shard 0 only if its transaction
+    /// has deferred effects. Every shard gets the records that defer them, so a newer transaction's
+    /// abort is omitted. Each shard checks that for the effects from before the batch.
+    fn broadcast_record(&mut self, record: &Record, bytes: &[u8]) {
+        let is_newest = record.xid != 0
+            && self
+                .newest_broadcast_xid
+                .is_none_or(|xid| is_earlier_id(xid, record.xid));
+        if is_end_without_catalog_changes(record, pg_abi::XLOG_XACT_ABORT) {
+            if let Some(newest_xid) = self.newest_broadcast_xid
+                && is_newest
+                && self.broadcast_abort_count >= BROADCAST_ABORTS_MIN
+            {
+                if !std::mem::replace(&mut self.has_omitted_aborts, true) {
+                    for encoder in &mut self.encoders[1..] {
+                        encoder.push_omitted_aborts(newest_xid);
+                    }
+                }
+                return self.encoders[0].push_record(record, bytes);
+            }
+            self.broadcast_abort_count += 1;
+        }
+        if is_newest {
+            self.newest_broadcast_xid = Some(record.xid);
+        }
+        // It may truncate or remove forks.
+        self.known_block_counts.clear();
+        for encoder in &mut self.encoders {
+            encoder.push_record(record, bytes);
+        }
+    }
 }
 
 /// Every shard keeps the list of databases and forks. Unknown kinds of records go to all shards.
@@ -154,18 +190,26 @@ fn is_needed_by_all_shards(record: &Record) -> bool {
         // DROP DATABASE marks its row of `pg_database`.
         (Heap, Some(block)) => block.tablespace == GLOBAL_TABLESPACE,
         (_, Some(_)) | (Clog | Multixact | Standby | LogicalMessage, None) => false,
-        (Transaction, None) => !is_commit_without_catalog_changes(record),
+        // Only history reads the assignments of subtransactions.
+        (Transaction, None)
+            if u32::from(record.info) & pg_abi::XLOG_XACT_OPMASK
+                == pg_abi::XLOG_XACT_ASSIGNMENT =>
+        {
+            false
+        }
+        (Transaction, None) => !is_end_without_catalog_changes(record, pg_abi::XLOG_XACT_COMMIT),
         (_, None) => true,
     }
 }
 
 /// A commit that creates or drops a database, or changes a relation map, has invalidations.
-fn is_commit_without_catalog_changes(record: &Record) -> bool {
+fn is_end_without_catalog_changes(record: &Record, operation: u32) -> bool {
     const CATALOG_FLAGS: u32 =
         pg_abi::XACT_XINFO_HAS_INVALS | pg_abi::v18::XACT_XINFO_HAS_RELFILELOCATORS;
     let (info, mut fields) = (u32::from(record.info), FieldReader::new(record.main_data));
     let flags = fields.read_i64().and_then(|_| fields.read_u32());
-    info & pg_abi::XLOG_XACT_OPMASK == pg_abi::XLOG_XACT_COMMIT
+    record.resource_manager == ResourceManager::Transaction
+        && info & pg_abi::XLOG_XACT_OPMASK == operation
         && (info & pg_abi::XLOG_XACT_HAS_INFO == 0
             || flags.is_ok_and(|flags| flags & CATALOG_FLAGS == 0))
 }

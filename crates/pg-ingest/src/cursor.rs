@@ -2,7 +2,7 @@
 
 use pg_wal::CheckPoint;
 use serde::{Deserialize, Serialize};
-use types::{FIRST_NORMAL_XID, LogPoint, Lsn};
+use types::{FIRST_NORMAL_XID, LogPoint, Lsn, is_earlier_id};
 
 pub(crate) const FIRST_MULTIXACT: u32 = pg_abi::FirstMultiXactId;
 
@@ -41,11 +41,6 @@ pub(crate) struct Counters {
 }
 
 pub(crate) const COUNTER_COUNT: usize = 10;
-
-/// Compares 32-bit counters that wrap around.
-fn is_earlier_id(left: u32, right: u32) -> bool {
-    (left.wrapping_sub(right) as i32) < 0
-}
 
 impl Counters {
     pub fn to_array(self) -> [u64; COUNTER_COUNT] {

@@ -38,7 +38,7 @@ pub use spec::{
 };
 pub use successor::{Attestation, DesignationId, Successor};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
-pub use transactions::EndedTransactions;
+pub use transactions::{EndedTransactions, is_earlier_id};
 
 pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::v15::PG_MAJORVERSION_NUM;
 /// Lower transaction IDs are reserved, and skipped at wraparound.

@@ -25,6 +25,12 @@ impl EndedTransactions {
     }
 }
 
+/// Compares 32-bit counters that wrap around.
+#[inline]
+pub fn is_earlier_id(left: u32, right: u32) -> bool {
+    (left.wrapping_sub(right) as i32) < 0
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, ensure};
 use layers::Batch;
 use pg_filter::{Item, RecordBatch};
 use pg_wal::layout;
-use types::Lsn;
+use types::{Lsn, is_earlier_id};
 
 impl Translator {
     pub fn translate_filtered(
@@ -59,6 +59,14 @@ impl Translator {
                     }
                     Item::Extension { lsn, fork, block } => {
                         include_block(&mut self.directory, fork, block, lsn, batch);
+                    }
+                    Item::OmittedAborts { newest_xid } => {
+                        for xid in self.databases.pending.iter().map(|pending| pending.xid) {
+                            ensure!(
+                                xid == 0 || !is_earlier_id(newest_xid, xid),
+                                "it may omit the abort of transaction {xid}, which has deferred effects"
+                            );
+                        }
                     }
                 }
                 Ok(())

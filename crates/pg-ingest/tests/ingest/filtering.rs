@@ -1,10 +1,12 @@
 //! A shard derives the same versions from its filtered batches as from the WAL.
 
-use crate::harness::{Recording, Storage, load_template};
+use crate::harness::{Recording, Storage, SyntheticLog, load_template};
 use layers::StoreOptions;
 use object_client::ObjectClient;
-use pg_filter::{LogInput, split_wal};
+use pg_filter::{LogInput, RecordBatch, split_wal};
 use pg_ingest::{Error, Ingester};
+use pg_wal::{Decoder, NewRecord, ResourceManager};
+use std::ops::RangeInclusive;
 use stock_postgres::StockPostgres;
 
 const SHARD_COUNT: u8 = 4;
@@ -31,7 +33,6 @@ async fn filtered_batches_yield_identical_layers_and_a_gap_is_an_error() {
         server.run_sql(&WORKLOAD.repeat(4));
         server.run_sql("CREATE DATABASE copy STRATEGY FILE_COPY; DROP DATABASE copy;");
     });
-    let template = load_template(&recording.template);
     let split = split_wal(recording.start.lsn, &recording.wal, SHARD_COUNT).unwrap();
     let sent_bytes: usize = split
         .iter()
@@ -39,6 +40,97 @@ async fn filtered_batches_yield_identical_layers_and_a_gap_is_an_error() {
         .map(|batch| batch.entries.len())
         .sum();
     assert!(sent_bytes < recording.wal.len() / 2, "{sent_bytes} bytes");
+    check_shards(&recording, split).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flood_of_aborts_costs_other_shards_little_and_still_ends_deferred_effects() {
+    const ABORT_COUNT: u32 = 20_000;
+    let mut recording = Recording::new(StockPostgres::initialize(""), |server| {
+        server.run_sql(&format!(
+            "CREATE TABLE items (id int);
+            DO $$ BEGIN FOR id IN 1..{ABORT_COUNT} LOOP BEGIN
+                INSERT INTO items VALUES (id);
+                IF id % 10 = 0 THEN BEGIN INSERT INTO items VALUES (0); EXCEPTION WHEN others THEN END; END IF;
+                RAISE 'rollback';
+            EXCEPTION WHEN others THEN END; END LOOP; END $$;
+            CREATE DATABASE copy; DROP DATABASE copy;"
+        ));
+    });
+    // The log after DROP DATABASE's own record is replaced, so that its transaction aborts.
+    let mut decoder = Decoder::new(recording.start.lsn, &recording.wal);
+    let (mut drop_record, mut relation_map) = (None, Vec::new());
+    while let Some(record) = decoder.decode_next().unwrap() {
+        match record.resource_manager {
+            ResourceManager::Database => drop_record = Some((record.end_lsn, record.xid)),
+            ResourceManager::RelationMap => relation_map = record.main_data.to_vec(),
+            _ => {}
+        }
+    }
+    let (drop_lsn, drop_xid) = drop_record.unwrap();
+    let mut points = recording.list_points().into_iter();
+    let drop_point = points.find(|it| it.lsn == drop_lsn).unwrap();
+    let prefix = recording.get_wal(recording.start.lsn..drop_lsn);
+    let append_aborts = |log: &mut SyntheticLog, xids: RangeInclusive<u32>| {
+        for xid in xids {
+            log.append_record(&NewRecord {
+                resource_manager: ResourceManager::Transaction,
+                info: pg_abi::XLOG_XACT_ABORT as u8,
+                xid,
+                main_data: &[0; 8],
+                ..NewRecord::default()
+            });
+        }
+    };
+
+    // If only older transactions abort before it, the splitter omits its abort.
+    let mut log = SyntheticLog::new(drop_point);
+    append_aborts(&mut log, drop_xid - 1000..=drop_xid);
+    let wal = [prefix.clone(), log.take_wal()].concat();
+    let batches = split_wal(recording.start.lsn, &wal, SHARD_COUNT)
+        .unwrap()
+        .remove(1);
+    let branch = Storage::new(&recording.template).open_root(recording.start, SHARD_COUNT);
+    let ingester = Ingester::open(branch.shards[1].1.clone()).await.unwrap();
+    let result = ingester
+        .ingest_chunks(batches.into_iter().map(LogInput::Records))
+        .await;
+    let error = result.err().unwrap().to_string();
+    assert!(
+        error.contains(&format!("abort of transaction {drop_xid}")),
+        "{error}"
+    );
+
+    // A second transaction defers an effect in the middle of the flood.
+    let (mut log, map_xid) = (SyntheticLog::new(drop_point), drop_xid + 1000);
+    append_aborts(&mut log, drop_xid + 1..=map_xid - 1);
+    log.append_record(&NewRecord {
+        resource_manager: ResourceManager::RelationMap,
+        xid: map_xid,
+        main_data: &relation_map,
+        ..NewRecord::default()
+    });
+    append_aborts(&mut log, map_xid..=map_xid + 1000);
+    append_aborts(&mut log, drop_xid..=drop_xid);
+    recording.wal = [prefix, log.take_wal()].concat().into();
+    let split = split_wal(recording.start.lsn, &recording.wal, SHARD_COUNT).unwrap();
+    // Neither shard 0 nor the table's shard is the smallest. An abort record has 34 bytes.
+    let first_batches = split.iter().map(|batches| &batches[0]);
+    let smallest = first_batches
+        .min_by_key(|it| it.uncompressed_length)
+        .unwrap();
+    let wal_bytes = smallest.end_lsn.bytes_since(smallest.start_lsn);
+    let batch_bytes = u64::from(smallest.uncompressed_length);
+    assert!(
+        batch_bytes < wal_bytes / 40,
+        "{batch_bytes} of {wal_bytes} bytes"
+    );
+    check_shards(&recording, split).await;
+}
+
+/// Each shard must store the same objects from its batches as from the WAL, and refuse a gap.
+async fn check_shards(recording: &Recording, split: Vec<Vec<RecordBatch>>) {
+    let template = load_template(&recording.template);
     for (index, batches) in split.into_iter().enumerate() {
         let ingest_inputs = async |inputs: Vec<LogInput>| {
             // A memtable's images depend on timing.
