@@ -19,6 +19,8 @@ use types::{BranchKey, LogConfiguration, Lsn, ShardId};
 const BUSY_CHUNK_BYTES_MIN: usize = 64 << 10;
 /// The usual size of a log node's response that does not reach the end of the log.
 const BACKLOG_CHUNK_BYTES: u64 = 2 << 20;
+/// Only a record of several megabytes makes a response larger.
+const USUAL_CHUNK_BYTES_MAX: u64 = 4 * BACKLOG_CHUNK_BYTES;
 /// A chunk's reservation also covers the two batches of versions that its consumer holds.
 const RESERVED_BYTES_PER_WAL_BYTE: u64 = 3;
 
@@ -95,6 +97,7 @@ impl Follower {
                     member_index,
                     mut inputs,
                     has_more,
+                    reservation: large_reservation,
                 } => {
                     if member_index != preferred_index {
                         self.switch_member(&addresses, member_index);
@@ -102,8 +105,9 @@ impl Follower {
                     }
                     let chunk_time = Instant::now();
                     let byte_count = inputs.iter_mut().map(|input| get_buffer(input).len()).sum();
-                    let Some(reservation) =
-                        reservation.or_else(|| self.try_reserve_chunk(byte_count))
+                    let Some(reservation) = large_reservation
+                        .or(reservation)
+                        .or_else(|| self.try_reserve_chunk(byte_count))
                     else {
                         // Waiting with the chunk would hold it outside the budget, so it is read again.
                         self.has_backlog = true;
@@ -160,6 +164,15 @@ impl Follower {
                 PollOutcome::Reconfigured => return,
             }
         }
+    }
+
+    /// The caller holds the chunk in its compressed form until this returns.
+    pub async fn reserve_large_chunk(&self, byte_count: u64) -> Option<ReadReservation> {
+        if byte_count <= USUAL_CHUNK_BYTES_MAX {
+            return None;
+        }
+        let byte_count = byte_count * RESERVED_BYTES_PER_WAL_BYTE;
+        Some(self.budget.reserve_bytes(byte_count).await)
     }
 
     fn try_reserve_chunk(&self, byte_count: usize) -> Option<ReadReservation> {

@@ -4,6 +4,7 @@
 //! are only asked whether they have more, so the log crosses zones only if that member fails or lags.
 
 use crate::{READ_WAIT_MAX, ReadCommitted, ReadOutcome, WaitForCommit, follower::Follower};
+use crate::{ReadReservation, messages::decompress_from};
 use futures::{StreamExt, stream::FuturesUnordered};
 use pg_filter::LogInput;
 use rpc::traffic::PeerZone;
@@ -33,6 +34,8 @@ pub(crate) enum PollOutcome {
         member_index: usize,
         inputs: Vec<LogInput>,
         has_more: bool,
+        /// Present for a chunk that exceeds the usual size.
+        reservation: Option<ReadReservation>,
     },
     /// The archive is known to continue the log.
     Archived,
@@ -173,15 +176,22 @@ impl Follower {
         let call = self
             .client
             .call_with_timeout(address, &request, CALL_TIMEOUT);
-        let (inputs, has_more) = match call.await? {
-            ReadOutcome::Frames { frames, has_more } => (
-                vec![LogInput::Wal(frames.decompress_from(self.lsn)?)],
-                has_more,
-            ),
-            ReadOutcome::Records { batches, has_more } => (
-                batches.into_iter().map(LogInput::Records).collect(),
-                has_more,
-            ),
+        let (reservation, inputs, has_more) = match call.await? {
+            ReadOutcome::Frames { frames, has_more } => {
+                let frames = frames.decode_frames(self.lsn)?;
+                let lengths = frames
+                    .iter()
+                    .map(|it| it.get_end_lsn().bytes_since(it.start_lsn));
+                let reservation = self.reserve_large_chunk(lengths.sum()).await;
+                let wal = decompress_from(&frames, self.lsn)?;
+                (reservation, vec![LogInput::Wal(wal)], has_more)
+            }
+            ReadOutcome::Records { batches, has_more } => {
+                let lengths = batches.iter().map(|it| u64::from(it.uncompressed_length));
+                let reservation = self.reserve_large_chunk(lengths.sum()).await;
+                let inputs = batches.into_iter().map(LogInput::Records).collect();
+                (reservation, inputs, has_more)
+            }
             ReadOutcome::Trimmed => return Ok(Some(PollOutcome::Archived)),
             ReadOutcome::Timeout => return Ok(None),
         };
@@ -189,6 +199,7 @@ impl Follower {
             member_index,
             inputs,
             has_more,
+            reservation,
         }))
     }
 

@@ -77,7 +77,12 @@ impl EncodedFrames {
     }
 
     /// Returns the WAL from `start_lsn` on, which is never empty.
-    pub fn decompress_from(mut self, start_lsn: Lsn) -> rpc::Result<Bytes> {
+    pub fn decompress_from(self, start_lsn: Lsn) -> rpc::Result<Bytes> {
+        decompress_from(&self.decode_frames(start_lsn)?, start_lsn)
+    }
+
+    /// Returns consecutive frames, of which one contains `start_lsn`.
+    pub(crate) fn decode_frames(mut self, start_lsn: Lsn) -> rpc::Result<Vec<Frame>> {
         let convert_error = |error| ErrorKind::Corrupt.with_message(error);
         let mut frames = vec![Frame::decode(&mut self.0).map_err(convert_error)?];
         while !self.0.is_empty() {
@@ -91,7 +96,11 @@ impl EncodedFrames {
             let message = format!("the frames in {range:?} do not continue the log at {start_lsn}");
             return Err(ErrorKind::Corrupt.with_message(message));
         }
-        let wal = decompress_frames(&frames).map_err(convert_error)?;
-        Ok(wal.slice(start_lsn.bytes_since(range.start) as usize..))
+        Ok(frames)
     }
+}
+
+pub(crate) fn decompress_from(frames: &[Frame], start_lsn: Lsn) -> rpc::Result<Bytes> {
+    let wal = decompress_frames(frames).map_err(|error| ErrorKind::Corrupt.with_message(error))?;
+    Ok(wal.slice(start_lsn.bytes_since(frames[0].start_lsn) as usize..))
 }

@@ -5,6 +5,7 @@
 
 mod batch;
 mod splitter;
+mod transaction_end;
 
 pub use batch::{Item, RecordBatch};
 pub use splitter::split_wal;

@@ -2,6 +2,7 @@
 //! and does not depend on the major version of the log.
 
 use crate::batch::{BatchEncoder, RecordBatch};
+use crate::transaction_end::shorten_transaction_end;
 use anyhow::{Context, Result};
 use pg_abi::{MajorVersion, with_version};
 use pg_wal::{Decoder, FieldReader, GLOBAL_TABLESPACE, Record, ResourceManager};
@@ -15,7 +16,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 /// Every shard gets at least this many of a batch's aborts. One of them is almost always newer than
 /// each transaction with deferred effects from an earlier batch. Otherwise the shard reads the
 /// unfiltered log, as does a page node of release 5a2e65e after any omission.
-const BROADCAST_ABORTS_MIN: usize = 256;
+const BROADCAST_ABORTS_MIN: usize = 64;
 
 type ForkId = (RelationId, Fork);
 
@@ -176,8 +177,10 @@ impl Splitter {
         }
         // It may truncate or remove forks.
         self.known_block_counts.clear();
-        for encoder in &mut self.encoders {
-            encoder.push_record(record, bytes);
+        self.encoders[0].push_record(record, bytes);
+        let shortened = shorten_transaction_end(record, bytes);
+        for encoder in &mut self.encoders[1..] {
+            encoder.push_record(record, shortened.as_deref().unwrap_or(bytes));
         }
     }
 }

@@ -102,3 +102,56 @@ async fn page_node_stays_within_its_memory_budget_with_concurrent_history_search
     }
     check_peak_memory(&cluster, "concurrent searches");
 }
+
+/// Leaves a transaction open whose commit record will have 16 kB of invalidations for each iteration.
+async fn prepare_large_commit(branch: &Branch, iteration_count: u32) -> tokio_postgres::Client {
+    let client = branch.connect_client().await;
+    let sql = format!(
+        "BEGIN; CREATE PUBLICATION feed; DO $$ BEGIN
+            FOR number IN 1..1000 LOOP
+                EXECUTE format('CREATE TABLE t%s (); ALTER PUBLICATION feed ADD TABLE t%1$s', number);
+            END LOOP;
+            FOR number IN 1..{iteration_count} LOOP ALTER PUBLICATION feed SET (publish = 'insert'); END LOOP;
+        END $$;
+        CREATE TABLE items AS SELECT 1 AS id, 'text' AS payload"
+    );
+    client.batch_execute(&sql).await.unwrap();
+    client
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_stay_within_their_memory_budgets_with_large_commit_records() {
+    const LOG_BUDGET_BYTES: u64 = 256 << 20;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_PAGE_MEMORY_BUDGET", BUDGET_BYTES)
+        .with_environment("BUNTING_LOG_MEMORY_BUDGET", LOG_BUDGET_BYTES)
+        .start()
+        .await;
+    let sharded = cluster.create_tenant("sharded").await;
+    cluster
+        .run_command(&["tenant", "split", "sharded", "--shards", "16"])
+        .await;
+    let client = prepare_large_commit(&sharded, 1100).await;
+    client.batch_execute("COMMIT").await.unwrap();
+    let digest = query_text(&client, DIGEST_QUERY).await;
+    check_copies(&cluster, &[sharded], std::slice::from_ref(&digest)).await;
+    for name in LOG_NODES {
+        let peak_bytes = cluster.get_process(name).read_peak_memory_bytes().unwrap();
+        println!("{name}: peak memory {} MiB", peak_bytes >> 20);
+        assert!(
+            peak_bytes <= LOG_BUDGET_BYTES,
+            "{name} used {peak_bytes} bytes"
+        );
+    }
+
+    let create_tenant = async |index| cluster.create_tenant(&format!("tenant-{index}")).await;
+    let branches = join_all((0..12).map(create_tenant)).await;
+    let clients = join_all(branches.iter().map(|it| prepare_large_commit(it, 2000))).await;
+    // The page node then meets all records at once.
+    cluster.pause_node("page-1");
+    let results = join_all(clients.iter().map(|it| it.batch_execute("COMMIT"))).await;
+    cluster.resume_node("page-1");
+    results.into_iter().for_each(|result| result.unwrap());
+    check_copies(&cluster, &branches, &vec![digest; branches.len()]).await;
+    check_peak_memory(&cluster, "concurrent large records");
+}
