@@ -8,7 +8,7 @@ use crate::{
     version_1,
 };
 use futures::future::try_join_all;
-use object_client::{CasOutcome, ObjectClient, Version};
+use object_client::{CasOutcome, ObjectClient, RetryCondition, Version};
 use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -389,7 +389,7 @@ impl Catalog {
         expected: &Snapshot,
         entry: Entry,
     ) -> Result<bool, Error> {
-        let outcome = self.swap_entry(name, expected, entry).await?;
+        let outcome = self.swap_entry(name, expected, entry, &|| true).await?;
         Ok(matches!(outcome, CasOutcome::Written(_)))
     }
 
@@ -398,12 +398,16 @@ impl Catalog {
         name: &str,
         expected: &Snapshot,
         entry: Entry,
+        is_current: RetryCondition<'_>,
     ) -> Result<CasOutcome, Error> {
         let key = stored::get_tenant_key(name);
         let bytes = entry.encode(rand::random()).into();
         let expected = expected.stored.as_ref().map(|(_, version)| version);
         let observed_at = Instant::now();
-        let outcome = self.objects.compare_and_swap(&key, expected, bytes).await?;
+        let outcome = self
+            .objects
+            .compare_and_swap_while(&key, expected, bytes, is_current)
+            .await?;
         if let CasOutcome::Written(version) = &outcome {
             let snapshot = Snapshot {
                 stored: Some((entry, version.clone())),

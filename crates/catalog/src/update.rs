@@ -32,7 +32,8 @@ pub(crate) struct Update {
 impl Catalog {
     /// Applies `change` to the current record of `tenant`, and returns a published record that
     /// includes it. `change` must be idempotent, and must not modify the record if it refuses.
-    /// A refusal, too, rests on a record that was current during the call.
+    /// A refusal, too, rests on a record that was current during the call. `change` runs again
+    /// before each repeated attempt to write, so that it can withdraw an outdated decision.
     pub async fn update_tenant(
         self: &Arc<Self>,
         tenant: &TenantRecord,
@@ -125,16 +126,28 @@ impl Catalog {
             None => self.read_snapshot(name).await?,
         };
         let mut deletion_refusal = refuse_unknown_tenant(name);
+        // An attempt whose outcome is unknown can still take effect while the record has this version.
+        let mut unsettled_version = None;
         loop {
-            let (mut record, results) = apply_updates(name, &snapshot, updates, &deletion_refusal)?;
+            let apply = || apply_updates(name, &snapshot, updates, &deletion_refusal);
+            let (mut record, results) = apply()?;
             let current = snapshot.get_stored_tenant(name)?;
-            if record != **current {
+            if record != **current || unsettled_version == Some(current.version) {
                 record.version += 1;
                 let record = Arc::new(record);
                 let entry = Entry::Tenant(record.clone());
-                match self.swap_entry(name, &snapshot, entry).await? {
+                let is_current = || {
+                    apply().is_ok_and(|(_, latest)| {
+                        let accepted = results.iter().map(Result::is_ok);
+                        accepted.eq(latest.iter().map(Result::is_ok))
+                    })
+                };
+                match self.swap_entry(name, &snapshot, entry, &is_current).await? {
                     CasOutcome::Written(_) => return Ok((record, results)),
-                    CasOutcome::Indeterminate => deletion_refusal = Refusal::DeletedDuringWrite,
+                    CasOutcome::Indeterminate => {
+                        deletion_refusal = Refusal::DeletedDuringWrite;
+                        unsettled_version = Some(current.version);
+                    }
                     CasOutcome::Conflict => {}
                 }
             } else if snapshot.observed_at >= started_at {

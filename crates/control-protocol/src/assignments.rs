@@ -2,10 +2,10 @@
 
 use crate::{
     Environment,
-    calls::{call_while_up, get_topology_with},
+    calls::{call_while_up, get_topology_with, wait_until_any_is_up},
     clock::run_until_timeout,
     computes::{self, START_TIMEOUT, STOP_TIMEOUT},
-    error::Result,
+    error::{Error, Result},
     fences,
     placement::Topology,
     records::{get_available_tenant, map_branches},
@@ -13,11 +13,12 @@ use crate::{
     shards::{self, ShardChange},
 };
 use api::ErrorCode;
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{BranchRecord, Refusal, TenantRecord};
+use futures::future::{Either, select};
 use rpc::compute::{
-    CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
+    AnnounceRestart, CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress, PageShard, TenantId};
 
 /// Covers the pings that follow a refused connection until its node counts as down.
@@ -25,6 +26,10 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A client waits for a move off an overloaded host, which is optional.
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A write that takes this long may span a pause of this controller, which outdates its topology.
+const PAUSE_DURATION_MIN: Duration = Duration::from_secs(1);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -100,6 +105,19 @@ pub async fn fail_over(
     tenant: Arc<TenantRecord>,
     branch: Option<BranchId>,
 ) -> Result<Arc<TenantRecord>> {
+    loop {
+        if let Some(updated) = attempt_failover(environment, tenant.clone(), branch).await? {
+            return Ok(updated);
+        }
+    }
+}
+
+/// Returns `None` if a node has returned before its work was moved.
+async fn attempt_failover(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    branch: Option<BranchId>,
+) -> Result<Option<Arc<TenantRecord>>> {
     let branch = branch.map(|id| tenant.get_branch(id)).transpose()?;
     let mut nodes: Vec<_> = tenant
         .page_shards
@@ -109,13 +127,13 @@ pub async fn fail_over(
     nodes.extend(branch.map(|branch| &branch.compute_host));
     let Ok(topology) = get_topology_with(environment, &nodes).await else {
         // Nothing shows that the unlisted node is down.
-        return Ok(tenant);
+        return Ok(Some(tenant));
     };
     let mut topology = topology.restrict_to_version(tenant.postgres_major_version);
     // No compute can start on this side, and a move would end the one on the other side.
     if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
     {
-        return Ok(tenant);
+        return Ok(Some(tenant));
     }
     let shards = shards::plan_takeovers(&topology, &tenant);
     let compute = branch
@@ -126,7 +144,9 @@ pub async fn fail_over(
             }
             plan_compute_move(&topology, tenant.id, branch)
         });
-    let tenant = apply_moves(environment, tenant, shards, Vec::from_iter(compute.clone())).await?;
+    let Some(tenant) = apply_takeovers(environment, tenant, shards, compute.clone()).await? else {
+        return Ok(None);
+    };
     if let Some(planned) = compute
         && let Ok(branch) = tenant.get_branch(planned.subject)
         && branch.compute_host == planned.target
@@ -138,7 +158,7 @@ pub async fn fail_over(
         };
         environment.record_failover(branch.id, failover);
     }
-    Ok(tenant)
+    Ok(Some(tenant))
 }
 
 /// Moves the compute of branch `id` if it is suspended and its host is overloaded or starts none.
@@ -176,7 +196,7 @@ pub async fn leave_overloaded_host(
         let is_released =
             environment.send_request(&branch.compute_host, &request, OPTIONAL_MOVE_TIMEOUT);
         let computes = is_released.await.ok()?.then(|| vec![planned])?;
-        apply_moves(environment, tenant.clone(), Vec::new(), computes)
+        apply_moves(environment, tenant.clone(), Vec::new(), computes, || true)
             .await
             .ok()
     };
@@ -334,7 +354,21 @@ async fn hand_over_compute(
         Err(error) if !environment.get_topology().is_down(host) => return Err(error.into()),
         result => result.ok(),
     };
-    let updated = apply_moves(environment, tenant.clone(), Vec::new(), vec![planned]).await?;
+    let updated = if outcome.is_some() {
+        apply_moves(
+            environment,
+            tenant.clone(),
+            Vec::new(),
+            vec![planned],
+            || true,
+        )
+        .await?
+    } else {
+        let updated = apply_takeovers(environment, tenant.clone(), Vec::new(), Some(planned));
+        updated.await?.ok_or_else(|| {
+            Error::new_unavailable(format!("{} has returned during the move", host.name))
+        })?
+    };
     if outcome == Some(HandOverOutcome::SessionsEnded) {
         complete_move(environment, &updated, branch).await;
     }
@@ -364,11 +398,63 @@ async fn complete_move(
     }
 }
 
+/// Applies moves off nodes that are down. Withdraws them, and returns `None`, if one of those nodes
+/// returns before the write is confirmed.
+async fn apply_takeovers(
+    environment: &impl Environment,
+    tenant: Arc<TenantRecord>,
+    shards: Vec<ShardChange>,
+    compute: Option<Move<BranchId>>,
+) -> Result<Option<Arc<TenantRecord>>> {
+    let branch = compute.as_ref().map(|it| tenant.get_branch(it.subject));
+    let branch = branch.transpose()?;
+    let mut sources = Vec::from_iter(shards.iter().map(|change| change.previous.node.clone()));
+    sources.extend(branch.map(|branch| branch.compute_host.clone()));
+    let started_at = environment.get_monotonic_time();
+    let result = {
+        // Its drop withdraws the moves, also if this procedure is dropped.
+        let decision = Arc::new(());
+        let reference = Arc::downgrade(&decision);
+        let is_current = move || reference.strong_count() > 0;
+        let computes = Vec::from_iter(compute.clone());
+        let write = apply_moves(environment, tenant.clone(), shards, computes, is_current);
+        match select(
+            pin!(write),
+            pin!(wait_until_any_is_up(environment, &sources)),
+        )
+        .await
+        {
+            Either::Left((result, _)) => result.map(Some),
+            Either::Right(_) => Ok(None),
+        }
+    };
+    if let Some((branch, planned)) = branch.zip(compute) {
+        let source = &branch.compute_host;
+        if environment.get_monotonic_time() > started_at + PAUSE_DURATION_MIN {
+            let _ = get_topology_with(environment, &[source]).await;
+        }
+        if !environment.get_topology().is_down(source) {
+            // An attempt that was in flight can take effect. The target then suspends the compute first.
+            let request = AnnounceRestart {
+                key: tenant.get_key(branch),
+                writer_generation: planned.generation,
+                source: source.clone(),
+            };
+            let call = environment.send_request(&planned.target, &request, ANNOUNCEMENT_TIMEOUT);
+            if let Err(error) = call.await {
+                tracing::warn!(branch = %branch.id, %error, "cannot announce the return of a compute's host");
+            }
+        }
+    }
+    result
+}
+
 async fn apply_moves(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
     shards: Vec<ShardChange>,
     computes: Vec<Move<BranchId>>,
+    is_current: impl Fn() -> bool + Send + Sync + 'static,
 ) -> Result<Arc<TenantRecord>> {
     if shards.is_empty() && computes.is_empty() {
         return Ok(tenant);
@@ -379,6 +465,9 @@ async fn apply_moves(
         fences::schedule_fences(environment, &tenant.name).await?;
     }
     let update = environment.update_tenant(&tenant, move |record| {
+        if !is_current() {
+            return Err(Refusal::Outdated);
+        }
         shards.iter().for_each(|change| change.apply_to(record));
         for planned in &computes {
             // A branch that was purged since needs no host.

@@ -125,3 +125,13 @@ pub async fn wait_until_down(environment: &impl Environment, node: &NodeAddress)
     }
     rpc::ErrorKind::Unavailable.with_message(format!("{} is down", node.name))
 }
+
+pub async fn wait_until_any_is_up(environment: &impl Environment, nodes: &[NodeAddress]) {
+    loop {
+        environment.sleep_for(DOWN_POLL_INTERVAL).await;
+        let topology = environment.get_topology();
+        if nodes.iter().any(|node| !topology.is_down(node)) {
+            return;
+        }
+    }
+}

@@ -210,16 +210,17 @@ async fn fail_over_if_possible(
     tenant: Arc<TenantRecord>,
     id: types::BranchId,
 ) -> Result<Arc<TenantRecord>> {
-    if tenant.get_branch(id)?.successors.is_empty()
-        && tenant.page_shards.iter().all(|it| it.standby.is_none())
-    {
-        return assignments::fail_over(controller.as_ref(), tenant, Some(id)).await;
-    }
+    let needs_catalog = tenant.get_branch(id)?.successors.is_empty()
+        && tenant.page_shards.iter().all(|it| it.standby.is_none());
     let (controller, previous) = (controller.clone(), tenant.clone());
+    // A task of its own, because the caller's timeout would withdraw a slow write.
     let task =
         tokio::spawn(
             async move { assignments::fail_over(controller.as_ref(), tenant, Some(id)).await },
         );
+    if needs_catalog {
+        return task.await.map_err(Error::new_unavailable)?;
+    }
     match tokio::time::timeout(FAILOVER_TIMEOUT, task).await {
         Ok(Ok(Ok(tenant))) => Ok(tenant),
         Ok(Ok(Err(error))) if error.0.code != api::ErrorCode::Unavailable => Err(error),

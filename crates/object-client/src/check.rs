@@ -54,7 +54,7 @@ impl ObjectClient {
         body: &'static str,
     ) -> Result<Version, Failure> {
         match self
-            .swap_object(key, expected, body.into(), IS_HEDGED)
+            .swap_object(key, expected, body.into(), IS_HEDGED, &|| true)
             .await?
         {
             CasOutcome::Written(version) => Ok(version),
@@ -76,7 +76,7 @@ impl ObjectClient {
             ..self.start_request(Method::Put, &path)
         };
         // A write without a response is an error here, because it shows no refusal.
-        match put_conditional(request, &body, expected).await? {
+        match put_conditional(request, &body, expected, &|| true).await? {
             Ok(_) => Err(report_defect(&format!("it accepted {precondition}"))),
             // The final read shows whether an earlier attempt took effect.
             Err(_) => Ok(()),

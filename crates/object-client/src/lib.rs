@@ -25,7 +25,7 @@ use tokio::sync::{Semaphore, watch};
 
 pub use error::{Error, Result};
 pub use options::{ObjectStoreOptions, is_cleartext_outside_loopback};
-pub use write::CasOutcome;
+pub use write::{CasOutcome, RetryCondition};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const READ_REQUESTS_MAX: usize = 512;

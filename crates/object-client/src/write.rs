@@ -10,6 +10,8 @@ use crate::read::read_object;
 use crate::request::{Method, Request, is_missing_key};
 use crate::{Error, ObjectClient, Result, Version, parse_key};
 
+pub type RetryCondition<'a> = &'a (dyn Fn() -> bool + Sync);
+
 /// The outcome of [`ObjectClient::compare_and_swap`].
 #[must_use]
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,7 +48,10 @@ impl ObjectClient {
         let path = parse_key(key)?;
         let request = self.start_request(Method::Put, &path);
         loop {
-            if put_conditional(request, &bytes, None).await?.is_ok() {
+            if put_conditional(request, &bytes, None, &|| true)
+                .await?
+                .is_ok()
+            {
                 return Ok(());
             }
             match read_back(request).await? {
@@ -74,8 +79,21 @@ impl ObjectClient {
         expected: Option<&Version>,
         bytes: Bytes,
     ) -> Result<CasOutcome> {
+        self.compare_and_swap_while(key, expected, bytes, &|| true)
+            .await
+    }
+
+    /// Like [`Self::compare_and_swap`], but repeats no attempt once `is_current` returns false.
+    /// The outcome is then `Indeterminate`.
+    pub async fn compare_and_swap_while(
+        &self,
+        key: &str,
+        expected: Option<&Version>,
+        bytes: Bytes,
+        is_current: RetryCondition<'_>,
+    ) -> Result<CasOutcome> {
         // A delayed duplicate of a create could bring back an object that was deleted since.
-        self.swap_object(key, expected, bytes, expected.is_some())
+        self.swap_object(key, expected, bytes, expected.is_some(), is_current)
             .await
     }
 
@@ -85,13 +103,14 @@ impl ObjectClient {
         expected: Option<&Version>,
         bytes: Bytes,
         is_hedged: bool,
+        is_current: RetryCondition<'_>,
     ) -> Result<CasOutcome> {
         let path = parse_key(key)?;
         let request = Request {
             is_hedged,
             ..self.start_request(Method::Put, &path)
         };
-        match put_conditional(request, &bytes, expected).await {
+        match put_conditional(request, &bytes, expected, is_current).await {
             Ok(Ok(version)) => Ok(CasOutcome::Written(version)),
             Ok(Err(Refusal::Definite)) => Ok(CasOutcome::Conflict),
             Ok(Err(Refusal::AfterUnknownOutcome)) => Ok(match read_back(request).await {
@@ -119,6 +138,7 @@ pub(crate) async fn put_conditional(
     mut request: Request<'_>,
     bytes: &Bytes,
     expected: Option<&Version>,
+    is_current: RetryCondition<'_>,
 ) -> Result<Result<Version, Refusal>> {
     request.byte_count = bytes.len() as u64;
     let store = request.client.get_partition(request.path);
@@ -130,7 +150,11 @@ pub(crate) async fn put_conditional(
     });
     let attempt_count = AtomicUsize::new(0);
     let attempt = || async {
-        attempt_count.fetch_add(1, Ordering::Relaxed);
+        if attempt_count.fetch_add(1, Ordering::Relaxed) > 0 && !is_current() {
+            // A permanent error ends the retries, and cancels no attempt that is in flight.
+            let source = "the write was withdrawn".into();
+            return Err(StoreError::NotSupported { source });
+        }
         let response = store.put_opts(request.path, bytes.clone().into(), mode.clone().into());
         match response.await {
             Ok(result) => Version::from_etag(result.e_tag).map(Some),

@@ -11,6 +11,7 @@ mod fences;
 mod host_clock;
 mod internal_api;
 mod known_issues;
+mod late_failovers;
 mod log_repair;
 mod lost_disks;
 mod lost_log;
