@@ -9,7 +9,7 @@ use crate::{
     fences,
     placement::Topology,
     records::{get_available_tenant, map_branches},
-    reversed_failovers::Failover,
+    reversed_failovers::{Failover, is_host_connected},
     shards::{self, ShardChange},
 };
 use api::ErrorCode;
@@ -136,14 +136,21 @@ async fn attempt_failover(
         return Ok(Some(tenant));
     }
     let shards = shards::plan_takeovers(&topology, &tenant);
-    let compute = branch
-        .filter(|branch| topology.is_down(&branch.compute_host))
-        .and_then(|branch| {
-            if let Some(last) = environment.get_last_failover(branch.id) {
-                topology.avoid_reversed_target(branch, &last, environment.get_monotonic_time());
-            }
-            plan_compute_move(&topology, tenant.id, branch)
-        });
+    let (mut compute, mut follows_reversal) = (None, false);
+    if let Some(branch) = branch.filter(|branch| topology.is_down(&branch.compute_host)) {
+        let now = environment.get_monotonic_time();
+        let reversed = environment
+            .get_last_failover(branch.id)
+            .filter(|last| topology.avoid_reversed_target(branch, last, now));
+        compute = plan_compute_move(&topology, tenant.id, branch);
+        follows_reversal = reversed.is_some();
+        // No host is known that both controllers reach, so the other one would undo this move too.
+        let is_futile = (reversed.zip(compute.as_ref()))
+            .is_some_and(|(last, planned)| last.follows_reversal || last.target == planned.target);
+        if is_futile && is_host_connected(environment, branch).await {
+            compute = None;
+        }
+    }
     let Some(tenant) = apply_takeovers(environment, tenant, shards, compute.clone()).await? else {
         return Ok(None);
     };
@@ -155,6 +162,7 @@ async fn attempt_failover(
             writer_generation: branch.writer_generation,
             target: planned.target,
             moved_at: environment.get_monotonic_time(),
+            follows_reversal,
         };
         environment.record_failover(branch.id, failover);
     }

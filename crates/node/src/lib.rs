@@ -26,7 +26,7 @@ pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use reachability::watch_reachability;
 pub use recent_tenants::RecentTenants;
-pub use record::{Condition, NodeRecord, NodeStatus, Ping, ReadMetrics, Role};
+pub use record::{Condition, NodeRecord, NodeStatus, Ping, PingPeer, ReadMetrics, Role};
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use silence::wait_for_silence;
 pub use store_identity::{StoreId, create_store_identity};
@@ -211,6 +211,7 @@ impl Node {
             self.telemetry.clone(),
             |telemetry, _: ReadMetrics| async move { Ok(telemetry.render_metrics()) },
         );
+        let router = router.add_route(self.clone(), reachability::ping_peer);
         let router = store_probe::add_probe_routes(router, self);
         tasks::spawn_critical_loop(
             "the RPC listener",

@@ -1,6 +1,6 @@
 //! Pings the storage nodes, so that a controller which reaches both sides of a partition can tell.
 
-use crate::{Node, NodeRecord, Ping, Role};
+use crate::{Node, NodeRecord, Ping, PingPeer, Role};
 use std::{collections::HashMap, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
@@ -8,6 +8,13 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const FAILED_PINGS_UNTIL_UNREACHABLE: u32 = 2;
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(crate) async fn ping_peer(node: Node, PingPeer { peer }: PingPeer) -> rpc::Result<bool> {
+    let ping = node
+        .client
+        .call_with_timeout(&peer.address, &Ping, PING_TIMEOUT);
+    Ok(ping.await.is_ok_and(|status| status.record.node == peer))
+}
 
 /// Keeps `Condition::unreachable_nodes` current for the nodes of `roles`.
 pub async fn watch_reachability(node: Node, roles: &[Role]) {

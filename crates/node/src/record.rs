@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use types::{DiskId, Incarnation, NodeAddress, TenantId, Timestamp};
 
-rpc::define_requests! { Ping => NodeStatus, ReadMetrics => String }
+rpc::define_requests! { Ping => NodeStatus, PingPeer => bool, ReadMetrics => String }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -39,6 +39,12 @@ pub struct NodeRecord {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
+
+/// Returns whether `peer` answers a ping of the called node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PingPeer {
+    pub peer: NodeAddress,
+}
 
 /// Returns the text of the node's `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use log_protocol::{Answer, Command, Reply};
 use log_reader::{ReadArchivedRecords, ReadCommitted, ReadOutcome, WaitForCommit};
-use node::{Condition, GetStoreLocation, Ping, ReadMetrics, Role, SetStoreProbe};
+use node::{Condition, GetStoreLocation, Ping, PingPeer, ReadMetrics, Role, SetStoreProbe};
 use rpc::encoding::{decode_value, encode_value};
 use rpc::log_stream::{StreamDecoder, StreamEncoder};
 use rpc::traffic::PeerZone;
@@ -87,6 +87,7 @@ fn reads_and_writes_every_pinned_field() {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
     check_calls! { AnnounceRestart, HasUnsavedState }
+    check_calls! { PingPeer }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,

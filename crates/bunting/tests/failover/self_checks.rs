@@ -71,7 +71,6 @@ async fn suspended_branch_leaves_a_host_with_an_unusable_disk_and_keeps_unlogged
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: separated controllers move a compute back and forth")]
 async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
     let cluster = configure_cluster("--compute-hosts 2 --controllers 2")
         .start()
@@ -99,10 +98,22 @@ async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
         }
     };
     let result = tokio::time::timeout(test_cluster::WAIT_TIMEOUT, alternate).await;
-    assert!(
-        result.is_err(),
-        "known issue: separated controllers move a compute back and forth"
-    );
+    assert!(result.is_err(), "the compute moves back and forth");
+
+    let selector = || BranchSelector::Name("main".into());
+    let get_host = async |controller| {
+        get_spec(&cluster, controller, "shop", selector())
+            .await
+            .host
+            .name
+    };
+    let host = get_host("controller-1").await;
+    let [controller, _, other_host] = sides.into_iter().find(|side| side[1] == host).unwrap();
+    cluster.kill_node(&host);
+    wait_until("the compute has left the dead host", async || {
+        get_host(controller).await == other_host
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -88,6 +88,7 @@ impl Network for Controller {
             UpdateCompute::METHOD => {
                 encode_value(&self.update_compute(node, decode_value(&body)?)?)
             }
+            node::PingPeer::METHOD => encode_value(&self.world.draw_fault(0.5)),
             PreloadCompute::METHOD => encode_value(&()),
             HandOverCompute::METHOD => encode_value(&HandOverOutcome::Suspended),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),
