@@ -41,6 +41,7 @@ pub struct HostedCompute {
     stop_request: watch::Sender<Option<StopMode>>,
     usage: Mutex<Usage>,
     last_poll: watch::Sender<Option<SuccessorPoll>>,
+    pub ended_designations: Mutex<log_client::EndedDesignations>,
     /// Set once PostgreSQL is ready, before the run's first commit.
     storage: OnceLock<Weak<ComputeStorage>>,
     has_lost_unlogged_data: AtomicBool,
@@ -126,6 +127,7 @@ impl HostedCompute {
             spec: watch::Sender::new(Arc::new(spec)),
             phase: watch::Sender::new(Phase::Starting),
             stop_request: watch::Sender::new(None),
+            ended_designations: Mutex::default(),
             usage: Mutex::new(Usage {
                 guard_count: 0,
                 last_release_time: Instant::now(),

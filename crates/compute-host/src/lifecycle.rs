@@ -381,8 +381,7 @@ impl Run<'_> {
                 tokio::select! {
                     Some(()) = futures::future::OptionFuture::from(page_failure) => {}
                     () = self.log.wait_for_stall() => {
-                        let spec = self.compute.get_spec();
-                        self.log.confirm_members(self.host, &spec).await;
+                        self.log.confirm_members(self.host, self.compute).await;
                     }
                 }
                 if self.refresh_spec().await == Err(ErrorKind::NotFound) {

@@ -1,9 +1,13 @@
-//! One process's record of its designations as a successor.
+//! One process's record of its designations as a successor, and a writer's record of those that ended.
 //!
 //! Invariant: a designation is attested as unused only by the process that issued it, and only if
 //! that has sent no vote request under it. Nothing here is stored, because a disk can be rolled back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use crate::LEASE_DURATION;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
 use types::{Attestation, BranchKey, DesignationId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -64,5 +68,60 @@ impl Designations {
         } else {
             Attestation::Unused
         }
+    }
+}
+
+/// The designations whose process has ended, so that nobody can attest them.
+///
+/// Such a process begins no election. A lease that the writer requests afterwards proves that it has won
+/// none either, because the two quorums would share a member.
+#[derive(Debug, Default)]
+pub struct EndedDesignations {
+    /// By the writer's monotonic clock.
+    ended_at: HashMap<DesignationId, Duration>,
+    lease_expiry: Duration,
+}
+
+impl EndedDesignations {
+    /// `response` came from the address of the process that issued `id`, before `now`.
+    pub fn record_response(&mut self, id: DesignationId, response: Attestation, now: Duration) {
+        if response == Attestation::Unknown {
+            self.ended_at.entry(id).or_insert(now);
+        }
+    }
+
+    pub fn record_lease(&mut self, expiry: Duration) {
+        self.lease_expiry = self.lease_expiry.max(expiry);
+    }
+
+    /// Returns whether the process of `id` has ended without winning an election.
+    pub fn is_unelected(&self, id: DesignationId) -> bool {
+        let ended_at = self.ended_at.get(&id);
+        ended_at.is_some_and(|time| *time + LEASE_DURATION < self.lease_expiry)
+    }
+
+    pub fn needs_lease(&self) -> bool {
+        self.ended_at.keys().any(|id| !self.is_unelected(*id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lease_from_after_a_process_has_ended_excludes_its_election() {
+        let [ended, running] = [1, 2].map(|process_id| DesignationId {
+            process_id,
+            number: 1,
+        });
+        let (mut designations, now) = (EndedDesignations::default(), Duration::from_secs(9));
+        designations.record_response(ended, Attestation::Unknown, now);
+        designations.record_response(running, Attestation::Unused, now);
+        designations.record_lease(now + LEASE_DURATION);
+        assert!(!designations.is_unelected(ended) && designations.needs_lease());
+        designations.record_lease(now + LEASE_DURATION * 2);
+        assert!(designations.is_unelected(ended) && !designations.needs_lease());
+        assert!(!designations.is_unelected(running));
     }
 }

@@ -22,7 +22,7 @@ mod state;
 pub use acceptor::{Acceptor, Context, Outcome};
 pub use clock_error::ClockError;
 pub use confirmation::{Confirmation, StatusVersion};
-pub use designation::Designations;
+pub use designation::{Designations, EndedDesignations};
 pub use history::{LogPosition, TermHistory};
 pub use inquiry::MissingConfirmation;
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};

@@ -156,3 +156,39 @@ async fn rotation_and_suspension_cover_an_unrecorded_successor() {
         workload.check_branch().await;
     }
 }
+
+/// Returns whether the writer commits after its successor's host has crashed, one log node has
+/// stopped and another has rebooted.
+async fn commit_after_successor_crash(restarts_host: bool) -> bool {
+    let workload = start_workload().await;
+    let cluster = &workload.cluster;
+    let client = workload.main.connect_client().await;
+    let [writer, successor] = wait_for_successor(&workload).await;
+    cluster.kill_node(&successor);
+    if restarts_host {
+        cluster.start_node(&successor).await;
+        let is_excluded = async || cluster.read_log(&writer).contains("has ended unelected");
+        let wait = wait_until("the writer has noticed the restart", is_excluded);
+        // The commit decides the test, also if the writer never logs this.
+        let _ = tokio::time::timeout(test_cluster::WAIT_TIMEOUT / 2, wait).await;
+    }
+    cluster.kill_node("log-3");
+    crate::log_repair::reboot_log_node(cluster, "log-1").await;
+    let commit = client.batch_execute("CREATE TABLE orders ()");
+    let result = tokio::time::timeout(test_cluster::WAIT_TIMEOUT, commit).await;
+    result.map(Result::unwrap).is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writer_confirms_a_rebooted_log_node_after_a_restart_of_its_successor() {
+    assert!(commit_after_successor_crash(true).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a silent successor blocks a confirmation")]
+async fn writer_confirms_a_rebooted_log_node_while_its_successor_is_down() {
+    assert!(
+        commit_after_successor_crash(false).await,
+        "known issue: a silent successor blocks a confirmation"
+    );
+}

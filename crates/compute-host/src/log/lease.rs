@@ -17,8 +17,13 @@ impl Lease {
         &self.observer.channel
     }
 
+    /// By the boot clock.
+    pub fn get_expiry(&self) -> Duration {
+        *self.observer.lease_expiry.borrow()
+    }
+
     pub fn is_valid(&self) -> bool {
-        *self.observer.lease_expiry.borrow() > Duration::from_nanos(get_boot_time_nanoseconds())
+        self.get_expiry() > Duration::from_nanos(get_boot_time_nanoseconds())
     }
 
     pub fn request_renewal(&self) {

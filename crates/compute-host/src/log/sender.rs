@@ -8,7 +8,7 @@ use super::{
     shipping::{LogLimit, Shipper, Throttle},
     threads::{LogThread, LogThreads},
 };
-use crate::{host::Host, succession::writer::read_current_writers};
+use crate::{compute::HostedCompute, host::Host, succession::writer::read_current_writers};
 use bytes::Bytes;
 use commit_channel::HostEnd;
 use compute_storage::ComputeStorage;
@@ -146,8 +146,8 @@ impl LogSender {
     }
 
     /// Lets a restarted log node count toward quorums while another one is unreachable.
-    pub async fn confirm_members(&self, host: &Host, spec: &ComputeSpec) {
-        let read_catalog = async || read_current_writers(host, spec).await;
+    pub async fn confirm_members(&self, host: &Host, compute: &HostedCompute) {
+        let read_catalog = async || read_current_writers(host, compute).await;
         self.writer.confirm_members(read_catalog).await;
     }
 

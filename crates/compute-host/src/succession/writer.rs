@@ -2,6 +2,7 @@
 
 use super::detector::UNHEALTHY_TIMEOUT;
 use crate::{compute::HostedCompute, host::Host, log::Lease};
+use commit_channel::get_boot_time_nanoseconds;
 use futures::future::join_all;
 use rpc::{
     ErrorKind,
@@ -21,6 +22,7 @@ const DESIGNATION_DELAY_MIN: Duration = Duration::from_secs(1);
 const DESIGNATION_DELAY_MAX: Duration = Duration::from_secs(16);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const ATTESTATION_TIMEOUT: Duration = Duration::from_millis(300);
+const ATTESTATION_INTERVAL: Duration = Duration::from_secs(1);
 const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub fn answer_poll(host: &Host, request: PollWriter) -> WriterReport {
@@ -54,7 +56,40 @@ pub async fn maintain_successor(host: &Host, compute: &HostedCompute, lease: Lea
     tokio::select! {
         never = renew_lease => never,
         never = request_successors(host, compute) => never,
+        never = watch_designations(host, compute, &lease) => never,
     }
+}
+
+/// Excludes the election of each successor whose host has restarted, while the log still has a quorum.
+async fn watch_designations(host: &Host, compute: &HostedCompute, lease: &Lease) -> Infallible {
+    loop {
+        sleep(ATTESTATION_INTERVAL).await;
+        let spec = compute.get_spec();
+        let successors = remove_unelected(compute, spec.successors.clone());
+        let responses = request_attestations(host, spec.branch.log.key, &successors).await;
+        let now = Duration::from_nanos(get_boot_time_nanoseconds());
+        let mut ended = compute.ended_designations.lock();
+        ended.record_lease(lease.get_expiry());
+        for (successor, response) in successors.iter().zip(responses) {
+            if ended.is_unelected(successor.designation) {
+                tracing::info!(
+                    host = successor.host.name,
+                    "a successor has ended unelected"
+                );
+            } else if let Some(response) = response {
+                ended.record_response(successor.designation, response, now);
+            }
+        }
+        if ended.needs_lease() {
+            lease.request_renewal();
+        }
+    }
+}
+
+fn remove_unelected(compute: &HostedCompute, mut successors: Vec<Successor>) -> Vec<Successor> {
+    let ended = compute.ended_designations.lock();
+    successors.retain(|successor| !ended.is_unelected(successor.designation));
+    successors
 }
 
 async fn request_successors(host: &Host, compute: &HostedCompute) -> Infallible {
@@ -125,14 +160,16 @@ pub(super) async fn resolve_successors(
 /// Returns the evidence for `LogWriter::confirm_members`.
 pub async fn read_current_writers(
     host: &Host,
-    spec: &ComputeSpec,
+    compute: &HostedCompute,
 ) -> Option<(LogSpec, u32, Vec<Attestation>)> {
+    let spec = compute.get_spec();
     let request = ReadCurrentLog {
         tenant_name: spec.tenant_name.clone(),
         branch: spec.branch.log.key.branch,
     };
     let (log, writer_generation, successors) =
         host.node.directory.call_controller(&request).await.ok()?;
+    let successors = remove_unelected(compute, successors);
     let attestations = collect_attestations(host, log.key, &successors).await;
     Some((log, writer_generation, attestations))
 }
@@ -142,6 +179,20 @@ async fn collect_attestations(
     key: BranchKey,
     successors: &[Successor],
 ) -> Vec<Attestation> {
+    let responses = request_attestations(host, key, successors).await;
+    Vec::from_iter(
+        responses
+            .into_iter()
+            .map(|it| it.unwrap_or(Attestation::Unknown)),
+    )
+}
+
+/// Returns `None` for a host that does not answer.
+async fn request_attestations(
+    host: &Host,
+    key: BranchKey,
+    successors: &[Successor],
+) -> Vec<Option<Attestation>> {
     let calls = successors.iter().map(|successor| async move {
         let request = AttestDesignation {
             key,
@@ -150,7 +201,7 @@ async fn collect_attestations(
         };
         let (client, address) = (&host.succession.client, &successor.host.address);
         let response = client.call_with_timeout(address, &request, ATTESTATION_TIMEOUT);
-        response.await.unwrap_or(Attestation::Unknown)
+        response.await.ok()
     });
     join_all(calls).await
 }
