@@ -13,4 +13,5 @@ cannot be asked, because the partition usually separates the two.
 **Cost.** Clients whose proxy cannot reach that host have no service until the partition ends. Log nodes of the previous release
 refuse the request, which counts as no response.
 
-**Test.** `compute_stays_on_one_host_while_each_controller_reaches_another`.
+**Test.** `compute_stays_on_one_host_while_each_controller_reaches_another`. Its first form compared the hosts that the controllers named, and
+failed with the fix too: each answered from a cached record, with no move at all. It now compares writer generations.

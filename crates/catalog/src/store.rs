@@ -120,7 +120,7 @@ pub struct Catalog {
 impl Catalog {
     pub fn new(objects: &ObjectClient) -> Arc<Self> {
         Arc::new(Self {
-            objects: objects.with_timeout(STORE_TIMEOUT),
+            objects: objects.with_slow_writes(STORE_TIMEOUT),
             update_queues: UpdateQueues::default(),
             suggested_heads: SuggestedHeads::default(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),

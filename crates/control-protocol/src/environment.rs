@@ -75,6 +75,8 @@ pub trait Storage {
     ) -> StdResult<Arc<TenantRecord>, catalog::Error>;
     /// Returns whether the branch that the request `creation` made has been purged.
     async fn is_creation_purged(&self, tenant: TenantId, creation: OperationId) -> Result<bool>;
+    /// Returns how long this controller's last small write took.
+    fn get_write_duration(&self) -> Duration;
     /// Returns a record that was current during the call.
     async fn read_retention(&self) -> Result<RetentionRecord>;
     /// Adds `disks` to the cluster record's `destroyed_disks`. A new entry causes a repair pass.

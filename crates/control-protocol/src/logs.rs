@@ -16,6 +16,11 @@ use types::{LogConfiguration, LogMember, LogSpec, Lsn, Timestamp};
 /// Covers an election that has to wait for a lost writer's lease.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(8);
+/// On a slow store, an upload may follow one in progress, and each may need a second attempt.
+const WRITES_PER_ARCHIVE: u32 = 5;
+const SLOW_WRITE_DURATION_MIN: Duration = Duration::from_secs(2);
+const SLOW_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(32);
+const ARCHIVE_RETRY_DELAY: Duration = Duration::from_millis(200);
 const ARCHIVED_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(60);
 const NO_QUORUM: &str = "fewer than two of its log nodes answered";
@@ -104,14 +109,20 @@ pub async fn resolve_head(
 
 pub async fn archive_head(environment: &impl Environment, head: &Head) -> Result<()> {
     let failure = "the object store confirmed no upload";
-    run_with_timeout(
-        environment,
-        ARCHIVE_TIMEOUT,
-        failure,
-        environment.archive_head(head),
-    )
-    .await
-    .map(drop)
+    let started_at = environment.get_monotonic_time();
+    loop {
+        let upload = environment.archive_head(head);
+        let result = run_with_timeout(environment, ARCHIVE_TIMEOUT, failure, upload).await;
+        let write_duration = environment.get_write_duration();
+        let deadline = started_at + (write_duration * WRITES_PER_ARCHIVE).min(SLOW_ARCHIVE_TIMEOUT);
+        if result.is_ok()
+            || write_duration < SLOW_WRITE_DURATION_MIN
+            || environment.get_monotonic_time() >= deadline
+        {
+            return result.map(drop);
+        }
+        environment.sleep_for(ARCHIVE_RETRY_DELAY).await;
+    }
 }
 
 pub async fn get_archived_position(

@@ -92,6 +92,10 @@ impl Storage for Controller {
         Ok(self.catalog.is_creation_purged(tenant, creation).await?)
     }
 
+    fn get_write_duration(&self) -> Duration {
+        self.node.objects.get_write_duration()
+    }
+
     async fn read_retention(&self) -> Result<RetentionRecord> {
         self.remember_cluster(self.catalog.get_cluster().await?);
         Ok(self.cluster.lock().retention)

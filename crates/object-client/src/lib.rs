@@ -66,6 +66,7 @@ pub struct ObjectClient {
     timeout: Duration,
     is_bulk: bool,
     is_extensible: bool,
+    accepts_slow_writes: bool,
     is_hedged: bool,
     gate: Option<watch::Receiver<bool>>,
     write_gate: Option<watch::Receiver<bool>>,
@@ -130,6 +131,7 @@ impl ObjectClient {
             timeout: DEFAULT_TIMEOUT,
             is_bulk: false,
             is_extensible: false,
+            accepts_slow_writes: false,
             is_hedged: true,
             gate: None,
             write_gate: None,
@@ -142,6 +144,11 @@ impl ObjectClient {
         counts.map(|count| count.load(std::sync::atomic::Ordering::Relaxed))
     }
 
+    /// Returns how long the last small PUT of any clone took.
+    pub fn get_write_duration(&self) -> Duration {
+        self.shared.write_durations.get_duration(0)
+    }
+
     /// A clone whose calls fail after `timeout`, queueing and retries included. The default is
     /// 30 s. For a listing or a batch delete, it applies to each 1,000 keys.
     #[must_use]
@@ -149,6 +156,7 @@ impl ObjectClient {
         Self {
             timeout,
             is_extensible: false,
+            accepts_slow_writes: false,
             ..self.clone()
         }
     }
@@ -169,6 +177,16 @@ impl ObjectClient {
     pub fn with_extensible_timeout(&self, timeout: Duration) -> Self {
         Self {
             is_extensible: true,
+            ..self.with_timeout(timeout)
+        }
+    }
+
+    /// Like [`Self::with_timeout`], but a PUT that is only slow gets up to a minute more, as long as
+    /// the store answers reads.
+    #[must_use]
+    pub fn with_slow_writes(&self, timeout: Duration) -> Self {
+        Self {
+            accepts_slow_writes: true,
             ..self.with_timeout(timeout)
         }
     }

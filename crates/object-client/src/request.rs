@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use object_store::path::Path;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use object_store::{ObjectStoreExt, path::Path};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{Error, ObjectClient, Result};
 
@@ -15,6 +15,10 @@ const BACKOFF_MAX: Duration = Duration::from_millis(500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that slow attempts may add to a call with an extensible timeout.
 const EXTENSION_MAX: Duration = Duration::from_secs(1800);
+/// The time that slow attempts may add to a PUT of a client that accepts slow writes.
+const SLOW_WRITE_EXTENSION_MAX: Duration = Duration::from_secs(60);
+/// Each such period needs a successful read.
+const SLOW_WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const EXPECTED_BYTES_PER_SECOND: f64 = 100e6;
 const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 /// Larger transfers are bound by bandwidth, which a second request would only consume.
@@ -72,18 +76,40 @@ impl Request<'_> {
     {
         let started_at = Instant::now();
         let mut last_error = "no response".to_owned();
-        let deadline = self.deadline + EXTENSION_MAX * u32::from(self.client.is_extensible);
-        let result = timeout_at(deadline, self.retry_attempt(&attempt, &mut last_error)).await;
+        let result = tokio::select! {
+            biased;
+            result = self.retry_attempt(&attempt, &mut last_error) => Some(result),
+            () = self.wait_for_deadline() => None,
+        };
         metrics::histogram!("bunting_object_store_request_seconds", &self.get_labels())
             .record(started_at.elapsed());
-        if let Ok(Ok(_)) = &result
+        if let Some(Ok(_)) = &result
             && self.method != Method::Delete
         {
             let index = usize::from(self.method == Method::Put);
             let call_count = &self.client.shared.successful_call_counts[index];
             call_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         }
-        result.unwrap_or_else(|_| Err(self.build_unavailable_error(last_error)))
+        result.unwrap_or_else(|| Err(self.build_unavailable_error(last_error)))
+    }
+
+    pub fn may_be_slow_write(&self) -> bool {
+        self.client.accepts_slow_writes && self.method == Method::Put
+    }
+
+    async fn wait_for_deadline(self) {
+        let mut deadline = self.deadline + EXTENSION_MAX * u32::from(self.client.is_extensible);
+        while self.may_be_slow_write() && deadline < self.deadline + SLOW_WRITE_EXTENSION_MAX {
+            sleep_until(deadline - SLOW_WRITE_PROBE_INTERVAL).await;
+            let probe = self.client.get_partition(self.path).head(self.path);
+            match timeout_at(deadline, probe).await {
+                Ok(Ok(_) | Err(object_store::Error::NotFound { .. })) => {
+                    deadline += SLOW_WRITE_PROBE_INTERVAL;
+                }
+                _ => break,
+            }
+        }
+        sleep_until(deadline).await;
     }
 
     fn build_unavailable_error(&self, last_error: String) -> Error {
@@ -131,7 +157,8 @@ impl Request<'_> {
         if self.client.is_bulk {
             attempt_timeout = self.client.timeout;
         }
-        let is_adaptive = self.client.is_extensible && self.method == Method::Put;
+        let is_adaptive =
+            self.may_be_slow_write() || self.client.is_extensible && self.method == Method::Put;
         let durations = &self.client.shared.write_durations;
         if is_adaptive {
             attempt_timeout = attempt_timeout.max(durations.get_duration(self.byte_count) * 3);
@@ -142,7 +169,7 @@ impl Request<'_> {
             let started_at = Instant::now();
             *last_error = match timeout(attempt_timeout, self.hedge_attempt(attempt)).await {
                 Ok(Ok(value)) => {
-                    if is_adaptive {
+                    if self.method == Method::Put {
                         durations.record_duration(self.byte_count, started_at.elapsed());
                     }
                     return Ok(value);

@@ -193,7 +193,11 @@ fn is_precondition_false(error: &StoreError) -> bool {
     }
 }
 
-async fn read_back(request: Request<'_>) -> Result<Option<crate::Object>> {
+async fn read_back(mut request: Request<'_>) -> Result<Option<crate::Object>> {
+    let now = tokio::time::Instant::now();
+    if request.may_be_slow_write() && now >= request.deadline {
+        request.deadline = now + request.client.timeout;
+    }
     read_object(Request {
         method: Method::Get,
         is_hedged: true,

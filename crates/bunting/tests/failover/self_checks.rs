@@ -84,21 +84,25 @@ async fn compute_stays_on_one_host_while_each_controller_reaches_another() {
     for [controller, host, _] in sides {
         cut_off_node(&cluster, controller, &[host]).await;
     }
-    let alternate = async {
-        for [controller, _, host] in sides.repeat(3) {
-            let selector = || BranchSelector::Name("main".into());
-            while get_spec(&cluster, controller, "shop", selector())
-                .await
-                .host
-                .name
-                != host
-            {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    };
-    let result = tokio::time::timeout(test_cluster::WAIT_TIMEOUT, alternate).await;
-    assert!(result.is_err(), "the compute moves back and forth");
+    for [controller, host, _] in sides {
+        let is_down = |line: &str| line.contains("node is down") && line.contains(host);
+        let has_noticed = async || cluster.read_log(controller).lines().any(is_down);
+        wait_until("the controller has lost its host", has_noticed).await;
+    }
+    let mut generations = Vec::new();
+    for [controller, ..] in sides.repeat(4) {
+        // A cached record would hide the other controller's move.
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        let spec = get_spec(
+            &cluster,
+            controller,
+            "shop",
+            BranchSelector::Name("main".into()),
+        )
+        .await;
+        generations.push(spec.writer_generation);
+    }
+    assert_eq!(generations[2], generations[7], "{generations:?}");
 
     let selector = || BranchSelector::Name("main".into());
     let get_host = async |controller| {
@@ -135,7 +139,6 @@ async fn page_node_that_can_only_read_the_store_counts_as_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a slow store fails every catalog write")]
 async fn catalog_write_is_confirmed_by_a_store_that_takes_ten_seconds() {
     let cluster = configure_cluster("").start().await;
     cluster.create_tenant("shop").await;
@@ -147,9 +150,19 @@ async fn catalog_write_is_confirmed_by_a_store_that_takes_ten_seconds() {
         record.token_generation = 7;
         Ok(())
     });
-    update
-        .await
-        .expect("known issue: a slow store fails every catalog write");
+    assert_eq!(update.await.unwrap().token_generation, 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failover_and_restore_succeed_while_each_write_to_the_store_takes_six_seconds() {
+    let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
+    let cluster = &workload.cluster;
+    let host = workload.get_compute_host().await;
+    let fault = ["--method=PUT", "--latency-ms=6000"];
+    cluster.inject_faults(&fault).await;
+    cluster.kill_node(&host);
+    workload.check_branch().await;
+    workload.check_new_commits().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

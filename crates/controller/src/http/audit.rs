@@ -126,7 +126,7 @@ pub async fn run_audited(
         format_audit_key(&tenant, time),
         rand::random::<u64>()
     );
-    let objects = controller.node.objects.with_timeout(STORE_TIMEOUT);
+    let objects = controller.node.objects.with_slow_writes(STORE_TIMEOUT);
     let (node, pending_key) = (controller.node.clone(), key.clone());
     let store_record = move |record: &api::AuditRecord| {
         let (objects, key, bytes) = (objects.clone(), key.clone(), AUDIT_FORMAT.encode(record));

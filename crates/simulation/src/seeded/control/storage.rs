@@ -86,6 +86,11 @@ impl Storage for Controller {
         Ok(self.store.run_operation(read).await?)
     }
 
+    fn get_write_duration(&self) -> Duration {
+        // No simulated write takes as long as a timeout.
+        Duration::ZERO
+    }
+
     async fn read_retention(&self) -> Result<RetentionRecord> {
         Ok(self.inspect_cluster(|cluster| cluster.retention))
     }
