@@ -33,12 +33,17 @@ const EXPECTED_EVENTS: [&str; 25] = [
 ];
 
 /// Returns the events that the seeds have reached.
-fn check_seeds(seeds: Range<u64>) -> BTreeSet<&'static str> {
+fn run_seeds(seeds: Range<u64>) -> BTreeSet<&'static str> {
     let mut events = BTreeSet::new();
     for seed in seeds {
         let report = run_seed(seed, false).unwrap_or_else(|violation| panic!("{violation}"));
         events.extend(report.counters.into_keys());
     }
+    events
+}
+
+fn check_seeds(seeds: Range<u64>) -> BTreeSet<&'static str> {
+    let events = run_seeds(seeds);
     for event in EXPECTED_EVENTS {
         assert!(events.contains(event), "no seed reached {event:?}");
     }
@@ -58,6 +63,26 @@ fn passes_seeds_250_to_499() {
 #[test]
 fn passes_seeds_with_zones_and_returning_disks() {
     assert!(check_seeds(50_000..50_250).contains("disk return"));
+}
+
+#[test]
+fn passes_seeds_with_returning_and_crashing_hosts() {
+    let events = check_seeds(100_000..100_250);
+    for event in [
+        "withdrawn failover",
+        "successor crash",
+        "unelected successor",
+    ] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn passes_seeds_with_two_removed_log_nodes() {
+    let events = run_seeds(110_000..110_250);
+    for event in ["fence of a lost log", "missed fence"] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
 }
 
 #[test]

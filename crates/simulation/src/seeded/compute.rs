@@ -4,15 +4,18 @@ use super::{
     control::{Controller, get_host},
     scheduler::Task,
     session::Session,
-    succession::{attest_designation, begin_takeover, request_successor, wait_until_recorded},
+    succession::{
+        attest_designation, begin_takeover, poll_successor, request_successor, restart_host,
+        wait_until_recorded,
+    },
     world::World,
 };
 use bytes::Bytes;
 use control_protocol::assignments::fail_over;
-use log_protocol::{Goal, LEASE_DURATION, LogPosition};
+use log_protocol::{EndedDesignations, Goal, LEASE_DURATION, LogPosition};
 use rpc::succession::AttestDesignation;
 use std::{rc::Rc, time::Duration};
-use types::{BranchId, Frame, Successor};
+use types::{Attestation, BranchId, Frame, Successor};
 
 /// The length of one simulated WAL record. A frame holds one or more.
 pub const RECORD_BYTES: usize = 8;
@@ -61,6 +64,16 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
                 session.update_proposer(|writer| writer.update_configuration(spec.configuration));
             }
         }
+        if let Some(successor) =
+            takeover.take_if(|_| world.profile.has_host_returns && world.draw_fault(0.5))
+        {
+            world.record_event("successor crash", branch);
+            drop((writer, confirmer, session));
+            restart_host(&world, &successor.host);
+            world.sleep_on_host(host, 0..2500).await;
+            record = wait_until_recorded(&world, &controller, branch, &successor).await;
+            continue;
+        }
         if let Some(successor) = &takeover {
             record = wait_until_recorded(&world, &controller, branch, successor).await;
         }
@@ -90,14 +103,37 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
 
 async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, session: Rc<Session>) {
     let branch = session.proposer.borrow().get_spec().key.branch;
+    let mut ended = EndedDesignations::default();
     while session.proposer.borrow().get_stop_reason().is_none() {
         world.sleep_on_host(session.host, 0..300).await;
+        if world.profile.has_host_returns {
+            for successor in &controller.get_record().await.branches[&branch].successors {
+                if world.draw_fault(0.1) {
+                    restart_host(&world, &successor.host);
+                }
+                if let Some(response) = poll_successor(&world, branch, successor) {
+                    let now = world.read_clocks(session.host).monotonic;
+                    ended.record_response(successor.designation, response, now);
+                }
+            }
+            ended.record_lease(
+                session
+                    .proposer
+                    .borrow()
+                    .get_lease_expiry()
+                    .unwrap_or_default(),
+            );
+        }
         let incarnations = session.proposer.borrow().list_unconfirmed_incarnations();
         if !incarnations.is_empty() {
             let record = controller.get_record().await;
             let assigned = &record.branches[&branch];
             let (key, writer_generation) = (record.get_key(assigned), assigned.writer_generation);
             let attestations = Vec::from_iter(assigned.successors.iter().map(|successor| {
+                if ended.is_unelected(successor.designation) {
+                    world.record_event("unelected successor", (branch, successor));
+                    return Attestation::Unused;
+                }
                 let request = AttestDesignation {
                     key,
                     designation: successor.designation,

@@ -40,10 +40,11 @@ pub fn roll_back_disk(world: &Rc<World>, end: Duration) {
 }
 
 fn choose_faulty_host(world: &World) -> Option<usize> {
-    if world
-        .log_nodes
-        .iter()
-        .any(|node| node.borrow().lost_journal.is_some())
+    if world.profile.has_removals
+        || world
+            .log_nodes
+            .iter()
+            .any(|node| node.borrow().lost_journal.is_some())
     {
         return None;
     }

@@ -10,6 +10,7 @@ mod faults;
 mod log_node;
 mod page_node;
 mod recovery;
+mod removals;
 mod scheduler;
 mod session;
 mod standby;
@@ -86,7 +87,11 @@ async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
         scheduler.spawn_task(compute::run_computes(world.clone(), LOG_KEY.branch)),
         scheduler.spawn_task(control::run_operations(world.clone())),
         scheduler.spawn_task(control::run_operations(world.clone())),
-        scheduler.spawn_task(faults::inject_faults(world.clone())),
+        if world.profile.has_removals {
+            scheduler.spawn_task(removals::remove_log_nodes(world.clone()))
+        } else {
+            scheduler.spawn_task(faults::inject_faults(world.clone()))
+        },
     ];
     let ((), standby) = futures::join!(
         page_node::run_page_nodes(&world),

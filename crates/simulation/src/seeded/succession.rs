@@ -8,11 +8,25 @@ use catalog::TenantRecord;
 use control_protocol::successors::{designate_successor, resolve_successors};
 use log_protocol::Designations;
 use rpc::succession::AttestDesignation;
-use std::{cell::RefMut, sync::Arc};
+use std::{cell::RefMut, rc::Weak, sync::Arc};
 use types::{Attestation, BranchId, BranchKey, NodeAddress, Successor};
 
 pub fn get_designations<'a>(world: &'a World, node: &NodeAddress) -> RefMut<'a, Designations> {
     world.hosts[get_host(node)].designations.borrow_mut()
+}
+
+/// The host's writers keep running, as if the address had gone to another machine.
+pub fn restart_host(world: &World, node: &NodeAddress) {
+    *get_designations(world, node) = Designations::new(world.draw_number(0..u64::MAX));
+}
+
+/// Returns what the successor's host answers, unless that host still runs a writer of the branch.
+pub fn poll_successor(world: &World, id: BranchId, successor: &Successor) -> Option<Attestation> {
+    let oracles = world.oracles.borrow();
+    let mut sessions = oracles[&id].sessions.iter().filter_map(Weak::upgrade);
+    let is_running = sessions.any(|session| session.host == get_host(&successor.host));
+    (!is_running)
+        .then(|| get_designations(world, &successor.host).attest_designation(successor.designation))
 }
 
 /// Sometimes the host has restarted, or its reply is lost.
@@ -21,10 +35,10 @@ pub fn attest_designation(
     node: &NodeAddress,
     request: &AttestDesignation,
 ) -> Attestation {
-    let mut designations = get_designations(world, node);
     if world.draw_fault(0.1) {
-        *designations = Designations::new(world.draw_number(0..u64::MAX));
+        restart_host(world, node);
     }
+    let mut designations = get_designations(world, node);
     if request.retires {
         designations.retire_designation(request.key, request.designation);
     }

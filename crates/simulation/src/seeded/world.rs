@@ -23,6 +23,8 @@ pub const HOST_COUNT: usize = 8;
 /// Faults are injected up to this time. Afterwards the system must recover.
 pub const FAULT_PHASE_END: Duration = Duration::from_secs(8);
 const PLACEMENT_FAULTS_SEED_MIN: u64 = 50_000;
+const HOST_RETURNS_SEED_MIN: u64 = 100_000;
+const REMOVALS_SEED_MIN: u64 = 110_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// The mix of faults, which differs by seed so that no fault always hides another.
@@ -40,6 +42,10 @@ pub struct Profile {
     pub has_log_node_clock_jumps: bool,
     /// The log nodes are in three zones and are replaced while they are down, and a lost disk can return.
     pub has_placement_faults: bool,
+    /// A compute host can return during its failover, and a successor can crash before it is recorded.
+    pub has_host_returns: bool,
+    /// Two members of a log are removed and return, in the place of the other faults of nodes.
+    pub has_removals: bool,
 }
 
 pub struct Host {
@@ -75,6 +81,10 @@ pub struct World {
     pub log_nodes: Vec<RefCell<LogNode>>,
     /// The log node whose disk was last lost or rolled back.
     pub faulty_disk_host: Cell<Option<usize>>,
+    /// The log nodes that are not registered.
+    pub removed_hosts: RefCell<BTreeSet<usize>>,
+    /// The entries of the cluster record.
+    pub destroyed_disks: RefCell<BTreeSet<DiskId>>,
     /// Messages from the first host to the second are lost.
     pub partitions: RefCell<BTreeSet<(usize, usize)>>,
     pub object_store: Arc<InMemory>,
@@ -100,7 +110,9 @@ impl World {
             upload_interval_milliseconds: [300, 2000, 10_000][draw_index()],
             retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
-            has_placement_faults: seed >= PLACEMENT_FAULTS_SEED_MIN,
+            has_placement_faults: (PLACEMENT_FAULTS_SEED_MIN..REMOVALS_SEED_MIN).contains(&seed),
+            has_host_returns: seed >= HOST_RETURNS_SEED_MIN,
+            has_removals: seed >= REMOVALS_SEED_MIN,
         };
         let hosts = (0..HOST_COUNT).map(|host| Host {
             clock_rate: random.random_range(980..=1020),
@@ -117,6 +129,8 @@ impl World {
                 .map(|host| LogNode::new(host).into())
                 .collect(),
             faulty_disk_host: Cell::default(),
+            removed_hosts: RefCell::default(),
+            destroyed_disks: RefCell::default(),
             partitions: RefCell::default(),
             object_store: Arc::default(),
             outage_end: Cell::default(),

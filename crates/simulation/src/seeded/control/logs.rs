@@ -11,7 +11,7 @@ use log_client::{CatalogLog, Head, MaintenanceError, MemberState};
 use log_protocol::{Command, Completion, Goal, LogPosition, Reply, Request, StopReason};
 use rpc::ErrorKind;
 use std::time::Duration;
-use types::{LogMember, LogSpec, NodeAddress, Timestamp};
+use types::{LogMember, LogSpec, NodeAddress, Term, Timestamp};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -35,11 +35,16 @@ impl Controller {
         })
     }
 
-    fn query_member(&self, spec: &LogSpec, member: &LogMember) -> oneshot::Receiver<Reply> {
+    fn call_member(
+        &self,
+        spec: &LogSpec,
+        member: &LogMember,
+        command: Command,
+    ) -> oneshot::Receiver<Reply> {
         let (world, host) = (&self.world, LogNode::get_host(member.disk));
         let (sender, receiver) = oneshot::channel();
         if !world.partitions.borrow().contains(&(self.host, host)) {
-            let request = Request::new(spec, member.disk, Command::Query);
+            let request = Request::new(spec, member.disk, command);
             let time = world.get_time() + world.draw_latency(5);
             world.schedule_on_host(host, time, move |world| {
                 handle_request(
@@ -110,8 +115,20 @@ impl LogNodes for Controller {
         Ok(())
     }
 
-    async fn fence_members(&self, _: &CatalogLog, _: &[LogMember]) -> rpc::Result<()> {
-        unreachable!("no log loses two disks")
+    async fn fence_members(&self, log: &CatalogLog, members: &[LogMember]) -> rpc::Result<()> {
+        let term = Term::new(log.writer_generation, 0);
+        for member in members {
+            let reply = self.call_member(&log.spec, member, Command::Vote { term });
+            if !matches!(
+                run_until_timeout(self, PROBE_TIMEOUT, reply).await,
+                Some(Ok(_))
+            ) {
+                return Err(ErrorKind::Unavailable.with_message("no response"));
+            }
+        }
+        self.world
+            .record_event("fence of a lost log", (log.spec.key.branch, term));
+        Ok(())
     }
 
     async fn synchronize_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
@@ -129,7 +146,13 @@ impl LogNodes for Controller {
     }
 
     async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState {
-        match run_until_timeout(self, PROBE_TIMEOUT, self.query_member(spec, member)).await {
+        match run_until_timeout(
+            self,
+            PROBE_TIMEOUT,
+            self.call_member(spec, member, Command::Query),
+        )
+        .await
+        {
             Some(Ok(reply)) => reply.into(),
             _ => MemberState::Unreachable,
         }
@@ -142,7 +165,7 @@ impl LogNodes for Controller {
         );
         for member in spec.configuration.iter_members().chain(&removed) {
             if !self.world.draw_fault(0.5) {
-                drop(self.query_member(&spec, member));
+                drop(self.call_member(&spec, member, Command::Query));
             }
         }
     }

@@ -18,7 +18,13 @@ use super::{
 use crate::fixture::TENANT_NAME;
 use catalog::{Catalog, PasswordSeed, TenantRecord};
 use control_protocol::{BranchFactory, Clock, Storage};
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 use types::{BranchId, LogSpec, Timestamp};
 
 pub struct Controller {
@@ -27,6 +33,8 @@ pub struct Controller {
     view: RefCell<view::View>,
     /// The open branches of the page node that this controller reaches, if there is one.
     pub page_branches: RefCell<BTreeMap<BranchId, layers::Branch>>,
+    /// Set when a failover's target is told that the source has returned.
+    has_announced_return: Cell<bool>,
     background_tasks: RefCell<Vec<super::scheduler::Task>>,
     pub store: Rc<StoreClient>,
     catalog: Arc<Catalog>,
@@ -40,6 +48,7 @@ impl Controller {
             host: world.draw_index(LOG_NODE_COUNT..HOST_COUNT),
             view: RefCell::new(view::View::new(world)),
             page_branches: RefCell::default(),
+            has_announced_return: Cell::default(),
             background_tasks: RefCell::default(),
             catalog: Catalog::new(&store.objects),
             store,

@@ -6,8 +6,8 @@ use control_protocol::Network;
 use rpc::{
     ErrorKind, Request,
     compute::{
-        ComputeStatus, GetCompute, HandOverCompute, HandOverOutcome, ListComputes, PreloadCompute,
-        RevokeCompute, StopCompute, UpdateCompute,
+        AnnounceRestart, ComputeStatus, GetCompute, HandOverCompute, HandOverOutcome, ListComputes,
+        PreloadCompute, RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
     page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
@@ -89,6 +89,10 @@ impl Network for Controller {
                 encode_value(&self.update_compute(node, decode_value(&body)?)?)
             }
             node::PingPeer::METHOD => encode_value(&self.world.draw_fault(0.5)),
+            AnnounceRestart::METHOD => {
+                self.has_announced_return.set(true);
+                encode_value(&())
+            }
             PreloadCompute::METHOD => encode_value(&()),
             HandOverCompute::METHOD => encode_value(&HandOverOutcome::Suspended),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),

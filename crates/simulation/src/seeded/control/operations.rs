@@ -14,7 +14,7 @@ use control_protocol::{
     ClusterView, assignments, clock::run_until_timeout, error::Result, fences, logs, members,
     retention, successors,
 };
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{pin::pin, rc::Rc, sync::Arc, time::Duration};
 
 const BRANCH_COUNT_MAX: usize = 4;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -120,7 +120,11 @@ impl Controller {
         }
         if self.world.draw_fault(0.5) {
             self.set_suspected_node(Some(&branch.compute_host));
-            let record = assignments::fail_over(self, record.clone(), Some(branch.id)).await?;
+            let record = if self.world.profile.has_host_returns {
+                self.fail_over_returning_host(record, branch).await?
+            } else {
+                assignments::fail_over(self, record.clone(), Some(branch.id)).await?
+            };
             return fences::complete_fences(self, &record).await;
         }
         self.set_draining_nodes(std::slice::from_ref(&branch.compute_host));
@@ -131,6 +135,37 @@ impl Controller {
             self.world.record_event("hand-over", branch.id);
         }
         Ok(())
+    }
+
+    /// If the host returns before the failover ends, the branch must stay or the target must know.
+    async fn fail_over_returning_host(
+        &self,
+        record: &Arc<TenantRecord>,
+        branch: &BranchRecord,
+    ) -> Result<Arc<TenantRecord>> {
+        let world = &self.world;
+        self.has_announced_return.set(false);
+        let mut failover = pin!(assignments::fail_over(
+            self,
+            record.clone(),
+            Some(branch.id)
+        ));
+        if let Some(result) =
+            run_until_timeout(self, world.draw_duration(0..60), &mut failover).await
+        {
+            return result;
+        }
+        self.set_suspected_node(None);
+        let updated = failover.await?;
+        if updated.get_branch(branch.id)?.compute_host == branch.compute_host {
+            world.record_event("withdrawn failover", branch.id);
+        } else if !self.has_announced_return.get() {
+            world.check_result(Err(format!(
+                "branch {} has left a host that is up, unannounced",
+                branch.id
+            )));
+        }
+        Ok(updated)
     }
 
     async fn drain_members(

@@ -95,8 +95,9 @@ impl Storage for Controller {
         Ok(self.inspect_cluster(|cluster| cluster.retention))
     }
 
-    async fn record_destroyed_disks(&self, _: &[DiskId]) -> Result<()> {
-        unreachable!("a run removes no node, and no log loses two disks")
+    async fn record_destroyed_disks(&self, disks: &[DiskId]) -> Result<()> {
+        self.world.destroyed_disks.borrow_mut().extend(disks);
+        Ok(())
     }
 
     async fn discover_node(&self, _: &str) -> Result<()> {

@@ -9,7 +9,10 @@ use control_protocol::{
     reversed_failovers::Failover,
 };
 use node::{NodeRecord, Role};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use types::{BranchId, NodeAddress};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -19,6 +22,7 @@ pub struct View {
     topology: Topology,
     next_ping_at: Duration,
     cluster: ClusterRecord,
+    removed_hosts: BTreeSet<usize>,
     failovers: BTreeMap<BranchId, Failover>,
 }
 
@@ -74,12 +78,17 @@ impl View {
             },
             next_ping_at: Duration::ZERO,
             cluster,
+            removed_hosts: BTreeSet::new(),
             failovers: BTreeMap::new(),
         }
     }
 
     fn ping_log_nodes(&mut self, world: &World) {
         self.next_ping_at = world.get_time() + PING_INTERVAL;
+        self.removed_hosts = world.removed_hosts.borrow().clone();
+        self.cluster
+            .destroyed_disks
+            .extend(world.destroyed_disks.borrow().iter());
         for (view, node) in self.topology.nodes.iter_mut().zip(&world.log_nodes) {
             let node = node.borrow();
             (view.is_answering, view.is_down) = (node.is_running(), !node.is_running());
@@ -117,7 +126,11 @@ impl ClusterView for Controller {
         if self.world.get_time() >= view.next_ping_at {
             view.ping_log_nodes(&self.world);
         }
-        view.topology.clone()
+        let mut topology = view.topology.clone();
+        topology
+            .nodes
+            .retain(|node| !view.removed_hosts.contains(&get_host(&node.record.node)));
+        topology
     }
 
     fn get_last_failover(&self, branch: BranchId) -> Option<Failover> {
