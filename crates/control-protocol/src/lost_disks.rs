@@ -6,9 +6,13 @@
 
 use crate::{Environment, calls, error::Result, fences, logs, placement::Topology};
 use catalog::{BranchRecord, TenantRecord};
-use log_client::{CatalogLog, MemberState};
-use std::collections::BTreeSet;
+use futures::future::join_all;
+use log_client::{CatalogLog, LEASE_DURATION, MemberState};
+use std::{collections::BTreeSet, time::Duration};
 use types::{DiskId, LogMember};
+
+/// Covers a lease that returned disks have granted, and clocks that run at different rates.
+const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_mul(2);
 
 fn is_recorded(environment: &impl Environment, disk: DiskId) -> bool {
     environment.inspect_cluster(|cluster| cluster.destroyed_disks.contains(&disk))
@@ -46,8 +50,8 @@ pub fn list_destroyed_disks(environment: &impl Environment, branch: &BranchRecor
     destroyed.map(|member| member.disk).collect()
 }
 
-/// Replaces the fence of a log that has lost most of its disks. Unless all of those return, the
-/// remaining members keep an earlier writer from a quorum.
+/// Replaces the fence of a log that has lost most of its disks. The members that answer keep an
+/// earlier writer from a quorum.
 pub async fn fence_lost_log(
     environment: &impl Environment,
     tenant: &TenantRecord,
@@ -63,7 +67,23 @@ pub async fn fence_lost_log(
     environment.record_destroyed_disks(&disks).await?;
     remaining.retain(|member| topology.is_member_available(member));
     let log = CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
-    Ok(environment.fence_members(&log, &remaining).await?)
+    // A node that returns later reads this fence in the catalog. One that has returned may not be listed yet.
+    let probes = lost
+        .iter()
+        .map(|member| environment.probe_member(&log.spec, member));
+    let states = join_all(probes).await;
+    let returned = lost
+        .into_iter()
+        .zip(states)
+        .filter(|(_, state)| matches!(state, MemberState::Confirmed | MemberState::Unconfirmed));
+    let returned = Vec::from_iter(returned.map(|(member, _)| member));
+    let has_returned_disk = !returned.is_empty();
+    remaining.extend(returned);
+    environment.fence_members(&log, &remaining).await?;
+    if has_returned_disk {
+        environment.sleep_for(LEASE_EXPIRY_DELAY).await;
+    }
+    Ok(())
 }
 
 /// Runs the fence that `fence_lost_log` may have replaced, if a disk's return has restored the quorum.
