@@ -16,7 +16,7 @@ sparse segments that an earlier release left, and deletes unused segments to get
 Relocating part of a segment uses space and frees none, so relocation starts only if all of it fits.
 
 **Cost.** Two more acquisitions of the store's lock per group commit; not measured. A copy-on-write file system
-cannot reserve space, so there a write can still fail and end the process.
+cannot reserve space, and has [its own fix](bug-full-copy-on-write-disk.md).
 
 **Test.** `full_file_system_stalls_the_writer_until_uploads_resume`, on three small tmpfs mounts. Without the fix
 it fails with "a journal write failed: No space left on device". It is skipped where the user may not mount one.

@@ -46,3 +46,30 @@ pub fn mount_tmpfs(directory: &Path) {
     command.args(["-t", "tmpfs", "-o", "size=24800k", "tmpfs"]);
     assert!(command.arg(directory).status().unwrap().success());
 }
+
+/// Mounts a small Btrfs. Needs root and `mkfs.btrfs`.
+pub fn mount_btrfs(directory: &Path) {
+    fs::create_dir_all(directory).unwrap();
+    let image = tempfile::NamedTempFile::new().unwrap();
+    image.as_file().set_len(128 << 20).unwrap();
+    let mut command = Command::new("mkfs.btrfs");
+    command.arg("--quiet").arg(image.path());
+    assert!(command.status().unwrap().success());
+    let mut command = Command::new("mount");
+    command
+        .args(["-t", "btrfs", "-o", "loop"])
+        .arg(image.path());
+    assert!(command.arg(directory).status().unwrap().success());
+    fs::write(directory.join("filler"), vec![1; 16 << 20]).unwrap();
+}
+
+pub fn can_mount_btrfs() -> bool {
+    let is_supported = fs::read_to_string("/proc/filesystems").is_ok_and(|it| it.contains("btrfs"))
+        && Path::new("/dev/loop-control").exists()
+        && rustix::process::geteuid().is_root()
+        && Command::new("mkfs.btrfs").arg("--version").output().is_ok();
+    if !is_supported {
+        eprintln!("skipped: mounting a Btrfs needs root, loop devices and mkfs.btrfs");
+    }
+    is_supported
+}

@@ -13,7 +13,7 @@ use super::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{FallocateFlags, fallocate},
+    fs::{FallocateFlags, fallocate, statfs},
     io::{Errno, retry_on_intr},
 };
 use std::{
@@ -35,6 +35,10 @@ const READ_SECTORS_TARGET: u64 = 2048;
 const FREE_SEGMENTS_MAX: usize = 16;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
+/// The `f_type` of Btrfs, ZFS and bcachefs, where an overwrite needs free blocks.
+const COPY_ON_WRITE_TYPES: [u32; 3] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e];
+/// Replaced blocks become free only with their whole extent, and after the file system's next commit.
+const COPY_ON_WRITE_RESERVE_SEGMENTS: u64 = 8;
 
 pub struct Segments {
     directory: PathBuf,
@@ -335,7 +339,21 @@ impl Segments {
         Ok(())
     }
 
+    /// Fails as a full file system does, if another segment would leave no space for overwrites.
+    fn check_overwrite_space(&self) -> io::Result<()> {
+        let status = statfs(&self.directory)?;
+        let required_bytes =
+            (COPY_ON_WRITE_RESERVE_SEGMENTS + 1) * self.segment_sectors * SECTOR_BYTES as u64;
+        if COPY_ON_WRITE_TYPES.contains(&(status.f_type as u32))
+            && status.f_bavail * (status.f_bsize as u64) < required_bytes
+        {
+            return Err(Errno::NOSPC.into());
+        }
+        Ok(())
+    }
+
     fn create_file(&self, path: &Path) -> io::Result<File> {
+        self.check_overwrite_space()?;
         let file = File::create(path)?;
         file.set_len(self.segment_sectors * SECTOR_BYTES as u64)?;
         file.sync_all()?;

@@ -1,11 +1,11 @@
-//! File systems that fill before the disk budget does. Each node gets a small tmpfs.
+//! File systems that fill before the disk budget does. Each node gets a small one.
 
 use crate::{
     harness::{LogCluster, wait_for},
     reclaim::start_random_log,
 };
 use std::{fs, path::Path, time::Duration};
-use test_cluster::{enter_mount_namespace, mount_tmpfs};
+use test_cluster::{can_mount_btrfs, enter_mount_namespace, mount_btrfs, mount_tmpfs};
 use tokio::time::timeout;
 
 /// Leaves what an earlier release did: sparse segments at the end, and no free space.
@@ -74,4 +74,30 @@ async fn node_reports_a_file_system_that_fills_before_it_has_four_segments() {
     assert!(!monitors[0].is_device_too_small());
     fs::remove_file(filler).unwrap();
     wait_for("the report ends", wait_for_report(false)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn full_copy_on_write_file_system_stalls_the_writer_until_uploads_resume() {
+    if !can_mount_btrfs() || !enter_mount_namespace() {
+        return;
+    }
+    let mut cluster = LogCluster::start(|settings| mount_btrfs(&settings.data_directory)).await;
+    let mut log = start_random_log(&cluster, 0).await;
+    cluster.start_outage(None).await;
+    for byte_count in [256 << 10, 80] {
+        while timeout(Duration::from_secs(5), log.commit_frames(1, byte_count))
+            .await
+            .is_ok()
+        {}
+    }
+    for index in 0..3 {
+        cluster.restart_node(index).await;
+    }
+    cluster.store_admin.clear_faults().await.unwrap();
+    log.commit_frames(60, 1 << 20).await;
+    log.wait_until_archived(&cluster, 0).await;
+    log.check_archive(&cluster).await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
 }
