@@ -86,7 +86,15 @@ pub async fn fork_branch(
             Ok(tenant) => return Ok(tenant),
             Err(failure) => failure,
         };
-        let current = records::get_available_tenant(environment, name, Duration::ZERO).await;
+        // A refusal of the time must also be given during an outage. Any other needs a current record.
+        let current = match &failure {
+            Failure::Refused(error)
+                if ![ErrorCode::TimeOutOfRange, ErrorCode::Unavailable].contains(&error.0.code) =>
+            {
+                environment.get_current_tenant(name).await
+            }
+            _ => records::get_available_tenant(environment, name, Duration::ZERO).await,
+        };
         let current = current.map_err(|error| match &failure {
             Failure::Unconfirmed(cause) => cause.clone(),
             _ => error,

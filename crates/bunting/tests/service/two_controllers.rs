@@ -305,3 +305,34 @@ async fn command_follows_a_promotion_although_the_object_store_is_slow() {
         assert_eq!(copy.parent_id.as_deref(), promoted["branch_id"].as_str());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_is_not_refused_from_an_outdated_record_while_the_object_store_is_slow() {
+    let cluster = start_cluster().await;
+    let fault = [
+        "--latency-ms=1500",
+        "--method=GET",
+        "--prefix=catalog/tenants/",
+    ];
+    // A request to one controller, and the copy that it permits on the other.
+    for (request, body, copy) in [
+        (
+            "POST /branches",
+            json!({ "name": "staging" }),
+            json!({ "name": "fix", "from": "staging" }),
+        ),
+        (
+            "DELETE /branches/copy",
+            json!({}),
+            json!({ "name": "copy" }),
+        ),
+    ] {
+        call_controller(&cluster, 1, "GET /branches/main", &json!({})).await;
+        let (status, response) = call_controller(&cluster, 0, request, &body).await;
+        assert_eq!(status, 200, "{response}");
+        cluster.inject_faults(&fault).await;
+        let (status, response) = call_controller(&cluster, 1, "POST /branches", &copy).await;
+        assert_eq!(status, 200, "{response}");
+        cluster.clear_faults().await;
+    }
+}
