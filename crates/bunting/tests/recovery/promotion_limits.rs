@@ -1,15 +1,16 @@
-//! The known cases in which a promotion fails.
+//! Promotions beside catalog rows that are stored out of line.
 
-use test_cluster::TestCluster;
+use test_cluster::{TestCluster, query_i64};
 
-use crate::run_sql;
+use crate::{run_sql, sequences::select_database};
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a closed database with many grants fails a promotion")]
 async fn promotes_a_branch_whose_closed_database_has_thousands_of_grants() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    run_sql(&main, "CREATE DATABASE closed ALLOW_CONNECTIONS false").await;
+    run_sql(&main, "CREATE DATABASE closed").await;
+    let closed = select_database(&main, "closed");
+    run_sql(&closed, "CREATE SEQUENCE ids").await;
     let roles = Vec::from_iter((0..3000).map(|index| format!("role_{index}")));
     for roles in roles.chunks(100) {
         let sql: String = roles
@@ -25,15 +26,15 @@ async fn promotes_a_branch_whose_closed_database_has_thousands_of_grants() {
         )
         .await;
     }
-    cluster.create_branch(&main, "copy").await;
-    if let Err(failure) = cluster
-        .try_run(&["branch", "promote", "shop", "copy"])
-        .await
-    {
-        assert!(
-            failure.get_message().contains("cannot read pg_class"),
-            "{failure:?}"
-        );
-        panic!("known issue: a closed database with many grants fails a promotion: {failure:?}");
+    let copy = cluster.create_branch(&main, "copy").await;
+    run_sql(&closed, "SELECT setval('ids', 100)").await;
+    for branch in [&main, &copy] {
+        run_sql(branch, "ALTER DATABASE closed ALLOW_CONNECTIONS false").await;
     }
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await;
+    run_sql(&main, "ALTER DATABASE closed ALLOW_CONNECTIONS true").await;
+    let client = closed.connect_client().await;
+    assert_eq!(query_i64(&client, "SELECT nextval('ids')").await, 101);
 }

@@ -616,6 +616,7 @@ pub const GIN_LIST: u32 = 16;
 pub const GIN_LIST_FULLROW: u32 = 32;
 pub const GIN_INCOMPLETE_SPLIT: u32 = 64;
 pub const GIN_COMPRESSED: u32 = 128;
+pub const TypeRelationId: u32 = 1247;
 pub const BOOLOID: u32 = 16;
 pub const BYTEAOID: u32 = 17;
 pub const INT8OID: u32 = 20;
@@ -911,6 +912,7 @@ pub const DEFAULT_COLLATION_OID: u32 = 100;
 pub const ConstraintRelationId: u32 = 2606;
 pub const DatabaseRelationId: u32 = 1262;
 pub const PostgresDbOid: u32 = 5;
+pub const Template1DbOid: u32 = 1;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
 pub const DbRoleSettingRelationId: u32 = 2964;
 pub const DependRelationId: u32 = 2608;
@@ -3684,6 +3686,11 @@ pub struct dlist_head {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct slist_node {
+    pub next: *mut slist_node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct SMgrRelationData {
     pub smgr_rnode: RelFileNodeBackend,
     pub smgr_owner: *mut *mut SMgrRelationData,
@@ -4954,6 +4961,39 @@ pub struct FormData_pg_trigger {
     pub tginitdeferred: bool,
     pub tgnargs: int16,
     pub tgattr: int2vector,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_type {
+    pub oid: Oid,
+    pub typname: NameData,
+    pub typnamespace: Oid,
+    pub typowner: Oid,
+    pub typlen: int16,
+    pub typbyval: bool,
+    pub typtype: ffi::c_char,
+    pub typcategory: ffi::c_char,
+    pub typispreferred: bool,
+    pub typisdefined: bool,
+    pub typdelim: ffi::c_char,
+    pub typrelid: Oid,
+    pub typsubscript: regproc,
+    pub typelem: Oid,
+    pub typarray: Oid,
+    pub typinput: regproc,
+    pub typoutput: regproc,
+    pub typreceive: regproc,
+    pub typsend: regproc,
+    pub typmodin: regproc,
+    pub typmodout: regproc,
+    pub typanalyze: regproc,
+    pub typalign: ffi::c_char,
+    pub typstorage: ffi::c_char,
+    pub typnotnull: bool,
+    pub typbasetype: Oid,
+    pub typtypmod: int32,
+    pub typndims: int32,
+    pub typcollation: Oid,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6733,6 +6773,58 @@ pub type ProcessUtility_hook_type = ::std::option::Option<
         qc: *mut QueryCompletion,
     ),
 >;
+pub type CCHashFN = ::std::option::Option<unsafe extern "C" fn(datum: Datum) -> uint32>;
+pub type CCFastEqualFN = ::std::option::Option<unsafe extern "C" fn(a: Datum, b: Datum) -> bool>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct catcache {
+    pub id: ffi::c_int,
+    pub cc_nbuckets: ffi::c_int,
+    pub cc_tupdesc: TupleDesc,
+    pub cc_bucket: *mut dlist_head,
+    pub cc_hashfunc: [CCHashFN; 4usize],
+    pub cc_fastequal: [CCFastEqualFN; 4usize],
+    pub cc_keyno: [ffi::c_int; 4usize],
+    pub cc_lists: dlist_head,
+    pub cc_ntup: ffi::c_int,
+    pub cc_nkeys: ffi::c_int,
+    pub cc_relname: *const ffi::c_char,
+    pub cc_reloid: Oid,
+    pub cc_indexoid: Oid,
+    pub cc_relisshared: bool,
+    pub cc_next: slist_node,
+    pub cc_skey: [ScanKeyData; 4usize],
+}
+pub type CatCache = catcache;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct catctup {
+    pub ct_magic: ffi::c_int,
+    pub hash_value: uint32,
+    pub keys: [Datum; 4usize],
+    pub cache_elem: dlist_node,
+    pub refcount: ffi::c_int,
+    pub dead: bool,
+    pub negative: bool,
+    pub tuple: HeapTupleData,
+    pub c_list: *mut catclist,
+    pub my_cache: *mut CatCache,
+}
+pub type CatCTup = catctup;
+#[repr(C)]
+pub struct catclist {
+    pub cl_magic: ffi::c_int,
+    pub hash_value: uint32,
+    pub cache_elem: dlist_node,
+    pub keys: [Datum; 4usize],
+    pub refcount: ffi::c_int,
+    pub dead: bool,
+    pub ordered: bool,
+    pub nkeys: ffi::c_short,
+    pub n_members: ffi::c_int,
+    pub my_cache: *mut CatCache,
+    pub members: __IncompleteArrayField<*mut CatCTup>,
+}
 pub const PGC_BOOL: config_type = 0;
 pub const PGC_INT: config_type = 1;
 pub const PGC_REAL: config_type = 2;
@@ -7027,6 +7119,13 @@ unsafe extern "C" {
     pub fn tbm_end_iterate(iterator: *mut TBMIterator);
     pub fn lappend(list: *mut List, datum: *mut ffi::c_void) -> *mut List;
     pub fn list_free(list: *mut List);
+    pub fn CreateTemplateTupleDesc(natts: ffi::c_int) -> TupleDesc;
+    pub fn TupleDescCopyEntry(
+        dst: TupleDesc,
+        dstAttno: AttrNumber,
+        src: TupleDesc,
+        srcAttno: AttrNumber,
+    );
     pub fn bms_is_member(x: ffi::c_int, a: *const Bitmapset) -> bool;
     pub fn RelationIdGetRelation(relationId: Oid) -> Relation;
     pub fn RelationClose(relation: Relation);
