@@ -11,13 +11,9 @@ up in the other branch, where it can belong to another schema.
 tables' rows of `pg_class`. A sequence matches by each combination of those names. That can skip too many values,
 but not too few. The 20 s for `reset_sequences` now bound each step instead of the whole list; no test covers that.
 
-**Not fixed.** Nothing stores the values that an unlogged sequence issued before a `setval`. It is now listed if the
-`setval` was its last change, which `log_cnt` shows. After another `nextval`, or a return to its initial state, it
-equals a sequence that was never set back. PostgreSQL has no hook that gets the arguments of a built-in function.
+Unlogged sequences are in `bug-promotion-unknown-values.md`.
 
 **Cost.** Four more requests to each shard, before and after the fence. A page node of the previous release lacks
 them. A dropped sequence then matches its name in every schema, and no column.
 
-**Tests.** `sequences::dropped_sequence_is_matched_by_its_past_column_and_schema` and
-`sequences::unlogged_sequence_whose_last_change_was_setval_is_listed`.
-`sequences::unlogged_sequence_that_was_set_back_and_used_again_is_listed` is an expected failure.
+**Test.** `sequences::dropped_sequence_is_matched_by_its_past_column_and_schema`.

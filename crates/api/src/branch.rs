@@ -131,7 +131,7 @@ pub struct Promotion {
     pub reset_sequences: Option<Vec<ResetSequence>>,
 }
 
-/// Both names are those from where the branches diverged.
+/// Both names are those from where the branches diverged, if the sequence existed there.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ResetSequence {
     pub database: String,
@@ -144,7 +144,7 @@ pub struct ResetSequence {
 #[serde(rename_all = "snake_case")]
 pub enum SequenceChange {
     Dropped,
-    /// Also a sequence that was set back, or whose parameters were altered.
+    /// Also a sequence that was set back or altered, and every unlogged one, which may have been.
     Restarted,
 }
 

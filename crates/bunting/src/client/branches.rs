@@ -267,11 +267,11 @@ fn format_reset_sequences(promotion: &api::Promotion) -> String {
     };
     let format_line = |reset: &api::ResetSequence| {
         let change = match reset.change {
-            api::SequenceChange::Dropped => "dropped",
-            api::SequenceChange::Restarted => "restarted or altered",
+            api::SequenceChange::Dropped => "before it was dropped",
+            api::SequenceChange::Restarted => "if it was restarted or set back",
         };
         format!(
-            "\nSequence {} in database {} can repeat values that {previous} issued before it was {change} there.",
+            "\nSequence {} in database {} can repeat values that {previous} issued {change} there.",
             reset.sequence, reset.database
         )
     };

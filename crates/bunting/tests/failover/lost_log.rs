@@ -15,21 +15,13 @@ async fn restart_without_log(cluster: &TestCluster) {
     .await;
 }
 
-async fn promote_archived_state(cluster: &TestCluster, main: &Branch) -> serde_json::Value {
+const PROMOTE_COPY: [&str; 4] = ["branch", "promote", "shop", "copy"];
+
+async fn restore_archived_state(cluster: &TestCluster, main: &Branch) -> Branch {
     let latest = cluster.show_branch(main).await["latest_restorable"].take();
-    cluster
-        .run_command(&[
-            "restore",
-            "shop",
-            "--at",
-            latest.as_str().unwrap(),
-            "--name",
-            "copy",
-        ])
-        .await;
-    cluster
-        .run_command(&["branch", "promote", "shop", "copy"])
-        .await
+    let time = latest.as_str().unwrap();
+    let arguments = ["restore", "shop", "--at", time, "--name", "copy"];
+    Branch::from(cluster.run_command(&arguments).await)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -56,7 +48,8 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
         .await;
     let main = Branch::from(cluster.show_branch(&main).await);
 
-    let promotion = promote_archived_state(&cluster, &main).await;
+    restore_archived_state(&cluster, &main).await;
+    let promotion = cluster.run_command(&PROMOTE_COPY).await;
     let previous = promotion["previous"]["branch"].as_str().unwrap();
     cluster
         .run_command(&["branch", "delete", "shop", previous])
@@ -79,8 +72,7 @@ async fn copy_from_the_archive_replaces_a_branch_whose_log_is_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the sequence values of a lost log repeat")]
-async fn promotion_skips_the_sequence_values_of_a_lost_log() {
+async fn promotion_does_not_guess_the_sequence_values_of_a_lost_log() {
     let cluster = configure_cluster("--log-nodes 3").start().await;
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
@@ -104,10 +96,15 @@ async fn promotion_skips_the_sequence_values_of_a_lost_log() {
     }
     cluster.clear_faults().await;
     restart_without_log(&cluster).await;
-    promote_archived_state(&cluster, &main).await;
-    let value = query_i64(&main.wait_for_connection().await, "SELECT nextval('ids')").await;
-    assert!(
-        value > 100,
-        "known issue: the sequence values of a lost log repeat"
-    );
+    let copy = restore_archived_state(&cluster, &main).await;
+    let failure = cluster.expect_failure(&PROMOTE_COPY).await;
+    let expected = "last values of sequence public.ids in database app are unknown";
+    assert!(failure.get_message().contains(expected), "{failure:?}");
+    assert!(cluster.show_branch(&main).await["parent"].is_null());
+
+    query_i64(&copy.connect_client().await, "SELECT setval('ids', 100)").await;
+    let arguments = [&PROMOTE_COPY[..], &["--skip-sequences"]].concat();
+    cluster.run_command(&arguments).await;
+    let client = main.wait_for_connection().await;
+    assert!(query_i64(&client, "SELECT nextval('ids')").await > 100);
 }

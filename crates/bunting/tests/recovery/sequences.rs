@@ -234,7 +234,8 @@ async fn promotion_advances_every_kind_of_shared_sequence() {
         .map(|reset| ["database", "sequence", "change"].map(|name| reset[name].as_str().unwrap()))
         .collect();
     resets.sort_unstable();
-    assert_eq!(resets, [["app", "public.truncated_id_seq", "restarted"]]);
+    let unlogged = ["public.\"Case; 5\"", "public.truncated_id_seq"];
+    assert_eq!(resets, unlogged.map(|name| ["app", name, "restarted"]));
     // Neither branch has written the row, so no interruption can leave the database open.
     let urls = [
         main.url.as_str(),
@@ -464,31 +465,28 @@ async fn a_locked_unreadable_sequence_does_not_leave_a_promotion_pending() {
     cluster.run_command(&PROMOTE_COPY).await;
 }
 
-/// Returns whether the promotion lists an unlogged sequence that `statements` have set back, or skips its values.
-async fn is_unlogged_reset_handled(statements: &str) -> bool {
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_lists_each_shared_unlogged_sequence_that_was_set_back() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    run_sql(&main, "CREATE UNLOGGED SEQUENCE ids").await;
-    cluster.create_branch(&main, "copy").await;
-    run_sql(
-        &main,
-        &format!("SELECT nextval('ids') FROM generate_series(1, 100); {statements}"),
-    )
-    .await;
-    let resets = &cluster.run_command(&PROMOTE_COPY).await["reset_sequences"];
-    resets[0]["sequence"] == "public.ids" || query_value(&main, "SELECT nextval('ids')").await > 100
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn unlogged_sequence_whose_last_change_was_setval_is_listed() {
-    assert!(is_unlogged_reset_handled("SELECT setval('ids', 1)").await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an unlogged sequence repeats values")]
-async fn unlogged_sequence_that_was_set_back_and_used_again_is_listed() {
-    assert!(
-        is_unlogged_reset_handled("SELECT setval('ids', 1), nextval('ids')").await,
-        "known issue: an unlogged sequence repeats values"
+    let sql = "CREATE UNLOGGED SEQUENCE assigned; CREATE UNLOGGED SEQUENCE initial;
+        CREATE UNLOGGED SEQUENCE used; CREATE SEQUENCE converted; CREATE SEQUENCE logged";
+    run_sql(&main, sql).await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    run_sql(&copy, "CREATE UNLOGGED SEQUENCE created").await;
+    for sql in [
+        "CREATE UNLOGGED SEQUENCE unshared; CREATE UNLOGGED SEQUENCE created; ALTER SEQUENCE converted SET UNLOGGED",
+        "SELECT nextval(seqrelid) FROM pg_sequence, generate_series(1, 100)",
+        "SELECT setval(seqrelid, 1) FROM pg_sequence",
+        "SELECT setval('initial', 1, false), nextval('used'), nextval('converted'), nextval('created')",
+    ] {
+        run_sql(&main, sql).await;
+    }
+    let promotion = cluster.run_command(&PROMOTE_COPY).await;
+    let resets = promotion["reset_sequences"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(resets.map(|reset| reset["sequence"].as_str().unwrap())),
+        ["assigned", "initial", "used", "converted", "created"]
+            .map(|name| format!("public.{name}"))
     );
 }

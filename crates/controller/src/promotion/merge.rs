@@ -13,7 +13,10 @@ use super::{
 };
 use crate::Controller;
 use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
-use control_protocol::{error::Result, logs};
+use control_protocol::{
+    error::{Error, Result},
+    logs,
+};
 use rpc::ingress::ServiceSetup;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -144,6 +147,30 @@ pub(super) async fn merge_sequences(
     .await
 }
 
+/// Refuses if `target` has a sequence, because a lost log can have issued any of its values.
+pub(super) async fn check_lost_log(
+    controller: &Controller,
+    replaced: &BranchRecord,
+    target: &Server,
+) -> Result<()> {
+    if !logs::is_quorum_destroyed(controller, replaced) {
+        return Ok(());
+    }
+    for database in &target.databases {
+        let (sequences, _) = target.list_sequences(database).await?;
+        if let Some(sequence) = sequences.first() {
+            return Err(Error::new_invalid_value(format!(
+                "branch {:?} has lost the end of its log, so its last values of sequence {} in database {} are unknown; \
+                 first set each sequence of the copy past the values in use",
+                replaced.name,
+                decode_name(&sequence.name),
+                decode_name(&database.name)
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// While the servers have clients, this only performs the reads.
 pub(super) async fn merge_servers(
     controller: &Controller,
@@ -196,10 +223,10 @@ pub(super) async fn merge_servers(
 }
 
 /// A sequence's name has two parts and a column's three, so they cannot collide.
-struct NameIndex<'a>(HashMap<&'a [String], Vec<&'a Sequence>>);
+pub(super) struct NameIndex<'a>(HashMap<&'a [String], Vec<&'a Sequence>>);
 
 impl<'a> NameIndex<'a> {
-    fn new(sequences: &'a [Sequence]) -> Self {
+    pub fn new(sequences: &'a [Sequence]) -> Self {
         let mut index = Self(HashMap::new());
         for sequence in sequences {
             for name in &sequence.aliases {
@@ -210,7 +237,7 @@ impl<'a> NameIndex<'a> {
     }
 
     /// Returns the sequences with the name or the column of `sequence`.
-    fn find_matches(&self, sequence: &Sequence) -> Vec<&'a Sequence> {
+    pub fn find_matches(&self, sequence: &Sequence) -> Vec<&'a Sequence> {
         let names = sequence.aliases.iter();
         names
             .filter_map(|name| self.0.get(name.as_slice()))

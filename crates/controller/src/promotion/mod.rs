@@ -79,6 +79,7 @@ pub async fn prepare_promotion(
                 server.has_clients = true;
                 server.check_closed_databases().await?;
             }
+            merge::check_lost_log(controller, tenant.get_branch(ids[1])?, &servers[0]).await?;
             let lock = controller.promotion_locks.get_lock(ids[0]);
             let mut history = lock.history.lock().await;
             history.read_to_head(controller, &tenant, ids).await?;

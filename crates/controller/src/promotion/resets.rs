@@ -1,4 +1,4 @@
-//! Finds the dropped or restarted sequences of a replaced branch whose values no history has: unlogged
+//! Finds the sequences that a replaced branch may have set back, and whose values no history has: unlogged
 //! ones, and all if the branches diverged before the retention window. A promotion reports them.
 
 use super::server::{CONCURRENT_SEQUENCES_MAX, Database, Server};
@@ -7,7 +7,8 @@ use crate::Controller;
 use api::{ResetSequence, SequenceChange};
 use catalog::TenantRecord;
 use control_protocol::error::{Error, Result};
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::collections::{HashMap, HashSet};
+use std::{sync::Arc, time::Duration};
 use types::{BranchId, Lsn};
 
 /// Bounds each step, whose work does not grow with the number of sequences or databases.
@@ -25,7 +26,7 @@ pub async fn complete_and_list_resets(
         super::complete_promotion(controller, tenant, promoted),
         async { Ok(run_step(open_base(controller, tenant, [promoted, replaced])).await) }
     )?;
-    let list = async { list_resets(controller, &tenant, replaced, base?).await };
+    let list = async { list_resets(controller, &tenant, [promoted, replaced], base?).await };
     Ok(Box::pin(list)
         .await
         .inspect_err(|error| tracing::warn!(%error, "cannot list a promotion's reset sequences"))
@@ -52,56 +53,87 @@ async fn open_base(
     Ok(Some((lsn, Server::open(service.await?).await?)))
 }
 
-async fn read_selected_sequences(
+/// Returns the sequences of `database`, if it exists. Their states are present if `reads_states`.
+async fn list_sequences(
     server: &Server,
-    database: &Database,
-    is_selected: impl Fn(&Sequence) -> bool,
+    database: Option<&Database>,
+    reads_states: bool,
 ) -> Result<Vec<Sequence>> {
+    let Some(database) = database else {
+        return Ok(Vec::new());
+    };
     let (mut sequences, session) = run_step(server.list_sequences(database)).await?;
-    sequences.retain(is_selected);
-    for chunk in sequences.chunks_mut(CONCURRENT_SEQUENCES_MAX) {
-        run_step(server.read_states(database, &session, chunk)).await?;
+    if reads_states {
+        for chunk in sequences.chunks_mut(CONCURRENT_SEQUENCES_MAX) {
+            run_step(server.read_states(database, &session, chunk)).await?;
+        }
     }
     Ok(sequences)
+}
+
+fn describe_reset(
+    database: &Database,
+    sequence: &Sequence,
+    change: SequenceChange,
+) -> ResetSequence {
+    ResetSequence {
+        database: decode_name(&database.name),
+        sequence: decode_name(sequence.converted_name.as_ref().unwrap_or(&sequence.name)),
+        change,
+    }
 }
 
 /// `tenant` must be from after the merge, so that its horizon is not below the history that was read.
 async fn list_resets(
     controller: &Controller,
     tenant: &Arc<TenantRecord>,
-    replaced: BranchId,
+    [promoted, replaced]: [BranchId; 2],
     base: Option<(Lsn, Server)>,
 ) -> Result<Vec<ResetSequence>> {
-    let Some((lsn, base)) = base else {
-        return Ok(Vec::new());
-    };
-    let is_expired = lsn < history::find_retained_start(tenant, tenant.get_branch(replaced)?);
     let server = run_step(merge::open_server(controller, tenant, replaced)).await?;
-    let mut resets = Vec::new();
-    for database in &base.databases {
-        let sequences =
-            read_selected_sequences(&base, database, |it| is_expired || it.is_unlogged).await?;
-        let mut by_oid = HashMap::new();
-        if let Some(current) = server.databases.iter().find(|it| it.oid == database.oid) {
-            let is_selected = |later: &Sequence| {
-                sequences
-                    .binary_search_by_key(&later.oid, |it| it.oid)
-                    .is_ok()
-            };
-            let later = read_selected_sequences(&server, current, is_selected).await?;
-            by_oid.extend(later.into_iter().map(|it| (it.oid, it)));
+    let (mut resets, mut inherited) = (Vec::new(), HashSet::new());
+    if let Some((lsn, base)) = base {
+        let is_expired = lsn < history::find_retained_start(tenant, tenant.get_branch(replaced)?);
+        for database in &base.databases {
+            let current = server.databases.iter().find(|it| it.oid == database.oid);
+            let later = list_sequences(&server, current, is_expired).await?;
+            let by_oid: HashMap<_, _> = later.iter().map(|it| (it.oid, it)).collect();
+            for sequence in list_sequences(&base, Some(database), is_expired).await? {
+                inherited.insert((database.oid, sequence.oid));
+                let later = by_oid.get(&sequence.oid);
+                let has_history =
+                    !(is_expired || sequence.is_unlogged || later.is_some_and(|it| it.is_unlogged));
+                let change = match later {
+                    _ if has_history => continue,
+                    None => SequenceChange::Dropped,
+                    Some(later) if sequence.is_reset_in(later) => SequenceChange::Restarted,
+                    Some(_) => continue,
+                };
+                resets.push(describe_reset(database, &sequence, change));
+            }
         }
-        for sequence in sequences {
-            let change = match by_oid.get(&sequence.oid) {
-                None => SequenceChange::Dropped,
-                Some(later) if sequence.is_reset_in(later) => SequenceChange::Restarted,
-                Some(_) => continue,
-            };
-            resets.push(ResetSequence {
-                database: decode_name(&database.name),
-                sequence: decode_name(&sequence.converted_name.unwrap_or(sequence.name)),
-                change,
-            });
+    }
+    // Each branch may have created a sequence of the same name after they diverged.
+    let mut target = None;
+    for database in &server.databases {
+        let mut created = list_sequences(&server, Some(database), false).await?;
+        created.retain(|it| it.has_unknown_past() && !inherited.contains(&(database.oid, it.oid)));
+        if created.is_empty() {
+            continue;
+        }
+        let target = match &mut target {
+            Some(target) => target,
+            absent => {
+                absent.insert(run_step(merge::open_server(controller, tenant, promoted)).await?)
+            }
+        };
+        let is_match = |it: &&Database| it.name == database.name || it.oid == database.oid;
+        for other in target.databases.iter().filter(is_match) {
+            let others = list_sequences(target, Some(other), false).await?;
+            let by_name = merge::NameIndex::new(&others);
+            let shared = created.extract_if(.., |it| !by_name.find_matches(it).is_empty());
+            resets
+                .extend(shared.map(|it| describe_reset(database, &it, SequenceChange::Restarted)));
         }
     }
     Ok(resets)

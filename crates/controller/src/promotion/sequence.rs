@@ -31,9 +31,6 @@ pub struct Sequence {
     pub is_cycling: bool,
     #[serde(skip)]
     pub state: State,
-    /// Its `log_cnt` is zero, which in an unlogged sequence means that no `nextval` set its state.
-    #[serde(skip)]
-    pub is_assigned: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -77,10 +74,14 @@ impl Sequence {
     pub fn is_reset_in(&self, later: &Self) -> bool {
         let distance = self.get_last_issued(self.state) - self.get_last_issued(later.state);
         let logged_count = LOGGED_VALUE_COUNT + i128::from(self.cache_size);
-        let is_assigned = later.is_unlogged && later.is_assigned && later.state != self.state;
         later.file_number != self.file_number
-            || (!self.is_cycling
-                && (is_assigned || distance / i128::from(self.increment) > logged_count))
+            || later.has_unknown_past()
+            || (!self.is_cycling && distance / i128::from(self.increment) > logged_count)
+    }
+
+    /// A `setval` or a crash can set an unlogged sequence back, and leaves no record of that.
+    pub fn has_unknown_past(&self) -> bool {
+        self.is_unlogged && !self.is_cycling
     }
 
     /// Moves by whole increments, so that interleaved sequences stay disjoint. A sequence whose range

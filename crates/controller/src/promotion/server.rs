@@ -214,12 +214,6 @@ async fn add_converted_names(session: &Session, sequences: &mut [Sequence]) -> R
 
 /// Must run in a transaction. An owner can revoke its own `SELECT`, which is then granted for this query.
 async fn query_states(session: &Session, sequences: &mut [Sequence]) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Row {
-        #[serde(flatten)]
-        state: State,
-        log_cnt: i64,
-    }
     let unreadable = sequences.iter().filter(|it| !it.is_readable);
     let grants: String = unreadable
         .filter_map(|it| {
@@ -236,13 +230,13 @@ async fn query_states(session: &Session, sequences: &mut [Sequence]) -> Result<(
             .await?;
     }
     let format_query = |(index, Sequence { name, .. }): (usize, &Sequence)| {
-        format!("SELECT {index} AS index, last_value, is_called, log_cnt FROM {name}")
+        format!("SELECT {index} AS index, last_value, is_called FROM {name}")
     };
     let queries: Vec<_> = sequences.iter().enumerate().map(format_query).collect();
     let query = queries.join(" UNION ALL ") + " ORDER BY 1";
-    let rows: Vec<Row> = session.query_records(&query, &[]).await?;
-    for (sequence, row) in sequences.iter_mut().zip(rows) {
-        (sequence.state, sequence.is_assigned) = (row.state, row.log_cnt == 0);
+    let states: Vec<State> = session.query_records(&query, &[]).await?;
+    for (sequence, state) in sequences.iter_mut().zip(states) {
+        sequence.state = state;
     }
     if !grants.is_empty() {
         session.run_statements("ROLLBACK TO before_grants").await?;
