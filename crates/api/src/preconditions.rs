@@ -10,10 +10,10 @@ pub struct Preconditions {
     /// The `tenant_id` of the tenant in the path.
     #[serde(rename = "bunting-tenant-id")]
     pub tenant_id: Option<String>,
-    /// The `branch_id` of the branch in the path, or else of the body's `from` or `branch`.
+    /// The `branch_id` of the branch in the path, or else of the body's `from`, `branch` or `old_branch`.
     #[serde(rename = "bunting-branch-id")]
     pub branch_id: Option<String>,
-    /// The `branch_id` of the branch that a promotion replaces.
+    /// The `branch_id` of the branch that a promotion replaces, or of a comparison's `new_branch`.
     #[serde(rename = "bunting-replaced-branch-id")]
     pub replaced_branch_id: Option<String>,
     /// What `now` means in the body, and the origin of its relative times.

@@ -5,7 +5,7 @@ import { streamEntries } from "./api.js";
 import { createField, createSelect, createTextInput, Dialog } from "./dialog.js";
 import { createElement, createParagraph, createTable } from "./dom.js";
 import { formatColumns, formatCount, formatQuantity } from "./format.js";
-import { findOriginName } from "./lineage.js";
+import { findBranch, findOriginName } from "./lineage.js";
 import { readView } from "./view.js";
 
 /**
@@ -71,7 +71,11 @@ export function openCompareDialog(context) {
       if (schema) rows.push(renderDifference(`${schema.object_type} ${schema.name}`, schema));
       if (row) rows.push(renderDifference(`${row.table} ${formatColumns(row.key)}`, row));
     };
-    const options = { body, signal: dialog.signal };
+    const expected = {
+      ...findBranch(context, body.old_branch),
+      replaced_branch_id: findBranch(context, body.new_branch)?.branch_id,
+    };
+    const options = { body, expected, signal: dialog.signal };
     const summary = await streamEntries(["tenants", tenant, "diff"], options, "summary", addEntry);
     report.append(...renderSummary(summary));
     if (differenceCount === 0) return;

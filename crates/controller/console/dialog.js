@@ -16,8 +16,8 @@ import { formatUtcTime, parseTime, TIME_ZONE } from "./time.js";
 const DOUBLE_TAP_MILLISECONDS = 700;
 
 export class Dialog {
-  /** Submitting the same values again, after a lost response, repeats no change. */
-  idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  #lastAttempt = { values: "", idempotencyKey: "" };
+  #hasOtherUnknownOutcome = false;
   submitButton = createElement("button", { id: "dialog-submit", class: "primary" });
   cancelButton = createButton("Cancel", () => this.closeDialog(), { id: "dialog-cancel" });
   errorElement = createElement("p", {
@@ -92,6 +92,29 @@ export class Dialog {
     this.#element.remove();
   }
 
+  /**
+   * Returns the idempotency key of a new attempt. Only the previous attempt's values keep its key, so
+   * submitting them again after a lost response repeats no change.
+   */
+  beginAttempt() {
+    const controls = /** @type {HTMLInputElement[]} */ ([
+      ...this.#fields.querySelectorAll("input, select"),
+    ]);
+    const values = JSON.stringify(controls.map(({ value }) => value.trim()));
+    if (values !== this.#lastAttempt.values) {
+      const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+      this.#lastAttempt = { values, idempotencyKey };
+      this.#hasOtherUnknownOutcome ||= this.isOutcomeUnknown();
+    }
+    return this.#lastAttempt.idempotencyKey;
+  }
+
+  /** @param {string} text Reports the attempt that has succeeded. */
+  showSuccess(text) {
+    const warning = " An earlier attempt with other values may have been applied too.";
+    showNotice(this.#hasOtherUnknownOutcome ? text + warning : text);
+  }
+
   /** Returns whether an attempt that failed may have made its change. */
   isOutcomeUnknown() {
     return !this.#outcomeWarning.hidden;
@@ -144,7 +167,7 @@ export class Dialog {
   }
 
   /**
-   * Runs a request that cannot be canceled once it is sent, with Cancel disabled.
+   * Like `runRequest`, with Cancel disabled, for a request that cannot be canceled once it is sent.
    * @param {string} progressText
    * @param {() => Promise<void>} request
    */
@@ -157,6 +180,7 @@ export class Dialog {
       showNotice(
         `${progressText}: ${this.errorElement.textContent} ${this.#outcomeWarning.textContent}`,
       );
+    return error;
   }
 
   /** @param {boolean} isBusy */

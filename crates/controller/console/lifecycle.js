@@ -4,7 +4,7 @@
 /** @import { BranchContext } from "./view.js" */
 import { buildBranchPath, callApi } from "./api.js";
 import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
-import { createParagraph, showNotice } from "./dom.js";
+import { createParagraph } from "./dom.js";
 import { findBranch, findOriginName } from "./lineage.js";
 import { formatExactTime, formatTime, parseTime } from "./time.js";
 import { changeView } from "./view.js";
@@ -17,11 +17,11 @@ import { changeView } from "./view.js";
  */
 function confirmChange(options, progressText, sendChange) {
   const applyChange = async () => {
-    const response = sendChange(dialog.idempotencyKey);
+    const response = sendChange(dialog.beginAttempt());
     const { branch, notice } = await dialog.trackOutcome(`change "${options.title}"`, response);
     changeView(dialog.signal.aborted ? {} : { branch });
     dialog.closeDialog();
-    showNotice(notice);
+    dialog.showSuccess(notice);
   };
   /** @type {Dialog} */
   const dialog = new Dialog({
@@ -68,7 +68,7 @@ export function openPromoteDialog(context) {
     let warning = resets ? "" : " It was not checked for dropped or restarted sequences.";
     if (resets?.length) {
       const names = resets.map(({ sequence }) => sequence).join(", ");
-      warning = ` It dropped or restarted these sequences, which can repeat its values: ${names}.`;
+      warning = ` It may have dropped or restarted these sequences, which can repeat its values: ${names}.`;
     }
     return {
       branch,

@@ -63,7 +63,7 @@ export function openRestoreDialog(
     const body = { at, from: sourceSelect.value, name: nameInput.value.trim() || null };
     const request = {
       body,
-      idempotencyKey: dialog.idempotencyKey,
+      idempotencyKey: dialog.beginAttempt(),
       expected: sourceIds.get(body.from),
     };
     const isRepeated = dialog.isOutcomeUnknown();
@@ -80,7 +80,7 @@ export function openRestoreDialog(
     }
     dialog.closeDialog();
     changeView({ tenant, branch, database });
-    showNotice(`Restored ${body.from} as ${branch}.`);
+    dialog.showSuccess(`Restored ${body.from} as ${branch}.`);
   };
 
   const handleSubmit = async () => {

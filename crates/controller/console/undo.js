@@ -2,7 +2,7 @@
 
 /** @import { HistoryEvent } from "./api.js" */
 /** @import { BranchContext } from "./view.js" */
-import { ApiError, hasErrorCode, streamEntries } from "./api.js";
+import { ApiError, hasErrorCode, isRefusal, streamEntries } from "./api.js";
 import { Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, createTable, showNotice } from "./dom.js";
 import { formatColumns, formatCount, formatEvent, formatGroup, formatQuantity } from "./format.js";
@@ -107,13 +107,30 @@ export function openUndoDialog(context, event) {
     openEventRestoreDialog(context, event);
   };
 
+  /** @param {unknown} error The failure of a preview, or a refusal that has left no report. */
+  const offerNextStep = (error) => {
+    const button = hasErrorCode(error, "irreversible")
+      ? createButton("Restore to just before", openRestore)
+      : createButton("Try again", previewUndo);
+    dialog.errorElement.append(button);
+  };
+
   const previewUndo = async () => {
     canApply = false;
     const error = await dialog.runRequest("Preparing the preview", () => requestUndo("preview"));
     dialog.submitButton.disabled = !canApply;
-    if (hasErrorCode(error, "irreversible"))
-      dialog.errorElement.append(createButton("Restore to just before", openRestore));
-    else if (error) dialog.errorElement.append(createButton("Try again", previewUndo));
+    if (error) offerNextStep(error);
+  };
+
+  const applyUndo = async () => {
+    const error = await dialog.runChange("Applying the undo", () => requestUndo("apply"));
+    // A refusal outdates the preview. After a lost response, the repetition tells the outcome.
+    if (isRefusal(error) && !report.hasChildNodes()) {
+      canApply = false;
+      offerNextStep(error);
+    }
+    dialog.submitButton.disabled = !canApply;
+    if (!canApply) dialog.cancelButton.focus();
   };
 
   const commits = event.group ? `the ${formatGroup(event)}` : "the whole transaction";
@@ -128,11 +145,7 @@ export function openUndoDialog(context, event) {
       report,
     ],
     submitLabel: "Apply undo",
-    handleSubmit: async () => {
-      await dialog.runChange("Applying the undo", () => requestUndo("apply"));
-      dialog.submitButton.disabled = !canApply;
-      if (!canApply) dialog.cancelButton.focus();
-    },
+    handleSubmit: applyUndo,
     isWide: true,
   });
   conflictOptions.addEventListener("change", previewUndo);

@@ -2,20 +2,15 @@
 
 use super::{
     Routes, State,
-    access::Caller,
-    extract::{Body, TenantPath, check_name},
+    extract::{Body, Idempotency, TenantPath, check_name},
 };
 use crate::diff::ComparedBranches;
 use api::ErrorCode;
 use axum::{
-    Extension,
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use control_protocol::{
-    Storage,
-    error::{Error, Result},
-};
+use control_protocol::error::{Error, Result};
 use parking_lot::Mutex;
 use pg_diff::Output;
 use rpc::ingress::ServiceSetup;
@@ -63,24 +58,31 @@ pub fn build_routes() -> Routes {
 }
 
 /// Stream the differences between two branches, or a script that puts the old rows back
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/diff", params(TenantPath), request_body = api::Diff,
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/diff", params(TenantPath, api::Preconditions), request_body = api::Diff,
     responses((status = OK, body = api::DiffEntry, content_type = "application/x-ndjson")))]
 async fn compare_branches(
     controller: State,
-    Extension(caller): Extension<Caller>,
     path: TenantPath,
+    idempotency: Idempotency,
     Body(body): Body<api::Diff>,
 ) -> Result<Response> {
     let (old_branch, new_branch) = (check_name(&body.old_branch)?, check_name(&body.new_branch)?);
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;
-    let tenant = controller.get_current_tenant(&path.tenant).await?;
-    let authority = caller.get_authority();
+    let request = idempotency.build_request(&body);
+    let tenant = controller
+        .read_expected_tenant(&path.tenant, &request)
+        .await?;
+    let authority = request.authority;
     let permit = Permit::acquire(tenant.id)?;
     let branches = ComparedBranches {
         controller: controller.0,
-        old: tenant.find_managed_branch(&old_branch, authority)?.clone(),
-        new: tenant.find_managed_branch(&new_branch, authority)?.clone(),
+        old: tenant
+            .find_expected_branch(&old_branch, request.expected.branch, authority)?
+            .clone(),
+        new: tenant
+            .find_expected_branch(&new_branch, request.expected.replaced_branch, authority)?
+            .clone(),
         authority,
         tenant,
         database_oid: None,

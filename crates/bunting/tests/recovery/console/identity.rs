@@ -102,3 +102,32 @@ async fn defaults_follow_promotions_and_ignore_a_reused_name() {
         )
         .await;
 }
+
+#[tokio::test]
+async fn a_comparison_refuses_another_branch_of_the_same_name() {
+    let (cluster, _, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_branch_commands(&cluster, &["create dev"]).await;
+    for commands in [["delete dev", "create dev"], ["create fix", "promote fix"]] {
+        open_dialog(&browser, "dev", "#compare").await;
+        browser.find_element("#dialog-submit:enabled").await;
+        run_branch_commands(&cluster, &commands).await;
+        browser.click_element("#dialog-submit").await;
+        browser
+            .wait_for_texts("#dialog-error, #compare-report p", &["branch"])
+            .await;
+        browser.wait_for_texts("#compare-report p", &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_refused_undo_needs_a_new_preview() {
+    let (cluster, _, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_branch_commands(&cluster, &["create dev"]).await;
+    open_dialog(&browser, "dev", "#events .undo").await;
+    assert_refused(&cluster, &browser, &["delete dev", "create dev"]).await;
+    browser.find_element("#dialog-cancel:enabled").await;
+    browser.find_element("#dialog-submit:disabled").await;
+    browser
+        .wait_for_texts("#dialog-error button", &["Try again"])
+        .await;
+}

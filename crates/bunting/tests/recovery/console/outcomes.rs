@@ -1,8 +1,8 @@
 //! What the console reports when a response is lost, or when an undo meets new conflicts.
 
 use super::{
-    Browser, DESKTOP_WIDTH, count_orders, hold_responses, list_branch_names, open_dialog,
-    release_responses, run_branch_commands, start_with_deleted_orders,
+    Browser, DESKTOP_WIDTH, count_orders, get_branch, hold_responses, list_branch_names,
+    open_dialog, release_responses, run_branch_commands, start_with_deleted_orders,
 };
 use crate::run_sql;
 use fantoccini::key::Key;
@@ -97,4 +97,22 @@ async fn an_undo_skips_no_more_conflicts_than_its_preview_showed() {
         .wait_for_texts("#notice", &["changed nothing"])
         .await;
     assert_eq!(count_orders(&main).await, 103);
+}
+
+#[tokio::test]
+async fn an_edited_dialog_sends_a_new_change() {
+    let (cluster, _, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_branch_commands(&cluster, &["create dev"]).await;
+    open_dialog(&browser, "dev", "#set-expiry").await;
+    for time in ["", "2 hours"] {
+        browser.replace_text("#expiry-time", time).await;
+        submit_with_lost_response(&browser).await;
+        browser.find_element("#dialog-error:not([hidden])").await;
+    }
+    browser.replace_text("#expiry-time", "").await;
+    browser.click_element("#dialog-submit").await;
+    browser
+        .wait_for_texts("#notice", &["dev does not expire. An earlier attempt"])
+        .await;
+    assert!(get_branch(&cluster, "dev").await.json["expires_at"].is_null());
 }
