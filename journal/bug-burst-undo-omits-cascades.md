@@ -17,6 +17,11 @@ They now include `--cascade`. In each table that an `ON DELETE` action reaches, 
 deleted from the named table. An updated row that another commit of the period also wrote is a conflict, because the snapshots at the
 period's ends cannot separate the two writes. The ledger records the other changes as not reversed.
 
+A table with a trigger or a rule for the delete reaches every table, because the log does not say what wrote a row.
+
+If a short burst's commits insert nothing and its period has no other commit, the options are only that period. They are then also
+right for a program that does not know `--cascade`.
+
 ## Options that we rejected
 
 - Printing the child tables without `--only` would reverse the application's writes to them.
@@ -26,10 +31,12 @@ period's ends cannot separate the two writes. The ledger records the other chang
 ## Cost
 
 A new field in the undo request and in a history event's `undo`. A controller of the previous release refuses it. A program that builds the
-options from the earlier fields gets the earlier result. The undo is refused if the period truncated or rewrote such a table. A trigger's
-writes to other tables are still left out, and listed as such.
+options from the earlier fields gets the earlier result. The undo is refused if the period truncated or rewrote such a table. Rows that a
+trigger inserted are left out, and listed as such: they cannot be told from those of an application's commit that also deleted a row.
+A listing searches the change index of up to 4 MiB of log for each burst of deletes.
 
 ## Tests
 
-`recovery::history::the_printed_undo_of_a_burst_restores_cascaded_rows` and
+`recovery::history::the_printed_undo_of_a_burst_restores_cascaded_rows`,
+`recovery::history::the_printed_undo_of_a_burst_reverses_the_writes_of_triggers` and
 `undo_schema::exactness::cascades_are_reversed_without_the_other_commits_of_the_period`.

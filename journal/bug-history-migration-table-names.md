@@ -9,8 +9,14 @@ schema and kept the tool's row.
 
 **Fix.** The list has twelve more names, and most names that are specific to a tool also match after a prefix.
 
-**Rejected.** Matching every name that ends with `_migrations`: an undo would then delete an application's row from
-`bird_migrations`, which is worse. So a custom name is still not recognized.
+A custom name, which the previous release had recognized, was still lost. It now counts if it contains one of that release's name parts and
+the table has only columns that migration tools use, one of them specific to such tools. A table with only `id`, `name`
+and a time is ambiguous, and needs a tool's name.
 
-**Tests.** `groups_a_migration_with_a_table_that_is_named_after_its_tool`, and the expected failure
+**Rejected.** Matching every name that ends with `_migrations`: an undo would then delete an application's row from
+`bird_migrations`, which is worse.
+
+**Cost.** One scan of `pg_attribute` for a database with such a candidate.
+
+**Tests.** `groups_a_migration_with_a_table_that_is_named_after_its_tool` and
 `groups_a_migration_with_a_table_that_has_a_custom_name`.

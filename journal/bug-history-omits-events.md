@@ -20,8 +20,8 @@ Not merging subtransactions: their state is stored with each append.
 no session, so the same log results if the application makes that commit, and then reversing it would lose a write.
 
 **Cost.** Up to twice as many burst entries. One search of the change index for each described commit that creates
-or drops a table with a foreign key or a parent, or combines `ANALYZE` with other writes. A migration table with a
-custom name no longer groups commits. No encoding changed. Summaries that ingest did not store are not recomputed.
+or drops a table with a foreign key or a parent, or combines `ANALYZE` with other writes.
+No encoding changed. Summaries that ingest did not store are not recomputed.
 
 **Tests.** The last eight tests of `history` in pg-ingest's `ingest`, of which
 `a_migration_includes_its_commit_of_few_rows` is expected to fail, and

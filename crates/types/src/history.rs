@@ -51,6 +51,9 @@ pub enum EventGroup {
     Burst {
         commit_count: u64,
         last_commit_time: Timestamp,
+        /// The commits changed other tables too and inserted nothing, and their period has no other commit.
+        #[serde(default)]
+        is_whole_period: bool,
     },
     /// The event's commit is one of `commits`, which include the migration tool's bookkeeping.
     Migration {

@@ -276,7 +276,7 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     ];
     let commits = cluster.run_command(&arguments).await;
     assert_eq!(list_fields(&commits["events"], "row_count"), ["1"; 300]);
-    apply_printed_undo(&cluster, "burst").await;
+    apply_printed_undo(&cluster, "shop", "burst").await;
     assert_eq!(
         query_i64(&client, "SELECT count(*) FROM orders").await,
         5300
@@ -338,15 +338,16 @@ async fn a_copy_inside_a_burst_lists_all_of_its_inherited_commits() {
     }
 }
 
-/// Applies the undo options that the history prints for the newest event whose line contains `text`.
-async fn apply_printed_undo(cluster: &TestCluster, text: &str) {
-    let history = run_for_text(cluster, &["history", "shop"]).await;
+/// Applies and returns the undo options that the history prints for the newest event whose line contains `text`.
+async fn apply_printed_undo(cluster: &TestCluster, tenant: &str, text: &str) -> String {
+    let history = run_for_text(cluster, &["history", tenant]).await;
     let line = history.lines().find(|line| line.contains(text)).unwrap();
-    let options = line
-        .split_whitespace()
-        .skip_while(|word| !word.starts_with("--"));
-    let arguments = Vec::from_iter(["undo", "shop", "--apply"].into_iter().chain(options));
-    cluster.run_command(&arguments).await;
+    let options = &line[line.find("--").unwrap()..];
+    let arguments = ["undo", tenant, "--apply"]
+        .into_iter()
+        .chain(options.split_whitespace());
+    cluster.run_command(&Vec::from_iter(arguments)).await;
+    options.to_owned()
 }
 
 #[tokio::test]
@@ -362,43 +363,57 @@ async fn the_printed_undo_reverses_a_concurrent_index_statement() {
         query_rows(&client, sql).await;
     }
     for (name, expected) in [("created", 0), ("dropped", 1)] {
-        apply_printed_undo(&cluster, name).await;
+        apply_printed_undo(&cluster, "shop", name).await;
         let sql = format!("SELECT count(*) FROM pg_indexes WHERE indexname = '{name}'");
         assert_eq!(query_i64(&client, &sql).await, expected);
     }
 }
 
-/// `schema` creates the table `invoices`, whose row is deleted with order 100.
-async fn count_invoices_after_burst_undo(schema: &str) -> i64 {
+/// `schema` creates the tables `invoices` and `notes`, whose rows are deleted or cleared with order 100.
+async fn assert_burst_undo_restores_dependent_rows(schema: &str) {
     let cluster = TestCluster::start().await;
-    let client = cluster.create_tenant("shop").await.connect_client().await;
-    for sql in [
-        CREATE_ORDERS,
-        schema,
-        "INSERT INTO invoices VALUES (100)",
-        "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; COMMIT; END LOOP; END $$",
+    for (tenant, other_commit) in [
+        ("shop", "INSERT INTO invoices VALUES (1000 + i); COMMIT;"),
+        ("idle", ""),
     ] {
-        query_rows(&client, sql).await;
+        let client = cluster.create_tenant(tenant).await.connect_client().await;
+        for sql in [
+            CREATE_ORDERS,
+            schema,
+            "INSERT INTO invoices VALUES (100); INSERT INTO notes VALUES (100)",
+            &format!(
+                "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; COMMIT; {other_commit} END LOOP; END $$"
+            ),
+        ] {
+            query_rows(&client, sql).await;
+        }
+        let options = apply_printed_undo(&cluster, tenant, "burst").await;
+        assert_eq!(
+            options.contains("--table"),
+            !other_commit.is_empty(),
+            "{options}"
+        );
+        let expected = if other_commit.is_empty() { 1 } else { 201 };
+        assert_eq!(
+            query_i64(&client, "SELECT count(*) FROM invoices").await,
+            expected
+        );
+        assert_eq!(query_i64(&client, "SELECT count(id) FROM notes").await, 1);
     }
-    apply_printed_undo(&cluster, "burst").await;
-    query_i64(&client, "SELECT count(*) FROM invoices").await
 }
 
 #[tokio::test]
 async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
-    let schema = "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE)";
-    assert_eq!(count_invoices_after_burst_undo(schema).await, 1);
+    let schema = "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE);
+        CREATE TABLE notes (id int REFERENCES orders ON DELETE SET NULL)";
+    assert_burst_undo_restores_dependent_rows(schema).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a burst's undo omits the writes of triggers")]
 async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers() {
-    let schema = "CREATE TABLE invoices (id int);
-        CREATE FUNCTION delete_invoice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM invoices WHERE id = OLD.id; RETURN NULL; END';
+    let schema = "CREATE TABLE invoices (id int); CREATE TABLE notes (id int);
+        CREATE FUNCTION delete_invoice() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN DELETE FROM invoices WHERE id = OLD.id; UPDATE notes SET id = NULL WHERE id = OLD.id; RETURN NULL; END';
         CREATE TRIGGER delete_invoice AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION delete_invoice()";
-    assert_eq!(
-        count_invoices_after_burst_undo(schema).await,
-        1,
-        "known issue: a burst's undo omits the writes of triggers"
-    );
+    assert_burst_undo_restores_dependent_rows(schema).await;
 }

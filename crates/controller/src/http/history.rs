@@ -176,15 +176,18 @@ fn describe_event(branch: &str, event: Event) -> api::HistoryEvent {
         Some(EventGroup::Burst {
             commit_count,
             last_commit_time,
+            is_whole_period,
         }) => {
             undo.since = Some(restore_at.clone());
             undo.until = Some(last_commit_time.to_string());
-            undo.tables.extend(event.table.clone());
-            undo.only = Some(match &*event.kind {
-                "delete" => api::RowChangeKind::Delete,
-                _ => api::RowChangeKind::Update,
-            });
-            undo.cascade = event.kind == "delete" && event.table.is_some();
+            if !is_whole_period {
+                undo.tables.extend(event.table.clone());
+                undo.only = Some(match &*event.kind {
+                    "delete" => api::RowChangeKind::Delete,
+                    _ => api::RowChangeKind::Update,
+                });
+                undo.cascade = event.kind == "delete" && event.table.is_some();
+            }
             (Some(api::HistoryGroup::Burst), commit_count)
         }
     };

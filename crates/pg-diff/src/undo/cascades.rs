@@ -1,7 +1,7 @@
-//! Selects what the deletes of some tables changed through foreign keys.
+//! Selects what the deletes of some tables changed through foreign keys, triggers and rules.
 //!
 //! The log does not say why a row changed. So a *cascade* is any update or delete, in a table that such a
-//! foreign key reaches, by a commit that deleted from a selected table.
+//! foreign key reaches, by a commit that deleted from a selected table. A trigger or a rule reaches every table.
 
 use super::net::{Cascade, NetChange};
 use crate::{Result, Session};
@@ -10,13 +10,20 @@ use types::changes::Position;
 
 /// Returns the tables, with their partitions, that a delete from the tables `oids` can change.
 pub(super) async fn list_dependent_tables(session: &Session, oids: &[u32]) -> Result<Vec<u32>> {
+    // The bit 8 of `tgtype` and the `ev_type` 4 mean DELETE. The bit 16 and the type 2 mean UPDATE.
     let query = "
 WITH RECURSIVE actions (parent, child) AS (
   SELECT confrelid, unnest(conrelid || ARRAY(SELECT relid::oid FROM pg_partition_tree(conrelid)))
   FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')
 ), tables (oid) AS (
   SELECT child FROM actions WHERE parent = ANY ($1) UNION SELECT child FROM tables JOIN actions ON parent = oid)
-TABLE tables";
+TABLE tables UNION
+SELECT oid FROM pg_class
+WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND oid >= 16384 AND relnamespace <> 'information_schema'::regnamespace
+  AND oid <> ALL ($1) AND EXISTS (
+    SELECT FROM (SELECT unnest($1), false UNION ALL SELECT oid, true FROM tables) source (oid, is_updated)
+    WHERE source.oid IN (SELECT ev_class FROM pg_rewrite WHERE ev_type = '4' OR is_updated AND ev_type = '2')
+      OR source.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal AND (tgtype & 8 > 0 OR is_updated AND tgtype & 16 > 0)))";
     session.query_values(query, &[&oids]).await
 }
 

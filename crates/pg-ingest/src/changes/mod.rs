@@ -12,6 +12,7 @@ mod resolve;
 mod scanner;
 mod writer;
 
+pub(crate) use collector::RowCounts;
 pub(crate) use resolve::{ChangeIndex, CountedSlice};
 pub use scanner::LogSource;
 pub(crate) use writer::SegmentWriter;

@@ -11,6 +11,9 @@ pub(super) const FIRST_USER_OID: u32 = pg_abi::FirstNormalObjectId;
 /// `pg_largeobject_metadata`, with one row per object. `initdb` gives its file the same number.
 pub(super) const LARGE_OBJECTS_OID: u32 = pg_abi::LargeObjectMetadataRelationId;
 
+/// A row type and its array type.
+pub(super) const TYPES_PER_RELATION: usize = 2;
+
 const NAME_BYTES: usize = pg_abi::NAMEDATALEN as usize;
 
 /// Returns false for the files of the catalogs whose rows are no user data.
@@ -33,6 +36,7 @@ pub(super) enum Catalog {
     Trigger,
     Policy,
     Rule,
+    Type,
 }
 
 impl Catalog {
@@ -62,6 +66,7 @@ impl Catalog {
             Self::Trigger => pg_abi::TriggerRelationId,
             Self::Policy => pg_abi::PolicyRelationId,
             Self::Rule => pg_abi::RewriteRelationId,
+            Self::Type => pg_abi::TypeRelationId,
         }
     }
 }
@@ -149,6 +154,29 @@ impl CatalogRow {
             [b'S'] => Some("sequence"),
             _ => None,
         }
+    }
+
+    /// `reltype` is set. Its array type is created, renamed and dropped with it.
+    pub fn has_row_type(&self) -> bool {
+        self.read_u32(locate_column!(self, FormData_pg_class, reltype)) != 0
+    }
+
+    /// From `relkind`.
+    pub fn is_composite_type(&self) -> bool {
+        self.read_array(locate_column!(self, FormData_pg_class, relkind)) == *b"c"
+    }
+
+    /// The columns of `pg_class` that a row type repeats.
+    pub fn get_row_type_definition(&self) -> (String, u32, u32) {
+        let (owner, ..) = self.get_relation_settings();
+        (self.get_name(), self.get_namespace(), owner)
+    }
+
+    /// Returns whether this row of `pg_type` is a row type or an array type.
+    pub fn is_implicit_type(&self) -> bool {
+        let [kind] = self.read_array(locate_column!(self, FormData_pg_type, typtype));
+        let [category] = self.read_array(locate_column!(self, FormData_pg_type, typcategory));
+        matches!((kind, category), (b'c', _) | (b'b', b'A'))
     }
 
     /// `relispartition`.

@@ -41,6 +41,8 @@ pub(super) enum RowKey {
     Oid(u32),
     /// Only in `pg_class`.
     FileNumber(u32),
+    /// The only key in `pg_attribute`: the relation's OID and the column's number.
+    Column(u32, i16),
 }
 
 /// A catalog of one database.
@@ -188,6 +190,14 @@ impl<'a> HeadCatalogs<'a> {
         Ok(tables.map(|(_, (_, row))| row.clone()).collect())
     }
 
+    /// Returns the current columns of the table `oid`.
+    pub async fn list_columns(&self, database: u32, oid: u32) -> Result<Vec<Arc<CatalogRow>>> {
+        let rows = self.scan_head((database, Catalog::Attribute)).await?;
+        let columns = (1..).map_while(|number| rows.get(&RowKey::Column(oid, number)));
+        let columns = columns.map(|(_, row)| row.clone());
+        Ok(columns.filter(|row| !row.is_dropped_column()).collect())
+    }
+
     fn find_hint(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Option<u32> {
         let hints = self.block_hints.lock().expect("no holder panics");
         hints
@@ -270,7 +280,7 @@ impl<'a> HeadCatalogs<'a> {
         (database, catalog): CatalogId,
     ) -> BoxFuture<'b, Result<Option<RelationId>>> {
         let find = async move {
-            let file_number = if Catalog::TRACKED.contains(&catalog) {
+            let file_number = if Catalog::TRACKED.contains(&catalog) || catalog == Catalog::Type {
                 let databases = snapshot
                     .databases
                     .get_or_load((), self.index.reader.read_databases(snapshot.lsn))
@@ -373,7 +383,13 @@ impl<'a> HeadCatalogs<'a> {
                             (*block, row.clone()),
                         );
                     }
-                    rows.insert(RowKey::Oid(row.get_oid()), (*block, row));
+                    let key = match catalog {
+                        Catalog::Attribute => {
+                            RowKey::Column(row.get_oid(), row.get_column_number())
+                        }
+                        _ => RowKey::Oid(row.get_oid()),
+                    };
+                    rows.insert(key, (*block, row));
                 }
             }
         }

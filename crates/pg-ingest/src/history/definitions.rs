@@ -1,6 +1,6 @@
 //! Finds the catalog rows of a commit that its summary lacks, through the change index.
 
-use super::catalog_rows::{Catalog, CatalogRow};
+use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, Snapshot};
 use super::summary::RowPosition;
 use crate::{Error, Result};
@@ -81,6 +81,28 @@ impl HeadCatalogs<'_> {
         Ok(versions
             .await?
             .map(|it| it.into_iter().filter_map(get_relation).collect()))
+    }
+
+    /// Returns whether the commit changed a permanent schema, a domain's constraint or a type that no
+    /// relation implies, or whether that is no longer known.
+    pub async fn has_type_changes(
+        &self,
+        before: &Snapshot,
+        end_lsn: Lsn,
+        database: u32,
+    ) -> Result<bool> {
+        let catalogs = [Catalog::Namespace, Catalog::Type, Catalog::Constraint];
+        let versions = self.read_changed_versions(before, end_lsn, database, &catalogs);
+        let is_type_change = |ChangedVersion { catalog, row, .. }: &ChangedVersion| match catalog {
+            // Only temporary schemas can be created with this prefix.
+            Catalog::Namespace => {
+                row.get_oid() < FIRST_USER_OID || !row.get_name().starts_with("pg_")
+            }
+            Catalog::Type => !row.is_implicit_type(),
+            _ => matches!(row.get_defined_relation(*catalog), Some((0, _))),
+        };
+        let versions = versions.await?;
+        Ok(versions.is_none_or(|versions| versions.iter().any(is_type_change)))
     }
 
     /// Returns the row of `pg_class` for a file that the commit both created and dropped.

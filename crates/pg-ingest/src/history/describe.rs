@@ -1,6 +1,6 @@
 //! Turns the summary of a commit into events with names.
 
-use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
+use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID, TYPES_PER_RELATION};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::names::{DescribedEvent, describe_row_changes, quote_identifier};
 use super::summary::{ALL_RELATIONS, CommitSummary, LargeChange, Marker, RowOperation};
@@ -225,10 +225,39 @@ impl<'a> Describer<'a> {
             .filter_map(|finding| Some(finding.relation.as_ref()?.get_oid()))
             .collect();
         findings.extend(self.describe_alterations(&described).await?);
-        if self.has_other_changes {
+        if self.has_other_changes || self.has_type_changes().await? {
             findings.push(Finding::new("alter_schema", None, None));
         }
         Ok(findings)
+    }
+
+    /// Returns whether a schema or a type changed beside the summary's rows. The change index is searched
+    /// only if the row types of the changed relations do not explain the invalidations.
+    async fn has_type_changes(&self) -> Result<bool> {
+        let (summary, mut row_type_count) = (self.summary, 0);
+        for (&(catalog, oid, _), change) in &self.changes {
+            if matches!(catalog, Catalog::Class | Catalog::Attribute)
+                && let Some(relation) = self.find_relation(oid).await?
+                && relation.is_composite_type()
+            {
+                return Ok(true);
+            }
+            let [old, new] = [&change.old, &change.new].map(|row| {
+                let row = row
+                    .as_ref()
+                    .filter(|row| catalog == Catalog::Class && row.has_row_type());
+                row.map(|row| row.get_row_type_definition())
+            });
+            row_type_count += TYPES_PER_RELATION * usize::from(old != new);
+        }
+        if !summary.has_marker(Marker::Schema)
+            && summary.count_markers(Marker::Type) <= row_type_count
+        {
+            return Ok(false);
+        }
+        self.catalogs
+            .has_type_changes(&self.before, summary.end_lsn, summary.database)
+            .await
     }
 
     /// Returns a finding for each changed table or view that is not in `described`.

@@ -1,5 +1,6 @@
 //! Groups the commits of one migration, by the rows that migration tools keep about their work.
 
+use super::bookkeeping_tables::list_bookkeeping_tables;
 use super::catalogs::HeadCatalogs;
 use super::describe::Describer;
 use super::get_second;
@@ -11,22 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use types::history::{Event, EventGroup};
 use types::{Lsn, RelationId, Timestamp};
-
-/// The names that common tools give their bookkeeping tables, without leading underscores. An undo
-/// deletes the rows of such a table, so a name that merely resembles one must not match.
-const TABLE_NAMES: &str = "\
-    bun_migrations data_migrations db_version migration migration_versions migrationhistory \
-    migrations payload_migrations schema_history schema_migration schema_version";
-/// These names also count after a prefix that ends with an underscore.
-const PREFIXED_TABLE_NAMES: &str = "\
-    alembic_version atlas_schema_revisions avram_migrations databasechangelog \
-    diesel_schema_migrations directus_migrations django_migrations doctrine_migration_versions \
-    drizzle_migrations efmigrationshistory fluent_migrations flyway_schema_history goose_db_version \
-    gopg_migrations gorp_migrations knex_migrations kysely_migration kysely_migrations \
-    micrate_db_version mikro_orm_migrations pgmigrations prisma_migrations ragtime_migrations \
-    refinery_schema_history schema_migrations schemaversions seaql_migrations sequelizemeta \
-    serverpod_migrations south_migrationhistory sqlx_migrations strapi_migrations \
-    strapi_migrations_internal typeorm_migrations yoyo_migration";
 
 /// The longest time from one commit of a migration to the next, unless the next changes much.
 const GAP_MAX: Duration = Duration::from_secs(1);
@@ -54,17 +39,6 @@ struct Step {
     /// It has an event.
     is_notable: bool,
     bookkeeping: Option<Bookkeeping>,
-}
-
-fn is_bookkeeping_table(name: &str) -> bool {
-    let name = name.to_ascii_lowercase();
-    TABLE_NAMES
-        .split(' ')
-        .any(|known| known == name.trim_start_matches('_'))
-        || PREFIXED_TABLE_NAMES
-            .split(' ')
-            .filter_map(|known| name.strip_suffix(known))
-            .any(|prefix| prefix.is_empty() || prefix.ends_with('_'))
 }
 
 fn is_consecutive(left: &CommitSummary, right: &CommitSummary) -> bool {
@@ -255,7 +229,7 @@ pub(super) async fn group_migrations(
     }
     let mut groups = BTreeMap::new();
     for (database, commits) in commits {
-        let tables = catalogs.list_tables(database, is_bookkeeping_table).await?;
+        let tables = list_bookkeeping_tables(catalogs, database).await?;
         let get_file = |file_number| RelationId {
             database,
             file_number,

@@ -7,6 +7,7 @@
 
 mod activity;
 mod all_commits;
+mod bookkeeping_tables;
 mod bursts;
 mod catalog_rows;
 mod catalogs;

@@ -2,7 +2,7 @@
 
 use super::activity::push_activity;
 use super::bursts::{BurstDetector, CommitRun};
-use super::catalog_rows::{Catalog, FIRST_USER_OID, is_counted_file};
+use super::catalog_rows::{Catalog, FIRST_USER_OID, TYPES_PER_RELATION, is_counted_file};
 use super::summary::{
     ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, Marker, RowPosition,
 };
@@ -48,8 +48,8 @@ pub(crate) struct Recorder {
     pub state: RecorderState,
     /// The tracked catalogs' files, according to the relation maps.
     catalog_files: FxHashMap<RelationId, Catalog>,
-    /// The rows of `pg_class` that describe temporary relations, with their OIDs.
-    temporary_rows: FxHashMap<RowPosition, u32>,
+    /// The rows of `pg_class` that describe temporary relations, with their OIDs and whether they have a row type.
+    temporary_rows: FxHashMap<RowPosition, (u32, bool)>,
     temporary_relations: FxHashSet<u32>,
     thresholds: Thresholds,
     /// The activity that is not in a batch yet, all in `second`. It ends at `commit_lsn`.
@@ -160,23 +160,28 @@ impl Recorder {
             let inserted = (change.operation == Operation::Insert)
                 .then(|| read_inserted_row(self.version, record?))
                 .flatten();
-            let temporary_oid = match &inserted {
-                Some(row) => row.is_temporary().then(|| row.get_oid()),
+            let temporary_row = match &inserted {
+                Some(row) => row
+                    .is_temporary()
+                    .then(|| (row.get_oid(), row.has_row_type())),
                 None => removed.and_then(|position| self.temporary_rows.remove(&position)),
             };
-            if let Some(oid) = temporary_oid {
+            if let Some((oid, has_row_type)) = temporary_row {
+                if has_row_type && (removed.is_none() || added.is_empty()) {
+                    changes.temporary_tables.push(oid);
+                }
                 changes.temporary_relations.push(oid);
                 self.temporary_relations.remove(&oid);
                 if let Some(&position) = added.first()
                     && self.temporary_rows.len() < TEMPORARY_ROW_COUNT_MAX
                 {
-                    self.temporary_rows.insert(position, oid);
+                    self.temporary_rows.insert(position, (oid, has_row_type));
                     self.temporary_relations.insert(oid);
                 }
                 return;
             }
             // An aborted transaction leaves entries for positions that are later reused.
-            for oid in added
+            for (oid, _) in added
                 .iter()
                 .filter_map(|position| self.temporary_rows.remove(position))
             {
@@ -313,6 +318,8 @@ impl Recorder {
             && summary.catalog_rows.is_empty()
             && summary.altered_relations.is_empty()
             && !summary.has_other_changes
+            && !summary.has_marker(Marker::Schema)
+            && !summary.has_marker(Marker::Type)
         {
             return;
         }
@@ -335,13 +342,13 @@ impl Recorder {
         has_other_writes: bool,
         end: &TransactionEnd,
     ) {
-        let invalidates_cache = |cache: u32| {
-            end.invalidations
-                .iter()
-                .any(|message| message[0] == cache as u8)
+        let iter_invalidations = |cache: u32| {
+            let messages = end.invalidations.iter();
+            messages.filter(move |message| message[0] == cache as u8)
         };
-        let (statistics_cache, enum_cache, type_caches) = with_version!(self.version, abi => {
-            (abi::STATRELATTINH, abi::ENUMOID, [abi::NAMESPACEOID, abi::TYPEOID])
+        let invalidates_cache = |cache| iter_invalidations(cache).next().is_some();
+        let (statistics_cache, enum_cache, schema_cache, type_cache) = with_version!(self.version, abi => {
+            (abi::STATRELATTINH, abi::ENUMOID, abi::NAMESPACEOID, abi::TYPEOID)
         });
         let is_only_temporary = !changes.temporary_relations.is_empty()
             && !changes.has_column_updates
@@ -356,9 +363,21 @@ impl Recorder {
         // Each new or dropped table, temporary or not, also invalidates its row type.
         let changes_types = !is_only_temporary
             && changes.rows.is_empty()
-            && type_caches.into_iter().any(invalidates_cache);
+            && (invalidates_cache(schema_cache) || invalidates_cache(type_cache));
         summary.has_other_changes =
             changes.is_incomplete || changes_types || invalidates_cache(enum_cache);
+        if !summary.has_other_changes {
+            let hashes = iter_invalidations(type_cache).map(|message| &message[8..12]);
+            let temporary_tables = FxHashSet::from_iter(&changes.temporary_tables);
+            let type_count = FxHashSet::from_iter(hashes)
+                .len()
+                .saturating_sub(TYPES_PER_RELATION * temporary_tables.len())
+                .min(TYPES_PER_RELATION * changes.rows.len() + 1);
+            summary.rewritten_relations = vec![Marker::Type as u32; type_count];
+            if invalidates_cache(schema_cache) {
+                summary.rewritten_relations.push(Marker::Schema as u32);
+            }
+        }
         // ANALYZE invalidates a table without changing its definition.
         if invalidates_cache(statistics_cache) {
             if changes.rows.is_empty() && !has_other_writes {
@@ -379,6 +398,8 @@ impl Recorder {
         summary.altered_relations.sort_unstable();
         summary.altered_relations.dedup();
         summary.catalog_rows = changes.rows;
-        summary.rewritten_relations = changes.rewritten_relations;
+        summary
+            .rewritten_relations
+            .extend(changes.rewritten_relations);
     }
 }

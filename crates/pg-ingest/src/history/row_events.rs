@@ -3,19 +3,22 @@
 use super::bursts::{BURST_SECONDS_MAX, Burst, CommitRun};
 use super::catalogs::{HeadCatalogs, Snapshot};
 use super::names::{TablePath, describe_row_changes, matches_filter};
-use super::summary::LargeChange;
+use super::summary::{LargeChange, RowOperation};
 use super::thresholds::iter_burst_changes;
 use super::{BURSTS, decode_entries, get_second};
 use crate::Result;
-use crate::changes::ChangeIndex;
+use crate::changes::{ChangeIndex, RowCounts};
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use types::history::{Event, EventFilter, EventGroup};
+use types::changes::Commit;
+use types::history::{Event, EventFilter, EventGroup, WriteCounts};
 use types::{LogPoint, Lsn, RelationId};
 
 pub(super) const LOOKUPS_IN_FLIGHT: usize = 256;
+/// Bounds the search for the other commits of one burst's period.
+const SEARCHED_WAL_BYTES_MAX: u64 = 4 << 20;
 
 /// Returns the names of the database and the table, if `filter` selects the table. `lsns` are the
 /// bounds of the record of a commit that wrote `file`.
@@ -99,6 +102,32 @@ pub(super) async fn read_bursts(
     Ok(bursts)
 }
 
+/// Returns the value of `is_whole_period` for the deletes `run` from `files`. It is false for a long run.
+async fn is_whole_period(
+    index: ChangeIndex<'_>,
+    run: &CommitRun,
+    files: &[RelationId],
+) -> Result<bool> {
+    if run.last_lsn.bytes_since(run.first_lsn) > SEARCHED_WAL_BYTES_MAX {
+        return Ok(false);
+    }
+    let end = index.find_period_end(run.max_time).await?;
+    let times = run.min_time..=run.max_time;
+    let mut commits = index.count_retained_rows(end, times, None).await?;
+    commits.retain(|(commit, _)| commit.database == files[0].database);
+    let is_part = |(commit, counts): &(Commit, RowCounts)| {
+        let is_delete =
+            |(file, it): &(_, WriteCounts)| files.contains(file) && it.deleted_row_count > 0;
+        !commit.has_catalog_changes
+            && counts.iter().any(is_delete)
+            && counts.iter().all(|(_, it)| it.inserted_row_count == 0)
+    };
+    let mut changed_files = commits.iter().flat_map(|(_, counts)| counts);
+    Ok(commits.len() as u64 == run.commit_count
+        && commits.iter().all(is_part)
+        && changed_files.any(|(file, _)| !files.contains(file)))
+}
+
 /// Bursts in partitions of one table are one event if their periods overlap.
 pub(super) async fn describe_bursts(
     catalogs: &HeadCatalogs<'_>,
@@ -120,13 +149,13 @@ pub(super) async fn describe_bursts(
     for ((database, _, operation), bursts) in tables {
         let mut bursts = bursts.into_iter().peekable();
         while let Some(first) = bursts.peek().map(|(burst, _)| burst.run) {
-            let (mut last_commit_time, mut commit_count) = (first.max_time, 0);
-            let mut changes = Vec::new();
+            let (mut run, mut changes) = (CommitRun::default(), Vec::new());
             while let Some((burst, path)) =
-                bursts.next_if(|it| it.0.run.min_time <= last_commit_time)
+                bursts.next_if(|it| it.0.run.min_time <= run.max_time.max(first.max_time))
             {
-                last_commit_time = last_commit_time.max(burst.run.max_time);
-                commit_count += burst.run.commit_count;
+                let last_lsn = run.last_lsn.max(burst.run.last_lsn);
+                run.append_run(&burst.run);
+                run.last_lsn = last_lsn;
                 let change = LargeChange {
                     relation: burst.target.0,
                     operation,
@@ -134,13 +163,17 @@ pub(super) async fn describe_bursts(
                 };
                 changes.push((change, path));
             }
+            let files = Vec::from_iter(changes.iter().map(|(change, _)| change.relation));
+            let is_whole_period = operation == RowOperation::Delete
+                && is_whole_period(catalogs.index, &run, &files).await?;
             let template = Event {
                 commit_time: first.min_time,
                 lsn: first.first_lsn,
                 database: database.clone(),
                 group: Some(EventGroup::Burst {
-                    commit_count,
-                    last_commit_time,
+                    commit_count: run.commit_count,
+                    last_commit_time: run.max_time,
+                    is_whole_period,
                 }),
                 ..Event::default()
             };

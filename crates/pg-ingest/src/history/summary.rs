@@ -35,11 +35,20 @@ pub(super) enum Marker {
     Analysis = 1,
     /// `large_changes` may include the rows of subtransactions that were rolled back.
     MergedSubtransactions = 2,
+    /// A row of `pg_namespace` changed, which may be that of a temporary schema.
+    Schema = 3,
+    /// Repeated for each invalidated type, which may be the row type of a relation.
+    Type = 4,
 }
 
 impl CommitSummary {
     pub fn has_marker(&self, marker: Marker) -> bool {
-        self.rewritten_relations.contains(&(marker as u32))
+        self.count_markers(marker) > 0
+    }
+
+    pub fn count_markers(&self, marker: Marker) -> usize {
+        let values = self.rewritten_relations.iter();
+        values.filter(|value| **value == marker as u32).count()
     }
 
     /// Returns true if all of `catalog_rows` are updates of `pg_class`, as in a truncation.

@@ -41,6 +41,9 @@ pub(super) struct CatalogChanges {
     /// The OIDs of the temporary relations that the transaction created, changed or dropped.
     pub temporary_relations: Vec<u32>,
     pub has_column_updates: bool,
+    /// Those with a row type that it created or dropped. Losing them only stores more summaries.
+    #[serde(skip)]
+    pub temporary_tables: Vec<u32>,
 }
 
 /// Returns the row of an insert record.
@@ -123,6 +126,7 @@ impl TransactionChanges {
             catalogs
                 .temporary_relations
                 .extend(other.temporary_relations);
+            catalogs.temporary_tables.extend(other.temporary_tables);
             catalogs.has_column_updates |= other.has_column_updates;
         }
     }

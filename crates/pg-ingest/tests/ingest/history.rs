@@ -160,8 +160,8 @@ async fn names_schema_changes_as_of_their_commit() {
         ("CREATE FUNCTION one() RETURNS int RETURN 1;", &["create_function one"]),
         ("ALTER TABLE orders RENAME TO \"Or\"\"ders\";", &["rename_table public.\"Or\"\"ders\" from public.orders 501"]),
         ("TRUNCATE \"Or\"\"ders\";", &["truncate public.\"Or\"\"ders\" 501"]),
-        ("BEGIN; CREATE SCHEMA shop; CREATE TABLE shop.items (); COMMIT;", &["create_table shop.items"]),
-        ("DROP SCHEMA shop CASCADE;", &["drop_table shop.items"]),
+        ("BEGIN; CREATE SCHEMA shop; CREATE TABLE shop.items (); COMMIT;", &["create_table shop.items", "alter_schema"]),
+        ("DROP SCHEMA shop CASCADE;", &["drop_table shop.items", "alter_schema"]),
         ("CREATE TYPE size AS ENUM ('small');", &["alter_schema"]),
         ("CREATE DATABASE other;", &["create_database other"]),
         ("\\c other\nCREATE TABLE notes (id int);", &["other create_table public.notes"]),
@@ -481,16 +481,57 @@ async fn activity_omits_many_subtransactions_that_are_rolled_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a changed schema is omitted beside other DDL")]
-async fn lists_a_renamed_schema_beside_a_temporary_table() {
-    let script =
-        "BEGIN; CREATE TEMP TABLE ids (id int); ALTER SCHEMA public RENAME TO shop; COMMIT;";
-    let history = History::record(script, RECORDS_PER_RESTART).await;
-    assert_eq!(
-        history.format_events(None).await,
-        ["alter_schema"],
-        "known issue: a changed schema is omitted beside other DDL"
-    );
+async fn lists_a_changed_schema_or_type_beside_other_changes() {
+    let cases: [(&str, &[&str]); 13] = [
+        ("CREATE TEMP TABLE ids (id int PRIMARY KEY, note text)", &[]),
+        ("ALTER TABLE ids RENAME TO keys", &[]),
+        (
+            "CREATE SCHEMA old; CREATE DOMAIN code AS int; CREATE DOMAIN size AS int",
+            &["alter_schema"],
+        ),
+        (
+            "CREATE TEMP TABLE a (); ALTER SCHEMA old RENAME TO shop",
+            &["alter_schema"],
+        ),
+        (
+            "CREATE TEMP TABLE b () ON COMMIT DROP; DROP DOMAIN size",
+            &["alter_schema"],
+        ),
+        (
+            "TRUNCATE keys; ALTER DOMAIN code SET NOT NULL",
+            &["alter_schema"],
+        ),
+        (
+            "CREATE TABLE t (); ALTER DOMAIN code ADD CHECK (VALUE > 0)",
+            &["create_table public.t", "alter_schema"],
+        ),
+        (
+            "CREATE TABLE u (); CREATE TABLE v (); DROP TABLE v",
+            &["create_table public.u"],
+        ),
+        (
+            "DROP TABLE t; DROP SCHEMA shop",
+            &["drop_table public.t", "alter_schema"],
+        ),
+        (
+            "CREATE FUNCTION f() RETURNS int RETURN 1; ALTER DOMAIN code RENAME TO tag",
+            &["create_function f", "alter_schema"],
+        ),
+        ("CREATE TYPE pair AS (low int)", &["alter_schema"]),
+        (
+            "ALTER TYPE pair RENAME ATTRIBUTE low TO high",
+            &["alter_schema"],
+        ),
+        ("DROP TYPE pair", &["alter_schema"]),
+    ];
+    let script = String::from_iter(cases.map(|(sql, _)| format!("BEGIN; {sql}; COMMIT;")));
+    for records_per_restart in [RECORDS_PER_RESTART, usize::MAX] {
+        let history = History::record(&script, records_per_restart).await;
+        assert_eq!(
+            history.format_events(None).await,
+            cases.map(|it| it.1).concat()
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -602,9 +643,9 @@ async fn a_migration_includes_its_commit_of_few_rows() {
 }
 
 /// Returns whether a row of `table` belongs to the migration that precedes it.
-async fn is_migration_recorded_in(table: &str) -> bool {
+async fn is_migration_recorded_in(table: &str, columns: &str) -> bool {
     let script = format!(
-        "CREATE TABLE {table} (version int); SELECT pg_sleep(2.1); SET synchronous_commit = off;
+        "CREATE TABLE {table} ({columns}); SELECT pg_sleep(2.1); SET synchronous_commit = off;
          DO $$ BEGIN CREATE TABLE refunds (); COMMIT; INSERT INTO {table} VALUES (1); END $$; CHECKPOINT;"
     );
     let history = History::record(&script, RECORDS_PER_RESTART).await;
@@ -615,17 +656,34 @@ async fn is_migration_recorded_in(table: &str) -> bool {
 async fn groups_a_migration_with_a_table_that_is_named_after_its_tool() {
     for tool in ["directus", "payload", "strapi", "shop_knex"] {
         assert!(
-            is_migration_recorded_in(&format!("{tool}_migrations")).await,
+            is_migration_recorded_in(&format!("{tool}_migrations"), "version int").await,
             "{tool}"
         );
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a custom migration table is not recognized")]
 async fn groups_a_migration_with_a_table_that_has_a_custom_name() {
-    assert!(
-        is_migration_recorded_in("shop_migrations").await,
-        "known issue: a custom migration table is not recognized"
-    );
+    for (table, columns, expected) in [
+        ("shop_migrations", "version int", true),
+        (
+            "shop_migrations",
+            "id int, name text, batch int, migration_time date",
+            true,
+        ),
+        (
+            "bird_migrations",
+            "id int, name text, created_at date",
+            false,
+        ),
+        (
+            "data_center_migrations",
+            "version int, customer text",
+            false,
+        ),
+        ("releases", "version int", false),
+    ] {
+        let is_recorded = is_migration_recorded_in(table, columns).await;
+        assert_eq!(is_recorded, expected, "{table} ({columns})");
+    }
 }
