@@ -245,3 +245,20 @@ async fn failed_import_revokes_the_memberships_that_it_has_granted() {
     );
     assert_eq!(query_text(&client, list_memberships).await, expected);
 }
+
+#[tokio::test]
+async fn refuses_a_role_that_bypasses_row_security() {
+    let (_source, url) = start_source(
+        "CREATE ROLE staff; CREATE ROLE billing BYPASSRLS IN ROLE staff; CREATE ROLE monitor BYPASSRLS;
+         CREATE TABLE orders AS SELECT 1 id; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+         GRANT SELECT (id) ON orders TO staff, reader; GRANT USAGE ON SCHEMA public TO billing, monitor",
+    );
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let arguments = ["--from", &url, "--database=app", "--skip-unsupported"];
+    expect_refusal(&cluster, &arguments[..3], &["from these roles: billing. "]).await;
+    let query = "SELECT to_regrole('billing') IS NULL";
+    assert_eq!(query_text(&client, query).await, "t");
+    let expected_notes = ["from these roles: billing\n", "apply to them: reader\n"];
+    run_import(&cluster, &arguments, &expected_notes).await;
+}

@@ -1,8 +1,9 @@
 //! An import copies each value exactly, or refuses the source.
 
-use test_cluster::{TestCluster, query_text};
+use test_cluster::{Branch, TestCluster, connect_client, query_rows, query_text};
 
 use crate::import::{expect_equal_results, expect_refusal, run_import, start_source};
+use crate::import_faults::wait_for_blocked_session;
 
 #[tokio::test]
 async fn keeps_default_settings_and_omits_the_reserved_column_option() {
@@ -75,4 +76,115 @@ async fn imports_a_materialized_view_that_depends_on_a_primary_key() {
     let client = run_import(&cluster, &["--from", &url], &[]).await;
     let query = "SELECT (names, totals, current_totals) FROM names, totals, current_totals";
     expect_equal_results(&source, &client, &[query]).await;
+}
+
+#[tokio::test]
+async fn user_in_the_search_path_keeps_its_schema() {
+    let (source, url) = start_source(
+        "CREATE ROLE \"Shöp\"; CREATE ROLE web; CREATE SCHEMA AUTHORIZATION \"Shöp\";
+         CREATE TABLE public.orders AS SELECT 'public' origin; GRANT SELECT ON public.orders TO web;
+         SET ROLE \"Shöp\"; CREATE TABLE orders AS SELECT 'own' origin; GRANT USAGE ON SCHEMA \"Shöp\" TO web;
+         CREATE FUNCTION get_origin() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'TABLE orders';
+         CREATE MATERIALIZED VIEW origins AS TABLE orders",
+    );
+    let cluster = TestCluster::start().await;
+    let arguments = ["--from", &url];
+    let expected = r#"search_path: "$user", public; "Shöp", public."#;
+    expect_refusal(&cluster, &arguments, &[expected]).await;
+    let alter_source = |sql| source.run_sql(&format!("\\c source\n\\encoding UTF8\n{sql}"));
+    alter_source("ALTER TABLE orders OWNER TO \"Shöp\"");
+    expect_refusal(&cluster, &arguments, &["objects: \"Shöp\".get_origin()."]).await;
+    alter_source("ALTER FUNCTION \"Shöp\".get_origin SECURITY INVOKER");
+
+    let client = run_import(&cluster, &arguments, &[]).await;
+    let query = "SELECT (current_schema, \"Shöp\".get_origin(), origin) FROM orders";
+    assert_eq!(query_text(&client, query).await, "(Shöp,own,own)");
+    query_rows(&client, "ALTER ROLE web LOGIN PASSWORD 'example'").await;
+    let main = Branch::from(
+        cluster
+            .run_command(&["branch", "show", "shop", "main"])
+            .await,
+    );
+    let client = connect_client(&main.format_role_url("web", "example")).await;
+    assert_eq!(query_text(&client, query).await, "(public,public,public)");
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
+
+    alter_source("ALTER SCHEMA \"Shöp\" RENAME TO owner");
+    let client = run_import(&cluster, &arguments, &[]).await;
+    expect_equal_results(&source, &client, &["TABLE orders", "SELECT current_schema"]).await;
+}
+
+#[tokio::test]
+async fn refuses_created_and_altered_system_objects() {
+    let (_source, url) = start_source(
+        "CREATE EXTENSION citext SCHEMA pg_catalog; SELECT pg_import_system_collations('pg_catalog');
+         ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple;
+         ALTER TEXT SEARCH CONFIGURATION french ALTER MAPPING FOR asciiword WITH french_stem;
+         ALTER TEXT SEARCH CONFIGURATION german DROP MAPPING FOR url;
+         ALTER TEXT SEARCH DICTIONARY english_stem (StopWords);
+         CREATE FUNCTION pg_catalog.round(float8, int) RETURNS int RETURN 1;
+         CREATE OR REPLACE FUNCTION pg_catalog.obj_description(oid) RETURNS text STABLE STRICT RETURN '';
+         CREATE OPERATOR pg_catalog.=== (function = int4eq, leftarg = int, rightarg = int);
+         CREATE DOMAIN pg_catalog.amount AS int; CREATE COLLATION pg_catalog.plain FROM \"C\";
+         CREATE TABLE information_schema.notes AS SELECT 1 id;
+         UPDATE pg_cast SET castcontext = 'i' WHERE (castsource, casttarget) = ('int'::regtype, 'bool'::regtype);
+         VACUUM (FULL, FREEZE) pg_proc, pg_depend, pg_ts_dict, pg_ts_config_map",
+    );
+    let cluster = TestCluster::start().await;
+    let expected = "as the source has: cast (integer AS boolean), collation pg_catalog.plain, \
+        function pg_catalog.obj_description(pg_catalog.oid), function pg_catalog.round(double precision,integer), \
+        operator pg_catalog.===(integer,integer), table information_schema.notes, \
+        text search configuration pg_catalog.english, text search configuration pg_catalog.german, \
+        text search dictionary pg_catalog.english_stem, type pg_catalog.amount";
+    expect_refusal(&cluster, &["--from", &url], &[&format!("{expected}. ")]).await;
+    run_import(
+        &cluster,
+        &["--from", &url, "--skip-unsupported"],
+        &[expected],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_generated_columns_whose_values_would_change() {
+    let (_source, url) = start_source(
+        "CREATE FUNCTION is_taxed(int) RETURNS bool IMMUTABLE RETURN $1 = 1;
+         CREATE TABLE items (
+           id int, name text, is_taxed bool GENERATED ALWAYS AS (is_taxed(id)) STORED,
+           byte_count int GENERATED ALWAYS AS (octet_length(name)) STORED, \"étiquette\" text GENERATED ALWAYS AS (name || '!') STORED);
+         CREATE TABLE parts (LIKE items INCLUDING ALL, PRIMARY KEY (id)) PARTITION BY LIST (id);
+         CREATE TABLE part PARTITION OF parts DEFAULT;
+         INSERT INTO items VALUES (1, 'é'), (2, NULL); INSERT INTO parts VALUES (1, 'a'), (2, 'b');
+         CREATE OR REPLACE FUNCTION is_taxed(int) RETURNS bool IMMUTABLE RETURN $1 = 2",
+    );
+    let cluster = TestCluster::start().await;
+    let expected =
+        "generated columns: public.items.byte_count, public.items.is_taxed, public.part.is_taxed";
+    expect_refusal(&cluster, &["--from", &url], &[&format!("{expected}. ")]).await;
+    run_import(
+        &cluster,
+        &["--from", &url, "--skip-unsupported"],
+        &[expected],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn compares_generated_columns_in_the_snapshot_of_the_dump() {
+    let (_source, url) = start_source(
+        "CREATE TABLE tiles (side int, area int GENERATED ALWAYS AS (side * side) STORED);
+         INSERT INTO tiles VALUES (2); GRANT ALL ON tiles TO reader",
+    );
+    let cluster = TestCluster::start().await;
+    let writer = connect_client(&url).await;
+    query_rows(&writer, "BEGIN; LOCK tiles; UPDATE tiles SET side = 3").await;
+    let commit_update = async {
+        wait_for_blocked_session(&writer).await;
+        query_rows(&writer, "COMMIT").await;
+    };
+    let arguments = ["--from", &url];
+    let (client, ()) = tokio::join!(run_import(&cluster, &arguments, &[]), commit_update);
+    assert_eq!(query_text(&client, "SELECT area FROM tiles").await, "4");
 }

@@ -13,12 +13,6 @@ use super::source::Source;
 
 const LIST_EXTENSIONS: &str = "SELECT name FROM pg_available_extensions";
 
-const EXPORT_SNAPSHOT: &str = r"
-SELECT count(set_config(name, '0', false)) FROM pg_settings
-WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout') \gset
-BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-SELECT pg_export_snapshot()";
-
 pub struct ExtensionTables {
     /// Its output is the ID of the archive's snapshot, which the main dump must use too.
     pub snapshot_session: Session,
@@ -44,7 +38,7 @@ impl ExtensionTables {
         if arguments.is_empty() {
             return Ok(None);
         }
-        let snapshot_session = Session::open(source_url, EXPORT_SNAPSHOT).await?;
+        let snapshot_session = Session::export_snapshot(source_url).await?;
         let file = NamedTempFile::new()?;
         let mut command =
             source.build_dump_command(program_directory, source_url, Some(&snapshot_session));
@@ -70,7 +64,7 @@ impl ExtensionTables {
 
     /// Restores those of the main archive's `entries` that this archive has too, and removes them.
     pub async fn restore_rows(
-        self,
+        &self,
         target_url: &str,
         entries: &mut Vec<&Entry>,
     ) -> anyhow::Result<()> {

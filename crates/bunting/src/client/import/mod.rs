@@ -7,6 +7,7 @@ mod archive;
 mod definitions;
 mod encoding;
 mod extension_tables;
+mod generated_columns;
 mod locale;
 mod omissions;
 mod programs;
@@ -15,6 +16,7 @@ mod roles;
 mod rollback;
 mod signals;
 mod source;
+mod system_objects;
 mod target;
 
 use std::os::unix::process::ExitStatusExt;
@@ -30,6 +32,7 @@ use super::{Service, branches::print_branch};
 use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
 use extension_tables::ExtensionTables;
+use generated_columns::read_source_checksums;
 use omissions::Omissions;
 use programs::{
     check_output, find_dump_directory, is_connection_limit_error, run_psql, spawn_command,
@@ -59,6 +62,10 @@ const COPY_SETTING: &str = "
 SELECT pg_catalog.format('ALTER DATABASE %I SET %I FROM CURRENT', pg_catalog.current_database(), :'name')
 FROM pg_catalog.set_config(:'name', :'value', false) \\gexec";
 
+const SET_OWNER_SEARCH_PATH: &str = "
+SELECT pg_catalog.format('ALTER ROLE CURRENT_USER IN DATABASE %I SET search_path FROM CURRENT', pg_catalog.current_database())
+FROM pg_catalog.set_config('search_path', :'value', false) \\gexec";
+
 #[derive(clap::Args)]
 pub struct ImportOptions {
     name: String,
@@ -80,7 +87,7 @@ pub struct ImportOptions {
     /// Sort text by this ICU locale, such as en-US, or with C by code point [default: as the source does]
     #[arg(long, value_name = "LOCALE")]
     collation: Option<String>,
-    /// Omit and list the tables, views, functions and other objects that a tenant cannot create
+    /// Omit and list the tables, views, functions and other objects that a tenant cannot create, and accept the other listed differences
     #[arg(long)]
     skip_unsupported: bool,
 }
@@ -202,6 +209,50 @@ fn format_note(message: &str, items: &[String]) -> Option<String> {
     (!items.is_empty()).then(|| format!("{message}: {}", escape_controls(&items.join(", "))))
 }
 
+/// Fails if there are `items` to which `message` applies. With `skip_unsupported`, returns a note instead.
+fn check_difference(
+    message: &str,
+    items: &[String],
+    remedy: &str,
+    skip_unsupported: bool,
+) -> anyhow::Result<Option<String>> {
+    match format_note(message, items) {
+        Some(note) if !skip_unsupported => {
+            bail!("{note}. {remedy}, or pass --skip-unsupported to accept the difference")
+        }
+        note => Ok(note),
+    }
+}
+
+/// Checks the properties of the source that no dump contains, and returns notes on the accepted ones.
+async fn check_undumped_properties(
+    source: &Source,
+    target_url: &str,
+    skip_unsupported: bool,
+) -> anyhow::Result<Vec<String>> {
+    let differences = [
+        (
+            "a tenant cannot create or alter these system objects as the source has",
+            &system_objects::list_missing_objects(source, target_url).await?,
+            "Define them in another schema of the source",
+        ),
+        (
+            "a tenant has no BYPASSRLS, so policies can hide rows from these roles",
+            &source.exempt_roles,
+            "Replace that attribute by policies in the source",
+        ),
+        (
+            "\"$user\" in search_path names another schema once owner runs these objects",
+            &source.user_schema_dependents,
+            "Name the schemas with ALTER FUNCTION ... SET search_path in the source",
+        ),
+    ];
+    let notes = differences
+        .into_iter()
+        .map(|(message, items, remedy)| check_difference(message, items, remedy, skip_unsupported));
+    notes.filter_map(Result::transpose).collect()
+}
+
 /// Returns the target branch, and whether this call has created its tenant.
 async fn open_branch(
     service: &Service,
@@ -238,8 +289,8 @@ async fn copy_database(
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<(Vec<String>, Option<String>)> {
+    let mut notes = check_undumped_properties(source, target_url, skip_unsupported).await?;
     roles::copy_roles(source, target_url).await?;
-    let mut notes = Vec::new();
     let privileges = serde_json::to_string(&source.database_privileges)?;
     run_psql(
         target_url,
@@ -281,7 +332,7 @@ async fn copy_database(
     Ok((notes, omissions.format_note(&archive)))
 }
 
-/// Returns notes on the settings that were not copied.
+/// Returns notes on the settings that were not copied unchanged.
 async fn copy_settings(source: &Source, target_url: &str) -> anyhow::Result<Vec<String>> {
     let mut notes = Vec::new();
     for (name, value) in &source.settings {
@@ -289,6 +340,13 @@ async fn copy_settings(source: &Source, target_url: &str) -> anyhow::Result<Vec<
         if let Some(error) = try_script(target_url, COPY_SETTING, &variables).await? {
             notes.push(format!("the setting {name:?} was not copied: {error}"));
         }
+    }
+    if let [path] = &source.owner_search_paths[..] {
+        run_psql(target_url, SET_OWNER_SEARCH_PATH, &[("value", path)]).await?;
+        notes.extend(format_note(
+            "the sessions of owner have the search_path of the role that it replaces",
+            &source.owner_search_paths,
+        ));
     }
     Ok(notes)
 }
@@ -306,9 +364,14 @@ async fn copy_objects(
 ) -> anyhow::Result<(Archive, Omissions)> {
     let extension_tables =
         ExtensionTables::dump_rows(source_url, source, target_url, program_directory).await?;
+    let mut snapshot_session = None;
+    if source.has_generated_columns && extension_tables.is_none() {
+        snapshot_session = generated_columns::open_snapshot_session(source_url).await?;
+    }
     let session = extension_tables
         .as_ref()
-        .map(|tables| &tables.snapshot_session);
+        .map(|tables| &tables.snapshot_session)
+        .or(snapshot_session.as_ref());
     let mut dump =
         spawn_command(&mut source.build_dump_command(program_directory, source_url, session))?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
@@ -346,11 +409,24 @@ async fn copy_objects(
         let mut entries = omissions.select_entries(&archive, &kinds);
         if let Some(tables) = extension_tables {
             tables.restore_rows(target_url, &mut entries).await?;
+            snapshot_session = source
+                .has_generated_columns
+                .then_some(tables.snapshot_session);
         }
-        archive
-            .restore_data(target_url, &entries, stream, progress)
-            .await?;
-        anyhow::Ok((archive, omissions, is_checked))
+        // The query can wait behind a statement that waits for the dump, so both run at once.
+        let read_checksums = async {
+            if snapshot_session.is_none() {
+                return Ok(None);
+            }
+            read_source_checksums(source_url, source, snapshot_session, &archive, &omissions)
+                .await
+                .map(Some)
+        };
+        let ((), checksums) = tokio::try_join!(
+            archive.restore_data(target_url, &entries, stream, progress),
+            read_checksums
+        )?;
+        anyhow::Ok((archive, omissions, is_checked, checksums, notes))
     };
     let (dumped, restored) = tokio::join!(dump.wait_with_output(), restore);
     let dumped = dumped?;
@@ -358,9 +434,21 @@ async fn copy_objects(
     if dumped.status.signal() != Some(SignalKind::pipe().as_raw_value()) {
         check_output(dumped).map_err(|error| source.encoding.add_hint(error))?;
     }
-    let (archive, omissions, is_checked) = restored?;
+    let (archive, omissions, is_checked, checksums, notes) = restored?;
     if !is_checked {
         source.check_inspected_objects(source_url, &archive).await?;
+    }
+    if source.has_generated_columns {
+        let checksums = match checksums {
+            Some(checksums) => checksums,
+            None => read_source_checksums(source_url, source, None, &archive, &omissions).await?,
+        };
+        notes.extend(check_difference(
+            "the tenant computes other values than the source stores for these generated columns",
+            &generated_columns::list_changed_columns(target_url, &checksums).await?,
+            "In the source, recompute them with an UPDATE or keep them with ALTER TABLE ... DROP EXPRESSION",
+            skip_unsupported,
+        )?);
     }
     Ok((archive, omissions))
 }

@@ -12,6 +12,12 @@ use tokio::process::{Child, Command};
 use crate::client::psql::{build_client_command, find_psql};
 use crate::output::escape_controls;
 
+const EXPORT_SNAPSHOT: &str = r"
+SELECT count(set_config(name, '0', false)) FROM pg_settings
+WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout') \gset
+BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+SELECT pg_export_snapshot()";
+
 /// Returns the directory of a `pg_dump` and `pg_restore` with one of `versions`; it is empty for
 /// `PATH`. They read no newer server, and their output loads into no older one.
 pub fn find_dump_directory(versions: RangeInclusive<u32>) -> anyhow::Result<PathBuf> {
@@ -80,6 +86,11 @@ async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyh
         .env_remove("PGTZ")
         .env_remove("PGDATESTYLE");
     let mut child = spawn_command(&mut command)?;
+    send_script(&mut child, script, variables).await;
+    Ok(child)
+}
+
+async fn send_script(child: &mut Child, script: &str, variables: &[(&str, &str)]) {
     // A value can exceed the kernel's limit of 128 KiB for an argument.
     let mut input = String::new();
     for (name, value) in variables {
@@ -93,7 +104,6 @@ async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyh
     let stdin = child.stdin.as_mut().expect("stdin is piped");
     // If psql cannot connect, it has exited, and its own message says why.
     let _ = stdin.write_all(input.as_bytes()).await;
-    Ok(child)
 }
 
 pub async fn run_psql(
@@ -133,6 +143,21 @@ impl Session {
             bail!(format_failure(&process.wait_with_output().await?));
         };
         Ok(Self { process, output })
+    }
+
+    /// The session's output is the ID of its transaction's snapshot.
+    pub async fn export_snapshot(url: &str) -> anyhow::Result<Self> {
+        Self::open(url, EXPORT_SNAPSHOT).await
+    }
+
+    /// Returns the output of `script`, and closes the connection.
+    pub async fn run_last_script(
+        mut self,
+        script: &str,
+        variables: &[(&str, &str)],
+    ) -> anyhow::Result<Vec<u8>> {
+        send_script(&mut self.process, script, variables).await;
+        check_output(self.process.wait_with_output().await?)
     }
 
     pub async fn close_connection(mut self) -> std::io::Result<()> {

@@ -12,6 +12,7 @@ use super::encoding::SourceEncoding;
 use super::locale::SourceLocale;
 use super::programs::{Session, build_command, run_psql};
 use super::roles::list_system_privileges;
+use super::system_objects::list_system_objects;
 use crate::output::escape_controls;
 
 /// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
@@ -27,6 +28,16 @@ pub struct Source {
     money_sample: Option<String>,
     pub settings: BTreeMap<String, String>,
     omitted_settings: Vec<String>,
+    /// The distinct `search_path` values of the roles that the owner role replaces, with `"$user"`
+    /// resolved. It is empty if `"$user"` keeps its meaning.
+    pub owner_search_paths: Vec<String>,
+    /// The functions and materialized views for which `"$user"` would name another schema.
+    pub user_schema_dependents: Vec<String>,
+    pub has_generated_columns: bool,
+    /// Those of `roles` that rely on `BYPASSRLS`.
+    pub exempt_roles: Vec<String>,
+    /// The same for superusers, and for the source URL's role if it only reads.
+    exempt_administrative_roles: Vec<String>,
     pub estimated_row_count: u64,
     /// The roles to create.
     pub roles: Vec<String>,
@@ -69,6 +80,9 @@ pub struct Source {
     /// The lines of `system_privileges.sql` for the privileges that `PUBLIC` lacks.
     #[serde(skip)]
     pub denied_system_privileges: Vec<String>,
+    /// The lines of `system_objects.sql`.
+    #[serde(skip)]
+    pub changed_system_objects: Vec<String>,
 }
 
 impl Source {
@@ -88,6 +102,10 @@ impl Source {
             (
                 "these database settings were not copied",
                 &self.omitted_settings,
+            ),
+            (
+                "these roles were copied without SUPERUSER and BYPASSRLS, so policies apply to them",
+                &self.exempt_administrative_roles,
             ),
             ("these subscriptions were not copied", &self.subscriptions),
             (
@@ -169,7 +187,9 @@ pub async fn read_catalogs(
         ("inherited_roles", inherited_roles),
     ];
     let object_versions = read_object_versions(url).await?;
-    let script = include_str!("source.sql").replace("{access.sql}", include_str!("access.sql"));
+    let script = include_str!("source.sql")
+        .replace("{access.sql}", include_str!("access.sql"))
+        .replace("{user_schemas.sql}", include_str!("user_schemas.sql"));
     let output = run_psql(url, &script, &variables).await;
     let mut source: Source =
         serde_json::from_slice(&output.map_err(|error| encoding.add_hint(error))?)?;
@@ -185,6 +205,13 @@ pub async fn read_catalogs(
         "it is a standby, which lacks the contents of the unlogged relations {}; name the primary in --from",
         escape_controls(&source.unreplicated_relations.join(", "))
     );
+    ensure!(
+        source.owner_search_paths.len() <= 1,
+        "one role replaces the owners of its objects, and \"$user\" gives them different values of search_path: {}. \
+         Use the application's role in --from, or add a value such as options=-csearch_path%3DSCHEMA,public to the URL's query",
+        escape_controls(&source.owner_search_paths.join("; "))
+    );
+    source.changed_system_objects = list_system_objects(url, true).await?;
     source.denied_system_privileges = list_system_privileges(url, false).await?;
     source.encoding = encoding;
     source.object_versions = object_versions;

@@ -1,6 +1,6 @@
 -- Returns the fields of `Source` as one JSON object. The variable `encoding` is that of the stored text,
 -- and `inherited_roles` is for access.sql.
--- The caller replaces the file name in braces with that file's text.
+-- The caller replaces each file name in braces with that file's text.
 -- Compiling the query takes seconds, and running it milliseconds.
 SELECT count(set_config(name, 'off', false)) FROM pg_settings WHERE name = 'jit' \gset
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
@@ -46,10 +46,23 @@ relations AS (
   SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name, nspname, c.*
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence <> 't'),
 {access.sql},
+{user_schemas.sql},
+\if :has_row_security
+-- The copied roles that are exempt from the policies of a table that they may use. No role of a tenant can be.
+exempt_roles AS (
+  SELECT r.rolname, bool_and(rolsuper OR r.rolname = current_user AND NOT can_write) AS is_administrative
+  FROM created_roles JOIN pg_roles r USING (rolname), relations t, LATERAL (
+    SELECT has_any_column_privilege(r.oid, t.id, 'INSERT, UPDATE') OR has_table_privilege(r.oid, t.id, 'DELETE') AS can_write) privileges
+  WHERE (rolbypassrls OR rolsuper) AND relrowsecurity AND (relforcerowsecurity OR r.rolname <> 'owner')
+    AND (can_write OR has_any_column_privilege(r.oid, t.id, 'SELECT'))
+  GROUP BY 1),
+\endif
 unproven_relations AS (SELECT name FROM relations JOIN unproven_objects USING (id))
 SELECT convert_from(convert(convert_to(json_build_object(
 \if :has_row_security
   'forced_policy_tables', ARRAY(SELECT name FROM relations WHERE relrowsecurity AND relforcerowsecurity ORDER BY 1),
+  'exempt_roles', ARRAY(SELECT rolname FROM exempt_roles WHERE NOT is_administrative ORDER BY 1),
+  'exempt_administrative_roles', ARRAY(SELECT rolname FROM exempt_roles WHERE is_administrative ORDER BY 1),
   -- Of an extension's tables, pg_dump reads only the configuration tables.
   'unreadable_tables', ARRAY(
     SELECT name FROM relations WHERE relkind = 'r' AND row_security_active(id) AND id NOT IN (
@@ -88,6 +101,13 @@ SELECT convert_from(convert(convert_to(json_build_object(
     WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
        OR EXISTS (SELECT FROM pg_type WHERE typbasetype IN ('money'::regtype, 'money[]'::regtype))),
   'settings', (SELECT coalesce(json_object_agg(name, setting), '{}') FROM copied_settings),
+  'owner_search_paths', ARRAY(
+    SELECT DISTINCT string_agg(CASE WHEN is_user AND schema_name <> (TABLE tenant_schema) THEN quote_ident(schema_name) ELSE entry END, ', ' ORDER BY number)
+    FROM replaced_roles, path_entries WHERE (TABLE tenant_schema) <> ANY (SELECT schema_name FROM replaced_roles)
+    GROUP BY role_id HAVING bool_or(is_user) ORDER BY 1),
+  'user_schema_dependents', ARRAY(SELECT identity FROM user_schema_dependents, pg_identify_object(catalog_id, id, 0) ORDER BY 1),
+  'has_generated_columns', EXISTS (
+    SELECT FROM pg_attribute a WHERE atthasdef AND to_json(a) ->> 'attgenerated' = 's'),
   'omitted_settings', ARRAY(
     SELECT split_part(entry, '=', 1) FROM source JOIN pg_db_role_setting ON setdatabase = id, unnest(setconfig) entry
     WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings
