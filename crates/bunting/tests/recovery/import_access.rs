@@ -225,7 +225,9 @@ async fn failed_import_revokes_the_memberships_that_it_has_granted() {
     let client = cluster.create_tenant("shop").await.connect_client().await;
     let sql = "CREATE ROLE staff; CREATE ROLE sales; CREATE ROLE web IN ROLE sales";
     query_rows(&client, sql).await;
-    let list_memberships = "SELECT ARRAY(SELECT m::text FROM pg_auth_members m ORDER BY 1)";
+    // The new role `reader` remains. From version 16 on, the bootstrap superuser grants it to its creator.
+    let list_memberships = "SELECT ARRAY(SELECT m::text FROM pg_auth_members m
+        WHERE (pg_get_userbyid(roleid), grantor) <> ('reader', 10) ORDER BY 1)";
     let expected = query_text(&client, list_memberships).await;
     let arguments = ["--from", &url, "--database=app"];
     expect_refusal(&cluster, &arguments, &["check constraint"]).await;
