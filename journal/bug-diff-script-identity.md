@@ -11,13 +11,12 @@ fix, by reading and while reproducing another failure.
 | A restored row referred to another branch's object | An equal `xmin` meant the same object, but diverged branches assign the same transaction IDs | That holds only for an object of the ancestor |
 | A recreated table lacked a unique index | An index of that name on another table counted as present | Refused with the index's name |
 
-**Not fixed.** Two snapshots cannot tell a large object that was edited and granted from one that was unlinked,
-created with the same explicit OID, and granted. The script assumes the first. A recreated column still lacks an index
-whose name is taken. Both have an expected-failure test.
+**Fixed later.** [A recreated large object with grants](bug-diff-script-recreated-large-object.md), and
+[the index of a recreated column](bug-diff-script-omitted-index.md).
 
 **Cost.** A script whose values refer to existing large objects starts a snapshot compute at the branch point.
 Outside UTF-8, and for `tsquery` and extension types, each candidate value is converted and compared. Neither was measured.
 
 **Tests.** In `pg-diff`: `refuses_to_write_a_value_that_its_text_does_not_represent`,
-`accepts_repeated_keys_in_an_added_child`, `restores_a_row_whose_large_object_was_edited_and_granted`,
+`accepts_repeated_keys_in_an_added_child`,
 `skips_a_row_whose_large_object_shares_its_oid_and_xid_with_another` and `refuses_to_recreate_a_table_without_one_of_its_indexes`.

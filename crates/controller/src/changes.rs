@@ -1,13 +1,16 @@
 //! Asks the page service what commits changed. Starts no compute.
 
 use crate::{Controller, history_leases::HistoryLease};
+use api::ErrorCode;
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{calls::call_while_up, error::Result, logs};
 use futures::future::try_join_all;
 use rpc::lineage::{ListChangedBlocks, ResolveChanges};
 use std::{ops::Range, time::Duration};
-use types::changes::{ChangeQuery, ChangeSet, CommitSelection, merge_block_ranges};
-use types::{BranchId, Lsn, RelationId, ShardId};
+use types::changes::{
+    COMMIT_REORDERING_MAX, ChangeQuery, ChangeSet, Commit, CommitSelection, merge_block_ranges,
+};
+use types::{BranchId, Lsn, RelationId, ShardId, Timestamp};
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -26,19 +29,64 @@ impl Controller {
             lease.check_time(tenant, since)?;
             since_time = Some(since);
         }
-        let request = ResolveChanges {
-            spec: tenant.build_branch_spec(branch),
-            through_lsn: logs::resolve_head(self, tenant, branch).await?.position.lsn,
-            query,
-        };
-        let node = &tenant.page_shards[0].node;
-        let changes = call_while_up(self, node, &request, QUERY_TIMEOUT).await?;
+        let changes = self.query_change_index(tenant, branch, query).await?;
         let times = changes.commits.iter().map(|commit| commit.time);
         if let Some(time) = times.chain(since_time).min() {
             lease.check_time(tenant, time)?;
             lease.confirm_time(self, tenant, time).await?;
         }
         Ok(changes)
+    }
+
+    async fn query_change_index(
+        &self,
+        tenant: &TenantRecord,
+        branch: &BranchRecord,
+        query: ChangeQuery,
+    ) -> Result<ChangeSet> {
+        let request = ResolveChanges {
+            spec: tenant.build_branch_spec(branch),
+            through_lsn: logs::resolve_head(self, tenant, branch).await?.position.lsn,
+            query,
+        };
+        let node = &tenant.page_shards[0].node;
+        Ok(call_while_up(self, node, &request, QUERY_TIMEOUT).await?)
+    }
+
+    /// Returns each branch's commits that wrote the file `relation` since the two diverged, or none if
+    /// that history has expired or is too long.
+    pub async fn list_diverged_commits(
+        &self,
+        tenant: &TenantRecord,
+        branches: [&BranchRecord; 2],
+        relation: RelationId,
+    ) -> Result<[Vec<Commit>; 2]> {
+        let mut lists = [Vec::new(), Vec::new()];
+        let lsn = find_divergence(tenant, branches);
+        let lineages = branches.iter().flat_map(|it| tenant.iter_lineage(it));
+        let Some(start) = lineages.map(|it| it.start).find(|it| Some(it.lsn) == lsn) else {
+            return Ok(lists);
+        };
+        let query = ChangeQuery {
+            selection: CommitSelection::Period {
+                since: start.max_commit_time - COMMIT_REORDERING_MAX,
+                until: Timestamp::MAX,
+            },
+            relations: Some(vec![relation]),
+        };
+        for (branch, commits) in branches.into_iter().zip(&mut lists) {
+            match self.query_change_index(tenant, branch, query.clone()).await {
+                Ok(changes) => *commits = changes.commits,
+                Err(error)
+                    if matches!(
+                        error.0.code,
+                        ErrorCode::TimeOutOfRange | ErrorCode::LimitExceeded
+                    ) => {}
+                Err(error) => return Err(error),
+            }
+            commits.retain(|commit| commit.after > start.lsn);
+        }
+        Ok(lists)
     }
 
     /// Returns the blocks of the file `relation` whose visible rows can differ between two

@@ -7,7 +7,7 @@ use pg_diff::{Branches, Comparison, Session};
 use rpc::ingress::ServiceSetup;
 use serde::Deserialize;
 use std::{ops::Range, sync::Arc};
-use types::{Lsn, RelationId};
+use types::{Lsn, RelationId, changes::Commit};
 
 pub struct ComparedBranches {
     pub controller: Arc<Controller>,
@@ -92,6 +92,13 @@ impl Branches for ComparedBranches {
             self.controller
                 .list_diverged_blocks(&self.tenant, [&self.old, &self.new], file);
         blocks.await.map_err(|error| error.0)
+    }
+
+    async fn list_diverged_commits(&self, file: RelationId) -> pg_diff::Result<[Vec<Commit>; 2]> {
+        let commits =
+            self.controller
+                .list_diverged_commits(&self.tenant, [&self.old, &self.new], file);
+        commits.await.map_err(|error| error.0)
     }
 
     async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {

@@ -6,8 +6,9 @@ use crate::spool::Spool;
 use crate::sql::join_with;
 use crate::{Branches, Comparison, Result, Session};
 use serde::Deserialize;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use types::changes::{Commit, RowVersion};
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -15,7 +16,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 #[derive(Deserialize)]
 struct Property {
     oid: u32,
-    value: Option<String>,
+    value: String,
 }
 
 /// Returns `expression` for each of the objects `oids` that exists.
@@ -23,7 +24,7 @@ async fn read_properties(
     session: &Session,
     expression: &str,
     oids: &[u32],
-) -> Result<HashMap<u32, Option<String>>> {
+) -> Result<HashMap<u32, String>> {
     let query = format!(
         "{TRUSTED_STATEMENT_PREFIX}SELECT oid::int8, {expression}::text AS value FROM pg_largeobject_metadata WHERE oid = ANY ($1)"
     );
@@ -34,16 +35,53 @@ async fn read_properties(
         .collect())
 }
 
-/// For each of the objects `oids` that both branches have: whether `expression` is equal.
-async fn compare_properties(
-    comparison: &Comparison<impl Branches>,
-    expression: &str,
-    oids: &[u32],
-) -> Result<HashMap<u32, bool>> {
-    let old = read_properties(&comparison.old, expression, oids).await?;
-    let new = read_properties(&comparison.new, expression, oids).await?;
-    let compare_value = |(oid, value): (u32, Option<String>)| Some((oid, *new.get(&oid)? == value));
-    Ok(old.into_iter().filter_map(compare_value).collect())
+/// The row of a large object in `pg_largeobject_metadata`, where the branches diverged.
+#[derive(Deserialize)]
+struct InheritedRow {
+    oid: u32,
+    xmin: String,
+    version: RowVersion,
+}
+
+async fn read_inherited_rows(ancestor: &Session, oids: &[u32]) -> Result<Vec<InheritedRow>> {
+    let query = "
+SELECT m.oid::int8, m.xmin::text,
+  json_build_array(ARRAY[d.oid, pg_relation_filenode(m.tableoid)]::int8[], translate(m.ctid::text, '()', '[]')::json) AS version
+FROM pg_largeobject_metadata m, pg_database d WHERE m.oid = ANY ($1) AND datname = current_database()";
+    ancestor.query_records(query, &[&oids]).await
+}
+
+/// Returns the objects whose current row, which has the value in `xmins`, continues one of `rows`. A grant
+/// or a new owner updates the row, whereas `lo_unlink` deletes it.
+fn list_originals(
+    rows: &[InheritedRow],
+    commits: &[Commit],
+    xmins: &HashMap<u32, String>,
+) -> HashSet<u32> {
+    let unchanged = rows
+        .iter()
+        .filter(|row| xmins.get(&row.oid) == Some(&row.xmin));
+    let mut originals = HashSet::from_iter(unchanged.map(|row| row.oid));
+    let mut oids: HashMap<_, _> = rows.iter().map(|row| (row.version, row.oid)).collect();
+    for commit in commits {
+        let xids = commit
+            .subtransactions
+            .iter()
+            .copied()
+            .chain([commit.full_xid as u32]);
+        let xids: HashSet<String> = xids.map(|xid| xid.to_string()).collect();
+        for row in commit.list_row_changes(|file| Some(file.file_number)) {
+            if let Some(oid) = row.old.and_then(|old| oids.remove(&old))
+                && let Some(new) = row.new
+            {
+                oids.insert(new, oid);
+                if xmins.get(&oid).is_some_and(|xmin| xids.contains(xmin)) {
+                    originals.insert(oid);
+                }
+            }
+        }
+    }
+    originals
 }
 
 /// Returns those of `oids` that exist in the old branch, and are absent or another object in the new one.
@@ -54,31 +92,38 @@ async fn list_missing_objects(
     comparison: &Comparison<impl Branches>,
     mut oids: Vec<u32>,
 ) -> Result<Vec<u32>> {
-    let old_owners = read_properties(&comparison.old, "lomowner", &oids).await?;
-    oids.retain(|oid| old_owners.contains_key(oid));
-    let has_same_xmin = compare_properties(comparison, "xmin", &oids).await?;
-    if has_same_xmin.is_empty() {
+    let Comparison {
+        old, new, branches, ..
+    } = comparison;
+    let old_xmins = read_properties(old, "xmin", &oids).await?;
+    oids.retain(|oid| old_xmins.contains_key(oid));
+    let new_xmins = read_properties(new, "xmin", &oids).await?;
+    if new_xmins.is_empty() {
         return Ok(oids);
     }
-    if let Some(ancestor) = comparison.get_ancestor_session().await? {
-        let inherited = read_properties(ancestor, "oid", &oids).await?;
-        // Only a grant, a revocation or a new owner updates an object's row. Without them, a new `xmin` is a new object.
-        let expression = "CASE WHEN lomacl IS NULL THEN lomowner END";
-        let new_owners = read_properties(&comparison.new, expression, &oids).await?;
-        oids.retain(|oid| {
-            let is_original =
-                |has_same_xmin: &bool| *has_same_xmin || new_owners.get(oid) != old_owners.get(oid);
-            !(inherited.contains_key(oid) && has_same_xmin.get(oid).is_some_and(is_original))
-        });
+    // The objects that both branches have, and that are not known to be the same yet.
+    let mut unproven = Vec::from_iter(oids.extract_if(.., |oid| new_xmins.contains_key(oid)));
+    let mut rows = match comparison.get_ancestor_session().await? {
+        Some(ancestor) => read_inherited_rows(ancestor, &unproven).await?,
+        None => Vec::new(),
+    };
+    let remove_originals =
+        |unproven: &mut Vec<u32>, rows: &[InheritedRow], commits: [Vec<Commit>; 2]| {
+            let old = list_originals(rows, &commits[0], &old_xmins);
+            let new = list_originals(rows, &commits[1], &new_xmins);
+            unproven.retain(|oid| !(old.contains(oid) && new.contains(oid)));
+        };
+    remove_originals(&mut unproven, &rows, Default::default());
+    let read_digests = |session| read_properties(session, "sha256(lo_get(oid))", &unproven);
+    let (old_digests, new_digests) = tokio::try_join!(read_digests(old), read_digests(new))?;
+    let has_other_contents = |oid: &u32| old_digests.get(oid) != new_digests.get(oid);
+    unproven.retain(has_other_contents);
+    rows.retain(|row| has_other_contents(&row.oid));
+    if let Some(row) = rows.first() {
+        let commits = branches.list_diverged_commits(row.version.0).await?;
+        remove_originals(&mut unproven, &rows, commits);
     }
-    let present_oids = Vec::from_iter(
-        oids.iter()
-            .copied()
-            .filter(|oid| has_same_xmin.contains_key(oid)),
-    );
-    let has_same_contents =
-        compare_properties(comparison, "sha256(lo_get(oid))", &present_oids).await?;
-    oids.retain(|oid| has_same_contents.get(oid) != Some(&true));
+    oids.extend(unproven);
     Ok(oids)
 }
 

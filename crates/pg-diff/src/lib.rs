@@ -29,7 +29,7 @@ use api::{ApiError, Diff, DiffEntry, DiffSummary, ErrorCode, UndoMode};
 use std::ops::Range;
 use table::TablePair;
 use tokio::sync::OnceCell;
-use types::RelationId;
+use types::{RelationId, changes::Commit};
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 
@@ -42,6 +42,14 @@ pub trait Branches: Send + Sync {
         &self,
         file: RelationId,
     ) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
+    /// Returns the commits of the old and of the new branch that wrote `file` since they diverged. A list
+    /// is empty if a part of that history is unknown.
+    fn list_diverged_commits(
+        &self,
+        _file: RelationId,
+    ) -> impl Future<Output = Result<[Vec<Commit>; 2]>> + Send {
+        async { Ok(Default::default()) }
+    }
     /// Opens the database as it was where the branches diverged, if they have a common ancestor.
     fn open_ancestor_session(&self) -> impl Future<Output = Result<Option<Session>>> + Send;
     /// Opens a copy of the new branch, on which a script's transaction is run and rolled back.

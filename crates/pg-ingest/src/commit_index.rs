@@ -12,11 +12,9 @@ use crate::key::{self, Kind};
 use crate::record_index::{CHUNK_WAL_BYTES, ChunkReader};
 use crate::{BranchReader, Error, Result};
 use layers::{Batch, VersionKind};
-use std::time::Duration;
 use types::{Key, LogPoint, Lsn, Timestamp};
 
-/// How far the running maximum of the commit times can be ahead of one commit's own time.
-pub(crate) const COMMIT_REORDERING_MAX: Duration = Duration::from_secs(60);
+pub(crate) use types::changes::COMMIT_REORDERING_MAX;
 
 /// Bucket widths as powers of two of microseconds: 1 s, 4.5 min, 19 h, 204 days, 143 years, all.
 const BUCKET_SHIFTS: [u32; 6] = [20, 28, 36, 44, 52, 63];

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::time::Duration;
+
+/// How far the running maximum of the commit times can be ahead of one commit's own time.
+pub const COMMIT_REORDERING_MAX: Duration = Duration::from_secs(60);
 
 /// These bound the memory of one [`ChangeSet`]. A larger selection fails with `LimitExceeded`.
 pub const COMMIT_COUNT_MAX: usize = 500_000;

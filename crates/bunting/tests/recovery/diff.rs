@@ -278,3 +278,44 @@ async fn a_rename_is_followed_in_a_database_that_had_another_name_at_the_branch_
         .await;
     assert_eq!(diff["summary"]["tables"][0]["equal_row_count"], 1);
 }
+
+#[tokio::test]
+async fn a_script_tells_an_edited_large_object_from_a_recreated_one() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, body oid);
+        INSERT INTO t SELECT id, lo_from_bytea(70000 + id, 'abc') FROM generate_series(1, 5) id";
+    run_sql(&main, setup).await;
+    let before = cluster.create_branch(&main, "before").await;
+    let grant = "GRANT SELECT ON LARGE OBJECT 70001, 70002, 70003, 70004 TO PUBLIC";
+    let nested_grant = format!("BEGIN; {grant}; SAVEPOINT a; {grant}; COMMIT");
+    for (branch, sql) in [
+        (
+            &main,
+            "DELETE FROM t; SELECT lo_put(70001, 0, 'z'), lo_put(70005, 0, 'y')",
+        ),
+        (
+            &main,
+            "SELECT lo_unlink(70002), lo_from_bytea(70002, 'other')",
+        ),
+        (&main, grant),
+        (&main, "SELECT lo_unlink(70003)"),
+        (&main, "VACUUM pg_largeobject_metadata"),
+        (&main, "SELECT lo_from_bytea(70003, 'other')"),
+        (&main, &nested_grant),
+        (
+            &before,
+            "SELECT lo_unlink(70004), lo_from_bytea(70004, 'other')",
+        ),
+        (&before, grant),
+    ] {
+        run_sql(branch, sql).await;
+    }
+    let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
+    run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+    let query = "SELECT string_agg(id || encode(lo_get(body), 'escape'), ' ' ORDER BY id) FROM t";
+    assert_eq!(
+        query_text(&main.connect_client().await, query).await,
+        "1zbc 5ybc"
+    );
+}
