@@ -2,22 +2,22 @@
 
 use crate::scenario::{Action, Action::*, check_scenarios};
 
-const USERS: Action = Commit(
+pub const USERS: Action = Commit(
     "CREATE TABLE t (id int PRIMARY KEY, name text, iban text); INSERT INTO t VALUES (1, 'ann', 'A'), (2, 'bob', 'B'), (3, 'cy', 'C')",
 );
-const KEYLESS: Action = Commit("ALTER TABLE t DROP CONSTRAINT t_pkey");
-const PARTITIONS: Action = Commit(
+pub const KEYLESS: Action = Commit("ALTER TABLE t DROP CONSTRAINT t_pkey");
+pub const PARTITIONS: Action = Commit(
     "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10)
      CREATE TABLE high PARTITION OF t FOR VALUES FROM (10) TO (20); INSERT INTO t VALUES (1, 1), (2, 2), (13, 3)",
 );
-const ORDERS: Action = Commit(
+pub const ORDERS: Action = Commit(
     "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON DELETE CASCADE); INSERT INTO orders VALUES (7, 1)",
 );
-const OWNERS: &str = "SELECT o.id, name FROM orders o JOIN t ON t.id = user_id";
-const DROP_IBAN: Action = Mistake("ALTER TABLE t DROP iban");
+pub const OWNERS: &str = "SELECT o.id, name FROM orders o JOIN t ON t.id = user_id";
+pub const DROP_IBAN: Action = Mistake("ALTER TABLE t DROP iban");
 const REUSE_KEYS: &str =
     "UPDATE t SET id = 4 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')";
-const ORIGINAL_USERS: Action = Expect("TABLE t", "1|ann|A 2|bob|B 3|cy|C");
+pub const ORIGINAL_USERS: Action = Expect("TABLE t", "1|ann|A 2|bob|B 3|cy|C");
 const FOLLOWED_USERS: Action = Expect("SELECT id, name, iban FROM t", "2|new|NULL 3|cy|C 4|ann|A");
 
 #[tokio::test]

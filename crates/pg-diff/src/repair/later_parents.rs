@@ -8,7 +8,7 @@ use super::catalog::{Column, ForeignKey, list_columns};
 use super::constraints::CONFLICTS;
 use super::foreign_keys::select_current_parents;
 use super::input::STEP_SHIFT;
-use super::ledger::has_reversed_updates;
+use super::ledger::list_reversed_tables;
 use super::replacements::{LIST_COMMITTED, ORPHAN_REASON};
 use super::target::{Target, list_step_cuts};
 use super::tracing::Tracing;
@@ -17,7 +17,7 @@ use crate::sql::{continue_list, format_literal, join_conditions, join_list};
 use crate::undo::Cut;
 use crate::undo::definitions::report_conflict;
 use crate::undo::references::ColumnTypes;
-use crate::undo::rewrites::{format_digest, list_copied_columns};
+use crate::undo::rewrites::format_digest;
 use crate::undo::sessions::open_session;
 use crate::{Result, Session};
 use serde::Deserialize;
@@ -37,6 +37,24 @@ const FIND_TABLE: &str = "
 SELECT oid::int8, concat(CASE relkind WHEN 'r' THEN 'ONLY ' END, oid::regclass) AS source FROM pg_class
 WHERE oid IN ($1, to_regclass($2)) AND relkind IN ('r', 'p') ORDER BY oid = $1";
 
+/// What the columns $2 of the table $1 refer to.
+const LIST_REFERENCED_KEYS: &str = "
+SELECT confrelid::int8 AS table_oid, confkey AS column_numbers FROM pg_constraint
+WHERE contype = 'f' AND conparentid = 0 AND conrelid = $1 AND conkey = $2";
+
+#[derive(Deserialize, PartialEq)]
+struct ReferencedKey {
+    table_oid: u32,
+    column_numbers: Vec<i16>,
+}
+
+async fn list_referenced_keys(session: &Session, key: &ForeignKey) -> Result<Vec<ReferencedKey>> {
+    let (oid, numbers) = (&key.child.table_oids[0], &key.child.column_numbers);
+    session
+        .query_records(LIST_REFERENCED_KEYS, &[oid, numbers])
+        .await
+}
+
 #[derive(Deserialize)]
 struct TableSource {
     oid: u32,
@@ -48,6 +66,7 @@ struct TableSource {
 struct Parent {
     id: i64,
     key: Vec<String>,
+    table_oid: u32,
 }
 
 /// The row that has the key of the parent `id` in one snapshot.
@@ -70,19 +89,19 @@ struct ParentTable<'a> {
     key_columns: Vec<Column>,
 }
 
-/// Returns the referenced columns without a period. Each is found by its `attnum` if `matches_numbers`,
+/// Returns the referenced columns without a period. Each is found by its `attnum` in `numbers`,
 /// or else by its name if `matches_names`.
 fn find_key_columns(
     key: &ForeignKey,
     columns: &[Column],
-    matches_numbers: bool,
+    numbers: &[i16],
     matches_names: bool,
 ) -> Option<Vec<Column>> {
-    let parts = key.parent.column_numbers.iter().zip(&key.parent.columns);
-    let find_column = |(number, name): (&i16, &String)| {
+    let parts = key.parent.columns.iter().enumerate();
+    let find_column = |(index, name): (usize, &String)| {
         let by_number = columns
             .iter()
-            .find(|it| matches_numbers && it.number == *number);
+            .find(|it| numbers.get(index) == Some(&it.number));
         let by_name = columns
             .iter()
             .find(|it| matches_names && it.quoted_name == *name);
@@ -94,16 +113,29 @@ fn find_key_columns(
 
 impl<'a> ParentTable<'a> {
     /// With `accepts_predecessor`, a table or column that does not exist at `cut` is represented by the one
-    /// with its name. That only selects the rows to compare, and identifies none.
+    /// with its name, and a foreign key by the one that it has replaced. That only selects the rows to compare,
+    /// and identifies none. `current_keys` are the result of `list_referenced_keys` in the undo's transaction.
     async fn open_snapshot(
         tracing: &Tracing<'_>,
         cut: Cut,
         key: &'a ForeignKey,
+        current_keys: &[ReferencedKey],
         accepts_predecessor: bool,
     ) -> Result<Option<Self>> {
         let session = open_session(tracing.snapshots, cut.lsn).await?;
+        let mut referenced = ReferencedKey {
+            table_oid: key.parent.table_oids[0],
+            column_numbers: key.parent.column_numbers.clone(),
+        };
+        let earlier_keys = list_referenced_keys(&session, key).await?;
+        if accepts_predecessor && !earlier_keys.contains(&referenced) {
+            let replaced = earlier_keys
+                .into_iter()
+                .find(|it| !current_keys.contains(it));
+            referenced = replaced.unwrap_or(referenced);
+        }
         let (oid, name) = (
-            key.parent.table_oids[0],
+            referenced.table_oid,
             accepts_predecessor.then_some(&key.parent.name),
         );
         let mut tables: Vec<TableSource> =
@@ -112,7 +144,13 @@ impl<'a> ParentTable<'a> {
             return Ok(None);
         };
         let columns = list_columns(&session, table.oid).await?;
-        let key_columns = find_key_columns(key, &columns, table.oid == oid, accepts_predecessor);
+        referenced.column_numbers.retain(|_| table.oid == oid);
+        let key_columns = find_key_columns(
+            key,
+            &columns,
+            &referenced.column_numbers,
+            accepts_predecessor,
+        );
         Ok(key_columns.map(|key_columns| Self {
             session,
             cut,
@@ -170,14 +208,23 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
         Ok(versions)
     }
 
-    /// Returns the names, here and in `later`, of the columns that both have.
-    fn list_common_columns(&self, later: &Self) -> [Vec<String>; 2] {
-        if self.table.oid == later.table.oid {
-            return list_copied_columns(&self.columns, &later.columns, &[]);
-        }
-        let mut names = Vec::from_iter(self.columns.iter().map(|it| it.quoted_name.clone()));
-        names.retain(|name| later.columns.iter().any(|it| it.quoted_name == *name));
-        [names.clone(), names]
+    /// Returns the names, here and in `later`, of the columns that both have. If each also has a column that
+    /// the other lacks, a value may have moved to another column, so no comparison is possible.
+    fn list_common_columns(&self, later: &Self) -> Option<[Vec<String>; 2]> {
+        let [old, new] = [self, later].map(|table| {
+            let columns = table.columns.iter();
+            Vec::from_iter(columns.filter(|it| it.generation_expression.is_none()))
+        });
+        let is_same_table = self.table.oid == later.table.oid;
+        let pairs = old.iter().filter_map(|column| {
+            let by_number = new
+                .iter()
+                .find(|it| is_same_table && it.number == column.number);
+            let successor = by_number.or_else(|| new.iter().find(|it| it.name == column.name))?;
+            Some((column.quoted_name.clone(), successor.quoted_name.clone()))
+        });
+        let (old_names, new_names): (Vec<_>, Vec<_>) = pairs.unzip();
+        (old_names.len() >= old.len().min(new.len())).then_some([old_names, new_names])
     }
 }
 
@@ -200,11 +247,13 @@ impl ParentCheck<'_, '_> {
             return Ok(HashMap::new());
         };
         // A cascade is only reversed with its delete, which a row with equal values does not replace.
-        let accepts_equal_values = !self.targets.iter().any(|it| {
+        let is_cascade = self.targets.iter().any(|it| {
             it.get_cascade_conflict_ids().is_some()
                 && self.key.child.table_oids.contains(&it.table.oid)
         });
-        let [old_names, new_names] = earlier.list_common_columns(later);
+        let names = earlier.list_common_columns(later).filter(|_| !is_cascade);
+        let accepts_equal_values = names.is_some();
+        let [old_names, new_names] = names.unwrap_or_default();
         let (old_versions, mut new_versions) = tokio::try_join!(
             earlier.read_versions(parents, &old_names),
             later.read_versions(parents, &new_names)
@@ -246,10 +295,11 @@ impl ParentCheck<'_, '_> {
         head: Cut,
         mut parents: Vec<Parent>,
     ) -> Result<Vec<i64>> {
-        let (tracing, key) = (self.tracing, self.key);
+        let (session, tracing, key) = (self.transaction.session, self.tracing, self.key);
+        let keys = list_referenced_keys(session, key).await?;
         let (before, head) = tokio::try_join!(
-            ParentTable::open_snapshot(tracing, step.start, key, true),
-            ParentTable::open_snapshot(tracing, head, key, false)
+            ParentTable::open_snapshot(tracing, step.start, key, &keys, true),
+            ParentTable::open_snapshot(tracing, head, key, &keys, false)
         )?;
         let since_start = self
             .compare_parents([before.as_ref(), head.as_ref()], &parents)
@@ -260,28 +310,20 @@ impl ParentCheck<'_, '_> {
         }
         // The row that had the key after the step continues the parent if the step inserted it with equal
         // values, or if an undo has given it the parent's values, which it does by an update.
-        let after = ParentTable::open_snapshot(tracing, step.end, key, true).await?;
+        let after = ParentTable::open_snapshot(tracing, step.end, key, &keys, true).await?;
         let since_end = self
             .compare_parents([after.as_ref(), head.as_ref()], &parents)
             .await?;
-        let mut within_step = HashMap::new();
-        if !has_reversed_updates(
-            self.transaction.session,
-            &key.parent.table_oids,
-            step.start.lsn,
-        )
-        .await?
-        {
-            within_step = self
-                .compare_parents([before.as_ref(), after.as_ref()], &parents)
-                .await?;
-        }
-        let is_later = |id: &i64| match since_end.get(id) {
-            Some(true) => within_step.get(id) == Some(&false),
+        let within_step = self
+            .compare_parents([before.as_ref(), after.as_ref()], &parents)
+            .await?;
+        let reversed_oids = list_reversed_tables(session, step.start.lsn..step.end.lsn).await?;
+        parents.retain(|Parent { id, table_oid, .. }| match since_end.get(id) {
+            Some(true) => within_step.get(id) == Some(&false) && !reversed_oids.contains(table_oid),
             Some(false) => true,
             None => since_start.contains_key(id),
-        };
-        Ok(parents.iter().map(|it| it.id).filter(is_later).collect())
+        });
+        Ok(parents.iter().map(|it| it.id).collect())
     }
 
     /// Returns a query for the IDs of the children that would refer to another row, or `None` if no child is
@@ -294,7 +336,8 @@ impl ParentCheck<'_, '_> {
             return Ok(None);
         };
         let columns = list_columns(session, key.parent.table_oids[0]).await?;
-        let columns = find_key_columns(key, &columns, true, false).unwrap_or_default();
+        let columns =
+            find_key_columns(key, &columns, &key.parent.column_numbers, false).unwrap_or_default();
         let types = ColumnTypes::load_types(session, &columns).await?;
         let mut values = Vec::new();
         for column in &columns {
@@ -304,12 +347,12 @@ impl ParentCheck<'_, '_> {
             ));
         }
         let fields = format!(
-            "t.xmin::text::int8 AS version, ARRAY[{}] AS key",
+            "t.xmin::text::int8 AS version, t.tableoid::int8 AS table_oid, ARRAY[{}] AS key",
             join_list(values)
         );
         let query = format!(
             "SELECT row_number() OVER () AS id, id >> {STEP_SHIFT} AS step_index, array_agg(DISTINCT version) AS versions, key,
-  array_agg(id) AS child_ids FROM ({}) children GROUP BY 2, 4",
+  min(table_oid) AS table_oid, array_agg(id) AS child_ids FROM ({}) children GROUP BY 2, 4",
             select_parents(&fields).unwrap_or_default()
         );
         let suffix = self.transaction.get_script_length();
@@ -328,7 +371,8 @@ impl ParentCheck<'_, '_> {
             }
             let before = open_session(self.tracing.snapshots, step.start.lsn).await?;
             let earlier_xids: Vec<i64> = before.query_values(LIST_COMMITTED, &[&xids]).await?;
-            let query = format!("SELECT DISTINCT id, key {rows} AND version <> ALL ($1)");
+            let query =
+                format!("SELECT DISTINCT id, key, table_oid {rows} AND version <> ALL ($1)");
             let parents: Vec<Parent> = session.query_records(&query, &[&earlier_xids]).await?;
             if !parents.is_empty() {
                 later_ids.extend(self.list_later_parents(step, head, parents).await?);

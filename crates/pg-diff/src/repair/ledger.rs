@@ -4,8 +4,8 @@
 //! that it holds until it commits. So no change is reversed twice, whatever was killed when.
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
-use super::plan::format_is_same_row;
-use super::replacements::ORPHAN_REASON;
+use super::plan::{ID, KEEPS, TID, format_is_same_row};
+use super::replacements::{ORPHAN_REASON, format_is_replacement};
 use super::report::{format_kind, format_kind_literal};
 use super::selection::StagedSet;
 use super::target::{Target, TargetColumn};
@@ -18,7 +18,7 @@ use api::{ErrorCode, RowChangeKind};
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
-use types::changes::Commit;
+use types::changes::{Commit, Position};
 use types::{Lsn, Timestamp};
 
 pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
@@ -27,6 +27,8 @@ pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
 /// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`,
 /// followed by 1 if that undo had reversed all changes of the table in one range of commits.
 const REVERSED_UNDO_KIND: &str = "'reversed undo'";
+/// `skipped_ids` are the block and item of each version that an undo updated to another row with its key.
+const REPLACED_ROWS_KIND: &str = "'replaced rows'";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
 const ATTEMPT_PREFIX: &str = "'attempted '";
 /// In the `kind` of an entry for `pg_class`, precedes the `change_keys` that an undo has reversed.
@@ -105,6 +107,7 @@ pub(crate) struct EarlierUndo {
     xid: u32,
     start_lsn: u64,
     end_lsn: u64,
+    pub replaced_positions: HashSet<Position>,
 }
 
 impl EarlierUndo {
@@ -112,8 +115,16 @@ impl EarlierUndo {
         commit.full_xid as u32 == self.xid || commit.subtransactions.contains(&self.xid)
     }
 
+    pub fn covers_lsn(&self, lsn: Lsn) -> bool {
+        (self.start_lsn..self.end_lsn).contains(&lsn.0)
+    }
+
     pub fn covers_commit(&self, commit: &Commit) -> bool {
-        (self.start_lsn..self.end_lsn).contains(&commit.before.0)
+        self.covers_lsn(commit.before)
+    }
+
+    pub(super) fn starts_within(&self, commits: &Range<Lsn>) -> bool {
+        commits.contains(&Lsn(self.start_lsn))
     }
 }
 
@@ -122,26 +133,23 @@ pub(super) async fn list_earlier_undos(
     table_oid: u32,
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
-        "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn \
-         FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1 \
-         UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3] FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
+        "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn,
+  CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids ELSE '{{}}' END AS replaced_positions
+FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1
+UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '{{}}' FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
     );
     session.query_records(&query, &[&table_oid]).await
 }
 
-/// Whether an undo has reversed all updates that the commit at `lsn` made in the tables `table_oids`.
-pub(super) async fn has_reversed_updates(
-    session: &Session,
-    table_oids: &[u32],
-    lsn: Lsn,
-) -> Result<bool> {
+/// Returns the tables in which an undo that starts with the commits `lsns` has reversed all their updates.
+pub(super) async fn list_reversed_tables(session: &Session, lsns: Range<Lsn>) -> Result<Vec<u32>> {
+    let (start, end) = (lsns.start.0, lsns.end.0);
     let query = format!(
-        "SELECT coalesce(bool_and(is_complete), false) FROM (SELECT bool_or(skipped_ids = '{{}}') AS is_complete FROM {LEDGER}
-WHERE table_oid = ANY ($1) AND commits @> {}::numeric AND (kind IS NULL OR kind = {}) GROUP BY table_oid) tables",
-        lsn.0,
+        "SELECT table_oid FROM {LEDGER} WHERE lower(commits) = {start} AND commits @> numrange({start}, {end})
+  AND skipped_ids = '{{}}' AND (kind IS NULL OR kind = {})",
         format_kind_literal(RowChangeKind::Update)
     );
-    Ok(session.query_values(&query, &[&table_oids]).await?[0])
+    session.query_values(&query, &[]).await
 }
 
 impl Ledger {
@@ -332,6 +340,20 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         format!(
             "DELETE FROM {LEDGER} entry WHERE {is_named} AND NOT commits && {commits} AND NOT has_restored_rows \
              AND table_oid <> ALL ('pg_class'::regclass::oid || ARRAY[{staged_table_oids}]::oid[])"
+        )
+    }
+
+    /// Records the updates that reverse a replacement, which the log does not tell from those of one row.
+    pub(super) fn record_replaced_rows(&self, target: &Target) -> String {
+        format!(
+            "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, {}, {REPLACED_ROWS_KIND}, false,
+  array_agg(translate({TID}::text, '()', '{{}}')::int8[])
+FROM {} p WHERE {KEEPS} AND {TID} IS NOT NULL AND {} AND {} HAVING count(*) > 0",
+            self.format_commits(),
+            target.format_oid(),
+            target.plan,
+            format_is_replacement(target),
+            format_is_reversed(&format!("p.{ID}"))
         )
     }
 

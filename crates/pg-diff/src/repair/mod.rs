@@ -295,6 +295,11 @@ impl Repair {
             if is_refilled(target) {
                 tracing::check_refills(transaction, target).await?;
             }
+            if let Some(tracing) = &tracing {
+                tracing
+                    .check_unlinked_rows(transaction, target, self.options.skips_conflicts)
+                    .await?;
+            }
             evaluation::check_generated_values(transaction, target).await?;
         }
         if let Some(tracing) = tracing.as_ref().filter(|_| self.options.skips_conflicts) {
@@ -543,10 +548,13 @@ impl Repair {
             statements.push(ledger.delete_other_entries(&table_oids));
             statements.extend(sets.iter().map(|set| ledger.write_entry(set)));
             for (target, set) in targets.iter().zip(sets) {
-                let only = set.only.filter(|_| target.has_replacements());
-                statements.extend(
-                    only.and_then(|it| replacement_halves::write_entry(ledger, target, it)),
-                );
+                if target.has_replacements() {
+                    statements.push(ledger.record_replaced_rows(target));
+                    statements.extend(
+                        set.only
+                            .and_then(|it| replacement_halves::write_entry(ledger, target, it)),
+                    );
+                }
             }
         }
         transaction.run_statements(statements).await

@@ -10,7 +10,7 @@
 //! | `traced_version` | The `xmin` of the row's current version, if that has the key of the new version |
 
 use super::catalog::find_table;
-use super::constraints::SKIPPED;
+use super::constraints::{SKIPPED, format_is_reversed};
 use super::input::{REFILL_BIT, STEP_SHIFT, StepHistory, TableHistory};
 use super::plan::{CONFLICT, ID};
 use super::replacements::REPLACEMENTS;
@@ -28,7 +28,7 @@ use futures::{StreamExt, TryStreamExt};
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
-use types::RelationId;
+use types::{Lsn, RelationId};
 
 pub(super) const COLUMNS: &str =
     "traced_tid tid, is_written bool, successor_id int8, traced_version xid";
@@ -40,6 +40,7 @@ pub(super) struct Tracing<'a> {
     pub snapshots: &'a dyn Snapshots,
     spool: &'a Arc<Spool>,
     selects_kind: bool,
+    named_commits: &'a [Range<Lsn>],
     /// By table OID. Each has started after the table's last step.
     tracers: HashMap<u32, RowTracer<'a>>,
     /// By table OID and step index: the maps of a step that replaced the table's file.
@@ -47,6 +48,8 @@ pub(super) struct Tracing<'a> {
     refilled_oids: BTreeSet<u32>,
     /// The OID of a table, and a step that truncated and filled it.
     truncations: BTreeSet<(u32, u64)>,
+    /// The tables with a staged delete and a staged insert that may be one row, which a step's rewrite copied.
+    unlinked_oids: BTreeSet<u32>,
 }
 
 impl<'a> Tracing<'a> {
@@ -60,6 +63,7 @@ impl<'a> Tracing<'a> {
             snapshots,
             spool: &repair.spool,
             selects_kind: repair.options.only.is_some(),
+            named_commits: repair.ledger.as_ref().map_or(&[], |it| &it.commits),
             tracers: HashMap::new(),
             step_maps: HashMap::new(),
             refilled_oids: repair
@@ -69,6 +73,7 @@ impl<'a> Tracing<'a> {
                 .map(|it| it.oid)
                 .collect(),
             truncations: BTreeSet::new(),
+            unlinked_oids: BTreeSet::new(),
         };
         let (mut steps, mut step_reads, mut head_reads) = (Vec::new(), Vec::new(), Vec::new());
         for (identity, history) in &repair.histories {
@@ -100,13 +105,20 @@ impl<'a> Tracing<'a> {
         cut: Cut,
         file: Option<RelationId>,
     ) -> Result<RowTracer<'a>> {
+        let mut earlier_undos = ledger::list_earlier_undos(session, table_oid).await?;
+        // An undo of the named commits has returned the row that this undo follows from before them.
+        for undo in &mut earlier_undos {
+            if self.named_commits.iter().any(|it| undo.starts_within(it)) {
+                undo.replaced_positions.clear();
+            }
+        }
         Ok(RowTracer {
             snapshots: self.snapshots,
             spool: self.spool,
             table_oid,
             cut,
             file,
-            earlier_undos: ledger::list_earlier_undos(session, table_oid).await?,
+            earlier_undos,
             detects_reinsertion: self.refilled_oids.contains(&table_oid),
             deleted_rows: Default::default(),
             maps: Vec::new(),
@@ -247,7 +259,7 @@ WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s
 
     /// `maps` are those of the step, which counts as a delete and an insert of every row.
     async fn pair_copies(
-        &self,
+        &mut self,
         transaction: &mut Transaction<'_>,
         target: &Target<'_>,
         step_index: u64,
@@ -269,10 +281,48 @@ WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s
             "WITH copies AS (DELETE FROM {staging} i USING {staging} s
   WHERE {is_delete} AND i.id >> {STEP_SHIFT} = {step_index} AND i.new_tid = s.traced_tid RETURNING i.*, s.ctid AS delete_tid)
 UPDATE {staging} d SET {assignments}
-FROM copies i WHERE d.ctid = delete_tid;
-UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}"
+FROM copies i WHERE d.ctid = delete_tid"
         );
-        transaction.run_statement(statements).await
+        transaction.run_statement(statements).await?;
+        let query = format!(
+            "SELECT EXISTS ({}) AND EXISTS (SELECT FROM {staging} WHERE id >> {STEP_SHIFT} = {step_index} AND old_version IS NULL)",
+            select_untraceable(staging, &is_delete)
+        );
+        if transaction.session.query_values(&query, &[]).await?[0] {
+            self.unlinked_oids.insert(target.table.oid);
+        }
+        let update = format!("UPDATE {staging} s SET traced_tid = NULL WHERE {is_delete}");
+        transaction.run_statement(update).await
+    }
+
+    /// A delete and an insert that may be one row are exact only if both are reversed, and the row keeps no
+    /// value from after the step. Fails otherwise.
+    pub async fn check_unlinked_rows(
+        &self,
+        transaction: &mut Transaction<'_>,
+        target: &Target<'_>,
+        skips_conflicts: bool,
+    ) -> Result<()> {
+        if !self.unlinked_oids.contains(&target.table.oid) {
+            return Ok(());
+        }
+        // A default that calls a function may have given each row another value.
+        let has_added_values = target
+            .columns
+            .iter()
+            .any(|it| !it.is_in_every_batch && it.definition.initial_value.contains('('));
+        let query = format!(
+            "SELECT FROM {} s WHERE (num_nulls(old_version, new_version) = 1 OR id IN (SELECT id FROM {REPLACEMENTS}))
+  AND CASE WHEN {} THEN is_written AND new_version IS NOT NULL OR {has_added_values} ELSE {skips_conflicts} END",
+            target.staging,
+            format_is_reversed("s.id")
+        );
+        let error = refuse_reversal(format!(
+            "the changes of {} while later values of its rows are kept, because a commit both rewrote the table and \
+             changed its rows",
+            target.table.name
+        ));
+        transaction.refuse_rows(&query, error).await
     }
 
     /// Fails if a skipped change may be one half of a move, whose other half would duplicate or lose the row.

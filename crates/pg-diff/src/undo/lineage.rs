@@ -5,7 +5,7 @@
 
 use super::Snapshots;
 use super::net::list_net_changes;
-use super::restored_rows::{DeletedRows, read_digests};
+use super::restored_rows::{DeletedRows, UndoCommit, read_digests};
 use super::rewrites::list_rewrites;
 use super::sessions::open_session;
 use super::versions::format_tid;
@@ -82,7 +82,7 @@ pub(super) async fn write_successor(
 }
 
 /// Lists the commits between two cuts in pages that each fit in a `ChangeSet`.
-pub(super) struct CommitPages<'a> {
+pub(crate) struct CommitPages<'a> {
     snapshots: &'a dyn Snapshots,
     file: Option<RelationId>,
     lsns: Range<Lsn>,
@@ -251,6 +251,7 @@ impl RowTracer<'_> {
         let first = &commits[0];
         let (is_undo, may_be_restored) = (self.is_undo(first), self.may_be_restored(first));
         let (before, after) = (first.before, first.after);
+        let undos = Vec::from_iter(self.earlier_undos.iter().filter(|it| it.is_commit(first)));
         for change in commits.iter_mut().flat_map(|commit| &mut commit.changes) {
             if change.operation == Operation::MoveOut {
                 change.operation = Operation::Update(Absence::Moved.get_position());
@@ -272,6 +273,9 @@ impl RowTracer<'_> {
             let Some(old) = change.old else { continue };
             let new = match change.new {
                 Some(_) if is_move => Absence::Moved.get_position(),
+                Some(_) if undos.iter().any(|it| it.replaced_positions.contains(&old)) => {
+                    Absence::Untraceable.get_position()
+                }
                 Some(new) => new,
                 None if may_be_restored => self.deleted_rows.add_row(before, old),
                 None => Absence::Deleted.get_position(),
@@ -282,16 +286,21 @@ impl RowTracer<'_> {
             && pairs
                 .iter()
                 .any(|(_, new)| new.block < Absence::Untraceable as u32);
+        let mut restored = Vec::new();
+        if is_undo {
+            let undo = UndoCommit {
+                lsns: before..after,
+                ranges: &undos,
+                inserted,
+                has_updates,
+            };
+            restored = self
+                .deleted_rows
+                .match_versions(self.snapshots, self.table_oid, undo)
+                .await?;
+        }
         self.add_map(pairs).await?;
-        let restored = self.deleted_rows.match_versions(
-            self.snapshots,
-            self.table_oid,
-            after,
-            inserted,
-            has_updates,
-        );
-        let pairs = restored.await?;
-        self.add_map(pairs).await
+        self.add_map(restored).await
     }
 
     async fn add_map(&mut self, pairs: Vec<(Position, Position)>) -> Result<()> {

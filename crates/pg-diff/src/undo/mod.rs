@@ -16,7 +16,7 @@ pub(crate) mod restored_rows;
 pub(crate) mod rewrites;
 pub(crate) mod sessions;
 pub(crate) mod step;
-mod versions;
+pub(crate) mod versions;
 
 pub use crate::repair::ledger::OpenPeriod;
 pub use lineage::Cut;

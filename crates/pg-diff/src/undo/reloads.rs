@@ -1,36 +1,60 @@
 //! Tells the rows that `ALTER TABLE` copied into a new file from those inserted after a `TRUNCATE`.
 //!
-//! The log has inserts for both. But the next two changes of `pg_class` after a copy exchange the files of the
-//! table and of a transient relation, whose row the same commit inserts and deletes.
+//! The log has inserts for both. But a rewrite first inserts the `pg_class` row of a transient relation. Directly
+//! after the copies, two updates exchange the files of the table and of that relation, whose row is then deleted.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use types::RelationId;
-use types::changes::{Change, Operation, RowChange};
+use types::changes::{Change, Operation, RowChange, RowVersion};
 
-/// Returns the files that `changes` insert into, but never as a copy. `class_file` is that of `pg_class`.
-pub(super) fn list_loaded_files(changes: &[Change], class_file: RelationId) -> HashSet<RelationId> {
-    let (mut class_rows, mut inserts) = (Vec::<RowChange>::new(), HashSet::new());
+/// The inserts of one commit.
+pub(super) struct Inserts {
+    /// The copies of each rewrite of one table, oldest first. `VACUUM FULL`, `CLUSTER` and `SET UNLOGGED` log none.
+    pub rewrites: Vec<Vec<Change>>,
+    /// The files, of any table, with an insert that is no copy.
+    pub loaded_files: HashSet<RelationId>,
+}
+
+/// `class_version` is the table's row of `pg_class` before `changes`.
+pub(super) fn classify_inserts(changes: &[Change], class_version: RowVersion) -> Inserts {
+    // `inserts` are grouped by the index of the change of `pg_class` that follows them.
+    let (mut class_rows, mut inserts) = (Vec::<RowChange>::new(), HashMap::<_, Vec<_>>::new());
     for change in changes {
-        if change.relation == class_file {
+        if change.relation == class_version.0 {
             class_rows.extend(change.iter_rows());
         } else if change.operation == Operation::Insert {
-            inserts.insert((change.relation, class_rows.len()));
+            inserts.entry(class_rows.len()).or_default().push(*change);
         }
     }
-    let deletes = class_rows.iter().filter(|row| row.new.is_none());
-    let deleted_versions: HashSet<_> = deletes.filter_map(|row| row.old).collect();
-    let mut files: HashSet<_> = inserts.iter().map(|(file, _)| *file).collect();
-    for (file, index) in inserts {
-        if let [table, transient, ..] = class_rows[index..]
-            && table.old.and(table.new).and(transient.old).is_some()
-            && transient
-                .new
-                .is_some_and(|it| deleted_versions.contains(&it))
+    let successors: HashMap<_, _> = class_rows
+        .iter()
+        .filter_map(|row| Some((row.old?, row.new)))
+        .collect();
+    // By version: the index of the change that wrote it, and of the one that inserted its row.
+    let (mut write_indexes, mut insert_indexes) = (HashMap::new(), HashMap::new());
+    let mut copies = HashMap::new();
+    for (index, row) in class_rows.iter().enumerate() {
+        let Some(new) = row.new else { continue };
+        write_indexes.insert(new, index);
+        let insert_index = row
+            .old
+            .map_or(Some(index), |old| insert_indexes.get(&old).copied());
+        insert_indexes.extend(insert_index.map(|it| (new, it)));
+        if row.old.is_some()
+            && successors.get(&new) == Some(&None)
+            && let [.., table] = class_rows[..index]
+            && let Some(version) = table.new.and(table.old)
+            && write_indexes.get(&version).copied() < insert_index
         {
-            files.remove(&file);
+            copies.insert(version, inserts.remove(&(index - 1)).unwrap_or_default());
         }
     }
-    files
+    let versions = std::iter::successors(Some(class_version), |it| *successors.get(it)?);
+    let versions = versions.take(class_rows.len());
+    Inserts {
+        rewrites: versions.filter_map(|it| copies.remove(&it)).collect(),
+        loaded_files: inserts.values().flatten().map(|it| it.relation).collect(),
+    }
 }
 
 /// Whether `changes` delete a version of a `pg_class` row that they wrote. A rewrite does, and `TRUNCATE` does not.

@@ -9,9 +9,11 @@ use super::rewrites::{SELECT_POSITION, find_relation, format_digest, list_copied
 use super::sessions::open_session;
 use super::versions::{CHUNK_ROW_COUNT_MAX, select_by_position};
 use crate::repair::catalog::list_columns;
+use crate::repair::ledger::EarlierUndo;
 use crate::{Result, Session};
 use serde::Deserialize;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use types::Lsn;
 use types::changes::Position;
 
@@ -20,8 +22,19 @@ pub(crate) struct DeletedRows {
     /// By a snapshot that still has the row, and by its position there.
     placeholders: BTreeMap<Lsn, BTreeMap<Position, Position>>,
     row_count: u32,
+    /// The snapshots before the undos. A repetition restores the rows that the reversal of an undo has deleted.
+    undo_lsns: Vec<Lsn>,
     /// An undo may have restored one of the remaining rows by an update, or with other values.
     has_unmatched_versions: bool,
+}
+
+/// What an earlier undo did to one table.
+pub(super) struct UndoCommit<'a> {
+    pub lsns: Range<Lsn>,
+    /// The commits that it reversed.
+    pub ranges: &'a [&'a EarlierUndo],
+    pub inserted: Vec<Position>,
+    pub has_updates: bool,
 }
 
 #[derive(Deserialize)]
@@ -75,23 +88,27 @@ impl DeletedRows {
         rows.flat_map(BTreeMap::values).copied().collect()
     }
 
-    /// Returns pairs of a placeholder and one of the versions `inserted`, which the undo that ends at `lsn` inserted.
+    /// Returns pairs of a placeholder and a version that `undo` inserted. A row that it has itself deleted and
+    /// inserted gets none: its values have changed, possibly to those of another such row.
     pub(super) async fn match_versions(
         &mut self,
         snapshots: &dyn Snapshots,
         table_oid: u32,
-        lsn: Lsn,
-        mut inserted: Vec<Position>,
-        has_updates: bool,
+        undo: UndoCommit<'_>,
     ) -> Result<Vec<(Position, Position)>> {
-        let mut pairs = Vec::new();
-        for (earlier_lsn, placeholders) in &mut self.placeholders {
+        let (mut pairs, mut inserted) = (Vec::new(), undo.inserted);
+        let mut lsns = Vec::from_iter(self.placeholders.keys().copied());
+        lsns.retain(|lsn| undo.ranges.iter().any(|it| it.covers_lsn(*lsn)));
+        lsns.extend(self.undo_lsns.iter().rev());
+        self.undo_lsns.push(undo.lsns.start);
+        for earlier_lsn in &lsns {
+            let placeholders = self.placeholders.entry(*earlier_lsn).or_default();
             if inserted.is_empty() || placeholders.is_empty() {
                 continue;
             }
             let (before, after) = tokio::try_join!(
                 open_session(snapshots, *earlier_lsn),
-                open_session(snapshots, lsn)
+                open_session(snapshots, undo.lsns.end)
             )?;
             let (old_columns, new_columns) = tokio::try_join!(
                 list_columns(&before, table_oid),
@@ -112,7 +129,7 @@ impl DeletedRows {
                 }
             }
         }
-        self.has_unmatched_versions |= (has_updates || !inserted.is_empty())
+        self.has_unmatched_versions |= (undo.has_updates || !inserted.is_empty())
             && self.placeholders.values().any(|rows| !rows.is_empty());
         Ok(pairs)
     }

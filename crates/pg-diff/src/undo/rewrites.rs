@@ -1,10 +1,12 @@
 //! The commits that replaced a relation's file. The log does not say what became of its rows, so
 //! this compares the snapshots directly before and after such a commit.
+//!
+//! **Invariant:** values identify a copy only if the log shows that the commit updated, deleted and converted none of them.
 
 use super::Snapshots;
-use super::copy_order::{match_by_order, read_digests_by_position};
+use super::copy_order::{LoggedRewrite, read_rows};
 use super::lineage::{Absence, CommitPages, Cut, PositionMap, write_successor};
-use super::reloads::{has_transient_relation, list_loaded_files};
+use super::reloads::{Inserts, classify_inserts, has_transient_relation};
 use super::sessions::open_session;
 use super::versions::split_line;
 use crate::repair::catalog::{Column, list_columns};
@@ -13,11 +15,13 @@ use crate::sql::join_list;
 use crate::{Result, Session};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use types::RelationId;
-use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, Position};
+use types::changes::{
+    Change, ChangeQuery, ChangeSet, Commit, CommitSelection, Operation, Position,
+};
 
 const PG_CLASS_OID: u32 = 1259;
 pub(super) const SELECT_POSITION: &str = "translate(ctid::text, '()', '{}')::int8[] AS position";
@@ -36,14 +40,11 @@ pub(crate) struct Relation {
     pub name: String,
     pub file: RelationId,
     is_logged: bool,
-    /// Changes with its access method and with each of its columns, also one that is dropped again.
-    storage_version: String,
 }
 
 pub(crate) async fn find_relation(session: &Session, oid: u32) -> Result<Option<Relation>> {
     let query = "
-SELECT c.oid::regclass AS name, ARRAY[d.oid, pg_relation_filenode(c.oid)]::int8[] AS file, relpersistence = 'p' AS is_logged,
-  concat(relam, ARRAY(SELECT a.xmin FROM pg_attribute a WHERE attrelid = c.oid ORDER BY attnum)) AS storage_version
+SELECT c.oid::regclass AS name, ARRAY[d.oid, pg_relation_filenode(c.oid)]::int8[] AS file, relpersistence = 'p' AS is_logged
 FROM pg_class c, pg_database d WHERE c.oid = $1 AND datname = current_database()";
     Ok(session.query_records(query, &[&oid]).await?.pop())
 }
@@ -147,25 +148,31 @@ impl Rewrite {
         Ok(attributes.iter().map(|it| it.number).collect())
     }
 
-    /// Returns those of `files` that the commit filled with other rows than copies.
-    async fn list_loaded_files(
+    /// Returns the commit's changes of every file that the relation may have had, and their inserts.
+    async fn read_changes(
         &self,
         snapshots: &dyn Snapshots,
-        after: &Session,
-        mut files: Vec<RelationId>,
-    ) -> Result<HashSet<RelationId>> {
-        let Some(catalog) = find_relation(after, PG_CLASS_OID)
-            .await?
-            .filter(|_| !files.is_empty())
-        else {
-            return Ok(HashSet::from_iter(files));
-        };
-        files.push(catalog.file);
-        let commits = self.resolve_commit(snapshots, files).await?.commits;
-        Ok(commits
-            .iter()
-            .flat_map(|it| list_loaded_files(&it.changes, catalog.file))
-            .collect())
+        before: &Session,
+    ) -> Result<(Vec<Change>, Inserts)> {
+        #[derive(Deserialize)]
+        struct ClassRow {
+            file: RelationId,
+            position: Position,
+        }
+        let query = format!(
+            "SELECT {SELECT_POSITION}, ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()),
+  pg_relation_filenode(tableoid)]::int8[] AS file FROM pg_class WHERE oid = $1"
+        );
+        let mut rows = before.query_records(&query, &[&self.relation_oid]).await?;
+        let ClassRow { file, position } = rows.remove(0);
+        let mut files = self.commit.created_relations.clone();
+        files.retain(|file| self.commit.dropped_relations.contains(file));
+        files.extend([file, self.old_file].into_iter().chain(self.new_file));
+        let commit = self.resolve_commit(snapshots, files).await?.commits.pop();
+        let mut changes = commit.unwrap_or_default().changes;
+        let inserts = classify_inserts(&changes, (file, position));
+        changes.retain(|change| change.relation != file);
+        Ok((changes, inserts))
     }
 
     /// Links each row with its copy. `detects_reinsertion` is that of `RowTracer`.
@@ -175,145 +182,147 @@ impl Rewrite {
         spool: &Arc<Spool>,
         detects_reinsertion: bool,
     ) -> Result<PositionMap> {
+        const UNTRACEABLE: PositionMap = PositionMap::AllRows(Absence::Untraceable);
         let (before, after) = tokio::try_join!(
             open_session(snapshots, self.commit.before),
             open_session(snapshots, self.commit.after)
         )?;
         let oid = self.relation_oid;
-        let (old, new, old_columns, new_columns, changes) = tokio::try_join!(
+        let (old, new, old_columns, new_columns) = tokio::try_join!(
             find_relation(&before, oid),
             find_relation(&after, oid),
             list_columns(&before, oid),
-            list_columns(&after, oid),
-            self.resolve_commit(snapshots, None)
+            list_columns(&after, oid)
         )?;
         let Some((old, new)) = old.zip(new) else {
             return Ok(PositionMap::AllRows(Absence::Deleted));
         };
         if !old.is_logged || !new.is_logged {
-            return Ok(PositionMap::AllRows(Absence::Untraceable));
+            return Ok(UNTRACEABLE);
         }
-        let (mut has_other_writes, mut inserted_row_count) = (false, 0);
-        let (mut filled_files, mut has_transient_writes) = (Vec::new(), false);
-        for (file, counts) in changes.counts {
-            let is_transient = self.commit.created_relations.contains(&file)
-                && self.commit.dropped_relations.contains(&file);
-            if counts.inserted_row_count > 0 && (is_transient || file == new.file) {
-                filled_files.push(file);
-            }
-            if counts.updated_row_count + counts.deleted_row_count > 0 {
-                has_other_writes |= file == self.old_file || file == new.file;
-                has_transient_writes |= is_transient;
-            }
-            if file == new.file {
-                inserted_row_count =
-                    counts.inserted_row_count as i64 - counts.deleted_row_count as i64;
-            }
-        }
-        let is_altered = old.storage_version != new.storage_version;
         let query = format!("SELECT count(*) FROM ONLY {}", new.name);
-        let row_count: i64 = after.query_values(&query, &[]).await?[0];
-        // `ALTER TABLE` logs its copies as inserts. `VACUUM FULL` and `CLUSTER` do not, and keep `xmin`.
-        let mut loaded_files = self
-            .list_loaded_files(snapshots, &after, filled_files)
-            .await?;
-        let has_logged_copies = !loaded_files.remove(&new.file) && is_altered;
-        let is_truncated =
-            row_count < inserted_row_count || !has_logged_copies && row_count == inserted_row_count;
-        if row_count == 0 || is_truncated && !detects_reinsertion {
-            return Ok(PositionMap::AllRows(Absence::Deleted));
-        }
-        // The copies may be those of rows that were inserted after a truncation, or written between two rewrites.
-        if !is_truncated
-            && (has_transient_writes
-                || !loaded_files.is_empty()
-                || has_other_writes && !has_logged_copies)
+        let ((changes, inserts), row_counts) = tokio::try_join!(
+            self.read_changes(snapshots, &before),
+            after.query_values::<i64>(&query, &[])
+        )?;
+        let (row_count, mut earlier_copies) = (row_counts[0], inserts.rewrites);
+        let mut copies = earlier_copies.pop().unwrap_or_default();
+        copies.retain(|it| it.relation == new.file);
+        let new_changes = changes.iter().filter(|it| it.relation == new.file);
+        let logged_row_count: i64 = new_changes
+            .flat_map(|it| it.iter_rows())
+            .map(|row| i64::from(row.new.is_some()) - i64::from(row.old.is_some()))
+            .sum();
+        let tables = [(&before, &*old.name), (&after, &*new.name)];
+        // No row of the old file has a copy that remains.
+        if row_count == 0
+            || row_count < logged_row_count
+            || copies.is_empty() && row_count == logged_row_count
         {
-            return Ok(PositionMap::AllRows(Absence::Untraceable));
+            let mut may_remain = changes.iter().any(|it| it.operation == Operation::MoveOut);
+            if detects_reinsertion && row_count > 0 {
+                let names = list_copied_columns(&old_columns, &new_columns, &[]);
+                may_remain |= match_by_values(tables, names, spool).await?.1 == row_count;
+            }
+            let deleted = PositionMap::AllRows(Absence::Deleted);
+            return Ok(if may_remain { UNTRACEABLE } else { deleted });
         }
-        if !is_truncated && has_other_writes {
-            let numbers = Vec::from_iter(old_columns.iter().map(|it| it.number));
-            let [old_names, new_names] = list_copied_columns(&old_columns, &new_columns, &numbers);
-            let queries = [(old_names, &old.name), (new_names, &new.name)].map(|(names, table)| {
-                format!("SELECT ctid, {} FROM ONLY {table}", format_digest(&names))
-            });
-            let files = [self.old_file, new.file];
-            let (old_digests, new_digests, mut changes) = tokio::try_join!(
-                read_digests_by_position(&before, &queries[0]),
-                read_digests_by_position(&after, &queries[1]),
-                self.resolve_commit(snapshots, files)
-            )?;
-            let commit = changes.commits.pop().unwrap_or_default();
-            return match_by_order(&commit, files, [old_digests, new_digests], spool).await;
+        // The last rewrite may have read other rows than those of the old file.
+        let is_intermediate = |file: RelationId| file != old.file && file != new.file;
+        let is_write = |change: &Change| change.operation != Operation::Insert;
+        if earlier_copies.iter().any(Vec::is_empty)
+            || inserts.loaded_files.iter().any(|it| is_intermediate(*it))
+            || changes
+                .iter()
+                .any(|it| is_write(it) && is_intermediate(it.relation))
+        {
+            return Ok(UNTRACEABLE);
         }
+        let has_logged_copies = !copies.is_empty() || !earlier_copies.is_empty();
         let mut converted = Vec::new();
-        if is_altered && !is_truncated {
+        if has_logged_copies {
             converted = self.list_converted_columns(snapshots).await?;
         }
-        let [old_names, new_names] = list_copied_columns(&old_columns, &new_columns, &converted);
-        // A conversion can give one row the key of another. But `ALTER TABLE` keeps the order of the rows.
-        let has_converted_key = old_columns.iter().any(|it| {
-            it.is_in_primary_key
-                && converted.contains(&it.number)
-                && old_names.contains(&it.quoted_name)
+        let names = list_copied_columns(&old_columns, &new_columns, &converted);
+        let [old_key, new_key] = [&old_columns, &new_columns].map(|columns| {
+            let key = columns.iter().filter(|it| it.is_in_primary_key);
+            Vec::from_iter(key.map(|it| it.number))
         });
-        let row_number = if has_converted_key {
-            "row_number() OVER (ORDER BY ctid)"
-        } else {
-            "0"
-        };
-        let parse_row_number = |field: &[u8]| str::from_utf8(field).ok()?.parse::<i64>().ok();
-        let (mut shifts, mut copy_count) = (HashSet::new(), 0);
-        // Rows that agree in all these values are interchangeable.
-        let select_digests = |relation: &Relation, names: &[String]| {
-            format!(
-                "SELECT ctid, {} COLLATE \"C\", {row_number} FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
-                format_digest(names),
-                relation.name
-            )
-        };
-        let queries = [
-            select_digests(&old, &old_names),
-            select_digests(&new, &new_names),
-        ];
-        let (mut old_lines, mut new_lines) = tokio::try_join!(
-            before.copy_lines(&queries[0]),
-            after.copy_lines(&queries[1])
+        let has_column = |columns: &[Column], number| columns.iter().any(|it| it.number == number);
+        let has_key = !old_key.is_empty() && old_key.iter().all(|it| has_column(&new_columns, *it));
+        let has_inserts = !inserts.loaded_files.is_empty();
+        let is_key_unique = has_key
+            && !old_key.iter().any(|it| converted.contains(it))
+            && (!has_inserts || old_key == new_key);
+        // Rows that were equal in the remaining columns are then equal in all.
+        let are_equal_rows_interchangeable = !has_logged_copies
+            && (!has_inserts
+                || new_columns
+                    .iter()
+                    .all(|it| has_column(&old_columns, it.number)));
+        if !changes.iter().any(is_write) && (is_key_unique || are_equal_rows_interchangeable) {
+            return Ok(match_by_values(tables, names, spool).await?.0);
+        }
+        if copies.is_empty() {
+            return Ok(UNTRACEABLE);
+        }
+        let mut exempt = Vec::from_iter(old_columns.iter().map(|it| it.number));
+        exempt.retain(|it| has_key && !old_key.contains(it));
+        let key_names = list_copied_columns(&old_columns, &new_columns, &exempt);
+        let query = "SELECT pg_relation_size($1::oid) / current_setting('block_size')::int";
+        let block_count: i64 = before.query_values(query, &[&oid]).await?[0];
+        let rows = tokio::try_join!(
+            read_rows(&before, &old.name, [&key_names[0], &names[0]]),
+            read_rows(&after, &new.name, [&key_names[1], &names[1]])
         )?;
-        let mut writer = LineWriter::new(spool);
-        let mut new_line = after.check_result(new_lines.try_next().await).await?;
-        while let Some(line) = before.check_result(old_lines.try_next().await).await? {
-            let (fields, mut new_tid) = (split_line(&line), None);
-            while let Some(copy) = new_line.as_deref().map(split_line)
-                && copy[1] <= fields[1]
-                && new_tid.is_none()
-            {
-                if copy[1] == fields[1] {
-                    (new_tid, copy_count) = (Some(copy[0].to_vec()), copy_count + 1);
-                    let numbers = parse_row_number(copy[2]).zip(parse_row_number(fields[2]));
-                    let shift = numbers.map(|(new, old)| (new - old).rem_euclid(row_count));
-                    shifts.extend(shift.filter(|_| shifts.len() < 2));
-                }
-                new_line = after.check_result(new_lines.try_next().await).await?;
-            }
-            let new_tid = new_tid.unwrap_or_else(|| Absence::Untraceable.format_tid().into());
-            write_successor(&mut writer, [fields[0], &new_tid], false).await?;
-        }
-        if is_truncated && copy_count < row_count {
-            return Ok(PositionMap::AllRows(Absence::Deleted));
-        }
-        // A synchronized scan starts at a multiple of 16 blocks, which shifts all rows equally.
-        let query = format!(
-            "SELECT EXISTS (SELECT FROM ONLY {} WHERE ctid > '(16,0)')",
-            old.name
-        );
-        let keeps_order = shifts.iter().all(|shift| *shift == 0)
-            || shifts.len() == 1 && before.query_values(&query, &[]).await?[0];
-        if is_truncated || !keeps_order {
-            return Ok(PositionMap::AllRows(Absence::Untraceable));
-        }
-        Ok(PositionMap::Rows(writer.into_extents().await?))
+        let block_counts = earlier_copies.iter().flatten().map(|it| it.first.block + 1);
+        let rewrite = LoggedRewrite {
+            changes,
+            copies,
+            files: [old.file, new.file],
+            rows: rows.into(),
+            scanned_block_count: block_counts.fold(block_count as u32, u32::max),
+        };
+        rewrite.match_by_order(spool).await
     }
+}
+
+/// Links the rows of two `tables` that are equal in the columns `names`, and also returns their number.
+async fn match_by_values(
+    tables: [(&Session, &str); 2],
+    names: [Vec<String>; 2],
+    spool: &Arc<Spool>,
+) -> Result<(PositionMap, i64)> {
+    // `VACUUM FULL` and `CLUSTER` keep `xmin`.
+    let queries = [0, 1].map(|side| {
+        format!(
+            "SELECT ctid, {} COLLATE \"C\" FROM ONLY {} ORDER BY 2, xmin::text::int8, 1",
+            format_digest(&names[side]),
+            tables[side].1
+        )
+    });
+    let [(before, _), (after, _)] = tables;
+    let (mut old_lines, mut new_lines) = tokio::try_join!(
+        before.copy_lines(&queries[0]),
+        after.copy_lines(&queries[1])
+    )?;
+    let (mut writer, mut copy_count) = (LineWriter::new(spool), 0);
+    let mut new_line = after.check_result(new_lines.try_next().await).await?;
+    while let Some(line) = before.check_result(old_lines.try_next().await).await? {
+        let (fields, mut new_tid) = (split_line(&line), None);
+        while let Some(copy) = new_line.as_deref().map(split_line)
+            && copy[1] <= fields[1]
+            && new_tid.is_none()
+        {
+            if copy[1] == fields[1] {
+                (new_tid, copy_count) = (Some(copy[0].to_vec()), copy_count + 1);
+            }
+            new_line = after.check_result(new_lines.try_next().await).await?;
+        }
+        let new_tid = new_tid.unwrap_or_else(|| Absence::Untraceable.format_tid().into());
+        write_successor(&mut writer, [fields[0], &new_tid], false).await?;
+    }
+    Ok((PositionMap::Rows(writer.into_extents().await?), copy_count))
 }
 
 pub(crate) fn format_digest(column_names: &[String]) -> String {
@@ -321,19 +330,15 @@ pub(crate) fn format_digest(column_names: &[String]) -> String {
 }
 
 /// Returns the names, before and after a rewrite, of the columns in which a row must equal its copy.
-/// The `converted` ones are exempt only if the primary key identifies a row without them.
 pub(crate) fn list_copied_columns(
     old: &[Column],
     new: &[Column],
-    converted: &[i16],
+    exempt_numbers: &[i16],
 ) -> [Vec<String>; 2] {
     let find_copy = |column: &Column| new.iter().find(|it| it.number == column.number);
-    let mut key = old.iter().filter(|it| it.is_in_primary_key).peekable();
-    let has_key = key.peek().is_some() && key.all(|column| find_copy(column).is_some());
     let copied = old.iter().filter(|column| {
-        column.is_in_primary_key
-            || column.generation_expression.is_none()
-                && !(has_key && converted.contains(&column.number))
+        (column.is_in_primary_key || column.generation_expression.is_none())
+            && !exempt_numbers.contains(&column.number)
     });
     let (old_names, new_names) = copied
         .filter_map(|it| Some((it.quoted_name.clone(), find_copy(it)?.quoted_name.clone())))

@@ -123,7 +123,7 @@ pub(super) fn select_by_position(
     )
 }
 
-pub(super) fn format_tid(position: Position) -> String {
+pub(crate) fn format_tid(position: Position) -> String {
     format!("({},{})", position.block, position.item)
 }
 

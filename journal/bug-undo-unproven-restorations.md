@@ -1,0 +1,26 @@
+# An undo took equal values or an earlier undo's update for one row
+
+The model that reviewed the tracing of rows through rewrites found these, and showed each on the unchanged binary.
+
+## How it showed
+
+The undo reported success, with a dropped value on another row or a child under another parent.
+
+| Case | Cause | Fix |
+|---|---|---|
+| An earlier undo exchanged keys | It deletes and inserts such rows, and they were matched by their new values | An undo's inserts never continue its own deletes |
+| A skipped row had an equal successor, which another undo restored | The oldest deleted row with those values matched | Only the rows that the undo's commits deleted match |
+| An earlier undo reversed a delete and an insert of one key | It does that by an update, which the log links | The ledger lists those versions, and they are untraceable |
+| A child was assigned to another parent, and then to the new holder of its old key | Only its first and last versions were compared | The versions between them are read too |
+| A parent's table or columns were replaced | The key was the only common column | Columns also match by name, and unmatched ones on both sides prevent the comparison |
+| A foreign key was moved to another table | That table had no earlier row with the key, which counted as no change | The earlier parent comes from the earlier foreign key |
+| An undo had reversed only the first commit, or another partition | That counted as the reversal of the parent's replacement | The entry must cover the whole step and the parent's partition |
+
+## Cost
+
+The ledger stores 16 bytes for each replaced row. Undos of earlier releases have no such entry, so their updates are still followed.
+The check of a child opens up to 16 more snapshots, and reports a conflict beyond that. We did not measure the time.
+
+## Tests
+
+`undo_schema::restorations`.
