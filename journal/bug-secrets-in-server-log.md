@@ -4,9 +4,13 @@
 
 **Symptom and cause.** Only text after five markers was redacted, so a slow `pgp_sym_encrypt(..., 'key')` stored its key. The host's own log got the lines unredacted.
 
-**Fix.** Every string literal of a logged statement or plan is removed, and so is the value that a data exception quotes. Where only a parser could tell a literal's
-bounds, the rest of the message is omitted. Both logs get the same lines.
+**Fix.** Every string literal of a logged statement or plan is removed, and so is the value that a data exception quotes. Where a literal's end depends on
+`standard_conforming_strings`, the rest of the message is omitted. Both logs get the same lines.
+
+**Two faults of the first version**, found by an independent model that tested clients. A pipe interleaves concurrent messages above 4 KiB, so the quotes
+no longer matched and literals were stored: each process now locks the pipe while it writes. And a comment, a dollar quote or the JSON format made it omit
+the plan that followed: it now has a lexer, and decodes the strings of JSON and YAML.
 
 **Cost.** A slow statement's log no longer shows its strings, nor the body of a `DO`. Numbers, comments and what a tenant's `RAISE` prints remain: nothing marks them as secrets.
 
-**Tests.** `log_explains_a_slow_query_without_passwords_or_other_branches`, `removes_each_kind_of_string_literal`.
+**Tests.** `log_explains_a_slow_query_without_passwords_or_other_branches`, `concurrent_long_messages_reveal_no_literal`, and those in `redaction.rs`.

@@ -19,6 +19,7 @@
 mod symbols;
 
 mod abi;
+mod allocator;
 mod client;
 mod closed_databases;
 mod collations;
@@ -34,6 +35,7 @@ mod process;
 mod report;
 mod self_test;
 mod sequences;
+mod server_log;
 mod service_functions;
 mod service_role;
 mod settings;

@@ -30,6 +30,10 @@ async fn log_explains_a_slow_query_without_passwords_or_other_branches() {
         "SET log_min_duration_statement = 0; SET auto_explain.log_min_duration = 0",
         "CREATE ROLE app PASSWORD\n'secret-value'",
         "SELECT md5('secret-value'), md5($$secret-value$$)",
+        "/* a */ SELECT FROM generate_series(1, 2) first WHERE first::text <> 'secret-value'",
+        "SET auto_explain.log_format = json",
+        "SELECT FROM generate_series(1, 2) second WHERE second::text <> 'secret-value'",
+        "RESET auto_explain.log_format",
         "SELECT count(*) FROM generate_series(1, 123456)",
     ] {
         client.batch_execute(statement).await.unwrap();
@@ -56,7 +60,13 @@ async fn log_explains_a_slow_query_without_passwords_or_other_branches() {
     cluster.restart_node("compute-1").await;
     let log = read_log("main").await;
     let text = log.to_string();
-    for expected in ["statement: SELECT count(*)", plan, "PASSWORD [redacted]"] {
+    for expected in [
+        "statement: SELECT count(*)",
+        plan,
+        "PASSWORD [redacted]",
+        "Scan on generate_series first",
+        r#"\"Alias\": \"second\""#,
+    ] {
         assert!(text.contains(expected), "{expected}: {text}");
     }
     assert!(!text.contains("secret-value") && !text.contains(&main.get_password()));
@@ -81,6 +91,31 @@ async fn log_explains_a_slow_query_without_passwords_or_other_branches() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_long_messages_reveal_no_literal() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let literal = format!("'{}'", "secret-value ".repeat(400));
+    let sql = format!("SELECT concat({})", [&literal[..]; 30].join(",\n"));
+    futures::future::join_all((0..8).map(async |_| {
+        let client = main.connect_client().await;
+        let setting = "SET log_min_duration_statement = 0";
+        for statement in [setting].into_iter().chain([&sql[..]; 5]) {
+            client.batch_execute(statement).await.unwrap();
+        }
+    }))
+    .await;
+    let client = main.connect_client().await;
+    client.batch_execute("SELECT 1 / 0").await.unwrap_err();
+    wait_until("the last error is stored", async || {
+        let command = "compute logs shop main --tail 10000";
+        let text = run_command(&cluster, command).await.to_string();
+        assert!(!text.contains("secret-value"));
+        text.contains("division by zero")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

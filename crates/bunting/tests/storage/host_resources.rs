@@ -62,11 +62,45 @@ async fn query_texts_and_snapshot_files_stay_within_the_budget() {
 async fn compute_cannot_take_all_of_its_hosts_memory() {
     let builder = configure_small_computes().with_environment("BUNTING_MEMORY_CAPACITY", "128MiB");
     let cluster = builder.start().await;
-    let (_, client) = create_tenant(&cluster).await;
+    let (main, client) = create_tenant(&cluster).await;
     let result = client
         .batch_execute("SELECT length(repeat('x', 256 << 20))")
         .await;
     assert_eq!(result.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
+
+    let sql = "CREATE TABLE numbers (id int PRIMARY KEY, filler char(500) DEFAULT '');
+        INSERT INTO numbers SELECT id FROM generate_series(1, 50000) id ORDER BY md5(id::text)";
+    client.batch_execute(sql).await.unwrap();
+    cluster
+        .run_command(&["compute", "restart", &main.tenant, "main", "--kill"])
+        .await;
+    // Settings take all of the memory and release it in steps, so an allocation of the shim fails too.
+    let client = main.connect_client().await;
+    let has_memory_for = async |sql: &str| {
+        let check_code = |error: &tokio_postgres::Error| {
+            assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{error}")
+        };
+        client
+            .batch_execute(sql)
+            .await
+            .inspect_err(check_code)
+            .is_ok()
+    };
+    let mut setting_count = 0;
+    for byte_count in [4 << 20, 1 << 13] {
+        while has_memory_for(&format!("SELECT WHERE set_config('test.v{setting_count}', repeat('x', {byte_count}), false) = ''")).await {
+            setting_count += 1;
+        }
+    }
+    let mut last_id = 0;
+    while last_id < 20000 {
+        setting_count -= 1;
+        has_memory_for(&format!("RESET test.v{setting_count}")).await;
+        let query = format!(
+            "SELECT count(filler) FROM numbers WHERE id = ANY (ARRAY(SELECT generate_series({last_id}, {last_id} + 5000)))"
+        );
+        last_id += 5000 * u32::from(has_memory_for(&query).await);
+    }
 }
 
 #[tokio::test]

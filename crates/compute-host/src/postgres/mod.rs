@@ -12,6 +12,7 @@ mod process;
 mod redaction;
 mod self_test;
 mod server_log;
+mod sql_literals;
 mod usage;
 
 pub use account::{Account, Accounts};

@@ -1,5 +1,7 @@
 //! Removes what may be a secret from PostgreSQL's log, before it is stored or passed to the host's.
 
+use super::sql_literals::LiteralRemover;
+
 /// In lower case. The rest of a message is omitted after any of these.
 const SECRET_MARKERS: [&str; 5] = [
     "password",
@@ -9,14 +11,23 @@ const SECRET_MARKERS: [&str; 5] = [
     "at or near \"'",
 ];
 
+#[derive(Default)]
+enum Content {
+    #[default]
+    Text,
+    /// The next line shows the format of the plan.
+    PlanHeading,
+    /// A statement, or a plan as text or XML.
+    Sql(LiteralRemover),
+    /// A plan as JSON or YAML, whose strings are SQL.
+    QuotedSql,
+}
+
 /// The state of one message, whose further lines start with a tab.
 #[derive(Default)]
 pub struct Redactor {
     is_rest_omitted: bool,
-    /// Whether the message holds a statement or a plan.
-    has_sql: bool,
-    has_comment: bool,
-    is_in_identifier: bool,
+    content: Content,
 }
 
 impl Redactor {
@@ -29,21 +40,34 @@ impl Redactor {
                 "] LOG:  execute ",
                 "] STATEMENT:  ",
             ];
-            let has_sql =
-                prefixes.iter().any(|prefix| line.contains(prefix)) || line.ends_with(" ms  plan:");
-            *self = Self {
-                has_sql,
-                ..Self::default()
+            *self = Self::default();
+            let heading = line.split_once(":  duration: ").map(|(_, rest)| {
+                rest.trim_start_matches(|character: char| {
+                    character == '.' || character.is_ascii_digit()
+                })
+            });
+            if heading == Some(" ms  plan:") && !line.contains(['\'', '$']) {
+                self.content = Content::PlanHeading;
+            } else if prefixes.iter().any(|prefix| line.contains(prefix)) {
+                self.content = Content::Sql(LiteralRemover::default());
+            }
+        } else if matches!(self.content, Content::PlanHeading) {
+            self.content = if line == "\t{" || line.starts_with("\tQuery Text: \"") {
+                Content::QuotedSql
+            } else {
+                Content::Sql(LiteralRemover::default())
             };
         }
         if self.is_rest_omitted {
             return None;
         }
-        let mut line = if self.has_sql {
-            self.remove_literals(line)
-        } else {
-            line.to_owned()
+        let result = match &mut self.content {
+            Content::Text | Content::PlanHeading => Ok(line.to_owned()),
+            Content::Sql(remover) => remover.remove_literals(line),
+            Content::QuotedSql => remove_quoted_literals(line),
         };
+        self.is_rest_omitted = result.is_err();
+        let (Ok(mut line) | Err(mut line)) = result;
         if let Some(offset) = find_secret(&line) {
             line.truncate(offset);
             self.omit_rest();
@@ -60,33 +84,23 @@ impl Redactor {
     pub fn omit_rest(&mut self) {
         self.is_rest_omitted = true;
     }
+}
 
-    /// Omits the rest of the message at a string literal whose bounds only a parser could tell.
-    fn remove_literals(&mut self, mut line: &str) -> String {
-        let mut output = String::new();
-        loop {
-            let (text, rest) = line.split_at(line.find(['\'', '$']).unwrap_or(line.len()));
-            output += text;
-            self.has_comment |= text.contains("--") || text.contains("/*");
-            self.is_in_identifier ^= text.matches('"').count() % 2 == 1;
-            let Some((delimiter, rest)) = rest.split_at_checked(1) else {
-                return output;
-            };
-            if delimiter == "$" && rest.starts_with(|first: char| first.is_ascii_digit()) {
-                output += delimiter;
-                line = rest;
-            } else if delimiter == "'"
-                && let Some((literal, rest)) = rest.split_once('\'')
-                && !(self.has_comment || self.is_in_identifier || literal.contains('\\'))
-            {
-                output += "'?'";
-                line = rest;
-            } else {
-                self.omit_rest();
-                return output;
-            }
-        }
+/// Removes the literals of the SQL in each JSON string. An error holds the text before an invalid one.
+fn remove_quoted_literals(mut line: &str) -> Result<String, String> {
+    let mut output = String::new();
+    while let Some(start) = line.find('"') {
+        output += &line[..start];
+        let mut strings = serde_json::Deserializer::from_str(&line[start..]).into_iter::<String>();
+        let Some(Ok(sql)) = strings.next() else {
+            return Err(output);
+        };
+        let result = LiteralRemover::default().remove_literals(&sql);
+        let sql = result.unwrap_or_else(|prefix| prefix + " [redacted]");
+        output += &serde_json::Value::from(sql).to_string();
+        line = &line[start + strings.byte_offset()..];
     }
+    Ok(output + line)
 }
 
 /// Returns the offset from which `line` may hold a secret.
@@ -109,25 +123,43 @@ fn find_secret(line: &str) -> Option<usize> {
 mod tests {
     use super::*;
 
+    fn assert_redaction(prefix: &str, text: &str, expected: &str) {
+        let (message, mut redactor) = (format!("{prefix}{text}"), Redactor::default());
+        let lines = message
+            .lines()
+            .filter_map(|line| redactor.redact_line(line));
+        assert_eq!(
+            Vec::from_iter(lines).join("\n"),
+            format!("{prefix}{expected}")
+        );
+    }
+
     #[test]
     fn removes_each_kind_of_string_literal() {
         for (sql, expected) in [
             ("f('key', $1,\n\t\"a\", 'key')", "f('?', $1,\n\t\"a\", '?')"),
-            ("f('\n\tkey')", "f( [redacted]"),
-            (r"f(E'\' key')", "f(E [redacted]"),
-            ("f($a$key$a$)", "f( [redacted]"),
-            ("/*\n\t' */ f('key')", "/*\n\t [redacted]"),
-            ("\"'\"('key')", "\" [redacted]"),
+            ("f('\n\tkey', 'k''ey')", "f('?'\n\t, '?')"),
+            (r"f(E'\' key', 'key\\', 1)", "f(E'?', '?', 1)"),
+            (r"f('\' key')", "f('?' [redacted]"),
+            ("f($a$key $$ ' $a$, a$b$, $$key$$)", "f('?', a$b$, '?')"),
+            ("/* /* */\n\t' */ f('key')", "/* /* */\n\t' */ f('?')"),
+            ("-- '\n\tf('key')", "-- '\n\tf('?')"),
+            ("\"'\"('kéy', é)", "\"'\"('?', é)"),
         ] {
-            let (prefix, mut redactor) = ("00000 [1] LOG:  statement: ", Redactor::default());
-            let message = format!("{prefix}{sql}");
-            let lines = message
-                .lines()
-                .filter_map(|line| redactor.redact_line(line));
-            assert_eq!(
-                Vec::from_iter(lines).join("\n"),
-                format!("{prefix}{expected}")
-            );
+            assert_redaction("00000 [1] LOG:  statement: ", sql, expected);
+        }
+    }
+
+    #[test]
+    fn keeps_a_plan_in_each_format() {
+        for plan in [
+            "\tQuery Text: /* a */ f('key')\n\tResult\n\t  Filter: (a = 'key'::text)",
+            "\t{\n\t  \"Query Text\": \"-- \\\"\\nf('key')\",\n\t  \"Output\": [\"'key'\", \"a\"]\n\t}",
+            "\tQuery Text: \"f('key')\"\n\tPlan: \n\t  Filter: \"(a = 'key'::text)\"",
+            "\t<explain xmlns=\"a\">\n\t  <Query-Text>f('key')</Query-Text>\n\t</explain>",
+        ] {
+            let heading = "00000 [1] LOG:  duration: 0.1 ms  plan:\n";
+            assert_redaction(heading, plan, &plan.replace("key", "?"));
         }
     }
 }

@@ -186,6 +186,11 @@ unsafe extern "C" fn posix_fallocate(number: c_int, offset: off_t, length: off_t
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(number: c_int, buffer: *const c_void, length: size_t) -> ssize_t {
     unsafe {
+        if number == libc::STDERR_FILENO && length > 0 {
+            let message = std::slice::from_raw_parts(buffer.cast(), length);
+            crate::server_log::write_message(message);
+            return length as ssize_t;
+        }
         match get_descriptor(number) {
             Some(Descriptor::Segment(segment)) => {
                 let (offset, kind) = (segment.position, WriteKind::FileCopy);
