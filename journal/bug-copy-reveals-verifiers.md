@@ -8,6 +8,8 @@
 `pg_authid`, so verifiers are also in `pg_statistic` and its TOAST table. Their value columns are refused, and a planner hook hides the rows from `pg_stats`.
 
 **A wrong first version** hid those rows from the operator too. The comparison of a branch with stock recovery, which digests every catalog, showed it.
+It also missed that the planner passes statistics to a tenant's operator before the executor checks anything, as an independent model that
+tested clients showed. The planner now gets no statistics of `pg_authid`.
 
 **Rejected.** Returning NULL: `pg_dumpall` would silently drop the passwords. Removing the passwords in a copy: applications log in
 to a restored copy, and to a promoted one, with those that they have. So whoever is told such a password can still use it on the source.

@@ -117,6 +117,7 @@
 #include "utils/relmapper.h"
 #include "utils/resowner.h"
 #include "utils/rls.h"
+#include "utils/selfuncs.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 #include "utils/wait_event.h"

@@ -8,6 +8,20 @@ pub fn install_hooks() {
     unsafe {
         ExecutorRun_hook = Some(run_executor);
         ExecutorCheckPerms_hook = Some(check_permissions);
+        get_relation_info_hook = Some(restrict_scans);
+    }
+}
+
+unsafe extern "C" fn restrict_scans(
+    planner: *mut PlannerInfo,
+    oid: Oid,
+    _has_children: bool,
+    relation: *mut RelOptInfo,
+) {
+    // SAFETY: the arguments are PostgreSQL's.
+    unsafe {
+        crate::verifiers::hide_role_statistics(planner, oid, relation);
+        crate::collations::hide_outdated_indexes(oid, relation);
     }
 }
 
@@ -21,7 +35,8 @@ unsafe extern "C" fn check_permissions(
         let requests = iter_list::<PermissionRequest>(requests).map(|request| &*request);
         for request in requests.filter(|request| request.relid != 0) {
             crate::verifiers::check_columns(request);
-            crate::collations::check_relation(request.relid);
+            let is_read = request.requiredPerms & !(ACL_SELECT as AclMode) == 0;
+            crate::collations::check_relation(request.relid, is_read);
         }
     }
     true

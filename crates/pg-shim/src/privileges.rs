@@ -119,7 +119,7 @@ unsafe extern "C" fn check_object_access(
         crate::extensions::check_object_access(access, catalog, object);
         let report = match (access, catalog) {
             (OAT_POST_CREATE, crate::abi::RelationRelationId) => {
-                return crate::collations::check_relation(object);
+                return crate::collations::check_relation(object, false);
             }
             // Also for a superuser, because the page service cannot ingest the record.
             (OAT_POST_CREATE, TableSpaceRelationId) => return TABLESPACE_CREATION.raise_error(),

@@ -38,6 +38,9 @@ unsafe extern "C" fn process_utility(
         // Such a command stores nothing, and must work in a failed transaction.
         let controls_transaction =
             (*(*statement).utilityStmt).type_ == crate::abi::T_TransactionStmt;
+        if context != crate::abi::PROCESS_UTILITY_SUBCOMMAND {
+            crate::collations::prepare_command(statement, text);
+        }
         let previous_user = crate::collations::is_predefined_refresh((*statement).utilityStmt)
             .then(|| crate::privileges::become_superuser());
 

@@ -28,7 +28,18 @@ const VERIFIER_READ: Report = Report {
 /// The shim is the first preloaded library, so there is no earlier hook to call.
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread.
-    unsafe { abi::get_relation_info_hook = Some(hide_role_statistics) };
+    unsafe { abi::get_relation_stats_hook = Some(omit_role_statistics) };
+}
+
+/// The planner passes statistics to a tenant's operator before the executor checks any column.
+unsafe extern "C" fn omit_role_statistics(
+    _planner: *mut abi::PlannerInfo,
+    entry: *mut abi::RangeTblEntry,
+    _column: abi::AttrNumber,
+    _statistics: *mut abi::VariableStatData,
+) -> bool {
+    // SAFETY: the arguments are PostgreSQL's.
+    unsafe { (*entry).relid == abi::AuthIdRelationId }
 }
 
 /// # Safety
@@ -67,10 +78,13 @@ pub unsafe fn check_columns(request: &abi::PermissionRequest) {
 
 /// Adds `starelid <> 'pg_authid'` to each scan of `pg_statistic`, for the view `pg_stats`.
 /// The operator reads every row.
-unsafe extern "C" fn hide_role_statistics(
+///
+/// # Safety
+///
+/// Must run in the planner's hook on `relation`.
+pub unsafe fn hide_role_statistics(
     planner: *mut abi::PlannerInfo,
     oid: Oid,
-    _has_children: bool,
     relation: *mut abi::RelOptInfo,
 ) {
     if oid != abi::StatisticRelationId {

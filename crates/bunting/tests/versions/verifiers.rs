@@ -13,7 +13,12 @@ async fn owner_of_a_copy_reads_no_verifier_of_its_source() {
         let copy = cluster.create_branch(&main, "copy").await;
         let owner = copy.connect_client().await;
         execute_sql(&owner, "GRANT pg_read_all_data TO owner").await;
+        let sql = "CREATE FUNCTION reveal(text, text) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RAISE ''%'', $1; END';
+            CREATE OPERATOR <<< (FUNCTION = reveal, LEFTARG = text, RIGHTARG = text, RESTRICT = scalarltsel)";
+        execute_sql(&owner, sql).await;
         for sql in [
+            // The planner would pass the column's statistics to the operator.
+            "EXPLAIN SELECT FROM pg_authid WHERE rolpassword <<< ''",
             "SELECT rolpassword FROM pg_authid",
             "SELECT FROM pg_authid entry WHERE entry::text ~ 'SCRAM'",
             "COPY pg_authid TO STDOUT",

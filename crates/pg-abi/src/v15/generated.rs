@@ -571,6 +571,7 @@ pub const BRIN_META_MAGIC: u32 = 2819661050;
 pub const REVMAP_PAGE_MAXITEMS: u32 = 1360;
 pub const FrozenTransactionId: u32 = 2;
 pub const FirstNormalTransactionId: u32 = 3;
+pub const FirstUnpinnedObjectId: u32 = 12000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const XLR_INFO_MASK: u32 = 15;
 pub const XLR_RMGR_INFO_MASK: u32 = 240;
@@ -912,6 +913,7 @@ pub const DEFAULT_COLLATION_OID: u32 = 100;
 pub const ConstraintRelationId: u32 = 2606;
 pub const DatabaseRelationId: u32 = 1262;
 pub const PostgresDbOid: u32 = 5;
+pub const Anum_pg_database_datcollversion: u32 = 15;
 pub const Template1DbOid: u32 = 1;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
 pub const DbRoleSettingRelationId: u32 = 2964;
@@ -979,6 +981,7 @@ pub const F_PG_COLLATION_ACTUAL_VERSION: u32 = 3448;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
 pub const F_REGCOLLATIONIN: u32 = 4193;
+pub const F_PG_DATABASE_COLLATION_ACTUAL_VERSION: u32 = 6249;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
 pub const PG_WAIT_EXTENSION: u32 = 117440512;
 pub type Oid = ffi::c_uint;
@@ -6937,6 +6940,27 @@ pub const RLS_NONE: CheckEnableRlsResult = 0;
 pub const RLS_NONE_ENV: CheckEnableRlsResult = 1;
 pub const RLS_ENABLED: CheckEnableRlsResult = 2;
 pub type CheckEnableRlsResult = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct VariableStatData {
+    pub var: *mut Node,
+    pub rel: *mut RelOptInfo,
+    pub statsTuple: HeapTuple,
+    pub freefunc: ::std::option::Option<unsafe extern "C" fn(tuple: HeapTuple)>,
+    pub vartype: Oid,
+    pub atttype: Oid,
+    pub atttypmod: int32,
+    pub isunique: bool,
+    pub acl_ok: bool,
+}
+pub type get_relation_stats_hook_type = ::std::option::Option<
+    unsafe extern "C" fn(
+        root: *mut PlannerInfo,
+        rte: *mut RangeTblEntry,
+        attnum: AttrNumber,
+        vardata: *mut VariableStatData,
+    ) -> bool,
+>;
 pub const AGGFNOID: SysCacheIdentifier = 0;
 pub const AMNAME: SysCacheIdentifier = 1;
 pub const AMOID: SysCacheIdentifier = 2;
@@ -7476,6 +7500,7 @@ unsafe extern "C" {
     pub fn get_rel_name(relid: Oid) -> *mut ffi::c_char;
     pub fn get_rel_relkind(relid: Oid) -> ffi::c_char;
     pub fn check_enable_rls(relid: Oid, checkAsUser: Oid, noError: bool) -> ffi::c_int;
+    pub static mut get_relation_stats_hook: get_relation_stats_hook_type;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
     pub fn SysCacheGetAttr(

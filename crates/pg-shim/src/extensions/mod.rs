@@ -181,9 +181,16 @@ pub unsafe fn revoke_creator_grants(statement: *const Node) {
 
 /// Runs `template` with the result of `list_oids` in place of `{oids}`.
 unsafe fn run_as_superuser(template: &str, list_oids: impl Fn() -> Vec<Oid>) {
+    // SAFETY: as for this function.
+    unsafe { execute_as_superuser(|| template.replace("{oids}", &format!("{:?}", list_oids()))) }
+}
+
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error.
+pub unsafe fn execute_as_superuser(format_sql: impl Fn() -> String) {
     let sql = COMPLETION_SQL.with_borrow_mut(|sql| {
-        let text = template.replace("{oids}", &format!("{:?}", list_oids()));
-        *sql = CString::new(text).expect("template must have no NUL");
+        *sql = CString::new(format_sql()).expect("template must have no NUL");
         sql.as_ptr()
     });
     // SAFETY: as for this function.
