@@ -10,6 +10,7 @@ mod large_objects;
 mod merge;
 mod names;
 mod output;
+mod renamed_objects;
 mod repair;
 mod routing;
 mod rows;

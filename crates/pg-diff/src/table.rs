@@ -39,6 +39,8 @@ pub(crate) struct Table {
     pub partition_names: Vec<String>,
     /// It has a virtual column, or values such as `regclass` whose text is another object's name.
     pub has_catalog_dependent_text: bool,
+    /// The types such as `regclass` that its values contain.
+    pub reference_types: Vec<String>,
     pub leaves: Vec<Leaf>,
 }
 

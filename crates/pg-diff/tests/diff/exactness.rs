@@ -258,13 +258,25 @@ async fn assert_script_exists(setup: &str, damage: &str, known_error: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: no script after a later schema change")]
 async fn writes_a_script_for_a_reference_to_a_renamed_object() {
-    assert_script_exists(
-        "CREATE SEQUENCE ids; CREATE TABLE t (id int PRIMARY KEY, source regclass); INSERT INTO t VALUES (1, 'ids')",
-        "DELETE FROM t; ALTER SEQUENCE ids RENAME TO numbers",
-        "public.ids",
-    ).await;
+    for damage in [
+        "DELETE FROM t",
+        "DROP TABLE t; CREATE SEQUENCE ids",
+        "CREATE SEQUENCE ids",
+    ] {
+        let databases = Databases::create(
+            "CREATE SEQUENCE ids; CREATE DOMAIN relation AS regclass; CREATE TYPE link AS (weight int8, target relation);
+             CREATE TABLE t (id int PRIMARY KEY, source relation, sources regclass[], link link);
+             INSERT INTO t VALUES (1, 'ids', '{t,NULL,ids}', '(999999999999,ids)'), (2, NULL, '{}', '(,)'), (3, '-', NULL, NULL)",
+            &format!("ALTER SEQUENCE ids RENAME TO numbers; {damage}"),
+        );
+        databases.run_sql("new", &databases.build_script(&["t"]).await);
+        assert_eq!(
+            databases.run_sql("new", "TABLE t ORDER BY id"),
+            "1|numbers|{t,NULL,numbers}|(999999999999,numbers)\n2||{}|(,)\n3|-||",
+            "{damage}"
+        );
+    }
 }
 
 #[tokio::test]

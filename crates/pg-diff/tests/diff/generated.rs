@@ -387,6 +387,14 @@ async fn rows_and_scripts_agree_with_a_full_read() {
                 continue;
             }
         }
+        // A restored reference keeps its object, so its text is equal only under the old name.
+        let query = "SELECT relname FROM pg_class WHERE relname ^@ 'referenced'";
+        let old_name: String = clients[0].query_one(query, &[]).await.unwrap().get(0);
+        let new_name: String = clients[1].query_one(query, &[]).await.unwrap().get(0);
+        if old_name != new_name {
+            let sql = format!("ALTER SEQUENCE other.{new_name} RENAME TO {old_name}");
+            clients[1].batch_execute(&sql).await.unwrap();
+        }
         let mut remaining = list_expected_rows(&old_tables, &read_tables(&clients[1]).await, root);
         remaining.retain(|row| {
             row.old
