@@ -465,12 +465,13 @@ async fn converts_sql_ascii_from_one_declared_encoding() {
            \c source_ascii
            CREATE TABLE menu AS SELECT E'caf\xe9 \x80' name, ARRAY[E'\xed\xa0\x80'] tags, '\xe9'::bytea image,
              E'\xc3\xa9\xe2\x82\xac\xf0\x9f\x98\x80' remark;
+           ALTER TABLE menu ADD label text GENERATED ALWAYS AS (name || '!') STORED;
            COMMENT ON TABLE menu IS E'men\xfc'"#,
     );
     let url = format!("{url}_ascii");
     let cluster = TestCluster::start().await;
     let expected_texts = [
-        "of public.menu.name, public.menu.tags are not UTF-8",
+        "of public.menu.name, public.menu.tags, public.menu.label are not UTF-8",
         "--source-encoding",
     ];
     expect_refusal(&cluster, &["--from", &url], &expected_texts).await;

@@ -182,6 +182,7 @@ async fn imports_a_configuration_table_with_one_connection() {
         .await;
     let maps = cluster.create_tenant("maps").await;
     let sql = "CREATE EXTENSION postgis; INSERT INTO spatial_ref_sys VALUES (990001, 'custom');
+        CREATE TABLE tiles (side int, area int GENERATED ALWAYS AS (side * side) STORED); INSERT INTO tiles VALUES (2);
         CREATE ROLE reader LOGIN PASSWORD 'example' CONNECTION LIMIT 1 IN ROLE pg_read_all_data";
     execute_sql(&maps.connect_client().await, sql).await;
     let url = maps.format_role_url("reader", "example");
