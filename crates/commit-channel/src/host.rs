@@ -30,6 +30,16 @@ pub struct Activity {
     pub time_since_disconnect: Duration,
 }
 
+/// What a session does instead of starting a transaction, while the compute is about to move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DrainPhase {
+    Inactive = 0,
+    /// It waits for another phase.
+    Holding,
+    /// It ends.
+    Ending,
+}
+
 impl HostEnd {
     pub fn create() -> io::Result<Self> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
@@ -164,6 +174,18 @@ impl HostEnd {
         control.lease_event.notify_all();
     }
 
+    /// Returns the time, in nanoseconds on `CLOCK_BOOTTIME`, that `set_verified_time` must exceed.
+    pub fn get_awaited_time(&self) -> u64 {
+        self.shared.verification.awaited_time.load(SeqCst)
+    }
+
+    /// Lets PostgreSQL answer the requests that it has received before `time`.
+    pub fn set_verified_time(&self, time: u64) {
+        let verification = &self.shared.verification;
+        verification.verified_time.fetch_max(time, SeqCst);
+        verification.event.notify_all();
+    }
+
     /// No request that arrives after this call is ever served.
     pub fn revoke_lease(&self) {
         let mut is_revoked = self
@@ -175,9 +197,10 @@ impl HostEnd {
         self.shared.control.lease_expiry.store(0, SeqCst);
     }
 
-    /// While `is_draining`, a session ends instead of starting a transaction.
-    pub fn set_draining(&self, is_draining: bool) {
-        self.shared.control.is_draining.store(is_draining, SeqCst);
+    pub fn set_drain_phase(&self, phase: DrainPhase) {
+        let control = &self.shared.control;
+        control.drain_phase.store(phase as u8, SeqCst);
+        control.drain_event.notify_all();
     }
 
     pub fn get_activity(&self) -> Activity {

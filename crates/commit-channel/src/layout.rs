@@ -11,7 +11,7 @@ use std::{
     ops::{Deref, Range},
     os::fd::AsFd,
     ptr::{self, NonNull},
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub consumed_lsn: CacheLine<AtomicU64>,
     /// A quorum of log nodes has committed the log below this position.
     pub durable_lsn: CacheLine<AtomicU64>,
+    pub verification: CacheLine<Verification>,
     pub control: CacheLine<Control>,
     pub pacing: CacheLine<Pacing>,
     /// Indexed by backend ID.
@@ -43,7 +44,17 @@ pub(crate) struct Shared {
     ring: UnsafeCell<[u8; RING_BYTES]>,
 }
 
-/// Fields that change a few times per second at most.
+/// The times are on `CLOCK_BOOTTIME`, in nanoseconds.
+#[repr(C)]
+pub(crate) struct Verification {
+    /// No later writer had been elected at this time.
+    pub verified_time: AtomicU64,
+    /// The highest time that a backend has waited for `verified_time` to exceed.
+    pub awaited_time: AtomicU64,
+    pub event: Event,
+}
+
+/// Fields that are not on the commit path.
 #[repr(C)]
 pub(crate) struct Control {
     /// On `CLOCK_BOOTTIME`, in nanoseconds.
@@ -55,8 +66,9 @@ pub(crate) struct Control {
     /// How far the wall clock is ahead of the log nodes' clocks, and behind them, in nanoseconds.
     pub clock_lead: AtomicU64,
     pub clock_lag: AtomicU64,
-    /// Set while the compute is about to move.
-    pub is_draining: AtomicBool,
+    /// A [`crate::DrainPhase`].
+    pub drain_phase: AtomicU8,
+    pub drain_event: Event,
     pub is_space_requested: AtomicBool,
     pub space_event: Event,
     /// One more than the highest index of `waiters` ever used.

@@ -14,7 +14,7 @@ mod layout;
 pub mod pacing;
 mod postgres;
 
-pub use host::{Activity, HostEnd};
+pub use host::{Activity, DrainPhase, HostEnd};
 pub use layout::{WAITER_COUNT_MAX, get_boot_time_nanoseconds};
 pub use postgres::{PostgresEnd, ProcessKind};
 

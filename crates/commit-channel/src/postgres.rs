@@ -1,5 +1,6 @@
 //! PostgreSQL's end of the channel. Nothing here allocates or calls an interposed libc function.
 
+use crate::DrainPhase;
 use crate::layout::{Mapping, RING_BYTES, get_boot_time_nanoseconds};
 use std::{
     io,
@@ -192,8 +193,30 @@ impl PostgresEnd {
         event.wait_once(Some(timeout), || self.check_lease())
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.shared.control.is_draining.load(SeqCst)
+    /// Returns true if no later writer had been elected at `time`. Otherwise asks the log quorum,
+    /// sleeps until any verification, a signal or `timeout`, and returns false.
+    pub fn wait_for_verification(&self, time: u64, timeout: Duration) -> bool {
+        let verification = &self.shared.verification;
+        verification.event.wait_once(Some(timeout), || {
+            let is_verified = verification.verified_time.load(SeqCst) > time;
+            if !is_verified && verification.awaited_time.fetch_max(time, SeqCst) < time {
+                self.wake_host();
+            }
+            is_verified
+        })
+    }
+
+    pub fn is_in_drain_phase(&self, phase: DrainPhase) -> bool {
+        self.shared.control.drain_phase.load(SeqCst) == phase as u8
+    }
+
+    /// Returns true unless the phase is `Holding`. Otherwise sleeps until a change, a signal or
+    /// `timeout`, and returns false.
+    pub fn wait_for_end_of_hold(&self, timeout: Duration) -> bool {
+        let event = &self.shared.control.drain_event;
+        event.wait_once(Some(timeout), || {
+            !self.is_in_drain_phase(DrainPhase::Holding)
+        })
     }
 
     pub fn register_process(&self, kind: ProcessKind) {

@@ -6,7 +6,7 @@ use crate::{
     succession::writer::POLL_AGE_MAX,
     verifiers::{OwnerVerifier, VerifierSource},
 };
-use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
+use commit_channel::{DrainPhase, HostEnd, OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
 use compute_storage::ComputeStorage;
 use parking_lot::Mutex;
 use rpc::{
@@ -423,10 +423,11 @@ impl ComputeGuard {
         self.endpoint.storage.upgrade()
     }
 
-    /// While `is_draining`, sessions end between transactions, and new clients wait.
-    pub fn set_draining(&self, is_draining: bool) {
+    /// New clients wait until `phase` is `Inactive` again.
+    pub fn set_drain_phase(&self, phase: DrainPhase) {
+        let is_draining = phase != DrainPhase::Inactive;
         self.compute.is_draining.store(is_draining, SeqCst);
-        self.get_channel().set_draining(is_draining);
+        self.get_channel().set_drain_phase(phase);
     }
 
     pub fn record_client(&self) {

@@ -4,6 +4,7 @@
 use crate::{
     compute::ComputeGuard, host::Host, postgres::TransactionMonitor, succession::announce_takeover,
 };
+use commit_channel::DrainPhase;
 use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind,
@@ -81,10 +82,17 @@ impl Host {
         if !have_transactions_ended(long_wait).await && keeps_long_transactions {
             return Some(Err(LongTransaction));
         }
-        tracing::info!(branch = %key, "ending sessions for a move");
-        guard.get_storage()?.set_next_host(request.target.clone());
-        guard.set_draining(true);
         let guard = DrainGuard(guard);
+        if keeps_long_transactions {
+            // A transaction that has just begun can still abandon the move, so no session ends yet.
+            guard.0.set_drain_phase(DrainPhase::Holding);
+            if !have_transactions_ended(monitor.wait_until_held()).await {
+                return Some(Err(LongTransaction));
+            }
+        }
+        tracing::info!(branch = %key, "ending sessions for a move");
+        guard.0.get_storage()?.set_next_host(request.target.clone());
+        guard.0.set_drain_phase(DrainPhase::Ending);
         let last_wait = monitor.wait_until_idle(LONG_TRANSACTION_TIMEOUT);
         if !have_transactions_ended(last_wait).await && keeps_long_transactions {
             return Some(Err(LongTransaction));
@@ -129,6 +137,6 @@ pub struct DrainGuard(ComputeGuard);
 
 impl Drop for DrainGuard {
     fn drop(&mut self) {
-        self.0.set_draining(false);
+        self.0.set_drain_phase(DrainPhase::Inactive);
     }
 }

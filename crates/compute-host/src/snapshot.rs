@@ -102,6 +102,7 @@ impl SnapshotServer {
         let channel = HostEnd::create()?;
         channel.set_start_lsn(snapshot.lsn.0 + prepared.checkpoint_wal.len() as u64);
         channel.set_lease(u64::MAX);
+        channel.set_verified_time(u64::MAX);
         let (mut command, buffers) =
             create_command(host, spec, &directory, &channel, &prepared.descriptors)
                 .context("cannot configure PostgreSQL")?;

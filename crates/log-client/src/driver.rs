@@ -149,6 +149,7 @@ impl Driver {
                     observer.on_clock_error(clock_error);
                     observer.on_lease(expiry);
                 }
+                Event::Verification(time) => observer.on_verification(time),
                 Event::Stop(reason) => observer.on_stop(reason),
                 Event::Stall => observer.on_stall(),
             }

@@ -19,6 +19,7 @@ pub(crate) struct Channel {
 pub(crate) enum Event {
     Commit(Lsn),
     Lease(Duration, ClockError),
+    Verification(Duration),
     Stop(StopReason),
     Stall,
 }
@@ -29,6 +30,7 @@ pub(crate) type Events = Vec<(Arc<dyn WriterObserver>, Event)>;
 struct Progress {
     commit_lsn: Lsn,
     lease_expiry: Duration,
+    verified_time: Duration,
 }
 
 pub(crate) struct Session {
@@ -108,6 +110,12 @@ impl Session {
             self.reported.lease_expiry = expiry;
             let clock_error = self.proposer.get_clock_error();
             events.push((observer.clone(), Event::Lease(expiry, clock_error)));
+        }
+        if let Some(time) = self.proposer.get_verified_time()
+            && time > self.reported.verified_time
+        {
+            self.reported.verified_time = time;
+            events.push((observer.clone(), Event::Verification(time)));
         }
         if let Some(reason) = self.proposer.get_stop_reason() {
             events.extend(self.observer.take().zip(Some(Event::Stop(reason))));

@@ -17,6 +17,8 @@ pub trait WriterObserver: Send + Sync {
     fn on_lease(&self, expiry: Duration);
     /// Precedes each `on_lease`. A writer that stamps commits must wait out the error.
     fn on_clock_error(&self, _error: ClockError) {}
+    /// No later writer had been elected at `time`, on `CLOCK_BOOTTIME`.
+    fn on_verification(&self, _time: Duration) {}
     /// The writer will neither commit nor renew its lease again.
     fn on_stop(&self, reason: StopReason);
     /// An election, a commit, a lease or an inquiry has made no progress for 0.5 s; repeats until
@@ -138,6 +140,12 @@ impl LogWriter {
     pub fn request_lease(&self) {
         self.session
             .update_session(|session| session.proposer.request_lease(get_now()));
+    }
+
+    /// Retries until `on_verification` has reported a time after `time`.
+    pub fn verify_term(&self, time: Duration) {
+        self.session
+            .update_session(|session| session.proposer.verify_term(time, get_now()));
     }
 
     /// After the start, covers every configuration that a quorum had stored before the election.

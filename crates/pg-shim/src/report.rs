@@ -18,13 +18,17 @@ pub struct Report {
     pub hint: &'static CStr,
 }
 
+pub fn pack_sqlstate(sqlstate: [u8; 5]) -> c_int {
+    let pack_character = |code, character: &u8| code << 6 | c_int::from(character - b'0');
+    sqlstate.iter().rev().fold(0, pack_character)
+}
+
 impl Report {
     /// # Safety
     ///
     /// Does not return, but jumps over the callers, which must hold no value with a destructor.
     pub unsafe fn raise_error(&self) {
-        let pack_character = |code, character: &u8| code << 6 | c_int::from(character - b'0');
-        let code = self.sqlstate.iter().rev().fold(0, pack_character);
+        let code = pack_sqlstate(self.sqlstate);
         // SAFETY: this is the call sequence of PostgreSQL's `ereport` macro.
         unsafe {
             errstart(self.level as c_int, std::ptr::null());

@@ -108,6 +108,10 @@ impl LogOracle {
         self.lowest_readable_term = self.lowest_readable_term.max(term);
     }
 
+    pub fn is_superseded(&self, term: Term) -> bool {
+        term < self.lowest_readable_term
+    }
+
     /// A writer with a valid lease must have no successor, and must know every acknowledged commit.
     pub fn check_lease(&self, writer: &Proposer, now: Duration) -> Result<(), Violation> {
         let (Some(start), Some(commit), Some(expiry)) = (

@@ -11,6 +11,16 @@ use crate::workload::{Workload, configure_cluster};
 /// While this file exists in the scratch directory, no node is cut off.
 pub const CONNECTIVITY_FILE_NAME: &str = "connectivity";
 
+/// Compiles the C file `name` of this directory, and returns the path of the library.
+pub fn compile_library(name: &str, output_directory: &std::path::Path) -> String {
+    let source = format!("{}/tests/failover/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = format!("{}/{name}.so", output_directory.display());
+    let arguments = ["-shared", "-fPIC", "-o", &library, &source, "-ldl"];
+    let status = Command::new("cc").args(arguments).status().unwrap();
+    assert!(status.success());
+    library
+}
+
 /// Restarts the node with `io_faults.c` preloaded, and with `variable` set to `value`.
 pub async fn restart_with_io_faults(
     cluster: &TestCluster,
@@ -18,21 +28,11 @@ pub async fn restart_with_io_faults(
     variable: &str,
     value: &str,
 ) {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/io_faults.c");
-    let library = cluster.get_scratch_directory().join("io_faults.so");
-    let library = library.to_str().unwrap();
-    let arguments = ["-shared", "-fPIC", "-o", library, source];
-    assert!(
-        Command::new("cc")
-            .args(arguments)
-            .status()
-            .unwrap()
-            .success()
-    );
+    let library = compile_library("io_faults", cluster.get_scratch_directory());
     cluster.kill_node(name);
     let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
     let environment = [
-        ("LD_PRELOAD", library),
+        ("LD_PRELOAD", library.as_str()),
         ("CONNECTIVITY_FILE", connectivity_file.to_str().unwrap()),
         (variable, value),
     ];

@@ -31,7 +31,7 @@ async fn make_mistake_and_lock_its_row(branch: &Branch) -> (String, Client) {
     (since, client)
 }
 
-async fn wait_for_row(observer: &Client, source: &str) {
+pub async fn wait_for_row(observer: &Client, source: &str) {
     let sql = format!("SELECT count(*) FROM {source}");
     wait_until(source, async || query_i64(observer, &sql).await > 0).await;
 }
@@ -42,6 +42,8 @@ async fn idle_session_ends_after_its_compute_is_fenced() {
     let main = cluster.create_tenant("shop").await;
     let listener = main.connect_client().await;
     listener.batch_execute("LISTEN orders").await.unwrap();
+    // The proxy would end the session too.
+    cluster.restart_node("proxy-1").await;
     let host = get_compute_host(&cluster, &main).await;
     // PostgreSQL logs up to two periodic records after its start, which would reveal the fence.
     sleep(Duration::from_secs(35)).await;

@@ -48,6 +48,10 @@ impl WriterObserver for Observer {
             .send_modify(|latest| *latest = expiry.max(*latest));
     }
 
+    fn on_verification(&self, time: Duration) {
+        self.channel.set_verified_time(time.as_nanos() as u64);
+    }
+
     fn on_clock_error(&self, error: ClockError) {
         self.channel.set_clock_error(error.lead, error.lag);
         if error != ClockError::default() {

@@ -15,7 +15,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 use types::Lsn;
 
@@ -56,8 +56,14 @@ impl Shipper {
         let channel = &observer.channel;
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
         let byte_counter = metrics::counter!("bunting_compute_log_bytes_total");
-        let mut is_armed = false;
+        let (mut is_armed, mut last_awaited_time) = (false, 0);
         loop {
+            let awaited_time = channel.get_awaited_time();
+            if awaited_time != last_awaited_time {
+                last_awaited_time = awaited_time;
+                self.step_detector.check_clock()?;
+                self.writer.verify_term(Duration::from_nanos(awaited_time));
+            }
             if channel.is_lease_requested() {
                 self.step_detector.check_clock()?;
                 self.writer.request_lease();

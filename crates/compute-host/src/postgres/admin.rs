@@ -116,7 +116,17 @@ impl TransactionMonitor {
         age_min: Duration,
     ) -> Result<(), tokio_postgres::Error> {
         let condition = format!("now() - xact_start >= '{} ms'", age_min.as_millis());
-        while !self.list_sessions(&condition).await?.is_empty() {
+        self.wait_until_none_match(&condition).await
+    }
+
+    /// Returns once no session is in a transaction, or between two of one request.
+    pub async fn wait_until_held(&self) -> Result<(), tokio_postgres::Error> {
+        self.wait_until_none_match("xact_start IS NOT NULL OR state = 'active'")
+            .await
+    }
+
+    async fn wait_until_none_match(&self, condition: &str) -> Result<(), tokio_postgres::Error> {
+        while !self.list_sessions(condition).await?.is_empty() {
             tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
         }
         Ok(())

@@ -42,10 +42,13 @@ impl Proposer {
         let Some(expiry) = self.get_lease_expiry().filter(|expiry| !expiry.is_zero()) else {
             return Urgency::Immediate;
         };
+        let is_awaited = self
+            .get_running_writer()
+            .is_some_and(Replicator::is_verification_awaited);
         match command {
             Command::Append { frames, .. } if frames.is_empty() => Urgency::Background,
             Command::RenewLease { .. }
-                if expiry >= monotonic_time + BACKGROUND_RENEWAL_REMAINDER_MIN =>
+                if !is_awaited && expiry >= monotonic_time + BACKGROUND_RENEWAL_REMAINDER_MIN =>
             {
                 Urgency::Background
             }
@@ -68,6 +71,11 @@ impl Proposer {
     /// Returns the monotonic time until which a running writer may serve reads.
     pub fn get_lease_expiry(&self) -> Option<Duration> {
         self.get_running_writer().map(Replicator::get_lease_expiry)
+    }
+
+    /// Returns a monotonic time at which no later writer had been elected.
+    pub fn get_verified_time(&self) -> Option<Duration> {
+        self.get_running_writer().map(Replicator::get_verified_time)
     }
 
     pub fn get_clock_error(&self) -> ClockError {
@@ -121,6 +129,14 @@ impl Proposer {
             && !writer.is_lease_requested()
         {
             writer.request_lease(now, &mut self.outbox);
+        }
+    }
+
+    /// Makes `get_verified_time` exceed `time`, which must not be in the future, retrying until that
+    /// succeeds. Also extends the lease.
+    pub fn verify_term(&mut self, time: Duration, now: Now) {
+        if let (Some(_), Phase::Replicating(writer)) = (self.writer_start, &mut self.phase) {
+            writer.verify_term(time.min(now.monotonic), now, &mut self.outbox);
         }
     }
 

@@ -1,6 +1,9 @@
 //! The writer's side of the read lease, which also compares its wall clock with the members'.
+//!
+//! A quorum's grants also *verify* the term: no later writer had been elected when they were
+//! requested. That needs only a clock that never runs backward, so it holds for a frozen machine too.
 
-use super::{PeerPhase, RETRY_DELAY, Replicator};
+use super::{Peer, PeerPhase, RETRY_DELAY, Replicator};
 use crate::{
     Answer, ClockError, Command, LEASE_DURATION, Now, lease::LEASE_DURATION_MIN, output::Outbox,
     quorum::has_quorum,
@@ -16,6 +19,10 @@ pub(super) struct HeldLease {
     expiry: Duration,
     /// When the request that is still unanswered was last sent.
     requested_at: Option<Duration>,
+    /// The time of the latest request that a quorum has granted.
+    verified_at: Duration,
+    /// A client waits until `verified_at` exceeds this.
+    awaited_time: Option<Duration>,
     /// Of the grants that completed a quorum, so one slow member does not lengthen the lease.
     round_trip: PeakLatency<32>,
 }
@@ -44,6 +51,27 @@ impl Replicator {
             .map(|peer| peer.clock_error)
             .reduce(ClockError::get_common_error)
             .unwrap_or_default()
+    }
+
+    pub fn get_verified_time(&self) -> Duration {
+        self.lease.verified_at
+    }
+
+    pub fn is_verification_awaited(&self) -> bool {
+        self.lease.awaited_time.is_some()
+    }
+
+    /// Requests a lease until a quorum has granted a request from after `time`.
+    pub fn verify_term(&mut self, time: Duration, now: Now, outbox: &mut Outbox) {
+        if time < self.lease.verified_at {
+            return;
+        }
+        // The driver may have deferred a request that no client waited for.
+        let is_requested = self.is_verification_awaited() && self.lease.requested_at > Some(time);
+        self.lease.awaited_time = self.lease.awaited_time.max(Some(time));
+        if !is_requested {
+            self.request_lease(now, outbox);
+        }
     }
 
     pub fn is_lease_requested(&self) -> bool {
@@ -92,21 +120,30 @@ impl Replicator {
             peer.clock_error
                 .record_sample(now.wall - round_trip..=now.wall, granted_at);
             peer.lease_expiry = peer.lease_expiry.max(requested_at + duration);
+            peer.verified_at = peer.verified_at.max(requested_at);
         }
-        let expiries = self.peers.iter().map(|peer| peer.lease_expiry);
-        let quorum_expiry = expiries.filter(|&expiry| {
-            outbox.has_trusted_quorum(|disk| {
-                self.check_peer(disk, |peer| peer.lease_expiry >= expiry)
-            })
-        });
-        let expiry = quorum_expiry.max().unwrap_or_default();
-        if expiry > self.lease.expiry {
-            self.lease.expiry = expiry;
-            self.lease
+        let expiry = self.find_quorum_time(outbox, |peer| peer.lease_expiry);
+        let verified_at = self.find_quorum_time(outbox, |peer| peer.verified_at);
+        let lease = &mut self.lease;
+        if expiry > lease.expiry || verified_at > lease.verified_at {
+            lease.expiry = lease.expiry.max(expiry);
+            lease.verified_at = lease.verified_at.max(verified_at);
+            lease
                 .round_trip
                 .record_sample(round_trip.min(LEASE_DURATION));
-            self.lease.requested_at.take_if(|_| expiry > now.monotonic);
+            lease.awaited_time.take_if(|time| *time < verified_at);
+            if lease.expiry > now.monotonic && lease.awaited_time.is_none() {
+                lease.requested_at = None;
+            }
         }
+    }
+
+    /// Returns the highest time that a quorum has reached.
+    fn find_quorum_time(&self, outbox: &Outbox, get_time: fn(&Peer) -> Duration) -> Duration {
+        let times = self.peers.iter().map(get_time).filter(|&time| {
+            outbox.has_trusted_quorum(|disk| self.check_peer(disk, |peer| get_time(peer) >= time))
+        });
+        times.max().unwrap_or_default()
     }
 
     /// Returns whether so many members disagree with this clock that no quorum agrees with it.

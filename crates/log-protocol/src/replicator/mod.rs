@@ -59,6 +59,8 @@ pub(crate) struct Peer {
     /// While streaming, when to ask for its status again.
     timer: Option<Duration>,
     lease_expiry: Duration,
+    /// The time of the latest lease request that it has granted.
+    verified_at: Duration,
     is_clock_skewed: bool,
     clock_error: ClockError,
 }
@@ -80,6 +82,7 @@ impl Peer {
             failed_source: None,
             timer: None,
             lease_expiry: Duration::ZERO,
+            verified_at: Duration::ZERO,
             is_clock_skewed: false,
             clock_error: ClockError::default(),
         }

@@ -1,7 +1,7 @@
 //! The byte stream to the client: the socket that the postmaster accepted, or the one that the
 //! proxy sent through it.
 
-use crate::abi::{MyProcPort, SockAddr};
+use crate::abi::{MyProcPort, PQ_SEND_BUFFER_SIZE, SockAddr};
 use client_handoff::{Handoff, TlsSession};
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
@@ -12,7 +12,7 @@ use std::{
     ffi::{CString, c_int},
     io::{self, Read, Write},
     net::SocketAddr,
-    os::fd::{AsRawFd, BorrowedFd},
+    os::fd::{AsRawFd, BorrowedFd, OwnedFd},
 };
 
 /// Only the proxy, the host and the operator reach the postmaster, and each writes at once.
@@ -53,6 +53,10 @@ pub struct Connection {
     socket: Socket,
     initial_bytes: VecDeque<u8>,
     tls: Option<TlsSession>,
+    /// Whether the latest output was short, and ended with a whole `ReadyForQuery` message.
+    is_between_messages: bool,
+    /// The sender of the handoff learns of this process's end when this closes.
+    handoff_socket: Option<OwnedFd>,
     /// These two are `None` once the `Port` has them.
     local_address: Option<SocketAddrAny>,
     client_address: Option<SocketAddr>,
@@ -66,6 +70,8 @@ impl Connection {
             socket: Socket(unsafe { BorrowedFd::borrow_raw(socket) }),
             initial_bytes: VecDeque::new(),
             tls: None,
+            is_between_messages: false,
+            handoff_socket: None,
             local_address: None,
             client_address: None,
         };
@@ -80,6 +86,7 @@ impl Connection {
         rustix::io::retry_on_intr(|| rustix::event::poll(request, Some(&HANDOFF_TIMEOUT)))?;
         let (handoff, client) = Handoff::receive_socket(self.socket.0)?;
         if let Some(client) = client {
+            let handoff_socket = rustix::io::fcntl_dupfd_cloexec(self.socket.0, 0)?;
             // SAFETY: both descriptors are open. The proxy has made the client's non-blocking.
             if unsafe {
                 libc::dup3(
@@ -91,6 +98,9 @@ impl Connection {
             {
                 return Err(io::Error::last_os_error());
             }
+            // The session does not depend on the sender, which may have exited.
+            let _ = rustix::net::send(&handoff_socket, &[0], SendFlags::NOSIGNAL);
+            self.handoff_socket = Some(handoff_socket);
             self.local_address = Some(rustix::net::getsockname(client)?);
         }
         self.client_address = handoff.client_address;
@@ -129,9 +139,22 @@ impl Connection {
     }
 
     pub fn write_plaintext(&mut self, data: &[u8]) -> io::Result<usize> {
-        match &mut self.tls {
+        let result = match &mut self.tls {
             Some(tls) => tls.write_plaintext(&mut self.socket, data),
             None => self.socket.write(data),
+        };
+        self.is_between_messages = matches!(result, Ok(length) if length == data.len())
+            && data.len() < PQ_SEND_BUFFER_SIZE
+            && matches!(data, [.., b'Z', 0, 0, 0, 5, _]);
+        result
+    }
+
+    /// Sends nothing inside another message. The connection must close next.
+    pub fn report_fatal_error(&mut self, sqlstate: &str, message: &str) {
+        if self.is_between_messages {
+            let fields = format!("SFATAL\0VFATAL\0C{sqlstate}\0M{message}\0\0");
+            let length = (fields.len() as u32 + 4).to_be_bytes();
+            let _ = self.write_plaintext(&[b"E", &length[..], fields.as_bytes()].concat());
         }
     }
 
@@ -153,5 +176,7 @@ impl Connection {
             // The client may already have disconnected.
             let _ = tls.send_close_notify(&mut self.socket);
         }
+        // A paused proxy would keep its copy of the socket open.
+        let _ = rustix::net::shutdown(self.socket.0, rustix::net::Shutdown::Write);
     }
 }

@@ -4,7 +4,7 @@
 mod connection;
 
 use crate::abi::get_client_socket;
-use crate::commit;
+use crate::commit::{self, SessionEnd};
 use connection::Connection;
 use std::{
     ffi::{c_int, c_void},
@@ -16,6 +16,8 @@ use std::{
 };
 
 static mut CONNECTION: Option<Connection> = None;
+/// Set by the first bytes of the connection.
+static IS_CANCEL: OnceLock<bool> = OnceLock::new();
 
 /// # Safety
 ///
@@ -68,12 +70,14 @@ unsafe extern "C" fn recv(
         };
         connection.publish_addresses();
         commit::pace_if_unlocked();
-        commit::end_session_if_draining(socket);
+        if IS_CANCEL.get() == Some(&false) {
+            commit::end_session_if_draining(socket);
+        }
         let buffer = slice::from_raw_parts_mut(buffer.cast(), length);
         let result = connection.read_plaintext(buffer);
         if let Ok(byte_count @ 1..) = result
             && !is_cancel_connection(&buffer[..byte_count])
-            && !admit_transfer(|| commit::wait_for_lease(socket))
+            && !admit_transfer(connection, || commit::hold_input(socket))
         {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
@@ -93,28 +97,35 @@ unsafe extern "C" fn send(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(send(socket: c_int, buffer: *const c_void, length: usize, flags: c_int) -> isize);
         };
-        if !admit_transfer(|| commit::hold_output(socket, length)) {
+        if !admit_transfer(connection, || commit::hold_output(socket, length)) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
         convert_result(connection.write_plaintext(slice::from_raw_parts(buffer.cast(), length)))
     }
 }
 
-/// Decides by the first bytes of the connection. A cancel request reads no data, and after a wait
-/// for the lease it would hit a later statement.
+/// A cancel request reads no data, and after a wait for the lease it would hit a later statement.
 fn is_cancel_connection(received: &[u8]) -> bool {
     const CANCEL_REQUEST_CODE: [u8; 4] = 80_877_102_u32.to_be_bytes();
-    static IS_CANCEL: OnceLock<bool> = OnceLock::new();
     *IS_CANCEL.get_or_init(|| received.get(4..8) == Some(&CANCEL_REQUEST_CODE))
 }
 
-/// Returns the result of `wait`, or false if an earlier one failed. PostgreSQL discards the bytes of
+/// Returns false if `wait` or an earlier one failed. PostgreSQL discards the bytes of
 /// a failed transfer, so a later one would leave a gap in the stream.
-fn admit_transfer(wait: impl FnOnce() -> bool) -> bool {
+fn admit_transfer(
+    connection: &mut Connection,
+    wait: impl FnOnce() -> Result<(), SessionEnd>,
+) -> bool {
     static HAS_FAILED: AtomicBool = AtomicBool::new(false);
-    let is_admitted = !HAS_FAILED.load(Relaxed) && wait();
-    HAS_FAILED.store(!is_admitted, Relaxed);
-    is_admitted
+    if !HAS_FAILED.load(Relaxed)
+        && let Err(reason) = wait()
+    {
+        HAS_FAILED.store(true, Relaxed);
+        if reason == SessionEnd::Cancelled && commit::cancel_session() {
+            connection.report_fatal_error("57014", "terminating connection because the statement was cancelled or timed out while it waited for the log quorum");
+        }
+    }
+    !HAS_FAILED.load(Relaxed)
 }
 
 fn convert_result(result: io::Result<usize>) -> isize {

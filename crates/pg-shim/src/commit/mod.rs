@@ -2,6 +2,8 @@
 //! no request is read and no reply is sent without a read lease.
 
 mod activity;
+mod cancellation;
+mod drain;
 mod early_release;
 mod output;
 mod pacing;
@@ -13,10 +15,12 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
+pub use cancellation::cancel_session;
+pub use drain::end_session_if_draining;
 pub use early_release::{
     find_unique_scan, record_function_call, record_plan, record_utility_command,
 };
-pub use output::{end_session_if_draining, hold_output, wait_for_lease};
+pub use output::{SessionEnd, hold_input, hold_output};
 pub use pacing::{pace_bulk_writer, pace_if_unlocked, pace_rows};
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
@@ -35,6 +39,8 @@ pub fn install_hooks() {
         wait::install_hooks();
         activity::install_hooks();
         early_release::install_hooks();
+        cancellation::install_hooks();
+        drain::install_exit_handler();
         // SAFETY: the handler takes no arguments and does not unwind.
         unsafe { libc::atexit(handle_exit) };
     }

@@ -2,67 +2,129 @@
 //!
 //! A lease that is valid after some output was computed proves that no successor had started by
 //! then. The same check on input keeps a superseded writer from starting any work.
+//!
+//! A lease outlasts its duration if the machine is frozen together with its clock. So a reply also
+//! waits until the log quorum has verified the term at a time after the request's arrival.
 
-use super::{early_release, get_channel};
-use crate::abi::ProcDiePending;
+use super::{
+    cancellation::{self, CANCELLATION_DELAY},
+    early_release, get_channel,
+};
+use crate::abi::{ErrorData, GetConfigOption, ProcDiePending, QueryCancelPending};
+use crate::report::pack_sqlstate;
 use std::{
-    ffi::{c_int, c_void},
-    time::Duration,
+    cell::Cell,
+    ffi::{CStr, c_int},
+    time::{Duration, Instant},
 };
 
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits until `byte_count` bytes of output may leave. Returns false if the session ends first.
-pub fn hold_output(socket: c_int, byte_count: usize) -> bool {
-    // The lease comes last, because it can expire during the other wait.
-    early_release::wait_for_pending_commits(socket, byte_count) && wait_for_lease(socket)
+thread_local! {
+    /// When the latest input arrived, on `CLOCK_BOOTTIME`, until the term is verified after that.
+    static UNVERIFIED_INPUT_TIME: Cell<Option<u64>> = const { Cell::new(None) };
+    /// Whether a cancellation has raised an error since the latest transfer.
+    static HAS_CANCELLATION_ERROR: Cell<bool> = const { Cell::new(false) };
+    /// Whether the pending cancel request arrived before the input, so that PostgreSQL ignores it.
+    static IS_CANCEL_OUTDATED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Returns false if the session ends first.
-pub fn wait_for_lease(socket: c_int) -> bool {
-    get_channel().is_none_or(|channel| {
+/// Why a wait has ended the session.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SessionEnd {
+    /// The backend is terminated, or the client has disconnected.
+    Closed,
+    /// By a cancel request or `statement_timeout`. No error may leave without the log quorum, because
+    /// it follows output, or reports a transaction state, that may be stale.
+    Cancelled,
+}
+
+/// Waits until the input that has just arrived may be processed.
+pub fn hold_input(socket: c_int) -> Result<(), SessionEnd> {
+    UNVERIFIED_INPUT_TIME.set(Some(commit_channel::get_boot_time_nanoseconds()));
+    IS_CANCEL_OUTDATED.set(is_cancel_pending());
+    let result = wait_for_lease(socket);
+    IS_CANCEL_OUTDATED.set(false);
+    result
+}
+
+/// Waits until `byte_count` bytes of output may leave.
+pub fn hold_output(socket: c_int, byte_count: usize) -> Result<(), SessionEnd> {
+    early_release::wait_for_pending_commits(socket, byte_count)?;
+    if let (Some(channel), Some(time)) = (get_channel(), UNVERIFIED_INPUT_TIME.get()) {
         wait_while_connected(socket, |timeout| {
-            channel.wait_for_lease(timeout) || channel.check_lease()
-        })
+            channel.wait_for_verification(time, timeout)
+        })?;
+    }
+    // The lease comes last, because it can expire during the other waits.
+    wait_for_lease(socket)?;
+    UNVERIFIED_INPUT_TIME.set(None);
+    HAS_CANCELLATION_ERROR.set(false);
+    cancellation::record_output();
+    Ok(())
+}
+
+/// The quorum has accepted a record that was written after the latest input, which verifies the term.
+pub fn record_durable_commit() {
+    UNVERIFIED_INPUT_TIME.set(None);
+}
+
+pub fn record_message(message: &ErrorData) {
+    if message.sqlerrcode == pack_sqlstate(*b"57014") {
+        HAS_CANCELLATION_ERROR.set(true);
+    }
+}
+
+fn wait_for_lease(socket: c_int) -> Result<(), SessionEnd> {
+    get_channel().map_or(Ok(()), |channel| {
+        wait_while_connected(socket, |timeout| channel.wait_for_lease(timeout))
     })
 }
 
-/// Before a move, ends the session between two transactions. PostgreSQL handles the signal before it
-/// executes the request that it is about to read. The host's own sessions continue.
-pub fn end_session_if_draining(socket: c_int) {
-    if get_channel().is_some_and(|channel| channel.is_draining())
-        // SAFETY: reads a variable of this process.
-        && !unsafe { crate::abi::IsTransactionOrTransactionBlock() }
-        && !crate::privileges::is_operator_socket(socket)
-    {
-        // SAFETY: neither function has preconditions.
-        unsafe {
-            on_exit(skip_library_destructors, std::ptr::null_mut());
-            libc::raise(libc::SIGTERM);
+/// Calls `wait_once` with a timeout until it returns true.
+pub fn wait_while_connected(
+    socket: c_int,
+    wait_once: impl Fn(Duration) -> bool,
+) -> Result<(), SessionEnd> {
+    let start = Instant::now();
+    let (mut elapsed, mut check_time) = (Duration::ZERO, DISCONNECT_CHECK_INTERVAL);
+    // An ordinary wait loses no reply, also if the client has closed its half of the connection.
+    while !wait_once(check_time.saturating_sub(elapsed)) {
+        if elapsed >= check_time {
+            if is_terminated() || is_disconnected(socket) {
+                return Err(SessionEnd::Closed);
+            }
+            if elapsed >= CANCELLATION_DELAY && is_cancelled(elapsed) {
+                return Err(SessionEnd::Cancelled);
+            }
+            check_time = elapsed + DISCONNECT_CHECK_INTERVAL;
         }
+        elapsed = start.elapsed();
     }
+    Ok(())
 }
 
-unsafe extern "C" {
-    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+pub fn is_terminated() -> bool {
+    // SAFETY: a signal handler of this process sets the variable.
+    unsafe { (&raw const ProcDiePending).read_volatile() != 0 }
 }
 
-/// A move waits for every backend's exit, in which the libraries only free memory.
-extern "C" fn skip_library_destructors(status: c_int, _: *mut c_void) {
-    // SAFETY: `proc_exit` runs PostgreSQL's own callbacks before it calls `exit`.
-    unsafe { libc::_exit(status) }
+fn is_cancel_pending() -> bool {
+    // SAFETY: a signal handler of this process sets the variable.
+    unsafe { (&raw const QueryCancelPending).read_volatile() != 0 }
 }
 
-/// Calls `wait_once` with a timeout until it returns true. Returns false if the backend is
-/// terminated or the client disconnects first.
-pub fn wait_while_connected(socket: c_int, wait_once: impl Fn(Duration) -> bool) -> bool {
-    while !wait_once(DISCONNECT_CHECK_INTERVAL) {
-        // SAFETY: a signal handler of this process sets the variable.
-        if unsafe { (&raw const ProcDiePending).read_volatile() } != 0 || is_disconnected(socket) {
-            return false;
-        }
-    }
-    true
+/// PostgreSQL's timer runs neither before a statement nor while its last output is sent.
+fn is_cancelled(wait_duration: Duration) -> bool {
+    // SAFETY: the parameter exists, and its value is an integer in a static buffer.
+    let setting =
+        unsafe { CStr::from_ptr(GetConfigOption(c"statement_timeout".as_ptr(), false, false)) };
+    let milliseconds = setting.to_str().map_or(0, |text| text.parse().unwrap_or(0));
+    let has_timed_out = UNVERIFIED_INPUT_TIME.get().is_some()
+        && (1..=wait_duration.as_millis()).contains(&milliseconds);
+    has_timed_out
+        || HAS_CANCELLATION_ERROR.get()
+        || is_cancel_pending() && !IS_CANCEL_OUTDATED.get()
 }
 
 fn is_disconnected(socket: c_int) -> bool {

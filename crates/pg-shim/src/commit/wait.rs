@@ -17,7 +17,7 @@
 
 use super::{
     early_release::{self, RowLock},
-    get_channel, get_waiter_index, pacing, wal,
+    get_channel, get_waiter_index, output, pacing, wal,
 };
 use crate::abi::{
     ErrorData, GetTopTransactionIdIfAny, LOCKTAG_TRANSACTION, LOCKTAG_TUPLE, MyLatch, MyProc,
@@ -124,7 +124,10 @@ unsafe extern "C" fn epoll_wait(
 /// PostgreSQL calls this for warnings because `log_min_messages` is fixed at `warning`.
 unsafe extern "C" fn handle_log_message(message: *mut ErrorData) {
     // SAFETY: this is the log hook.
-    unsafe { crate::collations::check_message(message) };
+    unsafe {
+        crate::collations::check_message(message);
+        output::record_message(&*message);
+    }
     let Some(lsn) = get_awaited_lsn() else { return };
     // SAFETY: PostgreSQL passes a valid message, whose function name is null or a C string.
     unsafe {
@@ -202,6 +205,7 @@ extern "C" fn handle_resource_release(
         }
         channel.wait_until_durable(get_waiter_index(), lsn);
         early_release::finish_commit();
+        output::record_durable_commit();
         // On the log nodes' clocks, the acknowledgement must not precede the commit's timestamp.
         std::thread::sleep(channel.get_clock_lead());
     }

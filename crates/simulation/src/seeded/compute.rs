@@ -24,6 +24,8 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
     let controller = Rc::new(Controller::new(&world));
     let mut abandoned_writers: Vec<Task> = Vec::new();
     let mut takeover: Option<Successor> = None;
+    // `WatchWriter` gives a successor the password of the record that lists it.
+    let mut designation_version = 0;
     let mut record = controller.get_record().await;
     loop {
         // A successor starts from its writer's record.
@@ -40,10 +42,14 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
             None => (get_host(&assigned.compute_host), assigned.writer_generation),
         };
         let session = Session::start(&world, host, spec, Goal::Write { writer_generation });
+        let version = match takeover {
+            Some(_) => designation_version,
+            None => record.version,
+        };
         let writer =
             world
                 .scheduler
-                .spawn_task(run_writer(world.clone(), session.clone(), record.version));
+                .spawn_task(run_writer(world.clone(), session.clone(), version));
         let confirmer = world.scheduler.spawn_task(confirm_from_catalog(
             controller.clone(),
             world.clone(),
@@ -52,8 +58,12 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
         let lifetime = world.draw_duration(0..world.profile.writer_lifetime_milliseconds * 2);
         let end = world.get_time() + lifetime;
         let mut successor = None;
-        if takeover.is_none() && world.draw_fault(0.5) {
-            successor = request_successor(&controller, record.clone(), branch).await;
+        if takeover.is_none()
+            && world.draw_fault(0.5)
+            && let Some((listed, version)) =
+                request_successor(&controller, record.clone(), branch).await
+        {
+            (successor, designation_version) = (Some(listed), version);
         }
         while (world.get_time() < end || !world.is_fault_phase())
             && session.proposer.borrow().get_stop_reason().is_none()
@@ -191,6 +201,8 @@ async fn run_writer(world: Rc<World>, session: Rc<Session>, catalog_version: u64
         drop(proposer);
         if needs_lease {
             session.update_proposer(|writer| writer.request_lease(now));
+        } else {
+            session.update_proposer(|writer| writer.verify_term(now.monotonic, now));
         }
         end = end.map(|previous| append_frame(&world, &session, previous));
     }

@@ -5,7 +5,7 @@ use super::{
     log_node::{self, LogNode},
     world::{FAULT_PHASE_END, World},
 };
-use crate::{Violation, require};
+use crate::{Violation, oracle::LogOracle, require};
 use futures::{channel::oneshot, future::select};
 use log_protocol::{Completion, Goal, Output, Proposer, Read, Reply, Request, StopReason};
 use std::{
@@ -37,6 +37,8 @@ pub struct Session {
     connections: RefCell<BTreeMap<DiskId, Connection>>,
     armed_deadline: Cell<Option<Duration>>,
     has_started: Cell<bool>,
+    /// When a later writer or fence was first complete, on this host's monotonic clock.
+    superseded_at: Cell<Option<Duration>>,
     finished: Cell<Option<oneshot::Sender<()>>>,
 }
 
@@ -49,6 +51,7 @@ impl Session {
             connections: RefCell::default(),
             armed_deadline: Cell::default(),
             has_started: Cell::default(),
+            superseded_at: Cell::default(),
             finished: Cell::default(),
         });
         world.update_oracle(&spec, |oracle| {
@@ -262,9 +265,31 @@ impl Session {
                     .filter_map(Weak::upgrade)
                     .try_for_each(|writer| {
                         let now = self.world.read_clocks(writer.host).monotonic;
+                        writer.check_verification(&oracle.log, now)?;
                         oracle.log.check_lease(&writer.proposer.borrow(), now)
                     })
             })
+    }
+
+    /// Holds however long the clock stands still, because it compares no durations.
+    fn check_verification(&self, oracle: &LogOracle, now: Duration) -> Result<(), Violation> {
+        let proposer = self.proposer.borrow();
+        let Some((start, verified_time)) = proposer
+            .get_writer_start()
+            .zip(proposer.get_verified_time())
+        else {
+            return Ok(());
+        };
+        if oracle.is_superseded(start.term) {
+            let superseded_at = self.superseded_at.get().unwrap_or(now);
+            self.superseded_at.set(Some(superseded_at));
+            require!(
+                verified_time <= superseded_at,
+                "stale read: term {} is verified at {verified_time:?}, after {superseded_at:?}",
+                start.term
+            );
+        }
+        Ok(())
     }
 }
 

@@ -48,16 +48,17 @@ pub fn attest_designation(
     designations.attest_designation(request.designation)
 }
 
-/// Returns the successor that the catalog has published, if the attempt succeeds.
+/// Returns the successor that the catalog has published and that record's version, if the attempt succeeds.
 pub async fn request_successor(
     controller: &Controller,
     record: Arc<TenantRecord>,
     id: BranchId,
-) -> Option<Successor> {
+) -> Option<(Successor, u64)> {
     let record = controller
         .attempt_operation(designate_successor(controller, record, id))
         .await?;
-    record.branches[&id].successors.last().cloned()
+    let successor = record.branches[&id].successors.last()?;
+    Some((successor.clone(), record.version))
 }
 
 pub fn begin_takeover(world: &World, key: BranchKey, successor: &Successor) -> bool {

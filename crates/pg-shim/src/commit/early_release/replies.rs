@@ -6,7 +6,10 @@
 
 use super::{key_lookup, registry::get_registry};
 use crate::abi::{GetTopTransactionIdIfAny, IsTransactionOrTransactionBlock, PQ_SEND_BUFFER_SIZE};
-use crate::commit::{find_waiter_index, get_channel, output::wait_while_connected};
+use crate::commit::{
+    find_waiter_index, get_channel,
+    output::{SessionEnd, wait_while_connected},
+};
 use std::{
     ffi::c_int,
     sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -30,10 +33,10 @@ pub fn has_replied_during(xid: u32) -> bool {
     LAST_REPLY_XID.load(Relaxed) == xid
 }
 
-/// Waits until `byte_count` bytes of output may leave. Returns false if the session ends first.
-pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> bool {
+/// Waits until `byte_count` bytes of output may leave.
+pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> Result<(), SessionEnd> {
     let (Some(registry), Some(channel)) = (get_registry(), get_channel()) else {
-        return true;
+        return Ok(());
     };
     // SAFETY: both functions read this process's transaction state.
     let (xid, is_in_transaction) = unsafe {
@@ -48,11 +51,11 @@ pub fn wait_for_pending_commits(socket: c_int, byte_count: usize) -> bool {
     let follows_own_commit = HAS_UNREPORTED_COMMIT.swap(false, Relaxed) && !is_in_transaction;
     let is_key_lookup = key_lookup::take_exemption();
     if follows_own_commit || is_key_lookup {
-        return true;
+        return Ok(());
     }
     let lsn = registry.get_released_lsn();
     if lsn <= channel.get_durable_lsn() {
-        return true;
+        return Ok(());
     }
     registry.record_held_reply();
     // A long result would otherwise move one buffer per round trip.

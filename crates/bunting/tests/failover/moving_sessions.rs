@@ -1,0 +1,120 @@
+//! What happens to sessions while a compute waits for its open transactions before a move.
+
+use crate::{
+    internal_api::{create_client, get_spec},
+    sessions::wait_for_row,
+};
+use local_cluster::ProcessId;
+use rpc::{
+    compute::{HandOverCompute, HandOverOutcome},
+    controller::BranchSelector,
+};
+use std::time::Duration;
+use test_cluster::{Client, Signal, TestCluster, query_i64, wait_until};
+use tokio::time::{sleep, timeout};
+use tokio_postgres::{NoTls, error::SqlState};
+
+/// Returns the call with which a controller begins a move.
+async fn prepare_hand_over(
+    cluster: &TestCluster,
+    keeps_long_transactions: bool,
+) -> impl Future<Output = HandOverOutcome> {
+    let selector = BranchSelector::Name("main".into());
+    let spec = get_spec(cluster, "controller-1", "shop", selector).await;
+    let request = HandOverCompute {
+        key: spec.branch.log.key,
+        writer_generation: spec.writer_generation,
+        target: None,
+        may_end_sessions: true,
+        keeps_long_transactions,
+    };
+    let (client, timeout) = (create_client(cluster), Duration::from_secs(60));
+    async move {
+        let response = client.call_with_timeout(&spec.host.address, &request, timeout);
+        response.await.unwrap()
+    }
+}
+
+/// Keeps a transaction of `worker` open until `future` completes, but none that counts as long.
+async fn chain_transactions<T>(worker: &Client, future: impl Future<Output = T>) -> T {
+    let run_transactions = async {
+        while worker.batch_execute("COMMIT; BEGIN").await.is_ok() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        std::future::pending().await
+    };
+    worker.batch_execute("BEGIN").await.unwrap();
+    tokio::select! {
+        output = future => output,
+        output = run_transactions => output,
+    }
+}
+
+async fn query_until_disconnected(client: &Client) {
+    while client.batch_execute("SELECT").await.is_ok() {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_request_arrives_while_a_move_ends_sessions() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let (client, probe) = (main.connect_client().await, main.connect_client().await);
+    let worker = main.connect_client().await;
+    let move_compute = async {
+        wait_for_row(&probe, "pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+        let cancel = async {
+            query_until_disconnected(&probe).await;
+            client.cancel_token().cancel_query(NoTls).await.unwrap();
+        };
+        let hand_over = prepare_hand_over(&cluster, false).await;
+        chain_transactions(&worker, async { tokio::join!(hand_over, cancel) }).await;
+    };
+    let (result, ()) = tokio::join!(client.batch_execute("SELECT pg_sleep(100)"), move_compute);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shedding_that_a_new_transaction_declines_ends_no_session() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let (neighbour, worker) = (main.connect_client().await, main.connect_client().await);
+    let hand_over = prepare_hand_over(&cluster, true).await;
+    tokio::select! {
+        outcome = chain_transactions(&worker, hand_over) => assert_eq!(outcome, HandOverOutcome::Declined),
+        () = query_until_disconnected(&neighbour) => panic!("the move has ended a session"),
+    }
+    neighbour.batch_execute("SELECT").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compute_suspends_after_a_declined_move_has_ended_a_session() {
+    let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "5s");
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let connect = || main.connect_client();
+    let (paused, ended, worker) = tokio::join!(connect(), connect(), connect());
+    let pid = query_i64(&paused, "SELECT pg_backend_pid()").await;
+    let backend = ProcessId::find(pid as i32).unwrap();
+    let hand_over = prepare_hand_over(&cluster, true).await;
+    // A backend that stops while it is held makes the move time out after other sessions have ended.
+    let pause_backend = async {
+        let run_query = || timeout(Duration::from_secs(1), paused.batch_execute("SELECT"));
+        while let Ok(Ok(())) = run_query().await {}
+        if !paused.is_closed() {
+            let _ = backend.send_signal(Signal::STOP);
+            let _ = tokio::join!(
+                ended.batch_execute("SELECT"),
+                worker.batch_execute("COMMIT")
+            );
+        }
+        sleep(Duration::from_secs(10)).await;
+    };
+    tokio::select! {
+        _ = chain_transactions(&worker, hand_over) => {}
+        () = pause_backend => {}
+    }
+    let _ = backend.send_signal(Signal::CONT);
+    drop((paused, ended, worker));
+    let is_suspended = async || cluster.show_branch(&main).await["compute"]["pid"].is_null();
+    wait_until("the compute suspends", is_suspended).await;
+}

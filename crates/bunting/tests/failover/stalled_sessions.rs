@@ -1,0 +1,58 @@
+//! A client does not wait for ever for a paused host or a missing log quorum.
+
+use crate::sessions::wait_for_row;
+use std::time::Duration;
+use test_cluster::{TestCluster, wait_until};
+use tokio::time::{sleep, timeout};
+use tokio_postgres::{NoTls, error::SqlState};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_timeout_and_cancel_end_a_read_without_a_log_quorum() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let connect = || main.connect_client();
+    let (timed, waiting, running, unlimited) =
+        tokio::join!(connect(), connect(), connect(), connect());
+    timed
+        .batch_execute("SET statement_timeout = '1s'")
+        .await
+        .unwrap();
+    let cancel = async |client: &test_cluster::Client| {
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let lose_quorum = async {
+        wait_for_row(&unlimited, "pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+        cluster.kill_node("log-1");
+        cluster.kill_node("log-2");
+        // A cancel request between two statements has no effect.
+        cancel(&unlimited).await;
+        // Outlasts the read lease, and the proxy's timeout for a cancel request.
+        sleep(Duration::from_secs(3)).await;
+        cancel(&running).await;
+        let time_out = async {
+            let read = |client| {
+                timeout(
+                    REPLY_TIMEOUT,
+                    test_cluster::Client::batch_execute(client, "SELECT"),
+                )
+            };
+            let cancel_read = async {
+                sleep(Duration::from_secs(2)).await;
+                cancel(&waiting).await;
+            };
+            let (first, second, ()) = tokio::join!(read(&timed), read(&waiting), cancel_read);
+            for result in [first, second] {
+                let error = result.expect("the read hangs").unwrap_err();
+                assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
+            }
+            wait_until("the cancelled session ends", async || running.is_closed()).await;
+            cluster.start_node("log-1").await;
+        };
+        let (result, ()) = tokio::join!(unlimited.batch_execute("SELECT"), time_out);
+        result.unwrap();
+    };
+    let (result, ()) = tokio::join!(running.batch_execute("SELECT pg_sleep(100)"), lose_quorum);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+}
