@@ -12,7 +12,7 @@ mod tests;
 mod tls;
 
 #[cfg(feature = "sender")]
-pub use sender::{Connection, SecretRecorder, TlsConnection, connect_postmaster};
+pub use sender::{Connection, PassedSession, SecretRecorder, TlsConnection, connect_postmaster};
 #[cfg(feature = "fuzzing")]
 pub use tls::fuzzing;
 pub use tls::{CipherSuite, TlsSecrets, TlsSession, TrafficSecret};

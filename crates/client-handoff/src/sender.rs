@@ -55,7 +55,7 @@ impl Connection {
         startup: &[u8],
         client_address: SocketAddr,
         mut postmaster: UnixStream,
-    ) -> io::Result<()> {
+    ) -> io::Result<PassedSession> {
         let (socket, tls) = match self {
             Self::Cleartext(socket) => (socket, None),
             Self::Tls(mut tls) => {
@@ -72,7 +72,29 @@ impl Connection {
             tls,
         };
         handoff.send_socket(postmaster.as_fd(), socket.as_fd())?;
-        postmaster.read(&mut [0]).await.map(drop)
+        let _acknowledgement_length = postmaster.read(&mut [0]).await?;
+        Ok(PassedSession {
+            socket,
+            backend: postmaster,
+        })
+    }
+}
+
+/// The sender's copy of a passed socket. The session continues if this is dropped.
+pub struct PassedSession {
+    socket: std::net::TcpStream,
+    backend: UnixStream,
+}
+
+impl PassedSession {
+    /// Returns once the backend has exited, and at once for a backend of an earlier release.
+    pub async fn wait_for_exit(&mut self) {
+        let _ = self.backend.read(&mut [0]).await;
+    }
+
+    /// Ends the connection for the client and the backend.
+    pub fn disconnect_client(self) -> io::Result<()> {
+        self.socket.shutdown(std::net::Shutdown::Both)
     }
 }
 

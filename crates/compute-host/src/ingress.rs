@@ -48,9 +48,10 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
         },
     };
     let postmaster = connect_postmaster(guard.get_socket_path()).await?;
-    Ok(connection
+    connection
         .pass_socket(&startup, client_address, postmaster)
-        .await?)
+        .await?;
+    Ok(())
 }
 
 async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<ComputeGuard> {

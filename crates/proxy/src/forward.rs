@@ -40,9 +40,15 @@ impl Session {
             && let Ok(postmaster) = connect_postmaster(path).await
         {
             metrics::counter!("bunting_proxy_passed_sessions_total").increment(1);
-            return client
+            let mut session = client
                 .pass_socket(&self.startup, self.client_address, postmaster)
-                .await;
+                .await?;
+            drop(self.admitted.host);
+            let wait_for_paused_host = router.wait_for_long_pause(&self.route, &self.admitted.spec);
+            return tokio::select! {
+                () = session.wait_for_exit() => Ok(()),
+                () = wait_for_paused_host => session.disconnect_client(),
+            };
         }
         metrics::counter!("bunting_proxy_relayed_sessions_total").increment(1);
         let (route, spec) = (self.route.clone(), self.admitted.spec.clone());

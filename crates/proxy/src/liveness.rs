@@ -1,4 +1,4 @@
-//! Tells a relayed session when its compute host stops answering.
+//! Tells a session when its compute host stops answering.
 //!
 //! A lost or paused host closes no connection, so its clients would wait for a TCP timeout, or for
 //! ever. One task pings each host, for as long as some session watches it.

@@ -38,6 +38,7 @@ const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The same for a client that is not admitted yet, while its host may be about to count as down.
 const EARLY_MOVE_POLL_INTERVAL: Duration = Duration::from_millis(60);
 const EARLY_MOVE_POLLS: Range<u32> = 2..10;
+const LONG_PAUSE_DURATION: Duration = Duration::from_secs(5);
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection to a compute host, and the spec with which the host admitted the client.
@@ -185,6 +186,23 @@ impl Router {
         tokio::select! {
             _ = self.takeovers.wait_for_successor(spec) => {}
             () = self.wait_for_failover(route, spec) => {}
+        }
+    }
+
+    /// Like `wait_until_abandoned`, but only while the host has been silent for `LONG_PAUSE_DURATION`.
+    /// The lookups start the next writer, which a host that resumes sooner does not need.
+    pub async fn wait_for_long_pause(&self, route: &Route, spec: &ComputeSpec) {
+        let mut silence = self.hosts.watch_silence(&spec.host.address);
+        loop {
+            drop(silence.wait_for(|is_silent| *is_silent).await);
+            let wait_until_abandoned = async {
+                sleep(LONG_PAUSE_DURATION).await;
+                self.wait_until_abandoned(route, spec).await;
+            };
+            tokio::select! {
+                () = Box::pin(wait_until_abandoned) => return,
+                _ = silence.wait_for(|is_silent| !is_silent) => {}
+            }
         }
     }
 

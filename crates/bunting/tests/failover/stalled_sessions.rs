@@ -1,12 +1,24 @@
 //! A client does not wait for ever for a paused host or a missing log quorum.
 
-use crate::sessions::wait_for_row;
+use crate::{sessions::wait_for_row, workload::configure_cluster};
 use std::time::Duration;
 use test_cluster::{TestCluster, wait_until};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, error::SqlState};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_on_a_paused_host_ends_at_the_failover() {
+    let cluster = configure_cluster("--compute-hosts 2").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let session = main.connect_client().await;
+    let details = cluster.show_branch(&main).await;
+    cluster.pause_node(details["compute"]["host"].as_str().unwrap());
+    main.wait_for_connection().await;
+    let result = timeout(REPLY_TIMEOUT, session.batch_execute("SELECT")).await;
+    result.expect("the session hangs").unwrap_err();
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn statement_timeout_and_cancel_end_a_read_without_a_log_quorum() {
