@@ -239,6 +239,7 @@ async fn get_target_range<'a>(
         .await;
     }
     if is_early() {
+        let retention = environment.get_retention();
         if logs::is_quorum_destroyed(environment, source) {
             // The last state of a branch stays restorable, however long it has been idle.
             let end = logs::get_archived_end(environment, tenant, source).await;
@@ -250,12 +251,17 @@ async fn get_target_range<'a>(
                     head: None,
                 });
             }
+            let now = request.clock.get_current_time(environment);
+            if latest < retention.get_suggested_start(tenant, now) {
+                let reason = format!(
+                    "is outside the retention window of {retention}, and most log disks of {:?} are lost",
+                    source.name
+                );
+                return Err(refuse_time(time, &reason, latest).into());
+            }
         }
         let now = request.clock.get_current_time(environment);
-        return Err(environment
-            .get_retention()
-            .refuse_early_time(tenant, time, now)
-            .into());
+        return Err(retention.refuse_early_time(tenant, time, now).into());
     }
     if time > request.clock.received_at {
         let archive = async {
@@ -312,13 +318,14 @@ async fn get_archived_range<'a>(
         logs::get_archived_end(environment, tenant, source),
         environment.get_archived_head(tenant.get_key(source))
     );
-    let (mut through_lsn, mut latest) =
+    let (mut through_lsn, archive_end_time) =
         range.map_err(|_| Failure::Transient(unavailable.clone()))?;
+    let mut latest = archive_end_time;
     let now = request.clock.get_current_time(environment);
     if let Some(head) = head.filter(|head| head.time <= now + CLOCK_SKEW_MAX) {
         (through_lsn, latest) = (through_lsn.max(head.lsn), latest.max(head.time));
     }
-    let latest = latest.min(request.clock.received_at);
+    latest = latest.min(request.clock.received_at);
     if time <= latest {
         return Ok(SearchRange {
             branch: source,
@@ -326,10 +333,12 @@ async fn get_archived_range<'a>(
             head: None,
         });
     }
-    if latest < environment.get_retention().get_suggested_start(tenant, now)
-        && !logs::is_quorum_destroyed(environment, source)
-    {
-        return Err(unavailable.into());
+    if latest < environment.get_retention().get_suggested_start(tenant, now) {
+        if !logs::is_quorum_destroyed(environment, source) {
+            return Err(unavailable.into());
+        }
+        // No other instant is restorable outside the window.
+        latest = archive_end_time;
     }
     let reason = format!("is past the last archived point of {name:?} ({cause})");
     Err(refuse_time(time, &reason, latest).into())

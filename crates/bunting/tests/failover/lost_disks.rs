@@ -94,6 +94,29 @@ async fn branch_whose_last_commit_has_left_the_window_is_recovered() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nearest_instant_of_a_lost_log_is_restorable_after_its_window_has_passed() {
+    const FUTURE_TIME: &str = "2100-01-01T00:00:00Z";
+    let cluster = configure_cluster("--retention 5s").start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    // This refusal stores an archived instant that is later than the last commit.
+    cluster
+        .try_restore_branch(&main, FUTURE_TIME)
+        .await
+        .unwrap_err();
+    tokio::join!(
+        lose_two_disks(&cluster),
+        tokio::time::sleep(Duration::from_secs(6))
+    );
+    for time in [FUTURE_TIME, "1 second ago", "1 hour ago"] {
+        let failure = cluster.try_restore_branch(&main, time).await.unwrap_err();
+        let nearest = failure.error["nearest_reachable"].as_str();
+        let nearest = nearest.unwrap_or_else(|| panic!("{failure:?}"));
+        check_rows(&cluster.restore_branch(&main, nearest).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn latest_restorable_is_exact_or_absent_without_the_page_node() {
     let cluster = configure_cluster("--page-nodes 2").start().await;
     let (main, _client) = create_shop(&cluster).await;
