@@ -118,9 +118,7 @@ impl Recorder {
         }
         let changes = self.state.open.0.entry(xid).or_default();
         if is_counted_file(change.relation) {
-            if let Some(counts) = changes.get_counts(change.relation) {
-                change.count_rows(counts);
-            }
+            change.count_rows(changes.get_counts(change.relation));
         } else if Catalog::DEFINITIONS
             .map(Catalog::get_oid)
             .contains(&change.relation.file_number)

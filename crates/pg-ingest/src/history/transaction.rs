@@ -17,7 +17,6 @@ const TUPLE_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
 
 /// These bound the state that is stored with each append.
 const TRANSACTION_COUNT_MAX: usize = 1024;
-const RELATION_COUNT_MAX: usize = 4096;
 const CLASS_ROW_COUNT_MAX: usize = 16_384;
 const OTHER_ROW_COUNT_MAX: usize = 4096;
 
@@ -28,7 +27,7 @@ pub(crate) struct OpenTransactions(pub(super) FxHashMap<u32, TransactionChanges>
 /// The changes of one transaction or subtransaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TransactionChanges {
-    /// Sorted by relation.
+    /// Sorted by relation. The size of PostgreSQL's lock table bounds their number.
     pub relations: SmallVec<[(RelationId, WriteCounts); 4]>,
     pub catalogs: Option<Box<CatalogChanges>>,
 }
@@ -92,29 +91,25 @@ impl OpenTransactions {
 }
 
 impl TransactionChanges {
-    /// Returns `None` once the transaction has changed too many other relations.
     #[inline]
-    pub fn get_counts(&mut self, relation: RelationId) -> Option<&mut WriteCounts> {
+    pub fn get_counts(&mut self, relation: RelationId) -> &mut WriteCounts {
         let index = match self
             .relations
             .binary_search_by_key(&relation, |entry| entry.0)
         {
             Ok(index) => index,
-            Err(_) if self.relations.len() >= RELATION_COUNT_MAX => return None,
             Err(index) => {
                 self.relations
                     .insert(index, (relation, WriteCounts::default()));
                 index
             }
         };
-        Some(&mut self.relations[index].1)
+        &mut self.relations[index].1
     }
 
     pub fn add_subtransaction(&mut self, other: Self) {
         for (relation, other_counts) in other.relations {
-            if let Some(counts) = self.get_counts(relation) {
-                *counts += other_counts;
-            }
+            *self.get_counts(relation) += other_counts;
         }
         if let Some(other) = other.catalogs {
             let catalogs = self.catalogs.get_or_insert_default();

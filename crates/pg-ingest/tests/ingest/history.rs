@@ -446,6 +446,26 @@ async fn lists_deletes_after_a_rewrite_in_the_same_transaction() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_the_rows_of_thousands_of_tables_in_one_transaction() {
+    let script = "
+        CREATE TABLE parts (id int) PARTITION BY LIST (id);
+        SELECT format('CREATE TABLE part_%s PARTITION OF parts FOR VALUES IN (%1$s)', id)
+            FROM generate_series(1, 4200) id \\gexec
+        INSERT INTO parts SELECT generate_series(1, 4200);
+        CREATE TABLE orders AS SELECT generate_series(1, 500);
+        BEGIN; DELETE FROM parts; DELETE FROM orders; COMMIT;";
+    let mut history = History::record(script, 100 * RECORDS_PER_RESTART).await;
+    history.filter.event_count_max = 2;
+    assert_eq!(
+        history.format_events(None).await,
+        [
+            "delete public.parts in 4200 partitions 4200",
+            "delete public.orders 500"
+        ]
+    );
+}
+
 async fn check_rolled_back_subtransactions() -> History {
     check_steps(&[
         CREATE_ROWS,
