@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use foldhash::{HashMap, HashSet};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use types::coverage::CacheUsage;
@@ -36,6 +37,8 @@ const FLUSH_NICE_INCREMENT: i32 = 5;
 const COMPACTION_NICE_INCREMENT: i32 = 10;
 /// Each upload of a spilled object reads it into memory outside the write buffer.
 const SPILLED_UPLOADS_MAX: u64 = 4;
+/// Spill files take one in this many of the process's file descriptors.
+const SPILL_DESCRIPTOR_DIVISOR: u64 = 4;
 const READAHEAD_TASKS_MAX: usize = 16;
 /// Enough to fill the background budget while most batches wait for their index nodes.
 pub(crate) const VERIFICATION_BATCHES_MAX: usize = 16;
@@ -61,6 +64,9 @@ pub(crate) struct StoreCore {
     pub memtable_usage: Usage,
     pub staged_memory_usage: Usage,
     pub spill_usage: Usage,
+    /// Each spill file holds a clone.
+    pub spill_file_counter: Arc<()>,
+    spill_file_count_max: u64,
     /// Separate limits, so that compaction neither delays flushes nor takes every core from reads.
     pub flush_workers: Workers,
     pub compaction_workers: Workers,
@@ -114,6 +120,7 @@ impl Store {
         metrics::gauge!("bunting_page_read_branches_bound").set(LINEAGE_BRANCHES_MAX as f64);
         metrics::gauge!("bunting_page_read_deltas_per_layer_bound")
             .set(geometry.chain_deltas_max as f64);
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let shared = Arc::new(StoreCore {
             directory: directory.to_owned(),
             runtime: Handle::current(),
@@ -125,6 +132,8 @@ impl Store {
             memtable_usage: Usage::new("bunting_page_memtable_bytes"),
             staged_memory_usage: Usage::new("bunting_page_staged_layer_bytes"),
             spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
+            spill_file_counter: Arc::default(),
+            spill_file_count_max: descriptor_limit / SPILL_DESCRIPTOR_DIVISOR,
             flush_workers: create_workers("flush", FLUSH_NICE_INCREMENT, write_bytes),
             compaction_workers: create_workers(
                 "compaction",
@@ -256,6 +265,16 @@ impl StoreCore {
 
     pub fn get_staged_memory_budget(&self) -> u64 {
         self.write_buffer_bytes.load(Ordering::Relaxed) / 4
+    }
+
+    /// Returns the bytes that count against `layer_spill_size`: the size of the spill files, or
+    /// the same share of it as they use of their descriptors, whichever is more.
+    pub fn get_charged_spill_bytes(&self) -> u64 {
+        let file_count = Arc::strong_count(&self.spill_file_counter) as u64 - 1;
+        let spill_bytes_max = self.options.layer_spill_size.as_u64();
+        let bytes_per_file = spill_bytes_max.div_ceil(self.spill_file_count_max);
+        let charged_bytes = file_count.saturating_mul(bytes_per_file);
+        charged_bytes.max(self.spill_usage.get_byte_count())
     }
 
     /// Returns false if memtables fit their budget. Otherwise freezes the largest, until those that

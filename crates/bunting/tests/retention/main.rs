@@ -18,6 +18,7 @@ mod purge;
 mod races;
 mod settings;
 mod space;
+mod spill_files;
 mod support;
 mod verification;
 mod wrong_store;

@@ -105,7 +105,7 @@ impl BranchCore {
     /// enforced only while a short job is about to reduce it, because ingest matters more.
     fn can_stage(&self, state: &State) -> bool {
         if state.is_upload_stalled() {
-            return self.store.spill_usage.get_byte_count()
+            return self.store.get_charged_spill_bytes()
                 < self.store.options.layer_spill_size.as_u64();
         }
         let depth = state.manifest.current.history.len() + state.staged.len();
@@ -150,12 +150,7 @@ impl BranchCore {
             {
                 staged.push_in_memory(object, store.staged_memory_usage.create_reservation());
             } else {
-                let spill = move || {
-                    let reservation = store.spill_usage.create_reservation();
-                    staged
-                        .push_spilled(&object, &store.directory, reservation)
-                        .map(|()| staged)
-                };
+                let spill = move || staged.push_spilled(&object, &store).map(|()| staged);
                 staged = self.store.cache.pool.spawn_task(spill).await??;
             }
         }

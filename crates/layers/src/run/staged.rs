@@ -4,17 +4,18 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::store::Reservation;
+use crate::store::{Reservation, StoreCore};
 
 #[derive(Default)]
 pub(crate) struct StagedObjects {
     objects: Vec<(StagedObject, Reservation)>,
     /// Unnamed, so a crash leaves nothing behind. The log still holds its contents.
-    spill_file: Option<File>,
+    /// It is paired with a clone of `StoreCore::spill_file_counter`.
+    spill_file: Option<(File, Arc<()>)>,
     spill_length: u64,
 }
 
@@ -38,19 +39,18 @@ impl StagedObjects {
             .push((StagedObject::InMemory(bytes), reservation));
     }
 
-    pub fn push_spilled(
-        &mut self,
-        bytes: &[u8],
-        directory: &Path,
-        mut reservation: Reservation,
-    ) -> io::Result<()> {
-        let file = match &mut self.spill_file {
+    pub fn push_spilled(&mut self, bytes: &[u8], store: &StoreCore) -> io::Result<()> {
+        let (file, _) = match &mut self.spill_file {
             Some(file) => file,
-            empty => empty.insert(tempfile::tempfile_in(directory)?),
+            empty => empty.insert((
+                tempfile::tempfile_in(&store.directory)?,
+                store.spill_file_counter.clone(),
+            )),
         };
         file.write_all_at(bytes, self.spill_length)?;
         let range = self.spill_length..self.spill_length + bytes.len() as u64;
         self.spill_length = range.end;
+        let mut reservation = store.spill_usage.create_reservation();
         reservation.set_byte_count(bytes.len() as u64);
         let checksum = crc_fast::crc32_iscsi(bytes);
         self.objects
@@ -65,7 +65,7 @@ impl StagedObjects {
                 Ok(bytes.slice(within.start as usize..within.end as usize))
             }
             StagedObject::Spilled { range, .. } => {
-                let file = self.spill_file.as_ref().expect("a spill needs a file");
+                let (file, _) = self.spill_file.as_ref().expect("a spill needs a file");
                 let mut buffer = vec![0; (within.end - within.start) as usize];
                 file.read_exact_at(&mut buffer, range.start + within.start)?;
                 Ok(buffer.into())
