@@ -10,8 +10,9 @@ use crate::{
 use std::sync::Arc;
 use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 
-/// Bounds the size of a record. Deleted branches count until they are purged.
-const BRANCH_COUNT_MAX: usize = 50_000;
+/// Bounds the size of a record. Deleted branches count until they are purged, so 500 new branches
+/// an hour leave 84,000 in a retention window of seven days.
+const BRANCH_COUNT_MAX: usize = 100_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -25,7 +26,9 @@ pub enum Refusal {
     UnknownDeletedBranch { tenant: String, branch: String },
     #[error("tenant {tenant:?} already has a branch {branch:?}")]
     DuplicateBranch { tenant: String, branch: String },
-    #[error("tenant {tenant:?} has reached the limit of {BRANCH_COUNT_MAX} branches")]
+    #[error(
+        "tenant {tenant:?} has reached the limit of {BRANCH_COUNT_MAX} branches, which includes deleted ones until the retention window has passed"
+    )]
     TooManyBranches { tenant: String },
     #[error("tenant {tenant:?} has reached the limit of {TOKEN_COUNT_MAX} tokens")]
     TooManyTokens { tenant: String },

@@ -4,6 +4,7 @@ mod access;
 mod access_limits;
 mod api_proxy;
 mod branch_access;
+mod branch_limit;
 mod certificates;
 mod cut_rule;
 mod erased_branches;
