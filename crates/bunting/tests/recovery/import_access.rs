@@ -1,9 +1,10 @@
 //! Each role reaches the same rows after an import, or fewer with a note.
 
+use rustix::process::Signal;
 use test_cluster::{TestCluster, connect_client, query_rows, query_text};
 
 use crate::import::{expect_equal_results, expect_refusal, run_import, start_source};
-use crate::import_faults::wait_for_blocked_session;
+use crate::import_faults::{send_signal, wait_for_blocked_session};
 
 #[tokio::test]
 async fn keeps_memberships_grants_and_restrictive_policies_of_special_roles() {
@@ -263,4 +264,36 @@ async fn refuses_a_role_that_bypasses_row_security() {
     assert_eq!(query_text(&client, query).await, "t");
     let expected_notes = ["from these roles: billing\n", "apply to them: reader\n"];
     run_import(&cluster, &arguments, &expected_notes).await;
+}
+
+#[tokio::test]
+async fn failed_import_keeps_the_memberships_of_an_overlapping_import() {
+    let (_source, url) = start_source(
+        "CREATE ROLE staff; CREATE ROLE web IN ROLE staff; CREATE ROLE owner IN ROLE staff;
+         CREATE TABLE items (); GRANT ALL ON items TO web, owner, reader",
+    );
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    query_rows(
+        &main.connect_client().await,
+        "CREATE ROLE staff; CREATE ROLE web",
+    )
+    .await;
+    let lock_holder = connect_client(&url).await;
+    query_rows(&lock_holder, "BEGIN; LOCK items").await;
+    let arguments = ["tenant", "import", "shop", "--database=app", "--from", &url];
+    let mut failing_import = cluster
+        .build_command()
+        .args(arguments)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    wait_for_blocked_session(&lock_holder).await;
+    send_signal(&failing_import, Signal::STOP);
+    query_rows(&lock_holder, "COMMIT").await;
+    let client = run_import(&cluster, &arguments[3..], &[]).await;
+    send_signal(&failing_import, Signal::CONT);
+    assert_eq!(failing_import.wait().await.unwrap().code(), Some(1));
+    let query = "SELECT (pg_has_role('web', 'staff', 'USAGE'), pg_has_role('staff', 'USAGE'))";
+    assert_eq!(query_text(&client, query).await, "(t,t)");
 }

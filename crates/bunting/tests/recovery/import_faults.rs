@@ -29,7 +29,7 @@ async fn start_blocked_import(command: &mut Command, source: &Client, url: &str)
     import
 }
 
-fn send_signal(import: &Child, signal: Signal) {
+pub fn send_signal(import: &Child, signal: Signal) {
     kill_process(Pid::from_raw(import.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
 

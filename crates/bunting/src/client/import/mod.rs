@@ -144,7 +144,7 @@ pub async fn import_tenant(
             &mut progress,
         )
         .await?;
-        memberships.is_complete = true;
+        memberships.mark_complete(&target_url).await?;
         notes.extend(roles::complete_memberships(&source, &target_url, &target).await?);
         notes.extend(roles::extend_restrictive_policies(&source, &target_url).await?);
         notes.extend(source.list_differences());

@@ -37,27 +37,49 @@ FROM pg_auth_members, pg_get_userbyid(roleid) parent_name, pg_get_userbyid(membe
 WHERE (admin_option OR NOT is_option) AND grantor NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)) ";
 
 /// Without the staging database, the copy was published although its confirmation was lost.
+/// The restrictive policies of another import, finished or not, can rely on the same memberships.
 const LIST_NEW_REVOCATIONS: &str = "SELECT statement FROM revocations
 JOIN json_to_recordset(:'memberships') AS memberships (member_name name, parent_name name) USING (member_name, parent_name)
 WHERE NOT :'initial_state'::jsonb ? statement AND (:is_complete OR member_name = current_user)
-  AND EXISTS (SELECT FROM pg_database WHERE datname = :'staging') ORDER BY NOT is_option";
+  AND EXISTS (SELECT FROM pg_database WHERE datname = :'staging')
+  AND NOT EXISTS (SELECT FROM pg_database WHERE datname <> :'staging'
+    AND (datname ~ '^import_[0-9a-f]{8}$' OR NOT :'initial_state'::jsonb ? concat(oid, ' ', datname)))
+ORDER BY NOT is_option";
+
+const READ_INITIAL_STATE: &str = "SELECT to_json(ARRAY(
+  SELECT statement FROM revocations UNION ALL SELECT concat(oid, ' ', datname) FROM pg_database))";
+
+const EXTEND_INITIAL_STATE: &str = "SELECT :'initial_state'::jsonb || to_jsonb(ARRAY(
+  SELECT statement FROM revocations WHERE member_name <> current_user))";
 
 /// Tells the memberships that an import has granted from those that the tenant had.
 #[derive(Default)]
 pub struct MembershipChanges {
-    /// A JSON array of the statements of `REVOCATIONS`.
+    /// A JSON array of the statements of `REVOCATIONS`, and of each database's OID and name.
     initial_state: Option<String>,
     /// Set before `complete_memberships`. Until then, only the owner role gains any access.
-    pub is_complete: bool,
+    is_complete: bool,
 }
 
 impl MembershipChanges {
     pub async fn read_initial_state(&mut self, target_url: &str) -> anyhow::Result<()> {
-        let script =
-            format!("{REVOCATIONS} SELECT to_json(ARRAY(SELECT statement FROM revocations))");
-        self.initial_state = Some(String::from_utf8(
-            run_psql(target_url, &script, &[]).await?,
-        )?);
+        self.read_state(target_url, READ_INITIAL_STATE).await
+    }
+
+    /// Precedes `complete_memberships`, and excludes what other clients have granted since the start.
+    pub async fn mark_complete(&mut self, target_url: &str) -> anyhow::Result<()> {
+        self.read_state(target_url, EXTEND_INITIAL_STATE).await?;
+        self.is_complete = true;
+        Ok(())
+    }
+
+    async fn read_state(&mut self, target_url: &str, query: &str) -> anyhow::Result<()> {
+        let variables = [(
+            "initial_state",
+            self.initial_state.as_deref().unwrap_or_default(),
+        )];
+        let output = run_psql(target_url, &[REVOCATIONS, query].concat(), &variables).await?;
+        self.initial_state = Some(String::from_utf8(output)?);
         Ok(())
     }
 
