@@ -17,7 +17,7 @@ They now include `--cascade`. In each table that an `ON DELETE` action reaches, 
 deleted from the named table. An updated row that another commit of the period also wrote is a conflict, because the snapshots at the
 period's ends cannot separate the two writes. The ledger records the other changes as not reversed.
 
-A table with a trigger or a rule for the delete reaches every table, because the log does not say what wrote a row.
+The [writes of triggers](bug-burst-undo-guesses-trigger-writes.md) cannot be selected, because the log does not say what wrote a row.
 
 If a short burst's commits insert nothing and its period has no other commit, the options are only that period. They are then also
 right for a program that does not know `--cascade`.
@@ -37,6 +37,5 @@ A listing searches the change index of up to 4 MiB of log for each burst of dele
 
 ## Tests
 
-`recovery::history::the_printed_undo_of_a_burst_restores_cascaded_rows`,
-`recovery::history::the_printed_undo_of_a_burst_reverses_the_writes_of_triggers` and
+`recovery::history::the_printed_undo_of_a_burst_restores_cascaded_rows` and
 `undo_schema::exactness::cascades_are_reversed_without_the_other_commits_of_the_period`.

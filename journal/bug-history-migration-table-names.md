@@ -9,14 +9,9 @@ schema and kept the tool's row.
 
 **Fix.** The list has twelve more names, and most names that are specific to a tool also match after a prefix.
 
-A custom name, which the previous release had recognized, was still lost. It now counts if it contains one of that release's name parts and
-the table has only columns that migration tools use, one of them specific to such tools. A table with only `id`, `name`
-and a time is ambiguous, and needs a tool's name.
+A custom name is not recognized. An attempt to recognize it by its columns [deleted an application's row](bug-history-application-table-as-bookkeeping.md).
 
 **Rejected.** Matching every name that ends with `_migrations`: an undo would then delete an application's row from
 `bird_migrations`, which is worse.
 
-**Cost.** One scan of `pg_attribute` for a database with such a candidate.
-
-**Tests.** `groups_a_migration_with_a_table_that_is_named_after_its_tool` and
-`groups_a_migration_with_a_table_that_has_a_custom_name`.
+**Test.** `groups_a_migration_with_a_table_that_is_named_after_its_tool`.

@@ -338,16 +338,21 @@ async fn a_copy_inside_a_burst_lists_all_of_its_inherited_commits() {
     }
 }
 
-/// Applies and returns the undo options that the history prints for the newest event whose line contains `text`.
-async fn apply_printed_undo(cluster: &TestCluster, tenant: &str, text: &str) -> String {
+/// Returns the undo options that the history prints for the newest event whose line contains `text`.
+async fn read_printed_undo(cluster: &TestCluster, tenant: &str, text: &str) -> String {
     let history = run_for_text(cluster, &["history", tenant]).await;
     let line = history.lines().find(|line| line.contains(text)).unwrap();
-    let options = &line[line.find("--").unwrap()..];
+    line[line.find("--").unwrap()..].to_owned()
+}
+
+/// Applies and returns the options of `read_printed_undo`.
+async fn apply_printed_undo(cluster: &TestCluster, tenant: &str, text: &str) -> String {
+    let options = read_printed_undo(cluster, tenant, text).await;
     let arguments = ["undo", tenant, "--apply"]
         .into_iter()
         .chain(options.split_whitespace());
     cluster.run_command(&Vec::from_iter(arguments)).await;
-    options.to_owned()
+    options
 }
 
 #[tokio::test]
@@ -369,8 +374,10 @@ async fn the_printed_undo_reverses_a_concurrent_index_statement() {
     }
 }
 
-/// `schema` creates the tables `invoices` and `notes`, whose rows are deleted or cleared with order 100.
-async fn assert_burst_undo_restores_dependent_rows(schema: &str) {
+#[tokio::test]
+async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
+    let schema = "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE);
+        CREATE TABLE notes (id int REFERENCES orders ON DELETE SET NULL)";
     let cluster = TestCluster::start().await;
     for (tenant, other_commit) in [
         ("shop", "INSERT INTO invoices VALUES (1000 + i); COMMIT;"),
@@ -403,17 +410,61 @@ async fn assert_burst_undo_restores_dependent_rows(schema: &str) {
 }
 
 #[tokio::test]
-async fn the_printed_undo_of_a_burst_restores_cascaded_rows() {
-    let schema = "CREATE TABLE invoices (id int REFERENCES orders ON DELETE CASCADE);
-        CREATE TABLE notes (id int REFERENCES orders ON DELETE SET NULL)";
-    assert_burst_undo_restores_dependent_rows(schema).await;
-}
-
-#[tokio::test]
-async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers() {
-    let schema = "CREATE TABLE invoices (id int); CREATE TABLE notes (id int);
-        CREATE FUNCTION delete_invoice() RETURNS trigger LANGUAGE plpgsql AS
-          'BEGIN DELETE FROM invoices WHERE id = OLD.id; UPDATE notes SET id = NULL WHERE id = OLD.id; RETURN NULL; END';
-        CREATE TRIGGER delete_invoice AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION delete_invoice()";
-    assert_burst_undo_restores_dependent_rows(schema).await;
+async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers_or_is_refused() {
+    let cluster = TestCluster::start().await;
+    let (debit, insert) = (
+        "UPDATE accounts SET n = n - 1",
+        "INSERT INTO invoices VALUES (0)",
+    );
+    let checkout = format!("IF i = 70 THEN {debit}; {insert}; END IF");
+    let other_commit = format!("COMMIT; {insert}");
+    let cleanup = format!("{debit}; DELETE FROM invoices WHERE id = OLD.id");
+    for (tenant, trigger, application, expected) in [
+        ("idle", &*cleanup, "NULL", Some("(201,200,200,1)")),
+        (
+            "counter",
+            "UPDATE orders SET n = n - 1 WHERE id = 0",
+            "NULL",
+            Some("(201,200,200,1)"),
+        ),
+        ("audit", insert, "NULL", Some("(201,200,200,201)")),
+        ("busy", &cleanup, &other_commit, None),
+        ("checkout", "NOTIFY cart", &checkout, None),
+    ] {
+        let client = cluster.create_tenant(tenant).await.connect_client().await;
+        let schema = format!(
+            "CREATE TABLE orders (id int PRIMARY KEY, n int); INSERT INTO orders SELECT generate_series(0, 200), 200;
+             CREATE TABLE accounts AS SELECT 200 n; CREATE TABLE invoices AS SELECT 100 id;
+             CREATE FUNCTION handle_delete() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {trigger}; RETURN NULL; END';
+             CREATE TRIGGER handle_delete AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION handle_delete()"
+        );
+        query_rows(&client, &schema).await;
+        let burst = format!(
+            "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; {application}; COMMIT; END LOOP; END $$"
+        );
+        query_rows(&client, &burst).await;
+        let Some(expected) = expected else {
+            let options = read_printed_undo(&cluster, tenant, "delete").await;
+            let arguments = Vec::from_iter(
+                ["undo", tenant, "--apply"]
+                    .into_iter()
+                    .chain(options.split_whitespace()),
+            );
+            let failure = cluster.expect_failure(&arguments).await;
+            assert!(
+                failure
+                    .get_message()
+                    .contains("through trigger handle_delete"),
+                "{failure:?}"
+            );
+            continue;
+        };
+        apply_printed_undo(&cluster, tenant, "delete").await;
+        let query = "SELECT (count(*), min(n), (TABLE accounts), (SELECT count(*) FROM invoices)) FROM orders";
+        assert_eq!(
+            test_cluster::query_text(&client, query).await,
+            expected,
+            "{tenant}"
+        );
+    }
 }

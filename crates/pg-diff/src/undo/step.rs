@@ -1,6 +1,6 @@
 //! Adds the changes of one step to a repair.
 
-use super::cascades::{CascadeSelection, list_dependent_tables};
+use super::cascades::{CascadeSelection, check_trigger_writes, list_dependent_tables};
 use super::definitions::{self, SchemaReversal};
 use super::large_objects::{self, CATALOGS};
 use super::net::{NetChange, list_net_changes};
@@ -39,10 +39,10 @@ FROM pg_class c, coalesce(CASE WHEN relispartition THEN pg_partition_root(c.oid)
 WHERE relkind = 'r' AND relpersistence = 'p' AND (c.oid >= 16384 OR c.oid = ANY ($1))";
 
 #[derive(Deserialize)]
-struct Table {
-    oid: u32,
-    filenode: u32,
-    name: String,
+pub(super) struct Table {
+    pub oid: u32,
+    pub filenode: u32,
+    pub name: String,
     root_oid: u32,
     root_name: String,
     database_oid: u32,
@@ -231,8 +231,12 @@ impl StepReader<'_> {
         let includes_cascades = self.repair.options.includes_cascades;
         if includes_cascades {
             let oids = Vec::from_iter(self.selection.iter().flatten().copied());
-            for pool in pools {
-                for oid in list_dependent_tables(&*pool.acquire_session().await?, &oids).await? {
+            for (pool, tables) in pools.iter().zip([&before_tables, &after_tables]) {
+                let session = pool.acquire_session().await?;
+                let dependent_oids = list_dependent_tables(&session, &oids).await?;
+                check_trigger_writes(&session, &oids, &dependent_oids, tables, &step.commits)
+                    .await?;
+                for oid in dependent_oids {
                     // A later step may have read all changes of a selected table.
                     if !self.repair.tables.contains_key(&Identity::Number(oid)) {
                         self.cascades.entry(oid).or_default();

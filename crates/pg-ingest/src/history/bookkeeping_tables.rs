@@ -20,19 +20,6 @@ const PREFIXED_TABLE_NAMES: &str = "\
     refinery_schema_history schema_migrations schemaversions seaql_migrations sequelizemeta \
     serverpod_migrations south_migrationhistory sqlx_migrations strapi_migrations \
     strapi_migrations_internal typeorm_migrations yoyo_migration";
-/// A custom name contains one of these.
-const NAME_PARTS: &str = "\
-    alembic_version databasechangelog db_version migration schema_history schema_version \
-    schemaversions sequelizemeta";
-/// A table with a custom name needs one of these columns, which are written without underscores.
-const SPECIFIC_COLUMNS: &str = "\
-    applied appliedat appliedon batch checksum executedat filename hash installedon migration \
-    migrationid migrationname runon scriptname version versionid versionnum";
-/// The other columns that it may have.
-const GENERAL_COLUMNS: &str = "\
-    app appliedstepscount createdat description dirty executiontime finishedat groupid id insertedat \
-    installedby installedrank isapplied logs migratedat migrationtime name productversion \
-    rolledbackat schemaversionsid script startedat success timestamp tstamp type updatedat";
 
 fn has_known_name(name: &str) -> bool {
     let name = name.to_ascii_lowercase();
@@ -45,35 +32,10 @@ fn has_known_name(name: &str) -> bool {
             .any(|prefix| prefix.is_empty() || prefix.ends_with('_'))
 }
 
-fn has_custom_name(name: &str) -> bool {
-    let name = name.to_ascii_lowercase();
-    NAME_PARTS.split(' ').any(|part| name.contains(part))
-}
-
-fn has_bookkeeping_columns(columns: &[Arc<CatalogRow>]) -> bool {
-    let is_listed = |names: &str, column: &CatalogRow| {
-        let name = column.get_name().to_ascii_lowercase().replace('_', "");
-        names.split(' ').any(|known| known == name)
-    };
-    columns.iter().any(|it| is_listed(SPECIFIC_COLUMNS, it))
-        && columns
-            .iter()
-            .all(|it| is_listed(SPECIFIC_COLUMNS, it) || is_listed(GENERAL_COLUMNS, it))
-}
-
 /// Returns their current rows of `pg_class`.
 pub(super) async fn list_bookkeeping_tables(
     catalogs: &HeadCatalogs<'_>,
     database: u32,
 ) -> Result<Vec<Arc<CatalogRow>>> {
-    let is_candidate = |name: &str| has_known_name(name) || has_custom_name(name);
-    let mut tables = Vec::new();
-    for table in catalogs.list_tables(database, is_candidate).await? {
-        if has_known_name(&table.get_name())
-            || has_bookkeeping_columns(&catalogs.list_columns(database, table.get_oid()).await?)
-        {
-            tables.push(table);
-        }
-    }
-    Ok(tables)
+    catalogs.list_tables(database, has_known_name).await
 }

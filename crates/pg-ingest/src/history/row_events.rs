@@ -125,7 +125,7 @@ async fn is_whole_period(
     let mut changed_files = commits.iter().flat_map(|(_, counts)| counts);
     Ok(commits.len() as u64 == run.commit_count
         && commits.iter().all(is_part)
-        && changed_files.any(|(file, _)| !files.contains(file)))
+        && changed_files.any(|(file, it)| !files.contains(file) || it.updated_row_count > 0))
 }
 
 /// Bursts in partitions of one table are one event if their periods overlap.
