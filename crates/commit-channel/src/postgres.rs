@@ -7,10 +7,11 @@ use std::{
     os::fd::{AsFd, OwnedFd},
     ptr,
     sync::atomic::{AtomicU32, Ordering::SeqCst},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const WAL_PAGE_BYTES: u64 = 8192;
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A writer that does not commit wakes the host once this much is unread.
 const BATCH_BYTES: u64 = RING_BYTES as u64 / 8;
@@ -34,16 +35,17 @@ impl PostgresEnd {
     }
 
     /// Copies whole WAL pages that start at `start_lsn` into the ring, blocking while it is full.
+    /// Meanwhile, it periodically calls `on_wait` with the start of the wait.
     ///
     /// The caller holds `WALWriteLock`. Every page but the last is final and gets published. The
     /// last can hold half-inserted records, so only `publish_wal` releases bytes from it.
-    pub fn write_wal(&self, start_lsn: u64, pages: &[u8]) {
+    pub fn write_wal(&self, start_lsn: u64, pages: &[u8], on_wait: fn(Instant)) {
         let end_lsn = start_lsn + pages.len() as u64;
         let last_page_lsn = end_lsn.saturating_sub(WAL_PAGE_BYTES);
         let mut lsn = start_lsn.max(self.shared.published_lsn.load(SeqCst));
         while lsn < end_lsn {
             let batch_end_lsn = end_lsn.min(lsn + BATCH_BYTES);
-            self.wait_for_space(batch_end_lsn);
+            self.wait_for_space(batch_end_lsn, on_wait);
             let mut source = &pages[(lsn - start_lsn) as usize..];
             for (address, length) in self.shared.get_ring_parts(lsn..batch_end_lsn) {
                 // SAFETY: the part lies inside the ring, and the host has consumed its old bytes.
@@ -59,15 +61,19 @@ impl PostgresEnd {
         }
     }
 
-    fn wait_for_space(&self, end_lsn: u64) {
+    fn wait_for_space(&self, end_lsn: u64, on_wait: fn(Instant)) {
         let control = &self.shared.control;
         let has_space = || end_lsn <= self.shared.consumed_lsn.load(SeqCst) + RING_BYTES as u64;
+        let mut start = None;
         while !has_space() {
-            control.space_event.wait_once(None, || {
-                control.is_space_requested.store(true, SeqCst);
-                self.wake_host();
-                has_space()
-            });
+            on_wait(*start.get_or_insert_with(Instant::now));
+            control
+                .space_event
+                .wait_once(Some(SPACE_POLL_INTERVAL), || {
+                    control.is_space_requested.store(true, SeqCst);
+                    self.wake_host();
+                    has_space()
+                });
         }
     }
 

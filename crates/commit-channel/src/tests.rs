@@ -28,7 +28,7 @@ fn write_pages(postgres: &PostgresEnd, start_lsn: u64, end_lsn: u64) {
             }
         })
         .collect();
-    postgres.write_wal(page_lsn, &pages);
+    postgres.write_wal(page_lsn, &pages, |_| {});
 }
 
 /// Sleeps as the host does, so a lost wake-up hangs the test.

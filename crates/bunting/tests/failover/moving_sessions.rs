@@ -99,8 +99,11 @@ async fn compute_suspends_after_a_declined_move_has_ended_a_session() {
     // A backend that stops while it is held makes the move time out after other sessions have ended.
     let pause_backend = async {
         let run_query = || timeout(Duration::from_secs(1), paused.batch_execute("SELECT"));
-        while let Ok(Ok(())) = run_query().await {}
-        if !paused.is_closed() {
+        let mut result = run_query().await;
+        while let Ok(Ok(())) = result {
+            result = run_query().await;
+        }
+        if result.is_err() {
             let _ = backend.send_signal(Signal::STOP);
             let _ = tokio::join!(
                 ended.batch_execute("SELECT"),

@@ -6,18 +6,23 @@ use tokio_postgres::error::SqlState;
 
 use crate::*;
 
-/// Returns a session of a new compute, which has read only what `warm_up` needs. The page node is paused.
-async fn start_without_page_node(schema: &str, warm_up: &str) -> (TestCluster, Client) {
+/// Returns two sessions of a new compute, which has read only what `warm_up` needs. The page node is paused.
+async fn start_without_page_node(
+    schema: &str,
+    warm_up: &str,
+) -> (TestCluster, Branch, [Client; 2]) {
     let cluster = TestCluster::start().await;
     let (main, client) = create_tenant(&cluster).await;
     for statement in schema.split(";\n") {
         execute_sql(&client, statement).await;
     }
     cluster.suspend_compute(&main).await;
-    let client = main.connect_client().await;
-    execute_sql(&client, warm_up).await;
+    let clients = [main.connect_client().await, main.connect_client().await];
+    for client in &clients {
+        execute_sql(client, warm_up).await;
+    }
     cluster.pause_node("page-1");
-    (cluster, client)
+    (cluster, main, clients)
 }
 
 async fn is_cancelled_within(client: &Client, sql: &str, timeout: Duration) -> bool {
@@ -40,7 +45,7 @@ async fn uniqueness_check_and_status_lookup_can_be_cancelled() {
         DO $$ BEGIN FOR number IN 1..300000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$";
     let warm_up = "SELECT pg_xact_status('3');
         DO $$ BEGIN INSERT INTO items VALUES (1); EXCEPTION WHEN unique_violation THEN END $$";
-    let (cluster, client) = start_without_page_node(schema, warm_up).await;
+    let (cluster, _, [client, _]) = start_without_page_node(schema, warm_up).await;
     let statements = [
         "INSERT INTO items VALUES (200)",
         "SELECT pg_xact_status('200000')",
@@ -59,7 +64,6 @@ async fn uniqueness_check_and_status_lookup_can_be_cancelled() {
 
 /// The split reads the right sibling after it has filled the new page, and an error would leave that page behind.
 #[tokio::test]
-#[should_panic(expected = "known issue: a page split ignores cancellation")]
 async fn page_split_can_be_cancelled() {
     let schema = "CREATE TABLE items WITH (autovacuum_enabled = off) AS SELECT generate_series(0, 1e8::integer, 1000) id;
         CREATE INDEX ON items (id)";
@@ -68,12 +72,34 @@ async fn page_split_can_be_cancelled() {
             "DO $$ BEGIN FOR id IN 50000001..{last_id} LOOP INSERT INTO items VALUES (id); END LOOP; END $$"
         )
     };
-    let (cluster, client) = start_without_page_node(schema, &format_insertion(50_000_001)).await;
+    let (cluster, main, [first, second]) =
+        start_without_page_node(schema, &format_insertion(50_000_001)).await;
     let sql = format_insertion(50_000_999);
-    let is_cancelled = is_cancelled_within(&client, &sql, Duration::from_secs(8)).await;
+    // One session waits for the page, and the other for the first one's buffer lock.
+    let insert_rows = |client| is_cancelled_within(client, &sql, Duration::from_secs(40));
+    let results = tokio::join!(insert_rows(&first), insert_rows(&second));
     cluster.resume_node("page-1");
-    assert!(
-        is_cancelled,
-        "known issue: a page split ignores cancellation"
-    );
+    assert_eq!(results, (true, true));
+    let client = main.connect_client().await;
+    // The lock waits for the end of both transactions.
+    execute_sql(&client, "BEGIN; LOCK items; SET enable_seqscan = off").await;
+    let count_rows = "SELECT count(*)::text FROM items WHERE id >= 0";
+    assert_eq!(query_text(&client, count_rows).await, "100003");
+    execute_sql(&client, &sql).await;
+    assert_eq!(query_text(&client, count_rows).await, "101002");
+}
+
+#[tokio::test]
+async fn multixact_lookup_can_be_cancelled() {
+    // Each row gets a multixact of a lock and an update, which a reader must look up.
+    let schema = "CREATE TABLE items WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 150000) id;
+        DO $$ DECLARE row_id tid; BEGIN FOR row_id IN SELECT ctid FROM items FOR KEY SHARE LOOP \
+            BEGIN DELETE FROM items WHERE ctid = row_id; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END; \
+        END LOOP; END $$";
+    let warm_up = "SELECT FROM items WHERE ctid = '(0,1)'; SELECT count(*)::text FROM items WHERE ctid = '(400,999)'";
+    let (cluster, _, [client, _]) = start_without_page_node(schema, warm_up).await;
+    let sql = "SELECT count(*)::text FROM items WHERE ctid = '(400,1)'";
+    assert!(is_cancelled_within(&client, sql, Duration::from_secs(40)).await);
+    cluster.resume_node("page-1");
+    assert_eq!(query_text(&client, sql).await, "1");
 }

@@ -16,6 +16,7 @@ use std::{
 };
 
 static mut CONNECTION: Option<Connection> = None;
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
 /// Set by the first bytes of the connection.
 static IS_CANCEL: OnceLock<bool> = OnceLock::new();
 
@@ -65,11 +66,14 @@ unsafe extern "C" fn recv(
 ) -> isize {
     // SAFETY: the arguments are the caller's.
     unsafe {
+        if get_client_socket() == Some(socket) {
+            // Before the connection is borrowed, because this can wait for a lightweight lock.
+            commit::pace_if_unlocked();
+        }
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(recv(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize);
         };
         connection.publish_addresses();
-        commit::pace_if_unlocked();
         if IS_CANCEL.get() == Some(&false) {
             commit::end_session_if_draining(socket);
         }
@@ -104,6 +108,17 @@ unsafe extern "C" fn send(
     }
 }
 
+/// Disconnects the client, if this process has one. Must run outside `recv` and `send`.
+pub fn end_cancelled_session() {
+    // SAFETY: only those functions use the connection while a wait can occur.
+    if let Some(connection) = unsafe { get_connection() }
+        && !HAS_FAILED.load(Relaxed)
+    {
+        admit_transfer(connection, || Err(SessionEnd::Cancelled));
+        connection.close();
+    }
+}
+
 /// A cancel request reads no data, and after a wait for the lease it would hit a later statement.
 fn is_cancel_connection(received: &[u8]) -> bool {
     const CANCEL_REQUEST_CODE: [u8; 4] = 80_877_102_u32.to_be_bytes();
@@ -116,13 +131,12 @@ fn admit_transfer(
     connection: &mut Connection,
     wait: impl FnOnce() -> Result<(), SessionEnd>,
 ) -> bool {
-    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
     if !HAS_FAILED.load(Relaxed)
         && let Err(reason) = wait()
     {
         HAS_FAILED.store(true, Relaxed);
         if reason == SessionEnd::Cancelled && commit::cancel_session() {
-            connection.report_fatal_error("57014", "terminating connection because the statement was cancelled or timed out while it waited for the log quorum");
+            connection.report_fatal_error("57014", "terminating connection because the statement was cancelled or timed out while it waited for a page or the log quorum");
         }
     }
     !HAS_FAILED.load(Relaxed)

@@ -15,7 +15,7 @@ use commit_channel::{MEMORY_VARIABLE, PostgresEnd, WAKEUP_VARIABLE};
 use std::sync::OnceLock;
 
 pub use activity::register_client;
-pub use cancellation::cancel_session;
+pub use cancellation::{cancel_session, check_uninterruptible_wait, is_cancel_pending};
 pub use drain::end_session_if_draining;
 pub use early_release::{
     find_unique_scan, record_function_call, record_plan, record_utility_command,

@@ -12,7 +12,7 @@ static HAS_UNPUBLISHED_WRITES: AtomicBool = AtomicBool::new(false);
 /// Takes the place of a `pwrite` of `bytes` at position `lsn`. The segment file stays sparse.
 pub fn write_wal(lsn: u64, bytes: &[u8]) {
     if let Some(channel) = get_channel() {
-        channel.write_wal(lsn, bytes);
+        channel.write_wal(lsn, bytes, super::check_uninterruptible_wait);
         HAS_UNPUBLISHED_WRITES.store(true, Relaxed);
     }
 }

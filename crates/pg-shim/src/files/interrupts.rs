@@ -2,19 +2,20 @@
 
 use super::convert_result;
 use crate::abi::*;
+use crate::commit::{check_uninterruptible_wait, is_cancel_pending};
 use block_cache::FileName;
 use libc::ssize_t;
 use rustix::io::Errno;
-use std::{cell::Cell, ffi::c_void, ptr};
-use types::{FileId, Fork, Slru};
+use std::{cell::Cell, ffi::c_void, ptr, time::Instant};
+use types::{FileId, Fork};
 
 #[derive(Clone, Copy)]
 pub enum Transfer {
     RelationRead,
     RelationWrite,
-    /// An error leaves the buffer of `pg_xact` empty, and the next reader tries again.
+    /// An error leaves the buffer of `pg_xact` or `pg_multixact` empty, and the next reader tries again.
     StatusRead,
-    /// Other SLRU I/O happens in the middle of changes to shared state.
+    /// A write of an SLRU happens in the middle of changes to shared state.
     Slru,
 }
 
@@ -27,15 +28,18 @@ static mut CANCELLATION_CALLBACK: ErrorContextCallback = ErrorContextCallback {
 thread_local! {
     /// The file of the current transfer.
     static CURRENT_FILE: Cell<Option<FileId>> = const { Cell::new(None) };
+    /// When the current transfer first checked for a cancellation.
+    static WAIT_START: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 impl Transfer {
     pub fn classify(name: FileName, is_read: bool) -> Self {
         CURRENT_FILE.set(Some(name.file));
+        WAIT_START.set(None);
         match name.file {
             FileId::Relation(..) if is_read => Self::RelationRead,
             FileId::Relation(..) => Self::RelationWrite,
-            FileId::Slru(Slru::TransactionStatus) if is_read => Self::StatusRead,
+            FileId::Slru(_) if is_read => Self::StatusRead,
             FileId::Slru(_) => Self::Slru,
         }
     }
@@ -55,12 +59,11 @@ impl Transfer {
     pub fn get_cancellation_check(self) -> fn() -> bool {
         match self {
             Self::RelationRead => || {
-                is_cancel_pending()
-                    && (Self::RelationRead.is_interruptible() || reads_target_table())
+                check_cancellation(|| Self::RelationRead.is_interruptible() || reads_target_table())
             },
-            Self::StatusRead => || is_cancel_pending() && find_executor_state(0).is_some(),
-            Self::RelationWrite => || is_cancel_pending() && Self::RelationWrite.is_interruptible(),
-            Self::Slru => || false,
+            Self::StatusRead => || check_cancellation(|| find_executor_state(0).is_some()),
+            Self::RelationWrite => || check_cancellation(|| Self::RelationWrite.is_interruptible()),
+            Self::Slru => || check_cancellation(|| false),
         }
     }
 
@@ -87,6 +90,20 @@ impl Transfer {
     }
 }
 
+/// Returns whether the current transfer is to fail.
+fn check_cancellation(may_fail: impl Fn() -> bool) -> bool {
+    let start = WAIT_START.get().unwrap_or_else(Instant::now);
+    WAIT_START.set(Some(start));
+    if !is_cancel_pending() {
+        return false;
+    }
+    let fails = may_fail();
+    if !fails {
+        check_uninterruptible_wait(start);
+    }
+    fails
+}
+
 /// Returns the running query's state, unless the transaction is ending or the process is in more
 /// critical sections than the `own_section_count` of the transfer itself.
 fn find_executor_state(own_section_count: u32) -> Option<*mut EState> {
@@ -100,7 +117,7 @@ fn find_executor_state(own_section_count: u32) -> Option<*mut EState> {
 
 /// Whether the transfer reads a table that the running query changes. A lock is then held only to
 /// check an index entry against its row, before the index page changes. The same holds for a read of
-/// `pg_xact`. In contrast, a failed read of an index can leave a page split half done.
+/// an SLRU. In contrast, a failed read of an index can leave a page split half done.
 fn reads_target_table() -> bool {
     let Some(FileId::Relation(relation, Fork::Main)) = CURRENT_FILE.get() else {
         return false;
@@ -118,18 +135,6 @@ fn reads_target_table() -> bool {
                 == (relation.database, relation.file_number)
         })
     })
-}
-
-fn is_cancel_pending() -> bool {
-    // SAFETY: the variables are PostgreSQL's, and its signal handlers write the flags.
-    unsafe {
-        #[cfg(feature = "v18")]
-        if (&raw const TransactionTimeoutPending).read_volatile() != 0 {
-            return true;
-        }
-        (&raw const QueryCancelPending).read_volatile() != 0 && QueryCancelHoldoffCount == 0
-            || (&raw const ProcDiePending).read_volatile() != 0
-    }
 }
 
 /// Runs for each message. PostgreSQL 18 first logs a failed read inside its critical section.
