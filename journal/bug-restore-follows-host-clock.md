@@ -8,9 +8,13 @@ the clock 300 ms behind, it held commits that were sent after it, which can be t
 
 **Cause.** PostgreSQL stamps a commit with the host's clock, and a writer ran with any error below 500 ms.
 
-**Fix.** Each lease grant bounds the difference between the two clocks. If every member that granted the lease proves an
-error of 5 ms, commits wait for its upper bound: before the stamp if the host is behind, before the reply if it is ahead.
+**Fix.** Each lease grant bounds the difference between the two clocks. If two members prove an
+error of 5 ms, commits wait for its upper bound: before the stamp if the host is behind, before they are visible if it is ahead.
 A time from `now()` or `history` stays exact, because the stamp itself does not change.
+
+**Three faults of the first version**, found by two independent models that tested the core. It took the smallest error that a member reported, so a log
+node on the host's wrong clock hid it. It missed a step below 100 ms until the next grant: the error is now kept relative to `CLOCK_BOOTTIME`.
+And it delayed only the reply, so another session could read a row before the time at which a restore has it.
 
 **Rejected.** Correcting the stamp: `now()` and the stamps would disagree. A lower limit than 500 ms: hosts would stop
 instead of slowing, and a smaller error would remain. Waiting for the median member at any error: among equally
@@ -19,7 +23,7 @@ good clocks that delays every commit, and the median is hardly closer to the use
 **What no fix can remove.** The cluster never reads the clock on which a user chose the time. If all of its clocks are
 shifted alike, every message is the same as in a run that took place that much later.
 
-**Cost.** Two loads from shared memory per commit while the clocks agree. On a host with a wrong clock, each commit takes
-longer by the error, and holds its row locks meanwhile if the clock is behind. The host logs a warning.
+**Cost.** Six clock reads per commit while the clocks agree. While one log node is down, a wrong clock on another delays commits too. On a host with a wrong clock, each commit takes
+longer by the error, and holds its row locks meanwhile. The host logs a warning.
 
 **Tests.** `failover/host_clock.rs`, and `keeps_a_proven_error_until_a_sample_refutes_it`.

@@ -51,6 +51,10 @@ impl HostEnd {
             .control
             .last_disconnect_time
             .store(get_boot_time_nanoseconds(), SeqCst);
+        shared
+            .control
+            .reference_offset
+            .set_error(Duration::ZERO, Duration::ZERO);
         Ok(Self {
             shared,
             memory,
@@ -147,11 +151,9 @@ impl HostEnd {
         self.shared.control.is_lease_requested.load(SeqCst)
     }
 
-    /// Makes each commit wait for `lag` before it is stamped, and for `lead` before its reply.
+    /// Makes each commit wait for `lag` before it is stamped, and for `lead` before it is visible.
     pub fn set_clock_error(&self, lead: Duration, lag: Duration) {
-        let control = &self.shared.control;
-        control.clock_lead.store(lead.as_nanos() as u64, SeqCst);
-        control.clock_lag.store(lag.as_nanos() as u64, SeqCst);
+        self.shared.control.reference_offset.set_error(lead, lag);
     }
 
     /// Lets PostgreSQL serve until `expiry`, in nanoseconds on `CLOCK_BOOTTIME`. A request in the

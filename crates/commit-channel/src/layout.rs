@@ -63,9 +63,7 @@ pub(crate) struct Control {
     pub lease_renewal_time: AtomicU64,
     pub is_lease_requested: AtomicBool,
     pub lease_event: Event,
-    /// How far the wall clock is ahead of the log nodes' clocks, and behind them, in nanoseconds.
-    pub clock_lead: AtomicU64,
-    pub clock_lag: AtomicU64,
+    pub reference_offset: crate::clock_error::ReferenceOffset,
     /// A [`crate::DrainPhase`].
     pub drain_phase: AtomicU8,
     pub drain_event: Event,

@@ -9,6 +9,7 @@
 
 #![allow(unsafe_code)]
 
+mod clock_error;
 mod host;
 mod layout;
 pub mod pacing;

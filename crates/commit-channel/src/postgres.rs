@@ -98,11 +98,11 @@ impl PostgresEnd {
     }
 
     pub fn get_clock_lead(&self) -> Duration {
-        Duration::from_nanos(self.shared.control.clock_lead.load(SeqCst))
+        self.shared.control.reference_offset.get_lead()
     }
 
     pub fn get_clock_lag(&self) -> Duration {
-        Duration::from_nanos(self.shared.control.clock_lag.load(SeqCst))
+        self.shared.control.reference_offset.get_lag()
     }
 
     pub fn get_rate_limit(&self) -> Option<u64> {

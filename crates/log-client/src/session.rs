@@ -31,6 +31,7 @@ struct Progress {
     commit_lsn: Lsn,
     lease_expiry: Duration,
     verified_time: Duration,
+    clock_error: ClockError,
 }
 
 pub(crate) struct Session {
@@ -105,10 +106,11 @@ impl Session {
             events.push((observer.clone(), Event::Commit(commit.lsn)));
         }
         if let Some(expiry) = self.proposer.get_lease_expiry()
-            && expiry > self.reported.lease_expiry
+            && let clock_error = self.proposer.get_clock_error()
+            && (expiry > self.reported.lease_expiry || clock_error != self.reported.clock_error)
         {
             self.reported.lease_expiry = expiry;
-            let clock_error = self.proposer.get_clock_error();
+            self.reported.clock_error = clock_error;
             events.push((observer.clone(), Event::Lease(expiry, clock_error)));
         }
         if let Some(time) = self.proposer.get_verified_time()

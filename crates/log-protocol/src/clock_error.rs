@@ -33,11 +33,17 @@ impl ClockError {
         );
     }
 
-    /// Returns the error that both members report, so that one wrong member delays nothing.
-    pub(crate) fn get_common_error(self, other: Self) -> Self {
+    /// Returns the second smallest of the members' errors, or the only one. So one member that shares
+    /// the writer's wrong clock hides nothing, and one wrong member of three delays nothing.
+    pub(crate) fn combine_errors(errors: impl Iterator<Item = Self> + Clone) -> Self {
+        let select_bound = |get_bound: fn(Self) -> Duration| {
+            let mut bounds = Vec::from_iter(errors.clone().map(get_bound));
+            bounds.sort_unstable();
+            bounds.into_iter().take(2).max().unwrap_or_default()
+        };
         Self {
-            lead: self.lead.min(other.lead),
-            lag: self.lag.min(other.lag),
+            lead: select_bound(|error| error.lead),
+            lag: select_bound(|error| error.lag),
         }
     }
 }
@@ -56,6 +62,21 @@ fn update_bound(previous: Duration, [lower, upper]: [Duration; 2]) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_wrong_member_neither_hides_nor_causes_an_error() {
+        for (lags, expected) in [
+            (&[300, 0][..], 300),
+            (&[300, 0, 302], 300),
+            (&[0, 300, 0], 0),
+        ] {
+            let errors = lags.iter().map(|lag| ClockError {
+                lead: Duration::ZERO,
+                lag: Duration::from_millis(*lag),
+            });
+            assert_eq!(ClockError::combine_errors(errors).lag.as_millis(), expected);
+        }
+    }
 
     #[test]
     fn keeps_a_proven_error_until_a_sample_refutes_it() {

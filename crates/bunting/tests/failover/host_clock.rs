@@ -3,36 +3,64 @@
 use jiff::SignedDuration;
 use test_cluster::{TestClock, TestCluster, get_current_time, query_i64};
 
-async fn check_restores(offset_milliseconds: i64) {
+const COUNT_QUERY: &str = "SELECT count(*) FROM items";
+
+/// Before each commit, the clock of `nodes` steps to the next of `offsets`, in milliseconds.
+async fn check_restores(nodes: &[&str], offsets: [i64; 4]) {
     let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
-    clock.set_offset(SignedDuration::from_millis(offset_milliseconds));
-    cluster.stop_node("compute-1").await;
-    cluster
-        .start_node_with_environment("compute-1", &clock.get_environment())
-        .await;
+    clock.set_offset(SignedDuration::from_millis(offsets[0]));
+    for node in nodes {
+        cluster.stop_node(node).await;
+        cluster
+            .start_node_with_environment(node, &clock.get_environment())
+            .await;
+    }
     let main = cluster.create_tenant("shop").await;
-    let client = main.wait_for_connection().await;
-    client.batch_execute("CREATE TABLE items ()").await.unwrap();
+    let (writer, reader) = (
+        main.wait_for_connection().await,
+        main.connect_client().await,
+    );
+    writer.batch_execute("CREATE TABLE items ()").await.unwrap();
     let mut times = Vec::new();
-    for _ in 0..4 {
-        let insertion = client.batch_execute("INSERT INTO items DEFAULT VALUES");
-        insertion.await.unwrap();
-        times.push(get_current_time());
+    for (row_count, offset) in (1..).zip(offsets) {
+        // Lets the grants that are in flight arrive before the step.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        clock.set_offset(SignedDuration::from_millis(offset));
+        let acknowledgement = async {
+            let insertion = writer.batch_execute("INSERT INTO items DEFAULT VALUES");
+            insertion.await.unwrap();
+            get_current_time()
+        };
+        let first_read = async {
+            while query_i64(&reader, COUNT_QUERY).await < row_count {}
+            get_current_time()
+        };
+        let (acknowledged_at, read_at) = tokio::join!(acknowledgement, first_read);
+        times.push(acknowledged_at.min(read_at));
     }
     for (row_count, time) in (1..).zip(times) {
         let copy = cluster.restore_branch(&main, time).await;
         let reader = copy.wait_for_connection().await;
-        let query = "SELECT count(*) FROM items";
-        assert_eq!(query_i64(&reader, query).await, row_count);
+        assert_eq!(query_i64(&reader, COUNT_QUERY).await, row_count);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restore_holds_an_acknowledged_commit_although_the_host_clock_is_ahead() {
-    check_restores(300).await;
+    check_restores(&["compute-1"], [300; 4]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restore_omits_a_later_commit_although_the_host_clock_is_behind() {
-    check_restores(-300).await;
+    check_restores(&["compute-1"], [-300; 4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_is_exact_although_a_log_node_shares_the_wrong_clock() {
+    check_restores(&["log-1", "compute-1"], [300; 4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_is_exact_although_the_host_clock_steps_during_a_lease() {
+    check_restores(&["compute-1"], [0, 90, -90, 90]).await;
 }

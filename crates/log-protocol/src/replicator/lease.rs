@@ -43,14 +43,14 @@ impl Replicator {
         self.lease.expiry
     }
 
-    /// Returns the error that all members which granted the current lease report.
+    /// Considers the members that have granted a recent lease.
     pub fn get_clock_error(&self) -> ClockError {
-        self.peers
+        let expiry_min = self.lease.expiry.saturating_sub(LEASE_DURATION);
+        let peers = self
+            .peers
             .iter()
-            .filter(|peer| peer.lease_expiry >= self.lease.expiry)
-            .map(|peer| peer.clock_error)
-            .reduce(ClockError::get_common_error)
-            .unwrap_or_default()
+            .filter(|peer| peer.lease_expiry > expiry_min);
+        ClockError::combine_errors(peers.map(|peer| peer.clock_error))
     }
 
     pub fn get_verified_time(&self) -> Duration {

@@ -77,6 +77,8 @@ fn wait_for_quorum(lsn: u64) {
     unsafe {
         // Leaving PostgreSQL's queue before the sleep spares a woken group a convoy on its lock.
         SyncRepCleanupAtProcExit();
+        // On the log nodes' clocks, no session may see the commit before its timestamp.
+        std::thread::sleep(channel.get_clock_lead());
         early_release::wait_for_commit(channel, GetTopTransactionIdIfAny(), lsn);
         (*MyProc).syncRepState = SYNC_REP_WAIT_COMPLETE as c_int;
     }
@@ -206,8 +208,6 @@ extern "C" fn handle_resource_release(
         channel.wait_until_durable(get_waiter_index(), lsn);
         early_release::finish_commit();
         output::record_durable_commit();
-        // On the log nodes' clocks, the acknowledgement must not precede the commit's timestamp.
-        std::thread::sleep(channel.get_clock_lead());
     }
 }
 

@@ -1,0 +1,54 @@
+//! The error of the wall clock, kept relative to `CLOCK_BOOTTIME` so that it includes later steps.
+
+use crate::layout::get_boot_time_nanoseconds;
+use std::{
+    sync::atomic::{AtomicI64, Ordering::SeqCst},
+    time::{Duration, SystemTime},
+};
+
+const MEASUREMENT_NANOSECONDS_MAX: u64 = 1_000_000;
+/// The writer stops at a smaller error.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// Bounds on the log nodes' wall clocks minus this machine's `CLOCK_BOOTTIME`, in nanoseconds.
+#[repr(C)]
+pub(crate) struct ReferenceOffset {
+    lower: AtomicI64,
+    upper: AtomicI64,
+}
+
+impl ReferenceOffset {
+    pub fn set_error(&self, lead: Duration, lag: Duration) {
+        let offset = measure_offset();
+        self.lower.store(offset - lead.as_nanos() as i64, SeqCst);
+        self.upper.store(offset + lag.as_nanos() as i64, SeqCst);
+    }
+
+    pub fn get_lead(&self) -> Duration {
+        convert_to_wait(measure_offset() - self.lower.load(SeqCst))
+    }
+
+    pub fn get_lag(&self) -> Duration {
+        convert_to_wait(self.upper.load(SeqCst) - measure_offset())
+    }
+}
+
+fn convert_to_wait(nanoseconds: i64) -> Duration {
+    match u64::try_from(nanoseconds) {
+        Ok(error) if error > MEASUREMENT_NANOSECONDS_MAX => {
+            Duration::from_nanos(error).min(WAIT_MAX)
+        }
+        _ => Duration::ZERO,
+    }
+}
+
+/// Repeats a measurement during which the thread was descheduled.
+fn measure_offset() -> i64 {
+    loop {
+        let start = get_boot_time_nanoseconds();
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if get_boot_time_nanoseconds().abs_diff(start) <= MEASUREMENT_NANOSECONDS_MAX {
+            return wall_time.as_nanos() as i64 - start as i64;
+        }
+    }
+}
