@@ -23,6 +23,7 @@ recalled, so the target is told of the source, as in a late move, and stops that
 | A disk recorded as destroyed | Unchanged. A registered disk overrides the entry |
 
 **Limit.** If the controller has given up, and the store applies its unanswered write after the host's return, nobody tells the target.
+A [later fix](bug-late-move-fences-source.md) replaced the announcement, and closed that.
 
 **Cost.** After an announcement, a later failover between the same two hosts in that generation first asks the source to stop. That takes 2 s
 if it is paused, and up to the timeout of a shutdown if it answers without its log.

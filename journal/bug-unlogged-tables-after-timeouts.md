@@ -22,7 +22,7 @@ empties unlogged tables after any kill from its start on. Looking past those rec
 
 **Cost.** A deletion or promotion waits for as long as a shutdown makes progress. A start that waits for an upload lists the branch's
 objects twice a second. `branch show` makes one more call for a suspended branch. The announcement is kept in memory, so a target that
-restarts during the controller's pause, or runs the previous release, does not suspend the source.
+restarts during the controller's pause, or runs the previous release, does not suspend the source. A [later fix](bug-late-move-fences-source.md) replaced it.
 
 **Tests.** `move_that_is_recorded_after_its_source_has_restarted_keeps_unlogged_tables`, `fence_waits_for_as_long_as_the_shutdown_makes_progress`,
 `start_waits_for_as_long_as_the_upload_makes_progress`, `start_waits_for_a_pending_upload_and_refuses_a_missing_one`, `new_wal_segment_needs_no_disk_block`.

@@ -311,6 +311,7 @@ impl TenantRecord {
             settings: self.settings.clone(),
             created_at: branch.created_at,
             successors: branch.successors.clone(),
+            is_fence_pending: branch.is_fence_pending(),
         }
     }
 

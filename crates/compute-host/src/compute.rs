@@ -46,6 +46,8 @@ pub struct HostedCompute {
     storage: OnceLock<Weak<ComputeStorage>>,
     has_lost_unlogged_data: AtomicBool,
     is_draining: AtomicBool,
+    /// Cancelled once a later spec names another host.
+    pub reassigned: CancellationToken,
     exited: CancellationToken,
 }
 
@@ -137,6 +139,7 @@ impl HostedCompute {
             storage: OnceLock::new(),
             has_lost_unlogged_data: AtomicBool::new(false),
             is_draining: AtomicBool::new(false),
+            reassigned: CancellationToken::new(),
             exited: CancellationToken::new(),
         }
     }
@@ -182,11 +185,11 @@ impl HostedCompute {
         true
     }
 
-    /// A successor on this host, as after a promotion, waits for this run's end. So a server with
+    /// The next generation waits for this run's end, unless this host is down. So a server with
     /// unlogged relations can still save them, for which it needs the current page nodes.
     fn stop_for_successor(&self, successor: &ComputeSpec) {
         if successor.host != self.get_spec().host {
-            return self.request_stop(StopMode::Kill);
+            self.reassigned.cancel();
         }
         self.request_lossless_stop();
         let mut spec = ComputeSpec::clone(&self.get_spec());

@@ -105,6 +105,7 @@ impl Host {
                 storage,
                 node.client.clone(),
                 node.objects.clone(),
+                node.directory.clone(),
                 &node.data_directory,
             )?,
             succession: Succession::new(&node.client),

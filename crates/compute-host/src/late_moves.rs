@@ -1,92 +1,79 @@
-//! Moves whose catalog write follows the end of their source's hold on starts, as after a
-//! controller's pause. The source may run the compute again by then, and the target's election would
-//! end it as a crash does. So the source tells the target, which suspends that compute first.
+//! A move's catalog write can be late by any time, and its source may run the compute again by then.
+//! An election would end that compute as a crash does. So while a fence is pending, a start first
+//! has every other host stop the earlier writer generations.
 
-use crate::{host::Host, releases::Assignment};
+use crate::host::Host;
+use futures::future::join_all;
+use node::Role;
 use parking_lot::Mutex;
-use rpc::{
-    ErrorKind,
-    compute::{AnnounceRestart, RevokeCompute},
-};
+use rpc::{ErrorKind, compute::RevokeCompute, controller::RevokeOtherHosts};
 use std::{collections::HashMap, time::Duration};
-use types::{BranchKey, NodeAddress};
+use tokio::time::sleep;
+use types::{BranchKey, ComputeSpec};
 
 /// A host that does not answer within this time counts as down.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_millis(200);
-/// Exceeds the source's own timeout for the request.
+/// After this time without a controller's response, the other hosts are also called directly.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// Exceeds the other host's own timeout for the request.
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// For each branch, the writer generation that the move ends and the other host.
-type Peers = Mutex<HashMap<BranchKey, (u32, NodeAddress)>>;
 
 #[derive(Default)]
 pub struct LateMoves {
-    /// Of the moves for which this host has released a branch.
-    targets: Peers,
-    /// Of the moves to this host, if they have restarted the compute.
-    sources: Peers,
-}
-
-impl LateMoves {
-    pub fn record_target(&self, (key, generation): Assignment, target: Option<NodeAddress>) {
-        if let Some(target) = target {
-            self.targets.lock().insert(key, (generation, target));
-        }
-    }
+    /// The generation below which the other hosts are revoked. A cached route keeps
+    /// `is_fence_pending` after the fence.
+    revoked_generations: Mutex<HashMap<BranchKey, u32>>,
 }
 
 impl Host {
-    /// Must precede the first log of a compute with unlogged relations.
-    pub async fn announce_restart(&self, (key, writer_generation): Assignment) -> rpc::Result<()> {
-        let entry = self.late_moves.targets.lock().get(&key).cloned();
-        let Some((_, target)) = entry.filter(|(generation, _)| *generation == writer_generation)
-        else {
-            return Ok(());
-        };
-        let request = AnnounceRestart {
+    /// Must precede an election with `spec`.
+    pub async fn revoke_other_hosts(&self, spec: &ComputeSpec) {
+        let (key, writer_generation) = (spec.branch.log.key, spec.writer_generation);
+        let generations = &self.late_moves.revoked_generations;
+        if !spec.is_fence_pending || generations.lock().get(&key) >= Some(&writer_generation) {
+            return;
+        }
+        let request = RevokeOtherHosts {
             key,
             writer_generation,
-            source: self.node.address.clone(),
+            assigned_host: spec.host.clone(),
         };
-        let call = self
-            .node
-            .client
-            .call_with_timeout(&target.address, &request, PEER_TIMEOUT);
-        match call.await {
-            Err(error) if error.kind == ErrorKind::Superseded => Err(error),
-            // A target that is down must not keep the branch closed.
-            _ => Ok(()),
+        // A controller knows which hosts are down, so a failover waits for no timeout.
+        tokio::select! {
+            Ok(()) = self.node.directory.call_controller(&request) => {}
+            true = self.revoke_peers(&request) => {}
+            else => {}
         }
+        generations.lock().insert(key, writer_generation);
     }
 
-    pub fn record_restart(&self, request: AnnounceRestart) -> rpc::Result<()> {
-        // A start records its generation before it reads the sources, so one side sees the other.
-        let mut sources = self.late_moves.sources.lock();
-        self.get_assigned_compute((request.key, request.writer_generation))?;
-        sources.insert(request.key, (request.writer_generation, request.source));
-        Ok(())
+    /// Returns whether every other host has confirmed `request`.
+    async fn revoke_peers(&self, request: &RevokeOtherHosts) -> bool {
+        sleep(HEDGE_DELAY).await;
+        let hosts = self
+            .node
+            .directory
+            .get_recent_nodes(Role::ComputeHost)
+            .await;
+        let revocation = request.build_host_request();
+        let peers = hosts.iter().filter(|host| host.node != self.node.address);
+        let calls = peers.map(|peer| self.revoke_peer(&peer.node.address, &revocation));
+        !hosts.is_empty() && !join_all(calls).await.contains(&false)
     }
 
-    /// Must precede an election or a fence with `writer_generation`.
-    pub async fn suspend_move_source(&self, (key, writer_generation): Assignment) {
-        let entry = self.late_moves.sources.lock().get(&key).cloned();
-        let Some((generation, source)) = entry.filter(|entry| entry.0 < writer_generation) else {
-            return;
-        };
-        let (client, address) = (&self.node.client, &source.address);
-        // The source passes on only a lower generation, so two hosts never wait for each other.
-        let request = RevokeCompute {
-            key,
-            writer_generation: generation + 1,
-            skips_upload_wait: false,
-        };
+    async fn revoke_peer(&self, address: &str, request: &RevokeCompute) -> bool {
+        let client = &self.node.client;
         let revoke = async {
-            let call = || client.call_with_timeout(address, &request, REVOCATION_TIMEOUT);
-            while call()
-                .await
-                .is_err_and(|error| error.kind == ErrorKind::LimitExceeded)
-            {}
+            loop {
+                match client
+                    .call_with_timeout(address, request, REVOCATION_TIMEOUT)
+                    .await
+                {
+                    Err(error) if error.kind == ErrorKind::LimitExceeded => {}
+                    response => return response.is_ok(),
+                }
+            }
         };
         let wait_until_down = async {
             while client
@@ -94,14 +81,12 @@ impl Host {
                 .await
                 .is_ok()
             {
-                tokio::time::sleep(PING_INTERVAL).await;
+                sleep(PING_INTERVAL).await;
             }
         };
         tokio::select! {
-            () = revoke => {}
-            () = wait_until_down => {}
+            is_confirmed = revoke => is_confirmed,
+            () = wait_until_down => false,
         }
-        let mut sources = self.late_moves.sources.lock();
-        sources.retain(|other_key, entry| (*other_key, entry.0) != (key, generation));
     }
 }

@@ -24,7 +24,9 @@ use types::PageShard;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// Applies only without unlogged relations, where a kill loses nothing that cannot be recomputed.
 const SUSPEND_TIMEOUT: Duration = Duration::from_secs(60);
-/// Shortens both timeouts once the host is stopping.
+/// Ends the shutdown of a compute whose branch has left this host, if it makes no progress.
+const REASSIGNED_STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Shortens `START_TIMEOUT` and `SUSPEND_TIMEOUT` once the host is stopping.
 const HOST_STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// A start that takes longer may be waiting for a page node that has failed.
@@ -52,8 +54,7 @@ enum Outcome {
 pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
     let start_time = Instant::now();
     let initial_spec = compute.get_spec();
-    host.suspend_move_source((initial_spec.branch.log.key, initial_spec.writer_generation))
-        .await;
+    host.revoke_other_hosts(&initial_spec).await;
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {
             let run = Run {
@@ -211,6 +212,7 @@ impl Run<'_> {
                 tracing::warn!("PostgreSQL is paused");
                 Outcome::Crashed
             }
+            () = self.wait_for_reassigned_stop_timeout() => Outcome::Killed,
             never = self.watch_idleness() => match never {},
             never = self.watch_for_fence() => match never {},
             never = self.share_host(server) => match never {},
@@ -267,6 +269,19 @@ impl Run<'_> {
         let shutdown = &self.host.node.shutdown;
         if shutdown.run_until_cancelled(sleep(timeout)).await.is_none() {
             sleep(HOST_STOP_TIMEOUT).await;
+        }
+    }
+
+    /// A host that is cut off from the log nodes learns of no fence, and its shutdown cannot end.
+    async fn wait_for_reassigned_stop_timeout(&self) {
+        self.compute.reassigned.cancelled().await;
+        let (mut progress, mut progress_time) = (None, Instant::now());
+        while progress_time.elapsed() < REASSIGNED_STOP_TIMEOUT {
+            sleep(PAUSE_POLL_INTERVAL).await;
+            let current_progress = self.compute.get_stop_progress();
+            if current_progress != progress {
+                (progress, progress_time) = (current_progress, Instant::now());
+            }
         }
     }
 

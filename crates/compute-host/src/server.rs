@@ -90,10 +90,6 @@ impl Server {
         let preparation_time = start_time.elapsed();
 
         let storage = Arc::new(prepared.storage);
-        if storage.has_unlogged_relations() {
-            host.announce_restart((spec.branch.log.key, spec.writer_generation))
-                .await?;
-        }
         let lag_max = host.options.ingest_lag_max.as_u64();
         let checkpoint_end =
             log.start_shipping(&start, prepared.checkpoint_wal, storage.clone(), lag_max);

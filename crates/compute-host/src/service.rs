@@ -5,10 +5,9 @@ use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind, Router,
     compute::{
-        AnnounceRestart, BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet,
-        HandOverCompute, HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches,
-        ReleaseCompute, ReserveHost, RevokeCompute, StartCompute, StopCompute, StoreStateCopy,
-        UpdateCompute,
+        BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
+        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost,
+        RevokeCompute, StartCompute, StopCompute, StoreStateCopy, UpdateCompute,
     },
     ingress::CancelQuery,
 };
@@ -71,14 +70,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             host.complete_move(request).await
         })
         .add_route(host.clone(), |host, request: ReleaseCompute| async move {
-            let is_released = host.release_compute(&request);
-            let target = request.target.filter(|_| is_released);
-            host.late_moves
-                .record_target((request.key, request.writer_generation), target);
-            Ok(is_released)
-        })
-        .add_route(host.clone(), |host, request: AnnounceRestart| async move {
-            host.record_restart(request)
+            Ok(host.release_compute(&request))
         })
         .add_route(host.clone(), |host, request: HasUnsavedState| async move {
             Ok(host.has_unsaved_state(request.key))

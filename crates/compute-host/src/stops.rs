@@ -31,9 +31,13 @@ impl Host {
 
     pub async fn revoke_compute(&self, request: RevokeCompute) -> rpc::Result<()> {
         let compute = self.revoke_earlier_generations((request.key, request.writer_generation));
+        if request.is_for_other_host
+            && let Some(compute) = compute.as_ref().filter(|it| !it.has_unlogged_relations())
+        {
+            compute.request_lossless_stop();
+            return Ok(());
+        }
         let stop = limit_duration(async {
-            self.suspend_move_source((request.key, request.writer_generation))
-                .await;
             stop_and_wait(compute.clone(), StopMode::Suspend).await?;
             if request.skips_upload_wait {
                 return Ok(());
@@ -81,10 +85,6 @@ impl Host {
             let compute = self.get_compute(request.key);
             self.stop_and_upload(request.key, compute, StopMode::Suspend)
                 .await?;
-            self.late_moves.record_target(
-                (request.key, request.writer_generation),
-                request.target.clone(),
-            );
             hold.extend_for_move();
             Ok(drain.map_or(HandOverOutcome::Suspended, |_| {
                 HandOverOutcome::SessionsEnded

@@ -139,8 +139,7 @@ impl BootRequest {
         if is_irreplaceable {
             let stop_lsns = last_stop::list_stop_lsns(pages, log, state).await?;
             if !stop_lsns.is_empty() {
-                let saved =
-                    last_stop::load_last_state(store, &self.host.objects, log.key, &stop_lsns);
+                let saved = last_stop::load_last_state(&self.host, log, &stop_lsns);
                 return Ok((saved.await?, true));
             }
         }

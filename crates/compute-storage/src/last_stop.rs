@@ -3,16 +3,17 @@
 //! That state is valid until a commit follows it, because a start commits before it serves a client.
 
 use crate::{
+    HostState,
     overlay::{format_key, format_prefix},
     page_client::PageClient,
     saved_state::SavedState,
-    saved_store::{SavedStore, format_state_key},
+    saved_store::format_state_key,
 };
 use anyhow::bail;
-use object_client::ObjectClient;
+use futures::future::join_all;
 use pg_boot::ends_with_checkpoint;
 use pg_wal::{CheckPoint, layout::get_boundary_before};
-use rpc::ErrorKind;
+use rpc::{ErrorKind, compute::HasUnsavedState};
 use std::time::{Duration, Instant};
 use types::{BranchKey, LogSpec, Lsn, boot::BootState};
 
@@ -92,15 +93,17 @@ fn select_stop_lsns(records: &[Record]) -> Vec<Lsn> {
 /// Returns the newest state of the stops at `stop_lsns`, or `None` if their host has failed before
 /// it uploaded one.
 pub async fn load_last_state(
-    store: &SavedStore,
-    objects: &ObjectClient,
-    branch: BranchKey,
+    host: &HostState,
+    log: &LogSpec,
     stop_lsns: &[Lsn],
 ) -> anyhow::Result<Option<SavedState>> {
+    let (store, objects, branch) = (&host.saved_store, &host.objects, log.key);
     let (mut deadline, mut object_count) = (Instant::now() + UPLOAD_TIMEOUT, 0);
     // The marker is read before the state, so an upload in between is not taken for a loss.
     let mut uploaded_lsn = None;
     loop {
+        // Precedes the reads, so that a pause of this host cannot outdate their results.
+        let poll_time = Instant::now();
         for &lsn in stop_lsns {
             if let Some(state) = store.load_state(branch, lsn, true).await? {
                 return Ok(Some(state));
@@ -119,16 +122,27 @@ pub async fn load_last_state(
             uploaded_lsn = uploaded_lsn.or(marker.map(|_| lsn));
         }
         let listing = objects.list_objects(&format_prefix(branch)).await?;
-        if listing.len() > object_count {
+        if listing.len() > object_count || is_upload_pending(host, branch).await {
             (deadline, object_count) = (Instant::now() + UPLOAD_TIMEOUT, listing.len());
         }
-        if uploaded_lsn.is_none() && Instant::now() >= deadline {
+        if uploaded_lsn.is_none() && poll_time >= deadline {
             metrics::counter!(LOSS_METRIC).increment(1);
             tracing::warn!(%branch, "no saved state was uploaded within {UPLOAD_TIMEOUT:?}, so the unlogged tables are empty");
             return Ok(None);
         }
         tokio::time::sleep(UPLOAD_POLL_INTERVAL).await;
     }
+}
+
+/// Returns whether a host reports that it still saves or uploads a state of `key`.
+async fn is_upload_pending(host: &HostState, key: BranchKey) -> bool {
+    let peers = host.nodes.get_recent_nodes(node::Role::ComputeHost).await;
+    let request = HasUnsavedState { key };
+    let calls = peers.iter().map(|peer| {
+        host.client
+            .call_with_timeout(&peer.node.address, &request, UPLOAD_POLL_INTERVAL)
+    });
+    join_all(calls).await.contains(&Ok(true))
 }
 
 #[cfg(test)]

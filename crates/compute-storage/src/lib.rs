@@ -111,6 +111,7 @@ struct HostState {
     client: rpc::Client,
     clients: page_client::Clients,
     objects: ObjectClient,
+    nodes: node::NodeDirectory,
     cache_directory: PathBuf,
     saved_store: SavedStore,
     preloads: working_set::Preloads,
@@ -145,6 +146,7 @@ impl StorageHost {
         options: StorageOptions,
         client: rpc::Client,
         objects: ObjectClient,
+        nodes: node::NodeDirectory,
         host_directory: &Path,
     ) -> anyhow::Result<Self> {
         boot::check_disk_budget(options.disk_budget.as_u64())?;
@@ -179,6 +181,7 @@ impl StorageHost {
             clients: page_client::Clients::new(&client),
             client,
             objects,
+            nodes,
             cache_directory,
             saved_store,
             preloads: Default::default(),

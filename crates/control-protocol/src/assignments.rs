@@ -2,7 +2,7 @@
 
 use crate::{
     Environment,
-    calls::{call_while_up, get_topology_with, wait_until_any_is_up},
+    calls::{call_across_pause, call_while_up, get_topology_with, wait_until_any_is_up},
     clock::run_until_timeout,
     computes::{self, START_TIMEOUT, STOP_TIMEOUT},
     error::{Error, Result},
@@ -16,7 +16,7 @@ use api::ErrorCode;
 use catalog::{BranchRecord, Refusal, TenantRecord};
 use futures::future::{Either, select};
 use rpc::compute::{
-    AnnounceRestart, CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
+    CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
 };
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress, PageShard, TenantId};
@@ -26,10 +26,6 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A client waits for a move off an overloaded host, which is optional.
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A write that takes this long may span a pause of this controller, which outdates its topology.
-const PAUSE_DURATION_MIN: Duration = Duration::from_secs(1);
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -194,7 +190,6 @@ pub async fn leave_overloaded_host(
         let request = ReleaseCompute {
             key: tenant.get_key(branch),
             writer_generation: branch.writer_generation,
-            target: Some(planned.target.clone()),
             cpu_percent_min: if starts_none(&branch.compute_host) {
                 0
             } else {
@@ -357,7 +352,7 @@ async fn hand_over_compute(
         may_end_sessions,
         keeps_long_transactions: policy == SessionPolicy::KeepLongTransactions,
     };
-    let outcome = match call_while_up(environment, host, &request, STOP_TIMEOUT).await {
+    let outcome = match call_across_pause(environment, host, &request, STOP_TIMEOUT).await {
         Ok(HandOverOutcome::Declined) => return Ok(tenant.clone()),
         Err(error) if !environment.get_topology().is_down(host) => return Err(error.into()),
         result => result.ok(),
@@ -418,43 +413,26 @@ async fn apply_takeovers(
     let branch = branch.transpose()?;
     let mut sources = Vec::from_iter(shards.iter().map(|change| change.previous.node.clone()));
     sources.extend(branch.map(|branch| branch.compute_host.clone()));
-    let started_at = environment.get_monotonic_time();
-    let result = {
-        // Its drop withdraws the moves, also if this procedure is dropped.
-        let decision = Arc::new(());
-        let reference = Arc::downgrade(&decision);
-        let is_current = move || reference.strong_count() > 0;
-        let computes = Vec::from_iter(compute.clone());
-        let write = apply_moves(environment, tenant.clone(), shards, computes, is_current);
-        match select(
-            pin!(write),
-            pin!(wait_until_any_is_up(environment, &sources)),
-        )
-        .await
-        {
-            Either::Left((result, _)) => result.map(Some),
-            Either::Right(_) => Ok(None),
-        }
-    };
-    if let Some((branch, planned)) = branch.zip(compute) {
-        let source = &branch.compute_host;
-        if environment.get_monotonic_time() > started_at + PAUSE_DURATION_MIN {
-            let _ = get_topology_with(environment, &[source]).await;
-        }
-        if !environment.get_topology().is_down(source) {
-            // An attempt that was in flight can take effect. The target then suspends the compute first.
-            let request = AnnounceRestart {
-                key: tenant.get_key(branch),
-                writer_generation: planned.generation,
-                source: source.clone(),
-            };
-            let call = environment.send_request(&planned.target, &request, ANNOUNCEMENT_TIMEOUT);
-            if let Err(error) = call.await {
-                tracing::warn!(branch = %branch.id, %error, "cannot announce the return of a compute's host");
-            }
-        }
+    // Its drop withdraws the moves, also if this procedure is dropped.
+    let decision = Arc::new(());
+    let reference = Arc::downgrade(&decision);
+    let is_current = move || reference.strong_count() > 0;
+    let write = apply_moves(
+        environment,
+        tenant,
+        shards,
+        Vec::from_iter(compute),
+        is_current,
+    );
+    match select(
+        pin!(write),
+        pin!(wait_until_any_is_up(environment, &sources)),
+    )
+    .await
+    {
+        Either::Left((result, _)) => result.map(Some),
+        Either::Right(_) => Ok(None),
     }
-    result
 }
 
 async fn apply_moves(

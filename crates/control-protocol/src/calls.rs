@@ -1,6 +1,6 @@
 //! Requests that end as soon as their node is found to be down.
 
-use crate::{Environment, error::Result, placement::Topology};
+use crate::{Environment, clock::run_until_timeout, error::Result, placement::Topology};
 use futures::future::{Either, join_all, select};
 use node::Role;
 use std::{collections::BTreeMap, pin::pin, time::Duration};
@@ -12,6 +12,10 @@ const RETURN_TIMEOUT: Duration = Duration::from_millis(600);
 const RETURN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 /// The failover that directly follows a failure waits for no probe.
 const RECENT_FAILURE_AGE_MAX: Duration = Duration::from_secs(2);
+/// A compute host that is silent for less than this may only be paused.
+const PAUSE_DURATION_MAX: Duration = Duration::from_secs(30);
+/// This many failed probes in a row show that a process has exited. One can be a handshake's timeout.
+const REFUSED_PROBE_COUNT: u32 = 5;
 const STANDBY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends `request` to `node`, and fails as soon as that node is found to be down.
@@ -25,6 +29,43 @@ pub async fn call_while_up<R: rpc::Request>(
     match select(call, pin!(wait_until_down(environment, node))).await {
         Either::Left((response, _)) => response,
         Either::Right((error, _)) => Err(error),
+    }
+}
+
+/// Like `call_while_up`, but repeats `request` if a silent compute host returns before it has been
+/// down for `PAUSE_DURATION_MAX`.
+pub async fn call_across_pause<R: rpc::Request>(
+    environment: &impl Environment,
+    host: &NodeAddress,
+    request: &R,
+    timeout: Duration,
+) -> rpc::Result<R::Response> {
+    loop {
+        let response = call_while_up(environment, host, request, timeout).await;
+        if response.is_ok() || !environment.get_topology().is_down(host) {
+            return response;
+        }
+        let mut failure_count = 0;
+        while environment.get_topology().is_down(host) {
+            environment.sleep_for(DOWN_POLL_INTERVAL).await;
+            let probe = environment.send_request(host, &rpc::compute::ListComputes, timeout);
+            let probe = run_until_timeout(environment, RETURN_PROBE_TIMEOUT, probe).await;
+            failure_count = if matches!(probe, Some(Err(_))) {
+                failure_count + 1
+            } else {
+                0
+            };
+            let (is_refused, topology) = (
+                failure_count >= REFUSED_PROBE_COUNT,
+                environment.get_topology(),
+            );
+            let may_be_paused = topology.find_node(&host.name).is_some_and(|view| {
+                view.has_missed_ping && view.down_time < PAUSE_DURATION_MAX && !is_refused
+            });
+            if topology.is_down(host) && !may_be_paused {
+                return response;
+            }
+        }
     }
 }
 

@@ -6,16 +6,21 @@
 
 use crate::{
     Environment, RecordChange,
-    calls::call_while_up,
+    calls::{call_while_up, get_topology_with},
     computes::{self, STOP_TIMEOUT},
     error::{Error, Result},
     logs,
     records::{is_purging, map_branches},
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
-use rpc::compute::{RevokeCompute, StopMode};
+use futures::future::join_all;
+use node::Role;
+use rpc::{
+    compute::{RevokeCompute, StopMode},
+    controller::RevokeOtherHosts,
+};
 use std::{sync::Arc, time::Duration};
-use types::BranchId;
+use types::{BranchId, NodeAddress};
 
 /// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
 const FENCE_MAINTENANCE_DELAY: Duration = Duration::from_secs(10);
@@ -164,17 +169,22 @@ async fn suspend_revoked_compute(
     branch: &BranchRecord,
     skips_upload_wait: bool,
 ) -> Result<()> {
+    let (key, writer_generation) = (tenant.get_key(branch), branch.writer_generation);
     let request = RevokeCompute {
+        key,
+        writer_generation,
         skips_upload_wait,
-        key: tenant.get_key(branch),
-        writer_generation: branch.writer_generation,
+        is_for_other_host: false,
     };
-    let response = loop {
-        match call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await {
-            Err(error) if error.kind == rpc::ErrorKind::LimitExceeded => {}
-            response => break response,
-        }
+    let other_hosts_request = RevokeOtherHosts {
+        key,
+        writer_generation,
+        assigned_host: branch.compute_host.clone(),
     };
+    let (response, ()) = futures::join!(
+        revoke_host(environment, &branch.compute_host, &request),
+        revoke_other_hosts(environment, &other_hosts_request)
+    );
     match response {
         // A host of the previous release stops any generation, so it must not be asked after a move.
         Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => {
@@ -184,6 +194,40 @@ async fn suspend_revoked_compute(
             Ok(())
         }
         result => Ok(result?),
+    }
+}
+
+/// The record does not say where an earlier generation runs, so this calls every host that is up.
+pub async fn revoke_other_hosts(environment: &impl Environment, request: &RevokeOtherHosts) {
+    let (topology, revocation) = (environment.get_topology(), &request.build_host_request());
+    let mut calls = Vec::new();
+    for view in topology.iter_role(Role::ComputeHost) {
+        let host = &view.record.node;
+        if *host == request.assigned_host {
+            continue;
+        }
+        calls.push(async move {
+            let current = get_topology_with(environment, &[host]).await;
+            if current.is_ok_and(|current| !current.is_down(host))
+                && let Err(error) = revoke_host(environment, host, revocation).await
+            {
+                tracing::warn!(branch = %revocation.key, host = host.name, %error, "cannot revoke the earlier writer generations");
+            }
+        });
+    }
+    join_all(calls).await;
+}
+
+async fn revoke_host(
+    environment: &impl Environment,
+    host: &NodeAddress,
+    request: &RevokeCompute,
+) -> rpc::Result<()> {
+    loop {
+        match call_while_up(environment, host, request, STOP_TIMEOUT).await {
+            Err(error) if error.kind == rpc::ErrorKind::LimitExceeded => {}
+            response => return response,
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use control_protocol::{
 use futures::stream::FuturesUnordered;
 use rpc::{
     compute::StartCompute,
-    controller::{BranchSelector, GetComputeSpec, ReadCurrentLog, RereadTenant},
+    controller::{BranchSelector, GetComputeSpec, ReadCurrentLog, RereadTenant, RevokeOtherHosts},
     succession::{DesignateSuccessor, ResolveSuccessors},
 };
 use std::{sync::Arc, time::Duration};
@@ -32,6 +32,14 @@ pub async fn get_compute_spec(
 
 pub async fn reread_tenant(controller: Arc<Controller>, request: RereadTenant) -> rpc::Result<()> {
     controller.get_current_tenant(&request.tenant_name).await?;
+    Ok(())
+}
+
+pub async fn revoke_other_hosts(
+    controller: Arc<Controller>,
+    request: RevokeOtherHosts,
+) -> rpc::Result<()> {
+    fences::revoke_other_hosts(controller.as_ref(), &request).await;
     Ok(())
 }
 

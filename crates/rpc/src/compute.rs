@@ -13,7 +13,6 @@ crate::define_requests! {
     UpdateCompute => (),
     StopCompute => (),
     RevokeCompute => (),
-    AnnounceRestart => (),
     HasUnsavedState => bool,
     ReleaseCompute => bool,
     PreloadCompute => (),
@@ -76,16 +75,10 @@ pub struct RevokeCompute {
     /// Makes the call return once the saved state is on the host's disk.
     #[serde(default)]
     pub skips_upload_wait: bool,
-}
-
-/// From the source of a move to its target: the catalog has not recorded the move in time, and
-/// `source` runs the compute again. The target suspends it there before it starts a later generation,
-/// and fails with `Superseded` if it has already seen one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AnnounceRestart {
-    pub key: BranchKey,
-    pub writer_generation: u32,
-    pub source: NodeAddress,
+    /// The catalog names another host than the receiver, which therefore kills a compute without
+    /// unlogged relations.
+    #[serde(default)]
+    pub is_for_other_host: bool,
 }
 
 /// Returns whether a suspension has begun whose unlogged tables the object store does not have yet.
@@ -104,8 +97,6 @@ pub struct ReleaseCompute {
     /// Unless it is stopping, the host declines below this load. The caller's figure may include the
     /// stopped compute.
     pub cpu_percent_min: u32,
-    #[serde(default)]
-    pub target: Option<NodeAddress>,
 }
 
 /// Sent to the target of a move. Returns once it has read the pages that the compute on `spec.host`

@@ -1,11 +1,13 @@
 //! Requests that a controller serves to other nodes.
 
+use crate::compute::RevokeCompute;
 use serde::{Deserialize, Serialize};
-use types::{BranchId, ComputeSpec, LogSpec, Successor};
+use types::{BranchId, BranchKey, ComputeSpec, LogSpec, NodeAddress, Successor};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
     RereadTenant => (),
+    RevokeOtherHosts => (),
     ResolveHostName => (String, String),
     FindTenantName => Option<String>,
     ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
@@ -52,4 +54,25 @@ pub struct FindTenantName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RereadTenant {
     pub tenant_name: String,
+}
+
+/// Precedes the first election of `writer_generation`. Returns once each compute host other than
+/// `assigned_host` has answered [`RevokeCompute`] or is down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeOtherHosts {
+    pub key: BranchKey,
+    pub writer_generation: u32,
+    pub assigned_host: NodeAddress,
+}
+
+impl RevokeOtherHosts {
+    pub fn build_host_request(&self) -> RevokeCompute {
+        RevokeCompute {
+            key: self.key,
+            writer_generation: self.writer_generation,
+            // The next start waits for the upload.
+            skips_upload_wait: true,
+            is_for_other_host: true,
+        }
+    }
 }

@@ -86,7 +86,7 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
-    check_calls! { AnnounceRestart, HasUnsavedState }
+    check_calls! { RevokeOtherHosts, HasUnsavedState }
     check_calls! { PingPeer }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {

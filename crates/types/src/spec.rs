@@ -117,4 +117,7 @@ pub struct ComputeSpec {
     /// By ascending writer generation.
     #[serde(default)]
     pub successors: Vec<Successor>,
+    /// A compute of an earlier writer generation may still run, on any host.
+    #[serde(default)]
+    pub is_fence_pending: bool,
 }

@@ -41,6 +41,8 @@ impl ComputeSpec {
             host: self.successors[index].host.clone(),
             writer_generation,
             successors: self.successors[index + 1..].to_vec(),
+            // A takeover follows the writer's failure, and must not wait for that host.
+            is_fence_pending: false,
             ..self.clone()
         })
     }

@@ -18,7 +18,7 @@ use types::ComputeSpec;
 /// Exceeds the time in which a fence or a spec refresh would end the compute.
 const OVERLAP_DURATION: Duration = Duration::from_secs(4);
 
-async fn create_unlogged_table(cluster: &TestCluster, tenant: &str) -> Branch {
+pub async fn create_unlogged_table(cluster: &TestCluster, tenant: &str) -> Branch {
     let main = cluster.create_tenant(tenant).await;
     let sql = "CREATE UNLOGGED TABLE carts AS SELECT generate_series(1, 1000) id";
     main.connect_client()
@@ -29,7 +29,7 @@ async fn create_unlogged_table(cluster: &TestCluster, tenant: &str) -> Branch {
     main
 }
 
-async fn count_rows(branch: &Branch) -> i64 {
+pub async fn count_rows(branch: &Branch) -> i64 {
     query_i64(
         &branch.wait_for_connection().await,
         "SELECT count(*) FROM carts",
@@ -37,7 +37,7 @@ async fn count_rows(branch: &Branch) -> i64 {
     .await
 }
 
-async fn get_main_spec(cluster: &TestCluster, tenant: &str) -> ComputeSpec {
+pub async fn get_main_spec(cluster: &TestCluster, tenant: &str) -> ComputeSpec {
     get_spec(
         cluster,
         "controller-1",
@@ -230,58 +230,6 @@ async fn deletion_ends_a_compute_whose_host_is_cut_off_from_the_log() {
             == 0.0
     })
     .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn move_that_is_recorded_after_its_source_has_restarted_keeps_unlogged_tables() {
-    let cluster = TestCluster::start().await;
-    let main = create_unlogged_table(&cluster, "shop").await;
-    let spec = get_main_spec(&cluster, "shop").await;
-    let name = cluster.add_node("compute-host").await;
-    let address = cluster
-        .open_local_cluster()
-        .get_node(&name)
-        .unwrap()
-        .get_internal_address()
-        .to_string();
-    let target = types::NodeAddress {
-        name: name.clone(),
-        address,
-    };
-
-    // The two steps of a controller that pauses between them.
-    let (key, writer_generation) = (spec.branch.log.key, spec.writer_generation);
-    let request = rpc::compute::HandOverCompute {
-        key,
-        writer_generation,
-        target: Some(target.clone()),
-        may_end_sessions: true,
-        keeps_long_transactions: false,
-    };
-    create_client(&cluster)
-        .send_request(&spec.host.address, &request)
-        .await
-        .unwrap();
-    let session = main.wait_for_connection().await;
-    session
-        .batch_execute("INSERT INTO carts VALUES (0)")
-        .await
-        .unwrap();
-    let catalog = Catalog::new(&cluster.connect_object_store());
-    let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
-    let update = catalog.update_tenant(&tenant, move |record| {
-        record.move_compute(key.branch, writer_generation, &target)
-    });
-    let tenant = update.await.unwrap();
-    let spec = tenant.build_compute_spec(tenant.get_branch(key.branch).unwrap());
-    let address = spec.host.address.clone();
-    create_client(&cluster)
-        .call_with_timeout(&address, &StartCompute { spec }, test_cluster::WAIT_TIMEOUT)
-        .await
-        .unwrap();
-
-    assert_eq!(count_rows(&main).await, 1001);
-    assert_eq!(cluster.show_branch(&main).await["compute"]["host"], name);
 }
 
 #[tokio::test(flavor = "multi_thread")]

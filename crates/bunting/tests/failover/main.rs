@@ -13,6 +13,7 @@ mod frozen_host;
 mod host_clock;
 mod internal_api;
 mod late_failovers;
+mod late_moves;
 mod log_repair;
 mod lost_disks;
 mod lost_log;

@@ -19,7 +19,7 @@ use crate::fixture::TENANT_NAME;
 use catalog::{Catalog, PasswordSeed, TenantRecord};
 use control_protocol::{BranchFactory, Clock, Storage};
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     collections::BTreeMap,
     rc::Rc,
     sync::Arc,
@@ -33,8 +33,8 @@ pub struct Controller {
     view: RefCell<view::View>,
     /// The open branches of the page node that this controller reaches, if there is one.
     pub page_branches: RefCell<BTreeMap<BranchId, layers::Branch>>,
-    /// Set when a failover's target is told that the source has returned.
-    has_announced_return: Cell<bool>,
+    /// The host, branch and writer generation of each `RevokeCompute` that was sent.
+    revocations: RefCell<std::collections::BTreeSet<(types::NodeAddress, types::BranchId, u32)>>,
     background_tasks: RefCell<Vec<super::scheduler::Task>>,
     pub store: Rc<StoreClient>,
     catalog: Arc<Catalog>,
@@ -48,7 +48,7 @@ impl Controller {
             host: world.draw_index(LOG_NODE_COUNT..HOST_COUNT),
             view: RefCell::new(view::View::new(world)),
             page_branches: RefCell::default(),
-            has_announced_return: Cell::default(),
+            revocations: RefCell::default(),
             background_tasks: RefCell::default(),
             catalog: Catalog::new(&store.objects),
             store,

@@ -6,8 +6,8 @@ use control_protocol::Network;
 use rpc::{
     ErrorKind, Request,
     compute::{
-        AnnounceRestart, ComputeStatus, GetCompute, HandOverCompute, HandOverOutcome, ListComputes,
-        PreloadCompute, RevokeCompute, StopCompute, UpdateCompute,
+        ComputeStatus, GetCompute, HandOverCompute, HandOverOutcome, ListComputes, PreloadCompute,
+        RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
     page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
@@ -82,17 +82,17 @@ impl Network for Controller {
                 encode_value(&self.collect_garbage(decode_value(&body)?).await?)
             }
             // No writer stops on request, so only a fence ends one.
-            StopCompute::METHOD | RevokeCompute::METHOD => {
+            StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
+            RevokeCompute::METHOD => {
+                let request: RevokeCompute = decode_value(&body)?;
+                let revocation = (node.clone(), request.key.branch, request.writer_generation);
+                self.revocations.borrow_mut().insert(revocation);
                 Err(ErrorKind::Unavailable.with_message("no response"))
             }
             UpdateCompute::METHOD => {
                 encode_value(&self.update_compute(node, decode_value(&body)?)?)
             }
             node::PingPeer::METHOD => encode_value(&self.world.draw_fault(0.5)),
-            AnnounceRestart::METHOD => {
-                self.has_announced_return.set(true);
-                encode_value(&())
-            }
             PreloadCompute::METHOD => encode_value(&()),
             HandOverCompute::METHOD => encode_value(&HandOverOutcome::Suspended),
             GetCompute::METHOD => encode_value(&None::<ComputeStatus>),

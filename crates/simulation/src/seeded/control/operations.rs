@@ -125,26 +125,59 @@ impl Controller {
             } else {
                 assignments::fail_over(self, record.clone(), Some(branch.id)).await?
             };
-            return fences::complete_fences(self, &record).await;
+            fences::complete_fences(self, &record).await?;
+            return self.check_source_revocation(&record, branch);
         }
         self.set_draining_nodes(std::slice::from_ref(&branch.compute_host));
         if let Some(plan) =
             assignments::plan_hand_over(self, &self.get_topology(), record, false).await
         {
-            assignments::hand_over(self, record.clone(), plan).await?;
+            let record = assignments::hand_over(self, record.clone(), plan).await?;
+            self.check_source_revocation(&record, branch)?;
             self.world.record_event("hand-over", branch.id);
         }
         Ok(())
     }
 
-    /// If the host returns before the failover ends, the branch must stay or the target must know.
+    /// The fence after a move must call the previous host if that is up, or it would lose unlogged tables.
+    fn check_source_revocation(
+        &self,
+        record: &TenantRecord,
+        previous: &BranchRecord,
+    ) -> Result<()> {
+        let (branch, source) = (record.get_branch(previous.id)?, &previous.compute_host);
+        let is_revoked = self
+            .revocations
+            .borrow()
+            .iter()
+            .any(|(host, id, generation)| {
+                host == source && *id == branch.id && *generation > previous.writer_generation
+            });
+        // A clean stop needs a quorum of disks.
+        let members = branch.log_configuration.members.iter();
+        let destroyed_members =
+            members.filter(|member| self.world.destroyed_disks.borrow().contains(&member.disk));
+        if branch.compute_host != *source
+            && destroyed_members.count() < 2
+            && fences::needs_fence(branch)
+            && !self.get_topology().is_down(source)
+            && !is_revoked
+        {
+            self.world.check_result(Err(format!(
+                "branch {} was fenced without a revocation on its previous host {}",
+                branch.id, source.name
+            )));
+        }
+        Ok(())
+    }
+
+    /// The host returns before the failover ends.
     async fn fail_over_returning_host(
         &self,
         record: &Arc<TenantRecord>,
         branch: &BranchRecord,
     ) -> Result<Arc<TenantRecord>> {
         let world = &self.world;
-        self.has_announced_return.set(false);
         let mut failover = pin!(assignments::fail_over(
             self,
             record.clone(),
@@ -159,11 +192,6 @@ impl Controller {
         let updated = failover.await?;
         if updated.get_branch(branch.id)?.compute_host == branch.compute_host {
             world.record_event("withdrawn failover", branch.id);
-        } else if !self.has_announced_return.get() {
-            world.check_result(Err(format!(
-                "branch {} has left a host that is up, unannounced",
-                branch.id
-            )));
         }
         Ok(updated)
     }
