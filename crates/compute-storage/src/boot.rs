@@ -129,15 +129,19 @@ impl BootRequest {
         }
         let is_irreplaceable = has_unlogged_relations(state);
         if ends_with_checkpoint(state)? {
-            let saved = store
-                .load_state(log.key, state.last_record_lsn, is_irreplaceable)
-                .await?;
+            let lsn = state.last_record_lsn;
+            let saved = tokio::select! {
+                biased;
+                result = store.load_state(log.key, lsn, is_irreplaceable) => result?,
+                // A start saves no state, so an outage of the object store need not delay this one.
+                true = last_stop::is_marked_as_start(&self.host, log, lsn), if is_irreplaceable => None,
+            };
             if saved.is_some() || !is_irreplaceable {
                 return Ok((saved, is_irreplaceable));
             }
         }
         if is_irreplaceable {
-            let stop_lsns = last_stop::list_stop_lsns(pages, log, state).await?;
+            let stop_lsns = last_stop::list_stop_lsns(&self.host, pages, log, state).await?;
             if !stop_lsns.is_empty() {
                 let saved = last_stop::load_last_state(&self.host, log, &stop_lsns);
                 return Ok((saved.await?, true));

@@ -11,8 +11,9 @@ use crate::{
 };
 use anyhow::bail;
 use futures::future::join_all;
+use log_reader::{LogReader, ReadBudget};
 use pg_boot::ends_with_checkpoint;
-use pg_wal::{CheckPoint, layout::get_boundary_before};
+use pg_wal::{CheckPoint, Decoder, layout::get_boundary_before};
 use rpc::{ErrorKind, compute::HasUnsavedState};
 use std::time::{Duration, Instant};
 use types::{BranchKey, LogSpec, Lsn, boot::BootState};
@@ -22,12 +23,14 @@ const FAILED_START_COUNT_MAX: usize = 5000;
 /// How long a start waits for a host that is down to upload the next object of the state.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const LOG_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const LOG_READ_BUDGET_BYTES: u64 = 64 << 20;
 const LOSS_METRIC: &str = "bunting_compute_saved_state_losses_total";
 
 struct Record {
     lsn: Lsn,
     is_checkpoint: bool,
-    /// Earlier releases did not mark the checkpoint of a start.
+    /// Read only for a record that would otherwise count as a stop. Earlier releases wrote no mark.
     is_marked_as_start: bool,
 }
 
@@ -37,7 +40,7 @@ impl Record {
         Ok(Self {
             lsn: state.last_record_lsn,
             is_checkpoint: ends_with_checkpoint(state)?,
-            is_marked_as_start: CheckPoint::decode(&state.checkpoint)?.oldest_active_xid != 0,
+            is_marked_as_start: false,
         })
     }
 }
@@ -50,6 +53,7 @@ pub fn format_marker_key(branch: BranchKey, stop_lsn: Lsn) -> String {
 /// Lists the checkpoints that may be of a clean stop, and that only the records of failed starts
 /// follow, newest first. A start logs a checkpoint, and PostgreSQL then logs its parameters.
 pub async fn list_stop_lsns(
+    host: &HostState,
     pages: &PageClient,
     log: &LogSpec,
     end_state: &BootState,
@@ -76,7 +80,38 @@ pub async fn list_stop_lsns(
         }
         records.push(previous_record);
     }
+    let candidates = select_stop_lsns(&records);
+    for record in &mut records {
+        record.is_marked_as_start =
+            candidates.contains(&record.lsn) && is_marked_as_start(host, log, record.lsn).await;
+    }
     Ok(select_stop_lsns(&records))
+}
+
+pub async fn is_marked_as_start(host: &HostState, log: &LogSpec, lsn: Lsn) -> bool {
+    let checkpoint = read_checkpoint(host, log, lsn).await;
+    checkpoint.is_some_and(|checkpoint| checkpoint.oldest_active_xid != 0)
+}
+
+/// Reads the record at `lsn` from the log, because a boot state has only a checkpoint's counters.
+/// Returns `None` if that fails, as it does for log below the horizon.
+async fn read_checkpoint(host: &HostState, log: &LogSpec, lsn: Lsn) -> Option<CheckPoint> {
+    let mut reader = LogReader::open(
+        host.client.clone(),
+        host.objects.clone(),
+        ReadBudget::new(LOG_READ_BUDGET_BYTES),
+        log.key,
+        Some(log.configuration.clone()),
+        get_boundary_before(lsn),
+        None,
+    );
+    reader.get_control().request_lsn(lsn + 1);
+    let chunk = tokio::time::timeout(LOG_READ_TIMEOUT, reader.read_chunk())
+        .await
+        .ok()?
+        .ok()?;
+    let mut decoder = Decoder::new(chunk.start_lsn, &chunk.wal);
+    CheckPoint::decode(decoder.decode_next().ok()??.main_data).ok()
 }
 
 /// A stop's checkpoint follows other log, and only the checkpoint of a start can follow it.

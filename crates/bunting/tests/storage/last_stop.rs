@@ -160,3 +160,27 @@ async fn start_waits_for_as_long_as_the_upload_makes_progress() {
     cluster.resume_node("compute-1");
     check_rows(&main).await;
 }
+
+#[tokio::test]
+async fn failed_start_after_a_crash_is_not_a_clean_stop() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    cluster.kill_node("compute-1");
+    // The postmaster exits before it logs anything.
+    let environment = [("BUNTING_POSTGRES_SETTINGS", "work_mem=invalid")];
+    cluster
+        .start_node_with_environment("compute-1", &environment)
+        .await;
+    let connection = connect_in_background(&main);
+    wait_until("two starts have failed", async || {
+        read_compute_metric(&cluster, "start_failures_total").await >= 2.0
+    })
+    .await;
+    connection.abort();
+    cluster.stop_node("compute-1").await;
+    cluster.start_node("compute-1").await;
+    main.wait_for_connection().await;
+    // A start counts a loss once its wait for an upload has timed out.
+    let loss_count = read_compute_metric(&cluster, "saved_state_losses_total").await;
+    assert_eq!(loss_count, 0.0);
+}

@@ -18,13 +18,7 @@ use super::{
 use crate::fixture::TENANT_NAME;
 use catalog::{Catalog, PasswordSeed, TenantRecord};
 use control_protocol::{BranchFactory, Clock, Storage};
-use std::{
-    cell::RefCell,
-    collections::BTreeMap,
-    rc::Rc,
-    sync::Arc,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 use types::{BranchId, LogSpec, Timestamp};
 
 pub struct Controller {
