@@ -14,4 +14,4 @@ The logs of a branch that the catalog has forgotten are not fenced either; no fi
 **Cost.** One GET per log node in 5 s, and up to 1 s at a start during an outage. A removed node that still runs reads every tenant at each poll.
 
 **Tests.** `removed_log_nodes_that_{resume,restart}_are_fenced_without_a_controller`, `log_node_that_only_the_controller_cannot_reach_is_not_removed`.
-`removed_log_nodes_are_fenced_without_the_object_store` is expected to fail.
+A [later fix](bug-removed-log-quorum-in-outage.md) covers a return during an outage.

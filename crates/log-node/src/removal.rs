@@ -1,27 +1,27 @@
 //! Applies the fences that this node has missed because its disk was declared destroyed.
 //!
 //! A controller skips such a disk when it fences a log, so two that return would be a quorum for the
-//! old writer. After a start or a pause, the node therefore reads the catalog before it answers.
+//! old writer. After a start or a pause, the node therefore answers only once the catalog or a peer
+//! has shown that its disk is not declared destroyed, or once it has the catalog's fences.
 
 use crate::shared::Shared;
 use catalog::{Catalog, TenantRecord};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, future::join_all};
 use log_protocol::{Command, Request};
+use rpc::{ErrorKind, log::GetDestroyedDisks};
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
-use types::Term;
+use tokio::{sync::watch, time::sleep};
+use types::{DiskId, Term};
 
 /// Shorter than the silence after which a controller accepts the removal of a log node.
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(2);
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
-/// Commits must continue during an outage of the object store.
-const CLUSTER_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time without the catalog, the peers are asked too. It is also the timeout of that call.
+const PEER_QUERY_DELAY: Duration = Duration::from_millis(500);
 /// Covers a node that was cut off, which it cannot tell from an idle cluster.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const CONCURRENT_READS_MAX: usize = 64;
@@ -32,16 +32,16 @@ pub async fn watch_removal(
     serving_deadline: watch::Sender<Instant>,
 ) -> anyhow::Result<()> {
     let catalog = Catalog::new(&shared.objects);
-    let is_destroyed = async || {
-        let cluster = catalog.get_cluster().await;
-        cluster.is_ok_and(|cluster| cluster.destroyed_disks.contains(&shared.disk))
-    };
     let extend_deadline = async {
         loop {
             let mut now = Instant::now();
             if now >= *serving_deadline.borrow() && has_logs(&shared) {
-                if timeout(CLUSTER_READ_TIMEOUT, is_destroyed()).await == Ok(true) {
-                    apply_missed_fences(&shared, &catalog).await;
+                *shared.destroyed_disks.lock() = None;
+                tokio::select! {
+                    biased;
+                    () = wait_for_pause() => continue,
+                    () = wait_for_catalog(&shared, &catalog) => {}
+                    () = wait_for_peers(&shared) => {}
                 }
                 now = Instant::now();
             }
@@ -51,10 +51,9 @@ pub async fn watch_removal(
     };
     let poll_catalog = async {
         loop {
+            // The next poll repeats a read that fails.
+            let _ = apply_missed_fences(&shared, &catalog).await;
             sleep(POLL_INTERVAL).await;
-            if has_logs(&shared) && is_destroyed().await {
-                apply_missed_fences(&shared, &catalog).await;
-            }
         }
     };
     tokio::select! {
@@ -63,21 +62,112 @@ pub async fn watch_removal(
     }
 }
 
+/// Returns once the node answers, or must ask its peers. An outage that begins after a start then
+/// finds the cluster record read.
+pub async fn wait_for_first_check(shared: &Shared) {
+    let mut deadline = shared.serving_deadline.clone();
+    let is_serving = deadline.wait_for(|end| Instant::now() < *end);
+    let _ = tokio::time::timeout(PEER_QUERY_DELAY, is_serving).await;
+}
+
 fn has_logs(shared: &Shared) -> bool {
     let store = shared.store.lock();
     store.active.len() + store.idle.len() > 0
 }
 
-/// The next poll repeats a read that fails.
-async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) {
-    let names = catalog.list_stored_tenants().await.unwrap_or_default();
-    futures::stream::iter(names)
-        .for_each_concurrent(CONCURRENT_READS_MAX, |name| async move {
-            if let Ok(tenant) = catalog.read_stored_tenant(&name).await {
-                raise_terms(shared, &tenant);
+/// A pause outdates the responses that precede it.
+async fn wait_for_pause() {
+    let mut tick_time = Instant::now();
+    while tick_time.elapsed() < PAUSE_DURATION_MAX {
+        tick_time = Instant::now();
+        sleep(TICK_INTERVAL).await;
+    }
+}
+
+async fn wait_for_catalog(shared: &Shared, catalog: &Catalog) {
+    while let Err(error) = apply_missed_fences(shared, catalog).await {
+        tracing::warn!(%error, "cannot check whether this node was removed");
+        sleep(PEER_QUERY_DELAY).await;
+    }
+}
+
+/// Returns once nobody lists this disk as destroyed, and either one peer has read the cluster record
+/// or every peer answers. Two removed members alone can therefore never confirm each other.
+async fn wait_for_peers(shared: &Shared) {
+    sleep(PEER_QUERY_DELAY).await;
+    let addresses = list_peer_addresses(shared);
+    loop {
+        let calls = addresses.iter().map(|address| {
+            shared
+                .client
+                .call_with_timeout(address, &GetDestroyedDisks, PEER_QUERY_DELAY)
+        });
+        let mut lists = Vec::from_iter(shared.destroyed_disks.lock().clone());
+        let mut have_all_answered = true;
+        for response in join_all(calls).await {
+            match response {
+                Ok(list) => lists.extend(list),
+                // The previous release lacks the request.
+                Err(error) => have_all_answered &= error.kind == ErrorKind::InvalidRequest,
             }
+        }
+        if lists.iter().any(|list| list.contains(&shared.disk)) {
+            tracing::warn!(disk = %shared.disk, "this disk is declared destroyed, and waits for the catalog's fences");
+            return std::future::pending().await;
+        }
+        if have_all_answered || !lists.is_empty() {
+            // This node can then confirm the peer after that one's restart in the same outage.
+            *shared.destroyed_disks.lock() = lists.into_iter().reduce(|left, right| &left | &right);
+            return;
+        }
+        sleep(TICK_INTERVAL).await;
+    }
+}
+
+fn list_peer_addresses(shared: &Shared) -> BTreeSet<String> {
+    let (store, mut addresses) = (shared.store.lock(), BTreeSet::new());
+    let keys = store.active.keys().chain(store.idle.keys());
+    for state in keys.filter_map(|&key| store.get_state(key)) {
+        let peers = state
+            .spec
+            .configuration
+            .iter_members()
+            .filter(|member| member.disk != shared.disk);
+        addresses.extend(peers.map(|member| member.node.address.clone()));
+    }
+    addresses
+}
+
+async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) -> Result<(), catalog::Error> {
+    let cluster = loop {
+        tokio::select! {
+            biased;
+            () = wait_for_pause() => {}
+            result = catalog.get_cluster() => break result?,
+        }
+    };
+    let is_destroyed = cluster.destroyed_disks.contains(&shared.disk);
+    *shared.destroyed_disks.lock() = Some(cluster.destroyed_disks);
+    if !is_destroyed || !has_logs(shared) {
+        return Ok(());
+    }
+    futures::stream::iter(catalog.list_stored_tenants().await?)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_READS_MAX, |name| async move {
+            match catalog.read_stored_tenant(&name).await {
+                Ok(tenant) => raise_terms(shared, &tenant),
+                Err(error @ catalog::Error::Unavailable(_)) => return Err(error),
+                // A purged or damaged record must not close the other tenants' logs.
+                Err(_) => {}
+            }
+            Ok(())
         })
-        .await;
+        .await
+}
+
+pub fn get_destroyed_disks(shared: &Shared) -> Option<BTreeSet<DiskId>> {
+    let is_serving = Instant::now() < *shared.serving_deadline.borrow();
+    shared.destroyed_disks.lock().clone().filter(|_| is_serving)
 }
 
 fn raise_terms(shared: &Shared, tenant: &TenantRecord) {

@@ -16,7 +16,7 @@ use crate::{
 use anyhow::Context;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
-use rpc::log::CallAcceptor;
+use rpc::log::{CallAcceptor, GetDestroyedDisks};
 use std::{
     path::PathBuf,
     sync::Arc,
@@ -78,6 +78,7 @@ impl LogService {
         let (deadline_sender, serving_deadline) = watch::channel(recovery_start);
         let shared = Arc::new(Shared {
             serving_deadline,
+            destroyed_disks: Mutex::default(),
             splits: SplitCache::new(settings.memory.split_bytes.into()),
             settings,
             disk: control.disk,
@@ -111,6 +112,7 @@ impl LogService {
         ));
         let append_thread =
             spawn_append_thread(shared.clone(), task_receiver, disk.restart_record)?;
+        crate::removal::wait_for_first_check(&shared).await;
         Ok(Self {
             shared,
             background_tasks,
@@ -150,6 +152,9 @@ impl LogService {
                 shared
                     .run_task(|sender| Task::Call(Box::new(request), sender))
                     .await
+            })
+            .add_route(shared.clone(), |shared, _: GetDestroyedDisks| async move {
+                Ok(crate::removal::get_destroyed_disks(&shared))
             })
             .add_route(shared.clone(), reads::read_committed)
             .add_route(shared.clone(), reads::wait_for_commit)

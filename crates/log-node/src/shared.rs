@@ -12,7 +12,7 @@ use log_protocol::Now;
 use object_client::ObjectClient;
 use parking_lot::{Mutex, RwLock};
 use rpc::ErrorKind;
-use std::{io, sync::Arc, time::Instant};
+use std::{collections::BTreeSet, io, sync::Arc, time::Instant};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use types::{BranchKey, DiskId, Timestamp};
 
@@ -40,8 +40,10 @@ pub struct Shared {
     pub disk_reads: Semaphore,
     pub splits: SplitCache,
     pub started_at: Instant,
-    /// Has passed after a start or a pause, until [`crate::removal`] has read the catalog.
+    /// Has passed after a start or a pause, until [`crate::removal`] has excluded a missed fence.
     pub serving_deadline: watch::Receiver<Instant>,
+    /// As read from the cluster record or a peer, since the last start or pause.
+    pub destroyed_disks: Mutex<Option<BTreeSet<DiskId>>>,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.
     pub unarchived_logs: mpsc::UnboundedSender<BranchKey>,

@@ -2,14 +2,20 @@
 
 use log_protocol::{LogPosition, Reply, Request};
 use serde::{Deserialize, Serialize};
-use types::{BranchKey, Frame, Lsn};
+use std::collections::BTreeSet;
+use types::{BranchKey, DiskId, Frame, Lsn};
 
 crate::define_requests! {
     CallAcceptor => Reply,
     ReadStoredFrames => Vec<Frame>,
     ArchiveLog => LogPosition,
     ExchangeArchived => PeerLog,
+    GetDestroyedDisks => Option<BTreeSet<DiskId>>,
 }
+
+/// Returns the cluster record's destroyed disks, if the node has learned them since its last start or pause.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDestroyedDisks;
 
 /// One protocol request, handled like one that arrives on a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -87,7 +87,7 @@ fn reads_and_writes_every_pinned_field() {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
     check_calls! { RevokeOtherHosts, HasUnsavedState }
-    check_calls! { PingPeer }
+    check_calls! { PingPeer, GetDestroyedDisks }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,

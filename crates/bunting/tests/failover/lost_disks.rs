@@ -8,6 +8,7 @@ use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use crate::log_repair::{build_log_node_command, reboot_log_node};
+use crate::partial_failures::{cut_off_node, restart_with_io_faults};
 use crate::workload::{
     configure_cluster, wait_for_node_state, wait_for_repair, wait_for_three_log_copies,
 };
@@ -190,9 +191,12 @@ async fn remove_nodes_and_recover(cluster: &TestCluster, main: &Branch) {
     check_rows(main).await;
 }
 
-/// Removes two paused log nodes, replaces their branch, and stops the controller and the third log
-/// node. Returns whether the two have a fence once `return_node` has run for each.
-async fn check_fence_after_return(return_node: impl AsyncFn(&TestCluster, &str)) -> bool {
+/// Removes two log nodes that `silence_nodes` has silenced, replaces their branch, and stops the controller
+/// and the third log node. Returns whether the two deny the old writer a quorum once `return_node` has run for each.
+async fn check_fence_after_return(
+    silence_nodes: impl AsyncFn(&TestCluster),
+    return_node: impl AsyncFn(&TestCluster, &str),
+) -> bool {
     let cluster = TestCluster::start().await;
     let (main, _client) = create_shop(&cluster).await;
     cluster.suspend_compute(&main).await;
@@ -200,9 +204,7 @@ async fn check_fence_after_return(return_node: impl AsyncFn(&TestCluster, &str))
     let tenant = catalog.read_stored_tenant("shop").await.unwrap();
     let branch = tenant.find_live_branch("main").unwrap();
     let log = log_client::CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
-    for name in LOST_NODES {
-        cluster.pause_node(name);
-    }
+    silence_nodes(&cluster).await;
     remove_nodes_and_recover(&cluster, &main).await;
     cluster.kill_node("controller-1");
 
@@ -218,34 +220,88 @@ async fn check_fence_after_return(return_node: impl AsyncFn(&TestCluster, &str))
     for name in LOST_NODES {
         return_node(&cluster, name).await;
     }
-    let has_fence = is_fenced().await;
+    let end_outage = async {
+        // Exceeds the time for which a log node repeats a read of the catalog.
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        cluster.clear_faults().await;
+        std::future::pending().await
+    };
+    // The first quorum that the two nodes form decides, whether in an outage or after it.
+    let has_fence = tokio::select! {
+        has_fence = is_fenced() => has_fence,
+        never = end_outage => never,
+    };
     cluster.start_node("log-3").await;
     cluster.kill_node("log-2");
     assert!(is_fenced().await, "log-3 was not fenced");
     has_fence
 }
 
+async fn check_fence_after_pause(return_node: impl AsyncFn(&TestCluster, &str)) -> bool {
+    let pause_nodes = async |cluster: &TestCluster| {
+        LOST_NODES.iter().for_each(|name| cluster.pause_node(name));
+    };
+    check_fence_after_return(pause_nodes, return_node).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn removed_log_nodes_that_resume_are_fenced_without_a_controller() {
-    assert!(check_fence_after_return(async |cluster, name| cluster.resume_node(name)).await);
+    assert!(check_fence_after_pause(async |cluster, name| cluster.resume_node(name)).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn removed_log_nodes_that_restart_are_fenced_without_a_controller() {
-    assert!(check_fence_after_return(async |cluster, name| cluster.restart_node(name).await).await);
+    assert!(check_fence_after_pause(async |cluster, name| cluster.restart_node(name).await).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
 async fn removed_log_nodes_are_fenced_without_the_object_store() {
     let resume_in_outage = async |cluster: &TestCluster, name: &str| {
         cluster.inject_faults(&["--outage"]).await;
         cluster.resume_node(name);
     };
+    assert!(check_fence_after_pause(resume_in_outage).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
+async fn log_nodes_that_are_removed_while_they_run_in_a_partition_are_fenced() {
+    let cut_off_nodes = async |cluster: &TestCluster| {
+        for name in LOST_NODES {
+            restart_with_io_faults(cluster, name, "REFUSED_REQUEST", "GET /bunting/catalog/").await;
+        }
+        for name in ["compute-1", "controller-1"] {
+            cut_off_node(cluster, name, &LOST_NODES).await;
+        }
+    };
     assert!(
-        check_fence_after_return(resume_in_outage).await,
+        check_fence_after_return(cut_off_nodes, async |_, _| {}).await,
         "known issue: two removed log nodes form an unfenced quorum"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_nodes_that_restart_during_an_outage_accept_commits() {
+    let cluster = TestCluster::start().await;
+    let (_main, client) = create_shop(&cluster).await;
+    cluster.inject_faults(&["--outage"]).await;
+    cluster.kill_node("controller-1");
+    let commit_row = async || {
+        let insert = client.batch_execute("INSERT INTO items VALUES (0)");
+        timeout(test_cluster::WAIT_TIMEOUT, insert)
+            .await
+            .unwrap()
+            .unwrap();
+    };
+    cluster.kill_node("log-3");
+    cluster.restart_node("log-1").await;
+    commit_row().await;
+    cluster.kill_node("log-2");
+    cluster.restart_node("log-1").await;
+    for name in ["log-2", "log-3"] {
+        cluster.start_node(name).await;
+    }
+    commit_row().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
