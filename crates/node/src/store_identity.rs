@@ -8,7 +8,7 @@
 use crate::{
     Role,
     store_claim::StoreClaim,
-    store_heartbeat::{check_heartbeat, send_heartbeats},
+    store_heartbeat::{check_heartbeat, track_heartbeats},
     store_probe::{Evidence, StoreProber},
 };
 use anyhow::{Context, bail, ensure};
@@ -124,13 +124,17 @@ pub fn connect_store(
         request_gate,
         write_gate,
     };
-    if role == Role::Controller {
+    if role == Role::Controller && expected.is_none() {
+        // Unlike a journal or a cache, a controller's disk holds nothing that a backup contradicts.
+        let _ = std::fs::remove_file(data_directory.join(HEARTBEAT_FILE_NAME));
+    }
+    if role != Role::Proxy {
         let (objects, path) = (
             gated_objects.clone(),
             data_directory.join(HEARTBEAT_FILE_NAME),
         );
         tasks::spawn_critical_loop("the store's heartbeat", async move {
-            send_heartbeats(&objects, &path).await
+            track_heartbeats(&objects, &path, role).await
         });
     }
     let (id_sender, id_receiver) = watch::channel(known_id);
@@ -160,7 +164,7 @@ pub fn connect_store(
         );
         if let Err(error) = result {
             tracing::error!(
-                "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster or to recover from a backup",
+                "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
                 verification.prober.location,
                 verification.path.display()
             );
@@ -178,7 +182,12 @@ enum Decision {
 impl Verification {
     async fn verify_known_store(&self) -> anyhow::Result<()> {
         let objects = &self.prober.objects;
-        while let Err(error) = read_identity(objects, self.expected, false).await {
+        let heartbeat_path = &self.path.with_file_name(HEARTBEAT_FILE_NAME);
+        let check_store = || async move {
+            read_identity(objects, self.expected, false).await?;
+            check_heartbeat(objects, heartbeat_path).await
+        };
+        while let Err(error) = check_store().await {
             let error = error.downcast::<object_client::Error>()?;
             tracing::warn!("waiting for {}: {error}", self.prober.location);
             sleep(BACKGROUND_RETRY_DELAY).await;
@@ -308,9 +317,7 @@ impl Verification {
                 ));
             }
         };
-        if !is_confirmed && self.expected.is_some() {
-            check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME)).await?;
-        }
+        check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME)).await?;
         self.claim.write_claim(objects).await?;
         Ok(Decision::Accept { id, is_confirmed })
     }

@@ -108,6 +108,54 @@ async fn controller_refuses_a_backup_while_every_other_node_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nodes_with_data_refuse_a_backup_at_the_same_url_or_that_a_peer_uses() {
+    let cluster = TestCluster::start().await;
+    let objects = cluster.connect_object_store();
+    let read_heartbeat = async || objects.get_object("heartbeat").await.unwrap();
+    wait_until("the store has a heartbeat", async || {
+        read_heartbeat().await.is_some()
+    })
+    .await;
+    let backup = read_heartbeat().await.unwrap().bytes;
+    let get_path = |name| cluster.get_node(name).data_dir.join("store.heartbeat");
+    let names = ["controller-1", "log-1", "page-1"];
+    wait_until("the store has a later heartbeat", async || {
+        let current = read_heartbeat().await.unwrap().bytes;
+        current != backup
+    })
+    .await;
+    // Covers the next read of each node.
+    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+    for name in names {
+        cluster.kill_node(name);
+    }
+    objects.put_object("heartbeat", backup).await.unwrap();
+
+    let options = cluster.open_local_cluster().get_object_store_options();
+    let alias_url = options.endpoints[0].replace("127.0.0.1", "localhost");
+    for (role, name) in [("log-node", "log-1"), ("page-node", "page-1")] {
+        let mut command = build_node_command(&cluster, role, name);
+        expect_exit(&mut command, "an outdated copy").await;
+        // The running nodes confirm this URL.
+        expect_exit(
+            command.env("BUNTING_S3_ENDPOINT", &alias_url),
+            "an outdated copy",
+        )
+        .await;
+        std::fs::remove_file(get_path(name).with_extension("identity")).unwrap();
+        expect_exit(&mut command, "an outdated copy").await;
+    }
+    // The controller can exit before it is ready.
+    let _ = cluster.try_run(&["node", "start", "controller-1"]).await;
+    let has_exited = async || {
+        cluster
+            .read_log("controller-1")
+            .contains("an outdated copy")
+    };
+    wait_until("the controller refuses the backup", has_exited).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn node_on_a_dead_url_delays_no_peer_and_writes_nothing_when_it_returns() {
     let cluster = TestCluster::start().await;
     for name in ["controller-1", "log-2"] {
