@@ -13,6 +13,9 @@ pub struct SequenceCatalog {
     /// The files of the catalogs that no relation map names.
     #[serde(default)]
     pub catalog_files: BTreeSet<(NameCatalog, RelationId)>,
+    /// The OIDs of the database and of each sequence that has an unlogged version.
+    #[serde(default)]
+    pub unlogged_sequences: BTreeSet<(u32, u32)>,
 }
 
 /// A catalog that leads from a sequence to the names of its column and its schema.
@@ -37,7 +40,7 @@ pub struct NameVersion {
     pub name: String,
 }
 
-/// A version of a logged sequence's row in `pg_class`.
+/// A version of a sequence's row in `pg_class`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SequenceVersion {
     pub file: RelationId,

@@ -490,3 +490,29 @@ async fn promotion_lists_each_shared_unlogged_sequence_that_was_set_back() {
             .map(|name| format!("public.{name}"))
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_lists_a_sequence_that_was_unlogged_temporarily() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE SEQUENCE dropped; CREATE SEQUENCE converted; CREATE SEQUENCE recreated; CREATE SEQUENCE logged";
+    run_sql(&main, sql).await;
+    cluster.create_branch(&main, "copy").await;
+    for sql in [
+        "ALTER SEQUENCE dropped SET UNLOGGED; ALTER SEQUENCE converted SET UNLOGGED; DROP SEQUENCE recreated;
+         CREATE UNLOGGED SEQUENCE recreated; CREATE SCHEMA other; CREATE UNLOGGED SEQUENCE other.logged",
+        "SELECT nextval(seqrelid) FROM pg_sequence, generate_series(1, 100)",
+        "DROP SEQUENCE dropped, recreated, other.logged; ALTER SEQUENCE converted RESTART; ALTER SEQUENCE converted SET LOGGED",
+    ] {
+        run_sql(&main, sql).await;
+    }
+    let resets = &cluster.run_command(&PROMOTE_COPY).await["reset_sequences"];
+    assert_eq!(
+        crate::list_fields(resets, "sequence"),
+        ["public.dropped", "public.converted", "public.recreated"]
+    );
+    assert_eq!(
+        crate::list_fields(resets, "change"),
+        ["dropped", "restarted", "dropped"]
+    );
+}

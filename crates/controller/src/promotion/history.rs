@@ -24,15 +24,31 @@ pub struct History {
     catalog: SequenceCatalog,
     names: PastNames,
     extrema: HashMap<RelationId, SequenceExtrema>,
+    needs_only_unlogged: bool,
 }
 
 pub struct PastSequence {
     pub names: BTreeSet<PastName>,
+    pub was_unlogged: bool,
     /// Of the issued values that its current state, if it has one, does not imply.
     pub extrema: SequenceExtrema,
 }
 
 impl History {
+    /// Returns `None` unless the replaced branch has had an unlogged sequence since it diverged.
+    pub async fn read_unlogged_past(
+        controller: &Controller,
+        tenant: &Arc<TenantRecord>,
+        ids: [BranchId; 2],
+    ) -> Result<Option<Self>> {
+        let mut history = Self {
+            needs_only_unlogged: true,
+            ..Self::default()
+        };
+        history.read_to_head(controller, tenant, ids).await?;
+        Ok((!history.catalog.unlogged_sequences.is_empty()).then_some(history))
+    }
+
     /// Adds the log of the replaced branch from where it diverged up to its head. `ids` are the promoted
     /// branch and the replaced one.
     pub async fn read_to_head(
@@ -87,6 +103,12 @@ impl History {
             self.catalog.databases.extend(catalog.databases);
             self.catalog.sequences.extend(catalog.sequences);
             self.catalog.catalog_files.extend(catalog.catalog_files);
+            self.catalog
+                .unlogged_sequences
+                .extend(catalog.unlogged_sequences);
+        }
+        if self.needs_only_unlogged && self.catalog.unlogged_sequences.is_empty() {
+            return Ok(());
         }
         for catalog in past_names::CATALOGS {
             let list = |index| {
@@ -157,6 +179,10 @@ impl History {
                 .entry(version.oid)
                 .or_insert_with(|| PastSequence {
                     names: BTreeSet::new(),
+                    was_unlogged: self
+                        .catalog
+                        .unlogged_sequences
+                        .contains(&(database, version.oid)),
                     extrema,
                 });
             sequence.names.extend(self.names.list_names(version));

@@ -273,6 +273,17 @@ async fn skip_current_values(
     Ok(())
 }
 
+/// Returns the names by which a past sequence matches `sequence`.
+pub(super) fn list_past_names(sequence: &Sequence) -> impl Iterator<Item = PastName> {
+    sequence.aliases.iter().flat_map(|parts| {
+        [None, Some(decode_name(&parts[0]))].map(|schema| PastName {
+            schema,
+            relation: decode_name(&parts[1]),
+            column: parts.get(2).map(|it| decode_name(it)),
+        })
+    })
+}
+
 /// Also matches by past names and columns.
 async fn skip_past_values(
     sequences: &mut [Sequence],
@@ -290,23 +301,8 @@ async fn skip_past_values(
     for sequence in sequences {
         let current = by_name.find_matches(sequence).into_iter();
         let mut matches = Vec::from_iter(current.filter_map(|other| past.get(&other.oid)));
-        for parts in &sequence.aliases {
-            for schema in [None, Some(decode_name(&parts[0]))] {
-                let (relation, column) = (
-                    decode_name(&parts[1]),
-                    parts.get(2).map(|it| decode_name(it)),
-                );
-                matches.extend(
-                    by_past_name
-                        .get(&PastName {
-                            schema,
-                            relation,
-                            column,
-                        })
-                        .into_iter()
-                        .flatten(),
-                );
-            }
+        for name in list_past_names(sequence) {
+            matches.extend(by_past_name.get(&name).into_iter().flatten());
         }
         for other in matches {
             sequence.state = sequence.skip_extrema(other.extrema);

@@ -7,7 +7,7 @@ use crate::Controller;
 use api::{ResetSequence, SequenceChange};
 use catalog::TenantRecord;
 use control_protocol::error::{Error, Result};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, Lsn};
 
@@ -92,6 +92,8 @@ async fn list_resets(
 ) -> Result<Vec<ResetSequence>> {
     let server = run_step(merge::open_server(controller, tenant, replaced)).await?;
     let (mut resets, mut inherited) = (Vec::new(), HashSet::new());
+    // The OIDs of the database and of each sequence of the replaced branch that `resets` covers.
+    let mut listed = HashSet::new();
     if let Some((lsn, base)) = base {
         let is_expired = lsn < history::find_retained_start(tenant, tenant.get_branch(replaced)?);
         for database in &base.databases {
@@ -109,14 +111,16 @@ async fn list_resets(
                     Some(later) if sequence.is_reset_in(later) => SequenceChange::Restarted,
                     Some(_) => continue,
                 };
+                listed.insert((database.oid, sequence.oid));
                 resets.push(describe_reset(database, &sequence, change));
             }
         }
     }
     // Each branch may have created a sequence of the same name after they diverged.
-    let mut target = None;
+    let (mut target, mut present) = (None, HashSet::new());
     for database in &server.databases {
         let mut created = list_sequences(&server, Some(database), false).await?;
+        present.extend(created.iter().map(|it| (database.oid, it.oid)));
         created.retain(|it| it.has_unknown_past() && !inherited.contains(&(database.oid, it.oid)));
         if created.is_empty() {
             continue;
@@ -132,9 +136,57 @@ async fn list_resets(
             let others = list_sequences(target, Some(other), false).await?;
             let by_name = merge::NameIndex::new(&others);
             let shared = created.extract_if(.., |it| !by_name.find_matches(it).is_empty());
-            resets
-                .extend(shared.map(|it| describe_reset(database, &it, SequenceChange::Restarted)));
+            for sequence in shared {
+                listed.insert((database.oid, sequence.oid));
+                resets.push(describe_reset(
+                    database,
+                    &sequence,
+                    SequenceChange::Restarted,
+                ));
+            }
         }
     }
+    // A sequence may have been unlogged only between the two ends.
+    let Some(history) =
+        history::History::read_unlogged_past(controller, tenant, [promoted, replaced]).await?
+    else {
+        return Ok(resets);
+    };
+    let target = run_step(merge::open_server(controller, tenant, promoted)).await?;
+    for database in &target.databases {
+        for (database_oid, has_same_name) in history.list_databases(&decode_name(&database.name)) {
+            if !has_same_name && database_oid != database.oid {
+                continue;
+            }
+            let mut past = history.list_sequences(database_oid, &[]);
+            past.retain(|oid, it| it.was_unlogged && !listed.contains(&(database_oid, *oid)));
+            if past.is_empty() {
+                continue;
+            }
+            let by_name: BTreeMap<_, _> = past
+                .iter()
+                .flat_map(|(oid, it)| it.names.iter().map(move |name| (name, *oid)))
+                .collect();
+            for sequence in list_sequences(&target, Some(database), false).await? {
+                let is_same = database_oid == database.oid
+                    && past.contains_key(&sequence.oid)
+                    && inherited.contains(&(database_oid, sequence.oid));
+                let find_by_name = || {
+                    merge::list_past_names(&sequence).find_map(|name| by_name.get(&name).copied())
+                };
+                let change = match is_same.then_some(sequence.oid).or_else(find_by_name) {
+                    _ if sequence.is_cycling => continue,
+                    None => continue,
+                    Some(oid) if present.contains(&(database_oid, oid)) => {
+                        SequenceChange::Restarted
+                    }
+                    Some(_) => SequenceChange::Dropped,
+                };
+                resets.push(describe_reset(database, &sequence, change));
+            }
+        }
+    }
+    let mut names = HashSet::new();
+    resets.retain(|it| names.insert((it.database.clone(), it.sequence.clone())));
     Ok(resets)
 }

@@ -145,6 +145,10 @@ impl CatalogRow {
         self.read_array(locate_column!(self, FormData_pg_class, relpersistence)) == *b"t"
     }
 
+    pub fn is_unlogged(&self) -> bool {
+        self.read_array(locate_column!(self, FormData_pg_class, relpersistence)) == *b"u"
+    }
+
     /// From `relkind`. Returns `None` for TOAST tables and composite types.
     pub fn get_relation_type(&self) -> Option<&'static str> {
         match self.read_array(locate_column!(self, FormData_pg_class, relkind)) {
@@ -177,6 +181,15 @@ impl CatalogRow {
         let [kind] = self.read_array(locate_column!(self, FormData_pg_type, typtype));
         let [category] = self.read_array(locate_column!(self, FormData_pg_type, typcategory));
         matches!((kind, category), (b'c', _) | (b'b', b'A'))
+    }
+
+    /// Returns the name, the schema and the owner in this row of `pg_type`.
+    pub fn get_type_identity(&self) -> (String, u32, u32) {
+        (
+            self.get_name(),
+            self.read_u32(locate_column!(self, FormData_pg_type, typnamespace)),
+            self.read_u32(locate_column!(self, FormData_pg_type, typowner)),
+        )
     }
 
     /// `relispartition`.

@@ -4,7 +4,7 @@ use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
 use super::catalogs::{HeadCatalogs, Snapshot};
 use super::summary::RowPosition;
 use crate::{Error, Result};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use types::changes::{ChangeQuery, CommitSelection};
 use types::{Lsn, RelationId};
 
@@ -13,6 +13,22 @@ struct ChangedVersion {
     catalog: Catalog,
     row: CatalogRow,
     is_update: bool,
+}
+
+/// A relation updates its row type only for a new name, schema or owner. Any other update changes its privileges.
+fn has_type_grant(versions: &[ChangedVersion]) -> bool {
+    let mut identities = BTreeMap::<u32, Vec<_>>::new();
+    for ChangedVersion { row, .. } in versions
+        .iter()
+        .filter(|it| it.is_update && it.catalog == Catalog::Type)
+    {
+        identities
+            .entry(row.get_oid())
+            .or_default()
+            .push(row.get_type_identity());
+    }
+    let mut updates = identities.values().flat_map(|it| it.chunks_exact(2));
+    updates.any(|pair| pair[0] == pair[1])
 }
 
 impl HeadCatalogs<'_> {
@@ -102,7 +118,9 @@ impl HeadCatalogs<'_> {
             _ => matches!(row.get_defined_relation(*catalog), Some((0, _))),
         };
         let versions = versions.await?;
-        Ok(versions.is_none_or(|versions| versions.iter().any(is_type_change)))
+        Ok(versions.is_none_or(|versions| {
+            versions.iter().any(is_type_change) || has_type_grant(&versions)
+        }))
     }
 
     /// Returns the row of `pg_class` for a file that the commit both created and dropped.

@@ -213,6 +213,9 @@ fn add_row(catalog: &mut SequenceCatalog, database: u32, row: &CatalogRow) {
         file_number: row.get_file_number(),
     };
     if row.get_relation_type() == Some("sequence") && !row.is_temporary() {
+        if row.is_unlogged() {
+            catalog.unlogged_sequences.insert((database, row.get_oid()));
+        }
         catalog.sequences.insert(SequenceVersion {
             file,
             oid: row.get_oid(),

@@ -502,7 +502,7 @@ async fn activity_omits_many_subtransactions_that_are_rolled_back() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lists_a_changed_schema_or_type_beside_other_changes() {
-    let cases: [(&str, &[&str]); 13] = [
+    let cases: [(&str, &[&str]); 14] = [
         ("CREATE TEMP TABLE ids (id int PRIMARY KEY, note text)", &[]),
         ("ALTER TABLE ids RENAME TO keys", &[]),
         (
@@ -538,6 +538,10 @@ async fn lists_a_changed_schema_or_type_beside_other_changes() {
             &["create_function f", "alter_schema"],
         ),
         ("CREATE TYPE pair AS (low int)", &["alter_schema"]),
+        (
+            "REVOKE USAGE ON TYPE pair FROM PUBLIC; CREATE TEMP TABLE scratch ()",
+            &["alter_schema"],
+        ),
         (
             "ALTER TYPE pair RENAME ATTRIBUTE low TO high",
             &["alter_schema"],
