@@ -1,16 +1,11 @@
 //! Runs an undo: finds the commits, starts the computes that the engine reads, and runs the engine.
 
-use crate::{
-    Controller,
-    changes::{QUERY_TIMEOUT, find_retained_start},
-    history_leases::HistoryLease,
-    service_sessions::ServiceDatabase,
-};
+mod sequence_log;
+
+use crate::{Controller, history_leases::HistoryLease, service_sessions::ServiceDatabase};
 use api::{ErrorCode, UndoMode, UndoResult};
 use catalog::{Authority, TenantRecord};
 use control_protocol::{
-    Storage,
-    calls::call_while_up,
     error::{Error, Result},
     logs,
 };
@@ -21,13 +16,12 @@ use pg_diff::{
     undo::{Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
 use rpc::ingress::ServiceSetup;
-use rpc::lineage::{GetSequenceExtrema, ListPastSequences};
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::history::WriteCounts;
 use types::sequences::SequenceExtrema;
-use types::{BranchId, FileId, Fork, Lsn, RelationId, ShardId, Timestamp};
+use types::{BranchId, Lsn, RelationId, Timestamp};
 
 /// Each step starts two snapshot computes.
 const STEP_COUNT_MAX: usize = 100;
@@ -137,11 +131,22 @@ impl Snapshots for SnapshotComputes<'_> {
         self.undo.resolve_head().map_err(|error| error.0).boxed()
     }
 
+    fn find_transaction_start(
+        &self,
+        full_xid: u64,
+        lsn: Lsn,
+    ) -> BoxFuture<'_, pg_diff::Result<Lsn>> {
+        let find = self.undo.find_transaction_start(full_xid, lsn);
+        find.map_err(|error| error.0).boxed()
+    }
+
     fn read_sequence_extrema(
         &self,
-        file: RelationId,
-    ) -> BoxFuture<'_, pg_diff::Result<(SequenceExtrema, bool)>> {
-        let read = self.undo.read_sequence_extrema(file, self.head.lsn);
+        files: Vec<RelationId>,
+        lsns: Range<Lsn>,
+    ) -> BoxFuture<'_, pg_diff::Result<(Vec<SequenceExtrema>, bool)>> {
+        let lsns = lsns.start..lsns.end.min(self.head.lsn);
+        let read = self.undo.read_sequence_extrema(files, lsns);
         read.map_err(|error| error.0).boxed()
     }
 }
@@ -309,40 +314,6 @@ impl Undo {
             lsn: head.position.lsn,
             time: head.position.max_commit_time,
         })
-    }
-
-    async fn read_sequence_extrema(
-        &self,
-        file: RelationId,
-        through_lsn: Lsn,
-    ) -> Result<(SequenceExtrema, bool)> {
-        let tenant = self
-            .controller
-            .get_current_tenant(&self.tenant.name)
-            .await?;
-        let branch = tenant.get_live_branch(self.branch)?;
-        let after = find_retained_start(&tenant, branch);
-        let shard = ShardId::for_block(
-            FileId::Relation(file, Fork::Main),
-            0,
-            tenant.page_shards.len() as u8,
-        );
-        let spec = tenant.build_branch_spec(branch);
-        let range = ListPastSequences {
-            spec,
-            shard,
-            after,
-            through_lsn,
-        };
-        let request = GetSequenceExtrema {
-            range,
-            files: vec![file],
-        };
-        let node = &tenant.page_shards[usize::from(shard.index)].node;
-        let mut extrema =
-            call_while_up(self.controller.as_ref(), node, &request, QUERY_TIMEOUT).await?;
-        let is_complete = tenant.iter_lineage(branch).all(|it| after <= it.start.lsn);
-        Ok((extrema.pop().unwrap_or_default(), is_complete))
     }
 
     async fn open_snapshot(

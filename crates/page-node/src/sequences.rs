@@ -1,8 +1,9 @@
-//! The handlers of `ListPastSequences`, `ListPastNames` and `GetSequenceExtrema`.
+//! The handlers of `ListPastSequences`, `ListPastNames`, `FindTransactionStart` and `GetSequenceExtrema`.
 
 use crate::registry::BranchRegistry;
-use rpc::lineage::{GetSequenceExtrema, ListPastNames, ListPastSequences};
+use rpc::lineage::{FindTransactionStart, GetSequenceExtrema, ListPastNames, ListPastSequences};
 use std::{collections::BTreeSet, sync::Arc};
+use types::Lsn;
 use types::sequences::{NameVersion, SequenceCatalog, SequenceExtrema};
 
 pub(crate) async fn list_past_sequences(
@@ -17,6 +18,17 @@ pub(crate) async fn list_past_sequences(
             .list_past_sequences(range.after, range.through_lsn)
     };
     branch.run_with_repair(list).await
+}
+
+pub(crate) async fn find_transaction_start(
+    registry: Arc<BranchRegistry>,
+    FindTransactionStart { range, full_xid }: FindTransactionStart,
+) -> rpc::Result<Lsn> {
+    let branch = registry.open_branch(&range.spec, range.shard).await?;
+    branch.wait_until_readable(range.through_lsn).await?;
+    let reader = &branch.reader;
+    let find = || reader.find_transaction_start(full_xid, range.after, range.through_lsn);
+    branch.run_with_repair(find).await
 }
 
 pub(crate) async fn get_sequence_extrema(

@@ -43,6 +43,7 @@ pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
         .add_route(registry.clone(), crate::sequences::list_past_sequences)
         .add_route(registry.clone(), crate::sequences::get_sequence_extrema)
         .add_route(registry.clone(), crate::sequences::list_past_names)
+        .add_route(registry.clone(), crate::sequences::find_transaction_start)
         .add_route(registry.clone(), crate::changes::resolve_changes)
         .add_route(registry.clone(), crate::changes::list_changed_blocks)
         .add_route(registry.clone(), crate::changes::find_unchanged_pages)

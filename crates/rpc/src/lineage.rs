@@ -14,6 +14,7 @@ crate::define_requests! {
     ListPastSequences => SequenceCatalog,
     GetSequenceExtrema => Vec<SequenceExtrema>,
     ListPastNames => BTreeSet<NameVersion>,
+    FindTransactionStart => Lsn,
     ListEvents => EventPage,
     GetActivity => Activity,
 }
@@ -52,6 +53,14 @@ pub struct ListPastSequences {
 pub struct GetSequenceExtrema {
     pub range: ListPastSequences,
     pub files: Vec<RelationId>,
+}
+
+/// Sent to shard 0. Returns the last record boundary of `range` before which no record has the transaction ID
+/// `full_xid` or a later one, or else the start of `range`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTransactionStart {
+    pub range: ListPastSequences,
+    pub full_xid: u64,
 }
 
 /// Sent to every shard. Returns the versions within `range` of the rows of `objects` in `catalog`.

@@ -88,6 +88,7 @@ fn reads_and_writes_every_pinned_field() {
     }
     check_calls! { RevokeOtherHosts, HasUnsavedState }
     check_calls! { PingPeer, GetDestroyedDisks }
+    check_calls! { FindTransactionStart }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {
         Command, Reply, Answer, Error, ConnectClient, Admission, BranchSelector, StopMode,

@@ -71,3 +71,45 @@ async fn a_domain_column_returns_with_the_routines_that_read_it() {
         ]),
     ]).await;
 }
+
+#[tokio::test]
+async fn only_an_old_version_is_exempt_from_its_own_check() {
+    const TABLE: Action = Commit(
+        "CREATE TABLE t (id int PRIMARY KEY, spent int, credit numeric); INSERT INTO t VALUES (1, 5, 9), (2, 5, 0), (3, 5, 0)
+         ALTER TABLE t ADD CONSTRAINT covered CHECK (spent <= credit) NOT VALID",
+    );
+    check_scenarios(&[
+        ("merged", &[TABLE, Mistake("UPDATE t SET spent = 0"), Commit("UPDATE t SET credit = 2 WHERE id = 1"),
+            Undo("0 --merge-columns --skip-conflicts"), Expect("TABLE t", "1|0|2 2|5|0 3|5|0")]),
+        ("same-name", &[
+            TABLE, Mistake("DELETE FROM t WHERE id = 1"),
+            Commit("ALTER TABLE t DROP CONSTRAINT covered, ADD CONSTRAINT covered CHECK (spent < 2) NOT VALID"), Conflict("0"),
+        ]),
+        ("added-again", &[
+            TABLE, Mistake("DELETE FROM t WHERE id = 2"), Mistake("DELETE FROM t WHERE id = 3"), Undo("1"),
+            Commit("ALTER TABLE t RENAME spent TO amount"), Undo("0"), Expect("SELECT id FROM t", "1 2 3"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_recreated_generated_column_has_its_old_values() {
+    const TABLE: Action = Commit(
+        "CREATE FUNCTION get_date(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date'
+         CREATE TABLE t (time timestamptz, day date GENERATED ALWAYS AS (get_date(time)) STORED)
+         SET TimeZone = 'Asia/Tokyo'; INSERT INTO t VALUES ('2026-01-02 01:00')",
+    );
+    const REFUSE: Action = Refuse("0", "irreversible", "generated column day");
+    const SET_ZONE: Action = Commit("ALTER ROLE owner SET TimeZone = 'Asia/Tokyo'");
+    const DROP_DAY: Action = Mistake("ALTER TABLE t DROP day");
+    check_scenarios(&[
+        ("other-zone", &[
+            TABLE, DROP_DAY, Commit("ALTER TABLE t RENAME time TO sold_at; INSERT INTO t VALUES ('2026-01-05 01:00')"), REFUSE, SET_ZONE,
+            Undo("0"), Expect("SELECT day FROM t", "2026-01-02 2026-01-05"),
+        ]),
+        ("replaced-function", &[
+            TABLE, SET_ZONE, DROP_DAY,
+            Commit("CREATE OR REPLACE FUNCTION get_date(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date + 1'"), REFUSE,
+        ]),
+    ]).await;
+}

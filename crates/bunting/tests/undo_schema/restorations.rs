@@ -83,3 +83,37 @@ async fn a_child_passes_to_no_other_parent() {
         ]),
     ]).await;
 }
+
+#[tokio::test]
+async fn a_repetition_after_a_merge_and_its_reversal_detects_the_later_write() {
+    const CLEAR_NAMES: Action = Mistake("UPDATE t SET name = ''");
+    const WRITE_AGAIN: Action = Commit("UPDATE t SET iban = 'N' WHERE id = 1");
+    check_scenarios(&[
+        (
+            "merged-undo",
+            &[
+                USERS,
+                CLEAR_NAMES,
+                WRITE_AGAIN,
+                Mistake(""),
+                Undo("0 --merge-columns"),
+                Undo("1.."),
+                Conflict("0"),
+            ],
+        ),
+        (
+            "merged-reversal",
+            &[
+                USERS,
+                CLEAR_NAMES,
+                Mistake(""),
+                Undo("0"),
+                Mistake(""),
+                WRITE_AGAIN,
+                Undo("1..2 --merge-columns"),
+                Conflict("0"),
+            ],
+        ),
+    ])
+    .await;
+}

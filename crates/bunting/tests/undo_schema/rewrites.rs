@@ -152,3 +152,18 @@ async fn a_synchronized_scan_is_followed_only_if_its_start_is_known() {
     .await;
     assert!(failures.is_empty(), "failed scenarios: {failures:?}");
 }
+
+#[tokio::test]
+async fn a_restored_row_gets_the_value_of_an_added_column_after_a_rewrite() {
+    const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
+    const ADD_COLUMN: Action =
+        Commit("ALTER TABLE t ADD days int DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7");
+    const QUERY: &str = "SELECT days FROM t WHERE id = 1";
+    check_scenarios(&[
+        ("vacuum", &[USERS, DELETE, ADD_COLUMN, Commit("UPDATE t SET days = 1\nVACUUM FULL t\nVACUUM FULL t"), Undo("0"), Expect(QUERY, "30")]),
+        ("conversion", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER days TYPE int USING days * 2"), Undo("0"), Expect(QUERY, "60")]),
+        ("same-commit", &[
+            USERS, DELETE, Commit("ALTER TABLE t ADD days int DEFAULT 30, ADD a serial; ALTER TABLE t ALTER days DROP DEFAULT"), Undo("0"), Expect(QUERY, "30"),
+        ]),
+    ]).await;
+}

@@ -29,6 +29,10 @@ async fn a_sequence_continues_after_the_one_that_replaced_it() {
         ("redirected-since", &[
             SERIAL, FILL, DELETE_ALL, Commit("CREATE SEQUENCE other; ALTER TABLE t ALTER id SET DEFAULT nextval('other')"), Undo("0"), FILL, HAS_400_ROWS,
         ]),
+        ("unattached-setval", &[UNATTACHED, FILL_BY_CALLS, Mistake("SELECT setval('ids', 1); DELETE FROM t"), Undo("0"), FILL_BY_CALLS, HAS_400_ROWS]),
+        ("unattached-earlier-setval", &[
+            UNATTACHED, FILL_BY_CALLS, Commit("SELECT setval('ids', 1)"), DELETE_ALL, Undo("0"), Expect("SELECT nextval('ids')", "2"),
+        ]),
         ("unattached", &[UNATTACHED, FILL_BY_CALLS, Mistake("TRUNCATE t; ALTER SEQUENCE ids RESTART"), Undo("0"), FILL_BY_CALLS, HAS_400_ROWS]),
     ]).await;
 }
@@ -46,6 +50,13 @@ async fn a_sequence_is_advanced_only_if_it_was_set_back() {
         ("explicit-value", &[SERIAL, Commit("INSERT INTO t VALUES (DEFAULT), (500)"), DELETE_ALL, Undo("0"), Expect("SELECT nextval('t_id_seq') < 500", "t")]),
         ("text-key", &[TEXT_KEY, FILL, Mistake("TRUNCATE t RESTART IDENTITY"), Undo("0"), FILL, HAS_400_ROWS]),
         ("text-key-setval", &[TEXT_KEY, FILL, DELETE_ALL, Commit("SELECT setval('ids', 1)"), Undo("0"), FILL, HAS_400_ROWS]),
+        ("text-key-reset", &[
+            TEXT_KEY, Commit("SELECT setval('ids', 9000)\nSELECT setval('ids', 1, false)"), FILL, DELETE_ALL, Undo("0"), Expect("SELECT nextval('ids')", "201"),
+        ]),
+        ("altered", &[
+            SERIAL, Commit("INSERT INTO t VALUES (DEFAULT), (9000), (9001)\nALTER SEQUENCE t_id_seq AS bigint"),
+            Mistake("DELETE FROM t WHERE id = 9000"), Undo("0"), Expect("SELECT nextval('t_id_seq')", "2"),
+        ]),
         ("text-key-kept", &[TEXT_KEY, FILL, DELETE_ALL, Undo("0"), Expect("SELECT nextval('ids')", "201")]),
         ("computed-key", &[
             Commit("CREATE SEQUENCE ids; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('ids') * 5000)"), FILL,

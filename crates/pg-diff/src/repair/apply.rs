@@ -28,7 +28,8 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
         let convert_to_inserts = |condition: String| {
             format!(
                 "WITH deleted AS ({delete} AND {condition} RETURNING p.ctid AS tid)\n\
-                 UPDATE {plan} p SET {TID} = NULL FROM deleted WHERE p.ctid = deleted.tid"
+                 UPDATE {} p SET {TID} = NULL FROM deleted WHERE p.ctid = deleted.tid",
+                target.plan_table
             )
         };
         let is_waiting = format!("p.{ID} IN (SELECT id FROM {CONFLICTS} WHERE is_ordered)");

@@ -34,11 +34,15 @@ pub(crate) struct Column {
     pub base_type: String,
     pub collation_clause: String,
     pub is_required: bool,
+    /// With its alignment. A longer value of variable length can be moved to the TOAST table.
+    pub inline_byte_count_max: usize,
     pub is_always_identity: bool,
     pub is_in_primary_key: bool,
     pub generation_expression: Option<String>,
     /// The value for a row that is older than the column.
     pub initial_value: String,
+    /// `initial_value` is the constant that the rows got when it was added, and not its default.
+    pub has_missing_value: bool,
     /// Conditions on `VALUE`.
     pub domain_checks: Vec<String>,
     /// The sequence of its default or identity.

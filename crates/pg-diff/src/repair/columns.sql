@@ -1,6 +1,7 @@
 -- The columns of the table with OID $1.
 SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        atttypid::int8 AS type_oid, atttypmod AS type_modifier, attnotnull AS is_required,
+       CASE WHEN attlen > 0 THEN (attlen + 7) / 8 * 8 ELSE 24 END AS inline_byte_count_max,
        pg_attribute.xmin AS version, format_type(atttypid, atttypmod) AS type_name,
        base_type, coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS collation_clause,
        attidentity = 'a' AS is_always_identity,
@@ -11,7 +12,7 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
             WHEN attgenerated <> '' THEN 'NULL'
             ELSE coalesce(pg_get_expr(adbin, adrelid), 'nextval(' || quote_literal(seqrelid::regclass) || ')',
                           (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid), 'NULL')
-       END AS initial_value,
+       END AS initial_value, atthasmissing AS has_missing_value,
        ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = ANY (domains) AND contype = 'c'
              UNION ALL
              SELECT 'num_nulls(VALUE) = 0' FROM pg_type WHERE oid = ANY (domains) AND typnotnull) AS domain_checks,

@@ -69,10 +69,10 @@ pub(super) fn exclude_writers(target: &Target) -> Vec<String> {
 }
 
 /// Returns the checks that a successful write does not imply.
-pub(super) fn check_table(target: &Target) -> Vec<String> {
+pub(super) fn check_table(target: &Target, merges_columns: bool) -> Vec<String> {
     let mut checks = check_indexes(target, |index| !index.is_enforced());
     if target.has_deletes() || target.has_updates() {
-        checks.extend(check_row_conditions(target));
+        checks.extend(check_row_conditions(target, merges_columns));
     }
     checks.extend(target.get_cascade_conflict_ids().map(|ids| {
         format!(
@@ -104,14 +104,24 @@ pub(super) fn may_add_entries(target: &Target, index: &Index) -> bool {
     target.has_deletes() || expressions.any(|expression| target.may_update(expression))
 }
 
-fn check_row_conditions(target: &Target) -> Option<String> {
-    let (plan, violation) = (
-        &target.plan,
-        format_violation(target, |check| !is_exempt(target, check))?,
+fn check_row_conditions(target: &Target, merges_columns: bool) -> impl Iterator<Item = String> {
+    let (plan, staging, table) = (&target.plan, &target.staging, &target.table.name);
+    let check_rows = |selects_exempt: bool, condition: &str| {
+        let violation =
+            format_violation(target, |check| is_exempt(target, check) == selects_exempt)?;
+        Some(format!(
+            "INSERT INTO {CONFLICTS} SELECT * FROM (SELECT {ID}, {violation} FROM {plan} p WHERE {KEEPS} AND {condition}) checked (id, reason) \
+             WHERE reason IS NOT NULL"
+        ))
+    };
+    // A merged row is no old version, so it is exempt from no check. A join of steps can merge rows too.
+    let may_be_merged = format!(
+        "({} OR EXISTS (SELECT FROM {staging} s, ONLY {table} t WHERE s.id = p.{ID} AND t.ctid = p.{TID} AND NOT t.xmin = s.new_version))",
+        target.batches.len() > 1
     );
-    Some(format!(
-        "INSERT INTO {CONFLICTS} SELECT * FROM (SELECT {ID}, {violation} FROM {plan} p WHERE {KEEPS}) checked (id, reason) WHERE reason IS NOT NULL"
-    ))
+    let has_exemptions = target.table.checks.iter().any(|it| is_exempt(target, it));
+    let merged = check_rows(true, &may_be_merged).filter(|_| merges_columns && has_exemptions);
+    check_rows(false, "true").into_iter().chain(merged)
 }
 
 /// Returns an expression that describes a condition which the row `p` violates, or else is NULL.
@@ -150,7 +160,7 @@ fn check_index(target: &Target, index: &Index) -> String {
         continue_list(parts().map(|(number, part)| format!("{} AS key_{number}", part.expression)));
     let predicate = index.predicate.as_deref().unwrap_or("true");
     let planned = format!(
-        "(SELECT {ID} AS id, {TID} AS tid{keys} FROM {plan} WHERE {KEEPS} AND {predicate})"
+        "(SELECT {ID} AS id, {TID} AS tid{keys} FROM {plan} p WHERE {KEEPS} AND {predicate})"
     );
     let current = format!("(SELECT ctid AS tid{keys} FROM ONLY {table} WHERE {predicate})");
     let format_collision = |left: &str, right: &str| {
@@ -174,7 +184,7 @@ FROM {planned} p
 JOIN {current} c ON {collides_with_current} AND c.tid IS DISTINCT FROM p.tid
 LEFT JOIN {plan} q ON q.{TID} = c.tid;\n"
     );
-    if index.is_exclusion || index.are_nulls_equal {
+    if (index.is_exclusion || index.are_nulls_equal) && !target.is_wide {
         // Neither a hash join nor a merge join can find these collisions.
         statements += &format!("CREATE INDEX ON {plan}{};\n", index.using_clause);
     }

@@ -3,10 +3,16 @@
 use super::constraints::format_is_reversed;
 use super::input::REFILL_BIT;
 use super::plan::{ID, KEEPS, TID};
+use super::privileges::plan_row_security_bypass;
 use super::target::Target;
-use super::transaction::Transaction;
+use super::transaction::{Transaction, spool_query};
 use crate::Result;
-use crate::undo::refuse_reversal;
+use crate::undo::definitions::SchemaReversal;
+use crate::undo::sessions::open_session;
+use crate::undo::{Snapshots, refuse_reversal};
+use api::ApiError;
+use types::Lsn;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 
 /// Applies two settings as a session of `owner` gets them. Neither changes the meaning of a value's text.
 /// A text search configuration may have been dropped since it was set.
@@ -19,6 +25,76 @@ SELECT FROM (SELECT set_config(name, coalesce((
         lower(translate(c.oid::regconfig::text, '\"', '')), lower(translate(cfgnamespace::regnamespace || '.' || cfgname, '\"', '')))))
   ORDER BY setrole DESC, setdatabase DESC LIMIT 1), reset_val), true)
 FROM pg_settings WHERE name IN ('TimeZone', 'default_text_search_config')) settings";
+
+const OLD_DIGESTS: &str = "pg_temp.undo_generated_digests";
+
+/// The name of the table $1, and a query for the digests of the inputs and the value of its generated column $2,
+/// if that calls a function which is not built in.
+const FORMAT_DIGEST_QUERY: &str = r"
+SELECT unnest(ARRAY[attrelid::regclass::text, format(
+  'SELECT DISTINCT md5(ROW(%s)::text)::uuid AS inputs, md5(ROW(%I)::text)::uuid AS value FROM ONLY %s',
+  (SELECT string_agg(quote_ident(a.attname), ', ' ORDER BY position)
+   FROM regexp_matches(adbin::text, 'varattno (\d+)', 'g') WITH ORDINALITY variables (numbers, position)
+   JOIN pg_attribute a ON a.attrelid = $1 AND a.attnum = numbers[1]::int), attname, attrelid::regclass)])
+FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+WHERE attrelid = $1 AND attname = $2 AND adbin::text ~ 'funcid \d{5}'";
+
+fn refuse_generated_values(table: &str, column: &str) -> ApiError {
+    refuse_reversal(format!(
+        "the rows of {table}, because the expression of generated column {column} now gives other values than they had; \
+         it is evaluated with the TimeZone and default_text_search_config of role owner"
+    ))
+}
+
+/// Fails if a column that `reversal` has recreated has another value than the same inputs had at `lsn`.
+pub(super) async fn check_recreated_columns(
+    transaction: &mut Transaction<'_>,
+    snapshots: &dyn Snapshots,
+    reversal: &SchemaReversal,
+    lsn: Lsn,
+) -> Result<()> {
+    let session = transaction.session;
+    for (oid, name) in Vec::from_iter(reversal.iter_generated_columns()) {
+        let current: Vec<String> = session
+            .query_values(FORMAT_DIGEST_QUERY, &[&oid, &name])
+            .await?;
+        let [table, new_digests] = &current[..] else {
+            continue;
+        };
+        let before = open_session(snapshots, lsn).await?;
+        let old: Vec<String> = before
+            .query_values(FORMAT_DIGEST_QUERY, &[&oid, &name])
+            .await?;
+        let [_, old_digests] = &old[..] else {
+            continue;
+        };
+        let extents = spool_query(&before, old_digests, transaction.spool).await?;
+        transaction
+            .create_table(OLD_DIGESTS, "inputs uuid, value uuid")
+            .await?;
+        transaction
+            .load_rows(OLD_DIGESTS.to_owned(), &extents)
+            .await?;
+        let bypass = plan_row_security_bypass(session, &[oid]).await?;
+        transaction.add_to_script(bypass.begin);
+        transaction
+            .run_statement("SET LOCAL TimeZone = 'UTC'")
+            .await?;
+        let query = format!(
+            "SELECT FROM ({new_digests} EXCEPT TABLE {OLD_DIGESTS}) changed JOIN {OLD_DIGESTS} USING (inputs)"
+        );
+        transaction
+            .refuse_rows(&query, refuse_generated_values(table, name))
+            .await?;
+        transaction.add_to_script(bypass.end);
+        transaction
+            .run_statement(format!(
+                "{TRUSTED_STATEMENT_PREFIX}DROP TABLE {OLD_DIGESTS};\n{EVALUATION_SETTINGS}"
+            ))
+            .await?;
+    }
+    Ok(())
+}
 
 /// Fails if a restored row would get another generated value than it had. PostgreSQL always computes it, and a
 /// function that is declared immutable can still depend on the session, or have been replaced.
@@ -46,11 +122,9 @@ WHERE p.{KEEPS} AND {} AND s.id & {REFILL_BIT} = 0 AND (s.new_version IS NULL OR
             format_is_reversed("s.id"),
             column.format_is_identical(&format!("p.{name}"), &expected)
         );
-        let error = refuse_reversal(format!(
-            "the rows of {table}, because the expression of generated column {name} now gives other values than they had; \
-             it is evaluated with the TimeZone and default_text_search_config of role owner"
-        ));
-        transaction.refuse_rows(&query, error).await?;
+        transaction
+            .refuse_rows(&query, refuse_generated_values(table, name))
+            .await?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! values. An absent version is all NULL.
 
 use super::catalog::Column;
+use super::invalid_checks::InvalidCheck;
 use crate::Result;
 use crate::spool::{Extent, LineWriter, Spool};
 use crate::sql::NULL_FIELD;
@@ -56,6 +57,8 @@ pub(crate) struct TableChanges {
 /// Where in the log an undo has read a `Batch`.
 pub(crate) struct StepHistory {
     pub cuts: Range<Cut>,
+    /// The lowest transaction ID of the step's commits.
+    pub first_xid: u64,
     /// The table's file before and after the step.
     pub files: [Option<RelationId>; 2],
     /// The step dropped a column that the undo recreates.
@@ -63,8 +66,8 @@ pub(crate) struct StepHistory {
     pub has_only_refills: bool,
     /// Rows moved to or from another partition.
     pub has_moves: bool,
-    /// The names of the table's checks that were `NOT VALID` before the step.
-    pub invalid_checks: Vec<String>,
+    /// The table's checks that were `NOT VALID` before the step.
+    pub invalid_checks: Vec<InvalidCheck>,
 }
 
 impl StepHistory {

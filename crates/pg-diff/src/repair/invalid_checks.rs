@@ -8,6 +8,7 @@ use super::plan::{ID, KEEPS};
 use super::target::Target;
 use super::transaction::Transaction;
 use crate::{Result, Session};
+use serde::Deserialize;
 
 /// The statement that drops the check $2 of the table $1, followed by those that add it as it is.
 /// Only the table that defines an inherited check can drop it.
@@ -24,19 +25,29 @@ SELECT statement FROM (
     || quote_literal(obj_description(oid, 'pg_constraint')) FROM copies
 ) statements (number, statement) WHERE statement IS NOT NULL ORDER BY number";
 
-pub(crate) async fn list_names(session: &Session, table_oid: u32) -> Result<Vec<String>> {
-    let query = "SELECT conname::text FROM pg_constraint WHERE conrelid = $1 AND contype = 'c' AND NOT convalidated";
-    session.query_values(query, &[&table_oid]).await
+/// A `NOT VALID` check. Neither a rename of a column nor `drop_violated_checks` changes its `expression_tree`.
+#[derive(Deserialize, PartialEq)]
+pub(crate) struct InvalidCheck {
+    name: String,
+    expression_tree: String,
+}
+
+pub(crate) async fn list_checks(session: &Session, table_oid: u32) -> Result<Vec<InvalidCheck>> {
+    let query = r"
+SELECT conname AS name, regexp_replace(conbin::text, ':(location|list_start|list_end|\w*format) -?\d+', '', 'g') AS expression_tree
+FROM pg_constraint WHERE conrelid = $1 AND contype = 'c' AND NOT convalidated";
+    session.query_records(query, &[&table_oid]).await
 }
 
 /// Whether the old versions of `target` may have violated `check`, and its rows still may.
 pub(super) fn is_exempt(target: &Target, check: &Check) -> bool {
-    let history = target.history.zip(check.invalid_name.as_ref());
-    history.is_some_and(|(history, name)| {
+    let mut checks = target.invalid_checks.iter();
+    let current = checks.find(|it| Some(&it.name) == check.invalid_name.as_ref());
+    target.history.zip(current).is_some_and(|(history, check)| {
         history
             .steps
             .iter()
-            .all(|step| step.invalid_checks.contains(name))
+            .all(|step| step.invalid_checks.contains(check))
     })
 }
 

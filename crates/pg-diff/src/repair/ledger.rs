@@ -25,8 +25,10 @@ pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
 /// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
 pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
 /// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`,
-/// followed by 1 if that undo had reversed all changes of the table in one range of commits.
+/// followed by 1 if that undo had reversed all changes of the table in one range of commits, and neither undo merged columns.
 const REVERSED_UNDO_KIND: &str = "'reversed undo'";
+/// Marks an undo without `--merge-columns`, so that no later commit had written a row that it reversed.
+const UNMERGED_KIND: &str = "'unmerged'";
 /// `skipped_ids` are the block and item of each version that an undo updated to another row with its key.
 const REPLACED_ROWS_KIND: &str = "'replaced rows'";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
@@ -358,7 +360,7 @@ FROM {} p WHERE {KEEPS} AND {TID} IS NOT NULL AND {} AND {} HAVING count(*) > 0"
     }
 
     /// Also deletes the entries of the undos that are reversed, unless their commits are reversed too.
-    pub(super) fn write_entry(&self, set: &StagedSet) -> String {
+    pub(super) fn write_entry(&self, set: &StagedSet, merges_columns: bool) -> String {
         let StagedSet {
             staging,
             table_oid,
@@ -377,8 +379,10 @@ FROM {} p WHERE {KEEPS} AND {TID} IS NOT NULL AND {} AND {} HAVING count(*) > 0"
             "WITH deleted AS (DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
   AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *)
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range),
-  (kind IS NULL AND skipped_ids = '{{}}' AND commits <@ range)::int]
+  (kind IS NULL AND skipped_ids = '{{}}' AND commits <@ range
+    AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE kind = {UNMERGED_KIND}))::int]
 FROM deleted, unnest(commits) range;
+INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {UNMERGED_KIND}, false, '{{}}' WHERE NOT {merges_columns} AND {has_effect};
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
   EXISTS ({reversed} AND new_version IS NULL),
   ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) || {left_out_ids} WHERE {has_effect}"

@@ -3,6 +3,7 @@
 //! All work is done by set-based statements over temporary tables of the repaired database, so that
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
+mod added_columns;
 mod apply;
 pub(crate) mod catalog;
 mod constraints;
@@ -357,6 +358,12 @@ impl Repair {
         transaction.add_to_script(bypass.end);
         transaction.run_statements(lifted_checks).await?;
         schema.run_after_rows(transaction).await?;
+        if let Some((snapshots, ledger)) = snapshots.zip(self.ledger.as_ref()) {
+            for reversal in reversals {
+                let lsn = ledger.commits[reversal.step_index as usize].start;
+                evaluation::check_recreated_columns(transaction, snapshots, reversal, lsn).await?;
+            }
+        }
         let restored_oids = Vec::from_iter(targets.iter().map(|target| target.table.oid));
         if let Some(tracing) = tracing.filter(|_| changes_schema) {
             let mut recreated_keys = catalog::list_foreign_keys(session, &restored_oids).await?;
@@ -412,6 +419,7 @@ impl Repair {
                 target.is_traced = target.needs_tracing(self.options.merges_columns);
                 let converted = match snapshots {
                     Some(snapshots) => {
+                        added_columns::read_initial_values(snapshots, &mut target).await?;
                         target
                             .find_converted_column(snapshots, self.options.only.is_some())
                             .await?
@@ -495,7 +503,10 @@ impl Repair {
         }
         let mut checks = Vec::new();
         for target in targets {
-            checks.extend(constraints::check_table(target));
+            checks.extend(constraints::check_table(
+                target,
+                self.options.merges_columns,
+            ));
             let ledger = self.ledger.as_ref().filter(|_| target.find_key().is_none());
             checks.extend(ledger.map(|ledger| {
                 ledger.check_overlap(
@@ -546,7 +557,10 @@ impl Repair {
         if let Some(ledger) = &self.ledger {
             let table_oids = crate::sql::join_list(sets.iter().map(|set| &set.table_oid));
             statements.push(ledger.delete_other_entries(&table_oids));
-            statements.extend(sets.iter().map(|set| ledger.write_entry(set)));
+            statements.extend(
+                sets.iter()
+                    .map(|set| ledger.write_entry(set, self.options.merges_columns)),
+            );
             for (target, set) in targets.iter().zip(sets) {
                 if target.has_replacements() {
                     statements.push(ledger.record_replaced_rows(target));

@@ -17,6 +17,7 @@ use super::direct_updates::update_intact_rows;
 use super::input::REFILL_BIT;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
+use super::wide_tables::pack_plan;
 use crate::Result;
 use crate::sql::{continue_list, join_conditions};
 
@@ -35,10 +36,12 @@ pub(super) async fn plan_actions(
         Some(updated) => update_intact_rows(transaction, target, updated, merges_columns).await?,
         None => target.staging.clone(),
     };
-    let plan = &target.plan;
-    transaction
-        .create_table_as(plan, &select_actions(target, &changes, merges_columns))
-        .await?;
+    let plan = &target.plan_table;
+    let mut actions = select_actions(target, &changes, merges_columns);
+    if target.is_wide {
+        actions = pack_plan(target, &actions);
+    }
+    transaction.create_table_as(plan, &actions).await?;
     if merges_columns && target.batches.len() > 1 {
         // Two changes that could not be joined both match the row if the later one restored a value.
         let statement = format!(

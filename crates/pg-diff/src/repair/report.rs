@@ -68,7 +68,7 @@ pub(super) fn select_planned_changes(target: &Target) -> String {
     let (plan, updates) = (&target.plan, updates.unwrap_or_default());
     format!(
         "(SELECT {ID} AS id, nullif({KEEPS}, false) AS old_version, {TID} AS new_version \
-         FROM {plan} WHERE {KEEPS} OR {TID} IS NOT NULL{updates})"
+         FROM {plan} p WHERE {KEEPS} OR {TID} IS NOT NULL{updates})"
     )
 }
 

@@ -7,8 +7,10 @@ use crate::sql::format_literal;
 use crate::undo::Snapshots;
 use crate::{Result, Session};
 use serde::Deserialize;
+use std::ops::Range;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use types::sequences::SequenceExtrema;
+use types::{Lsn, RelationId};
 
 /// In values of a sequence.
 const COLLISION_DISTANCE_MAX: u32 = 1000;
@@ -38,6 +40,15 @@ impl Sequence {
         }
     }
 
+    /// Returns this state, or a further one from which `extrema` show `logged` going back.
+    fn select_furthest(&self, logged: &Self, extrema: SequenceExtrema) -> Self {
+        let logged = Self {
+            last_value: logged.get_bound(extrema),
+            ..logged.clone()
+        };
+        std::cmp::max_by_key(self.clone(), logged, Self::get_progress)
+    }
+
     /// Returns the statement that advances the sequence `name` to this state, if it was set back since.
     /// A snapshot has the logged value, which is `log_cnt` steps ahead.
     fn format_restoration(&self, name: &str) -> Option<String> {
@@ -55,15 +66,42 @@ WHERE seqrelid = {literal}::regclass AND NOT seqcycle AND sign(seqincrement) = {
     }
 }
 
-/// Returns the earlier state of each sequence without a column that was set back between two snapshots.
-pub(crate) async fn list_restarted(before: &Session, after: &Session) -> Result<Vec<Sequence>> {
+/// Reads the log from the start of transaction `xid` to `lsns.end`. That transaction commits at or after `lsns.start`.
+async fn read_extrema_since(
+    snapshots: &dyn Snapshots,
+    files: Vec<RelationId>,
+    xid: u64,
+    lsns: Range<Lsn>,
+) -> Result<Vec<SequenceExtrema>> {
+    if files.is_empty() {
+        return Ok(Vec::new());
+    }
+    let start_lsn = snapshots.find_transaction_start(xid, lsns.start).await?;
+    Ok(snapshots
+        .read_sequence_extrema(files, start_lsn..lsns.end)
+        .await?
+        .0)
+}
+
+/// Returns the earlier state of each sequence without a column that was set back between the start of
+/// transaction `first_xid` and the end of its step. The snapshot `before` the step already shows its `setval`.
+pub(crate) async fn list_restarted(
+    snapshots: &dyn Snapshots,
+    [before, after]: [&Session; 2],
+    first_xid: u64,
+    step_lsns: Range<Lsn>,
+) -> Result<Vec<Sequence>> {
     let query = [TRUSTED_STATEMENT_PREFIX, LIST_UNATTACHED].concat();
     let (mut old, new): (Vec<Sequence>, Vec<Sequence>) = tokio::try_join!(
         before.query_records(&query, &[]),
         after.query_records(&query, &[])
     )?;
     let new = std::collections::HashMap::<_, _>::from_iter(new.iter().map(|it| (it.oid, it)));
-    old.retain(|old| {
+    let files = Vec::from_iter(old.iter().map(|it| it.file));
+    let extrema = read_extrema_since(snapshots, files, first_xid, step_lsns).await?;
+    let mut extrema = extrema.into_iter();
+    old.retain_mut(|old| {
+        *old = old.select_furthest(old, extrema.next().unwrap_or_default());
         new.get(&old.oid)
             .is_some_and(|new| new.file != old.file || new.get_progress() < old.get_progress())
     });
@@ -88,8 +126,9 @@ pub(super) async fn advance_restarted(
 ///
 /// The value before the commits bounds those, and so does one from which the log shows the sequence going back.
 /// Without that log, a restart is assumed if the sequence had no value or would soon issue a restored one. It
-/// also is if it has another file than at first, as after `RESTART`. Otherwise a distant value may have been chosen
-/// to stay clear of the sequence. One in the far half of its range would exhaust it.
+/// also is if it has another file than at first, as after any `ALTER SEQUENCE`, and only restored rows are ahead of it.
+/// Otherwise a distant value may have been chosen to stay clear of the sequence. One in the far half of its range
+/// would exhaust it.
 pub(super) async fn advance_sequence(
     transaction: &mut Transaction<'_>,
     snapshots: Option<&dyn Snapshots>,
@@ -109,13 +148,13 @@ pub(super) async fn advance_sequence(
         // The values do not tell which of the sequence's they were made of.
         let mut furthest = old.clone();
         // A snapshot before the commit already shows a `setval` of its transaction.
-        if let Some(snapshots) = snapshots {
-            let (extrema, _) = snapshots.read_sequence_extrema(sequence.file).await?;
-            let logged = Sequence {
-                last_value: sequence.get_bound(extrema),
-                ..sequence.clone()
-            };
-            furthest = std::cmp::max_by_key(furthest, logged, Sequence::get_progress);
+        if let Some((snapshots, history)) = snapshots.zip(target.history)
+            && let Some(step) = history.steps.iter().min_by_key(|it| it.first_xid)
+        {
+            let lsns = step.cuts.start.lsn..Lsn::MAX;
+            let extrema =
+                read_extrema_since(snapshots, vec![sequence.file], step.first_xid, lsns).await?;
+            furthest = old.select_furthest(sequence, extrema[0]);
         }
         let statement = furthest.format_restoration(&sequence.name);
         return transaction.run_statements(Vec::from_iter(statement)).await;
@@ -145,37 +184,50 @@ pub(super) async fn advance_sequence(
         #[derive(Deserialize)]
         struct Origin {
             is_as_old_as_table: bool,
+            has_other_file: bool,
+            last_value: Option<i64>,
         }
         let query = format!(
-            "{TRUSTED_STATEMENT_PREFIX}SELECT s.xmin = t.xmin AND relpersistence = 'p' AS is_as_old_as_table
+            "{TRUSTED_STATEMENT_PREFIX}SELECT s.xmin = t.xmin AND relpersistence = 'p' AS is_as_old_as_table,
+  relfilenode <> seqrelid AS has_other_file, pg_sequence_last_value(seqrelid) AS last_value
 FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid, pg_type t
 WHERE seqrelid = $1 AND typrelid = coalesce(pg_partition_root($2::oid), $2) AND NOT seqcycle
-  AND EXISTS (SELECT FROM {plan} WHERE {is_ahead} AND NOT {was_issued})"
+  AND EXISTS (SELECT FROM {plan} p WHERE {is_ahead} AND NOT {was_issued})"
         );
         let origins: Vec<Origin> = transaction
             .session
             .query_records(&query, &[&sequence.oid, &target.table.oid])
             .await?;
         let mut was_restarted = format!(
-            "{} OR EXISTS (SELECT FROM {plan} WHERE {is_ahead} AND abs({name} - {next_value}) < {COLLISION_DISTANCE_MAX} * abs(seqincrement))",
+            "{} OR EXISTS (SELECT FROM {plan} p WHERE {is_ahead} AND abs({name} - {next_value}) < {COLLISION_DISTANCE_MAX} * abs(seqincrement))",
             old.last_value.is_none()
         );
         if let Some(origin) = origins.first() {
-            let (extrema, is_complete) = snapshots.read_sequence_extrema(sequence.file).await?;
-            was_issued += &format!(" OR {}", format_is_within(sequence.get_bound(extrema)));
+            let (extrema, is_complete) = snapshots
+                .read_sequence_extrema(vec![sequence.file], Lsn::ZERO..Lsn::MAX)
+                .await?;
+            was_issued += &format!(" OR {}", format_is_within(sequence.get_bound(extrema[0])));
             if is_complete && origin.is_as_old_as_table {
                 was_restarted = "false".to_owned();
+            }
+            let query = format!(
+                "SELECT NOT EXISTS (SELECT {name} FROM {} WHERE NOT {} EXCEPT SELECT {name} FROM {plan} p)",
+                target.table.root_name,
+                format_is_within(origin.last_value)
+            );
+            if origin.has_other_file && transaction.session.query_values(&query, &[]).await?[0] {
+                was_restarted = "true".to_owned();
             }
         }
         was_issued += &format!(
             " OR {name} {before} (
   SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle
-    AND (pg_relation_filenode(seqrelid) <> seqrelid OR {was_restarted}))"
+    AND ({was_restarted}))"
         );
     }
     // Without such a value, the argument of `setval` is NULL and it does nothing.
     let statement = format!(
-        "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan}
+        "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan} p
 WHERE {is_ahead} AND {name} {before} (SELECT seq{aggregate} FROM pg_sequence WHERE seqrelid = {literal}::regclass) AND ({was_issued})"
     );
     transaction.run_statement(statement).await

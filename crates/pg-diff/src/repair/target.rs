@@ -2,8 +2,9 @@
 
 use super::catalog::{self, Column, Index, Sequence, Table};
 use super::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableHistory};
+use super::invalid_checks::{InvalidCheck, list_checks};
 use super::recreated_columns;
-use super::wide_tables::{COLUMN_COUNT_MAX, StagedValue};
+use super::wide_tables::{INLINE_BYTE_COUNT_MAX, StagedValue, unpack_plan};
 use crate::sql::{format_is_identical, format_literal, join_conditions, join_list};
 use crate::undo::rewrites::list_rewrites;
 use crate::undo::{Cut, Snapshots};
@@ -31,6 +32,7 @@ pub(super) struct Target<'a> {
     pub table: Table,
     pub columns: Vec<TargetColumn>,
     pub indexes: Vec<Index>,
+    pub invalid_checks: Vec<InvalidCheck>,
     pub batches: &'a [Batch],
     /// For each column of each batch: its `attnum` now, unless it was dropped.
     pub column_numbers: Vec<Vec<Option<i16>>>,
@@ -43,6 +45,8 @@ pub(super) struct Target<'a> {
     /// The temporary table of its changes.
     pub staging: String,
     /// The temporary table of its actions, which `plan.rs` describes.
+    pub plan_table: String,
+    /// What follows `FROM` to read `plan_table`. It needs an alias.
     pub plan: String,
     /// The temporary table of the IDs that `direct_updates.rs` reverses, if that module applies.
     pub directly_updated: Option<String>,
@@ -75,25 +79,30 @@ impl<'a> Target<'a> {
         history: Option<&'a TableHistory>,
         index: usize,
     ) -> Result<Self> {
-        let (columns, indexes) = tokio::try_join!(
+        let (columns, indexes, invalid_checks) = tokio::try_join!(
             catalog::list_columns(session, table.oid),
-            catalog::list_indexes(session, table.oid)
+            catalog::list_indexes(session, table.oid),
+            list_checks(session, table.oid)
         )?;
         let column_numbers =
             recreated_columns::match_columns(session, &table, &columns, batches, history).await?;
         let numbers = column_numbers.iter().flat_map(|it| it.iter().enumerate());
         let dropped_indexes: HashSet<_> = numbers.filter(|(_, number)| number.is_none()).collect();
-        let is_wide = columns.len() + dropped_indexes.len() > COLUMN_COUNT_MAX;
+        let byte_count: usize = columns.iter().map(|it| it.inline_byte_count_max).sum();
+        // A dropped column is staged as `text`.
+        let is_wide = byte_count + 24 * dropped_indexes.len() > INLINE_BYTE_COUNT_MAX;
         let mut target = Self {
             table,
             columns: Vec::new(),
             indexes,
+            invalid_checks,
             batches,
             column_numbers,
             history,
             is_traced: false,
             is_wide,
             staging: format!("pg_temp.undo_changes_{index}"),
+            plan_table: format!("pg_temp.undo_plan_{index}"),
             plan: format!("pg_temp.undo_plan_{index}"),
             directly_updated: None,
         };
@@ -101,6 +110,9 @@ impl<'a> Target<'a> {
             .into_iter()
             .map(|it| target.match_column(it))
             .collect();
+        if is_wide {
+            target.plan = unpack_plan(&target);
+        }
         Ok(target)
     }
 

@@ -16,9 +16,10 @@ use super::plan::{CONFLICT, ID};
 use super::replacements::REPLACEMENTS;
 use super::target::Target;
 use super::transaction::Transaction;
+use super::wide_tables::format_assignments;
 use super::{Repair, ledger, plan};
 use crate::spool::{LineWriter, Spool};
-use crate::sql::continue_list;
+use crate::sql::{continue_list, join_list};
 use crate::undo::lineage::{Absence, Cut, PositionMap, RowTracer};
 use crate::undo::sessions::CONCURRENT_RELATION_COUNT;
 use crate::undo::step::refuse_moves;
@@ -380,10 +381,12 @@ FROM copies i WHERE d.ctid = delete_tid"
                 it.new.name, it.definition.base_type, it.definition.collation_clause
             )
         });
-        let definitions = format!(
-            "id int8, tid tid, is_written bool, version xid{}",
-            continue_list(definitions)
-        );
+        // The values are one composite column, because they may be as wide as a row.
+        let key_type = format!("{versions}_key");
+        transaction
+            .create_table(&key_type, &join_list(definitions))
+            .await?;
+        let definitions = format!("id int8, tid tid, is_written bool, version xid, key {key_type}");
         transaction.create_table(&versions, &definitions).await?;
         let script_length = transaction.get_script_length();
         if merges_columns {
@@ -400,9 +403,9 @@ FROM copies i WHERE d.ctid = delete_tid"
             .await?;
         tracer.finish_maps(target.table.filenode).await?;
         apply_maps(transaction, staging, &tracer.maps, IS_FOLLOWED).await?;
-        let values = continue_list(columns.iter().map(|it| it.format_current_value()));
+        let values = join_list(columns.iter().map(|it| it.format_current_value()));
         let insert = format!(
-            "INSERT INTO {versions} SELECT s.id, s.traced_tid, s.is_written, t.xmin{values} FROM {staging} s
+            "INSERT INTO {versions} SELECT s.id, s.traced_tid, s.is_written, t.xmin, ROW({values})::{key_type} FROM {staging} s
 LEFT JOIN LATERAL (SELECT t.xmin, t.* FROM ONLY {table} t WHERE t.ctid = s.traced_tid AND s.traced_tid < '{}' OFFSET 0) t ON true
 WHERE {IS_FOLLOWED} AND s.traced_tid IS NOT NULL",
             Absence::Untraceable.format_tid()
@@ -462,17 +465,18 @@ fn replace_versions(target: &Target, versions: &str) -> String {
     let has_same_key = target
         .format_key_match(|column| {
             [
-                format!("v.{}", column.new.name),
+                format!("(v.key).{}", column.new.name),
                 column.new.format_value("s"),
             ]
         })
         .unwrap_or("false".to_owned());
-    let columns = target.list_identifying_columns().into_iter();
-    let assignments = continue_list(columns.flat_map(|column| {
-        let is_replaced = format!("{is_refill} AND {}", column.format_is_kept("s"));
-        [&column.old, &column.new].map(|value| {
-            let (current, staged) = (&column.new.name, value.format_value("s"));
-            format!("\n  {value} = CASE WHEN {is_replaced} THEN v.{current} ELSE {staged} END")
+    let key = target.list_identifying_columns().into_iter();
+    let key = BTreeSet::from_iter(key.map(|it| it.definition.number));
+    let assignments = continue_list(format_assignments(target, |column, value| {
+        let (is_kept, current) = (column.format_is_kept("s"), &column.new.name);
+        let staged = value.format_value("s");
+        key.contains(&column.definition.number).then(|| {
+            format!("CASE WHEN {is_refill} AND {is_kept} THEN (v.key).{current} ELSE {staged} END")
         })
     }));
     format!(

@@ -1,16 +1,18 @@
-//! Stages the changes of a table whose old and new values together exceed PostgreSQL's 1,600 columns.
+//! Stages the changes of a table whose old and new values together may exceed the size of a row, or 1,600 columns.
 //!
-//! Its staging table has one composite column for the old values, and one for the new ones.
+//! Its staging table has one composite column for the old values, and one for the new ones. Its plan table has one
+//! for the resulting values.
 
 use super::input::HEADER_FIELD_COUNT;
-use super::target::Target;
+use super::plan::{CONFLICT, ID, KEEPS, TID};
+use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use crate::Result;
 use crate::spool::{Extent, LineWriter};
-use crate::sql::{decode_field, encode_field, join_with};
+use crate::sql::{continue_list, decode_field, encode_field, join_list, join_with};
 
-/// Up to this many columns, each value has its own column in the staging table.
-pub(super) const COLUMN_COUNT_MAX: usize = 795;
+/// If one version has at most this size, each value has its own column in the staging table.
+pub(super) const INLINE_BYTE_COUNT_MAX: usize = 3900;
 
 /// The old or the new value of a column in the staging table. It is displayed as the target of an assignment.
 pub(super) struct StagedValue {
@@ -42,6 +44,52 @@ impl std::fmt::Display for StagedValue {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&join_with(".", self.record.iter().chain([&self.name])))
     }
+}
+
+/// Returns assignments to both versions of the staged change `s`. `format_value` returns `None` to keep a value.
+/// An `UPDATE` can have only 1,664 assignments, so a composite column is assigned whole.
+pub(super) fn format_assignments(
+    target: &Target,
+    format_value: impl Fn(&TargetColumn, &StagedValue) -> Option<String>,
+) -> Vec<String> {
+    let mut assignments = Vec::new();
+    for (index, side) in ["old", "new"].into_iter().enumerate() {
+        let values = target.columns.iter().map(|column| {
+            let staged = [&column.old, &column.new][index];
+            (staged, format_value(column, staged))
+        });
+        if target.is_wide {
+            let fields =
+                values.map(|(staged, value)| value.unwrap_or_else(|| staged.format_value("s")));
+            assignments.push(format!("\n  {side}_values = ROW({})", join_list(fields)));
+        } else {
+            assignments.extend(
+                values.filter_map(|(staged, value)| Some(format!("\n  {staged} = {}", value?))),
+            );
+        }
+    }
+    assignments
+}
+
+/// Returns the query for the rows of `target.plan_table`. `actions` selects them with one column for each value.
+pub(super) fn pack_plan(target: &Target, actions: &str) -> String {
+    let names = join_list(target.columns.iter().map(|it| &it.definition.quoted_name));
+    format!(
+        "SELECT {ID}, {CONFLICT}, {TID}, {KEEPS}, ROW({names})::{}_values AS packed FROM ({actions}) p",
+        target.staging
+    )
+}
+
+/// Returns a subquery that reverses `pack_plan`.
+pub(super) fn unpack_plan(target: &Target) -> String {
+    let columns = target.columns.iter();
+    let values = continue_list(
+        columns.map(|it| format!("(packed).{} AS {}", it.old.name, it.definition.quoted_name)),
+    );
+    format!(
+        "(SELECT ctid, {ID}, {CONFLICT}, {TID}, {KEEPS}{values} FROM {})",
+        target.plan_table
+    )
 }
 
 /// Returns the lines of a batch of `target`, with one composite value for each of the two versions.

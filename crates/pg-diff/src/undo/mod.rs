@@ -27,6 +27,7 @@ use api::{ApiError, ErrorCode, RowChangeKind, UndoMode, UndoResult};
 use futures::future::BoxFuture;
 use sessions::SessionPool;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use step::StepReader;
 use types::changes::{ChangeQuery, ChangeSet, Commit};
 use types::history::WriteCounts;
@@ -67,11 +68,14 @@ pub trait Snapshots: Sync {
     fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>>;
     /// Returns the end of the commits that the session of the undo's transaction can see.
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
-    /// Reads the retained log of a sequence's `file`. Also returns whether no log has expired.
+    /// Returns a record boundary, at most `lsn`, that precedes every retained record of transaction `full_xid`.
+    fn find_transaction_start(&self, full_xid: u64, lsn: Lsn) -> BoxFuture<'_, Result<Lsn>>;
+    /// Reads the retained log of each of the sequence `files` within `lsns`. Also returns whether it read from the log's start.
     fn read_sequence_extrema(
         &self,
-        file: RelationId,
-    ) -> BoxFuture<'_, Result<(SequenceExtrema, bool)>>;
+        files: Vec<RelationId>,
+        lsns: Range<Lsn>,
+    ) -> BoxFuture<'_, Result<(Vec<SequenceExtrema>, bool)>>;
 }
 
 #[derive(Clone, Debug, Default)]

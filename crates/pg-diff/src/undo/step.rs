@@ -68,6 +68,7 @@ pub(super) struct StepReader<'a> {
 struct TableVersions<'a, S> {
     pools: &'a [SessionPool<'a, S>; 2],
     cuts: Range<Cut>,
+    first_xid: u64,
     tables: [Option<Table>; 2],
 }
 
@@ -196,6 +197,10 @@ impl StepReader<'_> {
                 time: time.unwrap_or(Timestamp::ZERO),
             });
         let cuts = start..end;
+        let first_xid = step
+            .commits
+            .iter()
+            .fold(u64::MAX, |xid, it| xid.min(it.full_xid));
         let acquire_sessions =
             || async { tokio::try_join!(pools[0].acquire_session(), pools[1].acquire_session()) };
         let (mut refilled_tables, mut dropped_tables) = (HashSet::new(), HashSet::<u32>::new());
@@ -258,6 +263,7 @@ impl StepReader<'_> {
                 let versions = all_versions.entry(table.oid).or_insert(TableVersions {
                     pools,
                     cuts: cuts.clone(),
+                    first_xid,
                     tables: [None, None],
                 });
                 versions.tables[side] = Some(table);
@@ -382,7 +388,13 @@ impl StepReader<'_> {
         let mut batches = self.repair.tables.values().flat_map(|it| &it.batches);
         if batches.any(|it| it.step_index == step_index && it.changes.delete_count > 0) {
             let (before, after) = acquire_sessions().await?;
-            let restarted = sequences::list_restarted(&before, &after).await?;
+            let restarted = sequences::list_restarted(
+                pools[0].snapshots,
+                [&before, &after],
+                first_xid,
+                start.lsn..end.lsn,
+            )
+            .await?;
             self.repair.restarted_sequences.extend(restarted);
         }
         if !object_oids.is_empty() {
@@ -582,8 +594,9 @@ impl StepReader<'_> {
             (history.oid, history.root_oid) = (table.oid, table.root_oid);
             let before = versions.pools[0].acquire_session().await?;
             history.steps.push(StepHistory {
-                invalid_checks: invalid_checks::list_names(&before, table.oid).await?,
+                invalid_checks: invalid_checks::list_checks(&before, table.oid).await?,
                 cuts: versions.cuts.clone(),
+                first_xid: versions.first_xid,
                 files: versions.list_files(),
                 is_refilled,
                 has_only_refills: net_changes.is_empty() && !versions.has_other_file(),

@@ -313,7 +313,6 @@ async fn writes_a_script_for_a_detached_partition_whose_parent_has_changed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a script fails for a very wide table")]
 async fn writes_a_script_for_a_table_with_1600_columns() {
     let columns: String = (1..1600).map(|index| format!(", c{index} bool")).collect();
     let setup = format!("CREATE TABLE t (id int PRIMARY KEY{columns}); INSERT INTO t VALUES (1)");
@@ -323,8 +322,5 @@ async fn writes_a_script_for_a_table_with_1600_columns() {
         2
     );
     let error = databases.compare_tables(&["t"], true).await.err();
-    assert_eq!(
-        error, None,
-        "known issue: a script fails for a very wide table"
-    );
+    assert_eq!(error, None);
 }

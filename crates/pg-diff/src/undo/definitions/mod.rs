@@ -65,6 +65,7 @@ pub struct SchemaReversal {
     pub left_out: Vec<String>,
     /// Identify `changes` among those of all steps.
     pub change_keys: Vec<String>,
+    pub step_index: u64,
     changes: Vec<Change>,
     /// Recreates what the step dropped.
     creation: Creation,
@@ -128,6 +129,7 @@ pub async fn plan_reversal(
         earlier = Some(plan_step_changes(before, after, reversed).await?);
     }
     let mut reversal = plan_step_changes(before, after, changes).await?;
+    reversal.step_index = step_index;
     reversal.change_keys = reversal.changes.iter().map(format_key).collect();
     reversal.read_replaced_sequences(before, after).await?;
     reversal.left_out = describe_changes(&left_out, false);
@@ -281,6 +283,16 @@ impl SchemaReversal {
     pub(crate) fn recreates_foreign_keys(&self) -> bool {
         self.changes.iter().any(|change| {
             matches!(change, Change::Drop(entry) if entry.fields.get("contype").is_some_and(|it| it == "f"))
+        })
+    }
+
+    /// Iterates over the table's OID and the name of each stored generated column that it recreates.
+    pub(crate) fn iter_generated_columns(&self) -> impl Iterator<Item = (u32, &str)> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::Drop(Entry { id, fields, .. }) if fields.get("attgenerated")? == "s" => {
+                Some((id.address.oid, fields.get("attname")?.as_str()?))
+            }
+            _ => None,
         })
     }
 
