@@ -116,3 +116,7 @@ The seed numbers here predate [control-boundary.md](control-boundary.md), which 
 | Cleanup ignores branch points | 1 |
 
 The four that only a model finds need a rollback between two particular messages, or two partitions at once.
+
+At ff8b5535 the script caught 36 of its 37 bugs. Seed 265 had caught the removal of a successor that cannot attest, but changes of the protocol
+move every schedule, and of the first 2,500 seeds only 841 still did. Seed 110,012 of `make test` caught it too. The script now also runs
+the later ranges, and catches it there. `scripts/plant-retention-bugs` caught all of its 13, and their tests passed without a planted bug.
