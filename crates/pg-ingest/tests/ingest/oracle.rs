@@ -130,7 +130,7 @@ fn mask_tuple_padding(page: &mut [u8], line_pointers_end: usize) {
 }
 
 /// Older minor versions, such as 18.0, leave zero as the offset of the next multixact. Ingest may
-/// store it, and must then agree with the checkpoint of stock recovery.
+/// store it, and must then agree with `state.checkpoint`, which is already compared with stock recovery's.
 fn fill_next_multixact_offset(
     state: &BootState,
     segment_number: u32,

@@ -1,0 +1,15 @@
+# Stalls and failures that were seen once, or only read
+
+A model tried these again with a release build of ff8b5535, on 32 cores that other work kept at a load of 35 to 60. These runs are much smaller
+than the first ones, so they exclude no cause that needs their size.
+
+| Lead | What ran | Result |
+|---|---|---|
+| A [commit gap of 10.1 s](dense-fault-check.md) | `fault-test --tenants 8 --rounds 8 --rate 300 --dense-rows 20000 --dense-rate 200 diverge-log-tails` | Not reproduced. The longest gap was 3.1 s, and every promise held over 15,027 commits |
+| [9.5 s](dense-at-size.md) and [12.7 s](standby-shards.md) beside a paused page node; [30 s of uploads after a split](dense-at-size.md) | `fault-test --rounds 2 --rate 300 --dense-rate 300 split-shards lose-page-replicas alternate-page-replicas` | The longest commit gap was 0.9 s, and none of 171 restores failed. Uploads and connections were not timed, so only the 12.7 s would have shown |
+| The [timeout of `bench migrations`](release-figures.md) | `bench migrations --rows 100000` | No hang. All phases took 269 s at a tenth of the default size, so the timeout of 200 s was too short |
+| A cancel breaks a temporary table with `ON COMMIT DELETE ROWS` | For 12 s, inserts into such a table with two indexes, and `pg_cancel_backend` every 0 to 10 ms | Reproduced: later inserts of that session fail with `could not read block`, 90 times on 15 and 103 on 18. **Stock PostgreSQL does the same**, 346 and 320 times, so it was left |
+| Spilled layers use up descriptors | | [Reproduced and fixed](bug-spill-files-use-all-descriptors.md) |
+
+Two leads were not run again: the [machines that were lost during `verify`](dense-at-size.md), and the [queue on a busy row](fleet-load.md) that never drained.
+An independent model had seen no memory growth in a `verify` of 7.9 GB, and no such queue in two runs. A closer attempt needs more disk and idle cores.
