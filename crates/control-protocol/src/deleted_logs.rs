@@ -14,7 +14,7 @@ use rpc::page::VerifyReport;
 
 /// `error` is that of an operation of [`crate::logs`]. A member that merely lacks the log, or does
 /// not answer, gives another code: only a stored deletion gives this one.
-fn is_log_deleted(error: &Error) -> bool {
+pub(crate) fn is_log_deleted(error: &Error) -> bool {
     error.0.code == ErrorCode::NotFound
 }
 

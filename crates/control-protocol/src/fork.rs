@@ -7,6 +7,7 @@ use crate::{
     Environment, assignments,
     calls::{call_replicas, call_while_up},
     clock::{RequestClock, run_until_timeout},
+    deleted_logs::is_log_deleted,
     error::{Error, Result},
     fences, log_clocks, logs,
     records::{self, RECORD_AGE_MAX},
@@ -53,6 +54,8 @@ enum Failure {
     Transient(Error),
     /// Final, unless the attempt used an outdated record.
     Refused(Error),
+    /// A refusal because the source's log is deleted, which usually shows that the record is outdated.
+    DeletedLog(Error),
     /// The publication may have taken effect, or still may, so no refusal can follow.
     Unconfirmed(Error),
 }
@@ -93,6 +96,7 @@ pub async fn fork_branch(
             {
                 environment.get_current_tenant(name).await
             }
+            Failure::DeletedLog(_) => environment.get_current_tenant(name).await,
             _ => records::get_available_tenant(environment, name, Duration::ZERO).await,
         };
         let current = current.map_err(|error| match &failure {
@@ -114,8 +118,9 @@ pub async fn fork_branch(
                 environment.sleep_for(FAILOVER_RETRY_DELAY).await;
             }
             Failure::Transient(_) if has_time => environment.sleep_for(RETRY_DELAY).await,
-            Failure::Refused(_) if has_time && differs_for(request, &tenant, &current) => {}
-            Failure::Transient(error) | Failure::Refused(error) => {
+            Failure::Refused(_) | Failure::DeletedLog(_)
+                if has_time && differs_for(request, &tenant, &current) => {}
+            Failure::Transient(error) | Failure::Refused(error) | Failure::DeletedLog(error) => {
                 return Err(explain_failure(environment, &current, request, error));
             }
         }
@@ -341,7 +346,11 @@ async fn get_archived_range<'a>(
         latest = archive_end_time;
     }
     let reason = format!("is past the last archived point of {name:?} ({cause})");
-    Err(refuse_time(time, &reason, latest).into())
+    let refusal = refuse_time(time, &reason, latest);
+    if is_log_deleted(cause) {
+        return Err(Failure::DeletedLog(refusal));
+    }
+    Err(refusal.into())
 }
 
 async fn find_start(

@@ -336,3 +336,25 @@ async fn copy_is_not_refused_from_an_outdated_record_while_the_object_store_is_s
         cluster.clear_faults().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_is_not_refused_from_the_record_of_a_purged_tenant() {
+    let cluster = start_cluster().await;
+    call_controller(&cluster, 1, "GET /branches/main", &json!({})).await;
+    call_controller(&cluster, 0, "DELETE ?purge=true", &json!({})).await;
+    let local = cluster.open_local_cluster();
+    let creation = crate::rest_api::create_http_client()
+        .post(format!("{}/v1/tenants", local.get_api_urls()[0]))
+        .bearer_auth(local.get_api_token());
+    let (status, response) = send_request(creation.json(&json!({ "name": "shop" }))).await;
+    assert_eq!(status, 200, "{response}");
+    let fault = [
+        "--latency-ms=2500",
+        "--method=GET",
+        "--prefix=catalog/tenants/",
+    ];
+    cluster.inject_faults(&fault).await;
+    let (status, response) =
+        call_controller(&cluster, 1, "POST /restores", &json!({ "at": "now" })).await;
+    assert_eq!(status, 200, "{response}");
+}
