@@ -52,6 +52,19 @@ impl Catalog {
         self.queue_update(tenant, true, Box::new(change)).await
     }
 
+    /// Rewrites the record, so that no earlier write whose outcome is unknown can still take effect.
+    /// Is refused only once the tenant's deletion is final.
+    pub async fn settle_writes(
+        self: &Arc<Self>,
+        tenant: &TenantRecord,
+    ) -> Result<Arc<TenantRecord>, Error> {
+        self.update_logs(tenant, |record| {
+            record.version += 1;
+            Ok(())
+        })
+        .await
+    }
+
     async fn queue_update(
         self: &Arc<Self>,
         tenant: &TenantRecord,

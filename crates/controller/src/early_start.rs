@@ -74,14 +74,8 @@ async fn remove_if_unpublished(
     draft: &TenantRecord,
     id: BranchId,
 ) -> Result<()> {
-    // A write whose outcome was unknown could still arrive. Any later write makes it fail.
-    // A deleted tenant can be undeleted, so its record is written too. The update is refused only
-    // once the tenant's deletion is final.
-    let update = controller.catalog.update_logs(draft, |record| {
-        record.version += 1;
-        Ok(())
-    });
-    match update.await {
+    // A deleted tenant can be undeleted, so its record is written too.
+    match controller.catalog.settle_writes(draft).await {
         Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
         Ok(_) | Err(catalog::Error::Refused(Refusal::UnknownTenant { .. })) => {
             purge::purge_unpublished_branch(controller, draft, draft.get_branch(id)?).await

@@ -43,6 +43,22 @@ pub async fn complete_urgent_work(
     tenant: Arc<TenantRecord>,
     now: Timestamp,
 ) -> Result<()> {
+    // A fence must not wait for a catalog write.
+    complete_recorded_work(controller, tenant.clone(), now).await?;
+    // The write for which this job was stored may not have arrived yet.
+    let tenant = controller.catalog.settle_writes(&tenant).await?;
+    if tenant.is_deleted {
+        // The repeated job completes the deletion.
+        return Err(catalog::Refusal::Outdated.into());
+    }
+    complete_recorded_work(controller, tenant, now).await
+}
+
+async fn complete_recorded_work(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    now: Timestamp,
+) -> Result<()> {
     let tenant = retention::expire_branches(controller, tenant, now).await?;
     let fenced = fences::complete_fences(controller, &tenant).await;
     promotion::complete_promotions(controller, &tenant)

@@ -14,6 +14,7 @@ mod host_clock;
 mod internal_api;
 mod late_failovers;
 mod late_moves;
+mod late_writes;
 mod log_repair;
 mod lost_disks;
 mod lost_log;

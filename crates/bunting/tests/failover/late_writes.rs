@@ -1,0 +1,54 @@
+//! The object store applies a catalog write after the maintenance job that was stored for it.
+
+use std::time::Duration;
+use test_cluster::{TestCluster, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_promotion_or_deletion_leaves_no_writer_on_the_previous_branch() {
+    let cluster = TestCluster::start().await;
+    let mut cases = Vec::new();
+    for command in ["promote", "delete"] {
+        let main = cluster.create_tenant(command).await;
+        let copy = cluster.create_branch(&main, "copy").await;
+        let branch = if command == "promote" { main } else { copy };
+        let (session, id) = (
+            branch.connect_client().await,
+            cluster.show_branch(&branch).await["branch_id"].clone(),
+        );
+        assert!(id.is_string(), "{id}");
+        session
+            .batch_execute("CREATE TABLE orders ()")
+            .await
+            .unwrap();
+        cases.push((command, branch, id, session));
+    }
+    let faults =
+        "--method=PUT --prefix=catalog/tenants/ --delayed-write-rate=1 --write-delay-ms=50000";
+    cluster
+        .inject_faults(&Vec::from_iter(faults.split(' ')))
+        .await;
+    futures::future::join_all(cases.iter().map(async |(command, ..)| {
+        let failure = cluster
+            .expect_failure(&["branch", command, command, "copy"])
+            .await;
+        assert_eq!(failure.get_code(), "unavailable");
+    }))
+    .await;
+    cluster.clear_faults().await;
+    tokio::time::sleep(Duration::from_secs(51)).await;
+
+    for (tenant, branch, id, session) in cases {
+        let current = cluster
+            .try_run(&["branch", "show", tenant, &branch.name])
+            .await;
+        let has_kept_name = current.is_ok_and(|current| current["branch_id"] == id);
+        wait_until(
+            "the session commits only if its branch has kept its name",
+            async || {
+                let insertion = session.batch_execute("INSERT INTO orders DEFAULT VALUES");
+                insertion.await.is_ok() == has_kept_name
+            },
+        )
+        .await;
+    }
+}
