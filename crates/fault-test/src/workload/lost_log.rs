@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, anyhow, ensure};
 use futures::future::try_join_all;
 use tokio_util::sync::CancellationToken;
 
 use super::administrator::*;
 use super::copier::Copier;
 use super::tenants::TenantFactory;
-use super::{Branch, Context};
+use super::{ATTEMPT_TIMEOUT, Branch, Context};
 use crate::record::*;
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 
@@ -78,8 +78,9 @@ async fn replace_lost_branch(main: &Arc<Branch>) -> anyhow::Result<Arc<Branch>> 
     let has_tables = copy.read_with_retries(ReadKind::First).await?;
     ensure!(has_tables, "{} lacks the archived tables", copy.id);
     write_identity(&copy).await?;
+    advance_sequence_after_refusal(&copy).await?;
     let promotion = begin_promotion(main, &copy, get_time());
-    repeat_command(&copy, &["branch", "promote"]).await?;
+    repeat_command(&copy, &["branch", "promote", "--skip-sequences"]).await?;
     promotion.record_completion();
     let previous = find_live_branch(main).await?;
     delete_branch(&*previous.with_context(|| format!("{} is not listed", main.id))?).await?;
@@ -87,4 +88,25 @@ async fn replace_lost_branch(main: &Arc<Branch>) -> anyhow::Result<Arc<Branch>> 
     main.wait_for_commit().await?;
     let promoted = find_live_branch(&copy).await?;
     promoted.with_context(|| format!("{} is not listed", copy.id))
+}
+
+/// The values that the lost log has issued are unknown, so a promotion must not guess them.
+async fn advance_sequence_after_refusal(copy: &Arc<Branch>) -> anyhow::Result<()> {
+    retry_until_success("a promotion's refusal", 2 * RECOVERY_TIMEOUT, || async {
+        let arguments = ["branch", "promote", &copy.tenant, &copy.name];
+        match copy.context.service.run_command(&arguments).await {
+            Err(error) if error.to_string().contains("has lost the end of its log") => Ok(Ok(())),
+            result => Ok(Err(anyhow!(
+                "a lost log was replaced with no refusal: {}",
+                result?
+            ))),
+        }
+    })
+    .await??;
+    retry_until_success("advancing the sequence", RECOVERY_TIMEOUT, || async {
+        let session = copy.connect_with_retries().await?;
+        let sql = "SELECT setval('entries_serial_seq', nextval('entries_serial_seq') + (1 << 30))";
+        tokio::time::timeout(ATTEMPT_TIMEOUT, session.execute_sql(sql)).await?
+    })
+    .await
 }
