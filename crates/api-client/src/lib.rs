@@ -301,7 +301,7 @@ impl Service {
         read: &impl AsyncFn(reqwest::Response) -> reqwest::Result<T>,
     ) -> anyhow::Result<T> {
         let (method, path) = (call.method.clone(), call.path);
-        let mut first_failure_at = None;
+        let (mut first_failure_at, mut slow_exchange) = (None, None);
         let mut may_switch_early = self.urls.len() > 1
             && (method == Method::GET || matches!(path, ["tenants", _, "restores"]));
         loop {
@@ -310,15 +310,15 @@ impl Service {
             let request = preconditions::add_headers(request, &call.preconditions)
                 .bearer_auth(&self.token)
                 .header(api::IDEMPOTENCY_KEY_HEADER, &call.idempotency_key);
-            let exchange = async {
+            let mut exchange = Box::pin(async {
                 let response = complete(request).send().await?;
                 reqwest::Result::Ok(match response.status() {
                     status if status.is_success() => Ok(read(response).await?),
                     status => Err((status, response.bytes().await?)),
                 })
-            };
-            let result = tokio::select! {
-                result = exchange => result.map_err(|error| {
+            });
+            let mut result = tokio::select! {
+                result = &mut exchange => result.map_err(|error| {
                     call.has_unanswered_attempt |= !error.is_connect();
                     anyhow!(error.without_url())
                 }),
@@ -328,10 +328,22 @@ impl Service {
                 }
                 () = self.wait_for_better_controller(base), if may_switch_early => {
                     may_switch_early = false;
-                    call.has_unanswered_attempt = true;
+                    slow_exchange = Some(exchange);
                     continue;
                 }
             };
+            // A refusal is final only if the slow controller refuses too.
+            if let (Ok(Err(_)), Some(exchange)) = (&result, &mut slow_exchange)
+                && method != Method::GET
+            {
+                match tokio::time::timeout(PROBE_TIMEOUT, exchange).await {
+                    Ok(Ok(answer)) if !matches!(&answer, Err((status, _)) if status.is_client_error()) => {
+                        result = Ok(answer)
+                    }
+                    Ok(Ok(_)) => {}
+                    _ => call.has_unanswered_attempt = true,
+                }
+            }
             match result {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err((status, body))) => {

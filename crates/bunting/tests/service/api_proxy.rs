@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{RwLock, oneshot};
 
 pub struct ApiProxy {
-    url: String,
+    pub url: String,
     controller_address: String,
     /// Receives the next request that is not a GET, in place of the controller.
     interceptor: Mutex<Option<oneshot::Sender<Vec<u8>>>>,
@@ -19,6 +19,8 @@ pub struct ApiProxy {
     /// Like `forwarding_lock`, for the methods PUT and DELETE.
     pub change_lock: RwLock<()>,
     pub deletion_arrived: tokio::sync::Notify,
+    /// From the next request that is not a GET, nothing is forwarded for this long.
+    pub stall_duration: Mutex<Option<std::time::Duration>>,
 }
 
 impl ApiProxy {
@@ -33,6 +35,7 @@ impl ApiProxy {
             request_arrived: Default::default(),
             change_lock: RwLock::default(),
             deletion_arrived: Default::default(),
+            stall_duration: Mutex::default(),
         });
         let server = proxy.clone();
         tokio::spawn(async move {
@@ -62,6 +65,11 @@ impl ApiProxy {
                 }
                 if is_change && !request.starts_with(b"POST") {
                     drop(self.change_lock.read().await);
+                }
+                let stall_duration = self.stall_duration.lock().unwrap().take_if(|_| is_change);
+                if let Some(duration) = stall_duration {
+                    let _guard = self.forwarding_lock.write().await;
+                    tokio::time::sleep(duration).await;
                 }
                 drop(self.forwarding_lock.read().await);
                 server_writer.write_all(&request).await?;

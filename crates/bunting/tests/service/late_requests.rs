@@ -289,3 +289,20 @@ async fn repetition_succeeds_after_background_work_or_its_own_first_attempt() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_is_refused_although_the_first_controller_is_slow() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    let proxies = [
+        ApiProxy::start(&cluster).await,
+        ApiProxy::start(&cluster).await,
+    ];
+    for proxy in &proxies {
+        *proxy.stall_duration.lock().unwrap() = Some(std::time::Duration::from_secs(2));
+    }
+    let urls = format!("{},{}", proxies[0].url, proxies[1].url);
+    let command = format!("restore shop --at 2001-01-01T00:00:00Z --api-url {urls}");
+    let output = proxies[0].run_command(&cluster, &command).await;
+    assert_eq!(output["error"]["code"], "time_out_of_range", "{output}");
+}
