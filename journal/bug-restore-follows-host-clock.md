@@ -16,6 +16,10 @@ A time from `now()` or `history` stays exact, because the stamp itself does not 
 node on the host's wrong clock hid it. It missed a step below 100 ms until the next grant: the error is now kept relative to `CLOCK_BOOTTIME`.
 And it delayed only the reply, so another session could read a row before the time at which a restore has it.
 
+**Two faults of the second version**, found by an independent model that tested clients. After a step back, a commit was acknowledged while an earlier record's
+timestamp was still in the future, and a restore ends before that record: each commit now also waits for the earlier ones' lead. And after an idle second the third member's
+sample counted as outdated, so one wrong log node delayed commits.
+
 **Rejected.** Correcting the stamp: `now()` and the stamps would disagree. A lower limit than 500 ms: hosts would stop
 instead of slowing, and a smaller error would remain. Waiting for the median member at any error: among equally
 good clocks that delays every commit, and the median is hardly closer to the user's clock than the host is.
@@ -23,7 +27,7 @@ good clocks that delays every commit, and the median is hardly closer to the use
 **What no fix can remove.** The cluster never reads the clock on which a user chose the time. If all of its clocks are
 shifted alike, every message is the same as in a run that took place that much later.
 
-**Cost.** Six clock reads per commit while the clocks agree. While one log node is down, a wrong clock on another delays commits too. On a host with a wrong clock, each commit takes
+**Cost.** Ten clock reads per commit while the clocks agree. While one log node is down, a wrong clock on another delays commits too. On a host with a wrong clock, each commit takes
 longer by the error, and holds its row locks meanwhile. The host logs a warning.
 
 **Tests.** `failover/host_clock.rs`, and `keeps_a_proven_error_until_a_sample_refutes_it`.

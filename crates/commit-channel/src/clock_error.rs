@@ -2,7 +2,7 @@
 
 use crate::layout::get_boot_time_nanoseconds;
 use std::{
-    sync::atomic::{AtomicI64, Ordering::SeqCst},
+    sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst},
     time::{Duration, SystemTime},
 };
 
@@ -15,6 +15,8 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 pub(crate) struct ReferenceOffset {
     lower: AtomicI64,
     upper: AtomicI64,
+    /// When those clocks pass the highest commit timestamp so far, on `CLOCK_BOOTTIME`.
+    lead_end: AtomicU64,
 }
 
 impl ReferenceOffset {
@@ -24,8 +26,19 @@ impl ReferenceOffset {
         self.upper.store(offset + lag.as_nanos() as i64, SeqCst);
     }
 
+    pub fn record_lead(&self) {
+        let lead = convert_to_wait(measure_offset() - self.lower.load(SeqCst));
+        if !lead.is_zero() {
+            let end = get_boot_time_nanoseconds() + lead.as_nanos() as u64;
+            self.lead_end.fetch_max(end, SeqCst);
+        }
+    }
+
+    /// Includes the lead of earlier commits, because a restore ends before the first later timestamp.
     pub fn get_lead(&self) -> Duration {
-        convert_to_wait(measure_offset() - self.lower.load(SeqCst))
+        self.record_lead();
+        let end = self.lead_end.load(SeqCst);
+        Duration::from_nanos(end.saturating_sub(get_boot_time_nanoseconds()))
     }
 
     pub fn get_lag(&self) -> Duration {

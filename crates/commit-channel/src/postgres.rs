@@ -97,6 +97,11 @@ impl PostgresEnd {
         self.shared.published_lsn.load(SeqCst)
     }
 
+    /// Must precede each commit's timestamp.
+    pub fn record_clock_lead(&self) {
+        self.shared.control.reference_offset.record_lead();
+    }
+
     pub fn get_clock_lead(&self) -> Duration {
         self.shared.control.reference_offset.get_lead()
     }

@@ -1,20 +1,26 @@
 //! Restores follow the log nodes' clocks while a compute host's is off by less than the skew limit.
 
 use jiff::SignedDuration;
+use std::time::Duration;
 use test_cluster::{TestClock, TestCluster, get_current_time, query_i64};
 
 const COUNT_QUERY: &str = "SELECT count(*) FROM items";
 
-/// Before each commit, the clock of `nodes` steps to the next of `offsets`, in milliseconds.
-async fn check_restores(nodes: &[&str], offsets: [i64; 4]) {
+async fn start_cluster(nodes: &[&str], offset_milliseconds: i64) -> (TestClock, TestCluster) {
     let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
-    clock.set_offset(SignedDuration::from_millis(offsets[0]));
+    clock.set_offset(SignedDuration::from_millis(offset_milliseconds));
     for node in nodes {
         cluster.stop_node(node).await;
         cluster
             .start_node_with_environment(node, &clock.get_environment())
             .await;
     }
+    (clock, cluster)
+}
+
+/// Before each commit, the clock of `nodes` steps to the next of `offsets`, in milliseconds.
+async fn check_restores(nodes: &[&str], offsets: [i64; 4]) {
+    let (clock, cluster) = start_cluster(nodes, offsets[0]).await;
     let main = cluster.create_tenant("shop").await;
     let (writer, reader) = (
         main.wait_for_connection().await,
@@ -24,7 +30,7 @@ async fn check_restores(nodes: &[&str], offsets: [i64; 4]) {
     let mut times = Vec::new();
     for (row_count, offset) in (1..).zip(offsets) {
         // Lets the grants that are in flight arrive before the step.
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
         clock.set_offset(SignedDuration::from_millis(offset));
         let acknowledgement = async {
             let insertion = writer.batch_execute("INSERT INTO items DEFAULT VALUES");
@@ -63,4 +69,31 @@ async fn restore_is_exact_although_a_log_node_shares_the_wrong_clock() {
 #[tokio::test(flavor = "multi_thread")]
 async fn restore_is_exact_although_the_host_clock_steps_during_a_lease() {
     check_restores(&["compute-1"], [0, 90, -90, 90]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_holds_a_commit_that_follows_a_clock_correction() {
+    let (clock, cluster) = start_cluster(&["compute-1"], 0).await;
+    let main = cluster.create_tenant("shop").await;
+    let (first, second) = (
+        main.wait_for_connection().await,
+        main.connect_client().await,
+    );
+    first.batch_execute("CREATE TABLE items ()").await.unwrap();
+    clock.set_offset(SignedDuration::from_millis(90));
+    let (insertion, time) = tokio::join!(first.batch_execute("CREATE TABLE others ()"), async {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        clock.set_offset(SignedDuration::ZERO);
+        second
+            .batch_execute("INSERT INTO items DEFAULT VALUES")
+            .await
+            .unwrap();
+        get_current_time()
+    });
+    insertion.unwrap();
+    let copy = cluster.restore_branch(&main, time).await;
+    assert_eq!(
+        query_i64(&copy.wait_for_connection().await, COUNT_QUERY).await,
+        1
+    );
 }

@@ -17,6 +17,7 @@ const ROUND_TRIPS_PER_LEASE: u32 = 4;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct HeldLease {
     expiry: Duration,
+    previous_expiry: Duration,
     /// When the request that is still unanswered was last sent.
     requested_at: Option<Duration>,
     /// The time of the latest request that a quorum has granted.
@@ -43,9 +44,9 @@ impl Replicator {
         self.lease.expiry
     }
 
-    /// Considers the members that have granted a recent lease.
+    /// Considers the members that have granted a recent lease, or the last one before an idle period.
     pub fn get_clock_error(&self) -> ClockError {
-        let expiry_min = self.lease.expiry.saturating_sub(LEASE_DURATION);
+        let expiry_min = self.lease.previous_expiry.saturating_sub(LEASE_DURATION);
         let peers = self
             .peers
             .iter()
@@ -126,6 +127,7 @@ impl Replicator {
         let verified_at = self.find_quorum_time(outbox, |peer| peer.verified_at);
         let lease = &mut self.lease;
         if expiry > lease.expiry || verified_at > lease.verified_at {
+            lease.previous_expiry = lease.expiry;
             lease.expiry = lease.expiry.max(expiry);
             lease.verified_at = lease.verified_at.max(verified_at);
             lease

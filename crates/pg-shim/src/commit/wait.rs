@@ -154,6 +154,7 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
                 // On the log nodes' clocks, the commit's timestamp must not precede its request.
                 if has_xid && let Some(channel) = get_channel() {
                     std::thread::sleep(channel.get_clock_lag());
+                    channel.record_clock_lead();
                 }
                 // PostgreSQL commits asynchronously if this is zero. The commit record overwrites it.
                 if has_xid && XactLastRecEnd == 0 {
