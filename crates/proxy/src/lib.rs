@@ -9,6 +9,7 @@ mod refusal;
 mod relay;
 mod route;
 mod routing;
+mod spec_cache;
 mod startup;
 mod takeovers;
 

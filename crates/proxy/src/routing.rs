@@ -8,6 +8,7 @@ use crate::{
     liveness::HostWatcher,
     refusal::Refusal,
     route::{Route, extract_route},
+    spec_cache::{CACHED_ROUTES_MAX, SpecCache, create_spec_cache},
     takeovers::Takeovers,
 };
 use bytes::Bytes;
@@ -27,7 +28,6 @@ use std::{
 use tokio::time::{Instant, sleep, timeout};
 use types::ComputeSpec;
 
-const CACHED_ROUTES_MAX: usize = 50_000;
 const RATE_LIMITED_ADDRESSES_MAX: usize = 100_000;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An error that has not changed for this long is reported before the client's own timeout hides it.
@@ -52,7 +52,7 @@ pub struct Router {
     node: Node,
     hosts: HostWatcher,
     pub takeovers: Takeovers,
-    specs: Cache<Route, Arc<ComputeSpec>>,
+    specs: SpecCache,
     /// A label always stands for the same route.
     host_routes: Cache<HostLabel, Route>,
     /// The address of each compute host that has admitted a client, by name.
@@ -67,7 +67,7 @@ impl Router {
             hosts: HostWatcher::new(node.client.clone()),
             takeovers: Takeovers::default(),
             node,
-            specs: Cache::new(CACHED_ROUTES_MAX),
+            specs: create_spec_cache(),
             host_routes: Cache::new(CACHED_ROUTES_MAX),
             used_hosts: Mutex::default(),
             wake_limiter: governor::RateLimiter::keyed(
