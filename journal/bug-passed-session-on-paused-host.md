@@ -9,6 +9,7 @@ once the host has been silent for 5 s and the branch has another writer.
 
 **Failed attempt.** Watching the route from the first missed ping, as for a relayed session. A lookup starts the next writer, so a host that
 resumed at once was fenced; `previous_writer_is_shown_until_a_job_fences_it` showed that.
+The first fix watched the host only once the backend had the socket. Another independent model showed that a login in progress still hung.
 
 **Cost.** Two descriptors in the proxy and one in the backend for each passed session. If a backend is killed while its proxy is paused, the client
 learns of it only when the proxy resumes. A proxy that has restarted no longer has the copy.

@@ -48,13 +48,13 @@ impl Connection {
         }
     }
 
-    /// Makes this the connection of a new backend, and returns once the backend has it. The peer
+    /// Sends this connection to a new backend. The peer
     /// must have sent nothing after `startup`, which holds for a client that awaits authentication.
     pub async fn pass_socket(
         self,
         startup: &[u8],
         client_address: SocketAddr,
-        mut postmaster: UnixStream,
+        postmaster: UnixStream,
     ) -> io::Result<PassedSession> {
         let (socket, tls) = match self {
             Self::Cleartext(socket) => (socket, None),
@@ -72,7 +72,6 @@ impl Connection {
             tls,
         };
         handoff.send_socket(postmaster.as_fd(), socket.as_fd())?;
-        let _acknowledgement_length = postmaster.read(&mut [0]).await?;
         Ok(PassedSession {
             socket,
             backend: postmaster,
@@ -87,6 +86,11 @@ pub struct PassedSession {
 }
 
 impl PassedSession {
+    /// Returns once the backend has the socket. Must precede `wait_for_exit`.
+    pub async fn wait_for_acknowledgement(&mut self) -> io::Result<()> {
+        self.backend.read(&mut [0]).await.map(drop)
+    }
+
     /// Returns once the backend has exited, and at once for a backend of an earlier release.
     pub async fn wait_for_exit(&mut self) {
         let _ = self.backend.read(&mut [0]).await;

@@ -48,10 +48,10 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
         },
     };
     let postmaster = connect_postmaster(guard.get_socket_path()).await?;
-    connection
+    let mut session = connection
         .pass_socket(&startup, client_address, postmaster)
         .await?;
-    Ok(())
+    Ok(session.wait_for_acknowledgement().await?)
 }
 
 async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<ComputeGuard> {

@@ -33,23 +33,34 @@ impl Session {
         always_relay: bool,
         poller: &BusyPoller,
     ) -> io::Result<()> {
+        let mut wait_for_paused_host =
+            Box::pin(router.wait_for_long_pause(&self.route, &self.admitted.spec));
         // The path is out of reach if the compute host runs as another user or in another container.
         if !always_relay
             && client.is_passable()
             && let Some(path) = &self.admitted.admission.socket_path
-            && let Ok(postmaster) = connect_postmaster(path).await
+            && let Ok(postmaster) = tokio::select! {
+                biased;
+                result = connect_postmaster(path) => result,
+                () = &mut wait_for_paused_host => return Ok(()),
+            }
         {
             metrics::counter!("bunting_proxy_passed_sessions_total").increment(1);
             let mut session = client
                 .pass_socket(&self.startup, self.client_address, postmaster)
                 .await?;
-            drop(self.admitted.host);
-            let wait_for_paused_host = router.wait_for_long_pause(&self.route, &self.admitted.spec);
+            let wait_for_exit = async {
+                session.wait_for_acknowledgement().await?;
+                drop(self.admitted.host);
+                session.wait_for_exit().await;
+                Ok(())
+            };
             return tokio::select! {
-                () = session.wait_for_exit() => Ok(()),
+                result = wait_for_exit => result,
                 () = wait_for_paused_host => session.disconnect_client(),
             };
         }
+        drop(wait_for_paused_host);
         metrics::counter!("bunting_proxy_relayed_sessions_total").increment(1);
         let (route, spec) = (self.route.clone(), self.admitted.spec.clone());
         let traffic = TrafficCounters::new(router.get_peer_zone(&spec.host.address));

@@ -1,8 +1,9 @@
 //! A client does not wait for ever for a paused host or a missing log quorum.
 
 use crate::{sessions::wait_for_row, workload::configure_cluster};
+use local_cluster::ProcessId;
 use std::time::Duration;
-use test_cluster::{TestCluster, wait_until};
+use test_cluster::{Signal, TestCluster, wait_until};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, error::SqlState};
 
@@ -14,10 +15,20 @@ async fn session_on_a_paused_host_ends_at_the_failover() {
     let main = cluster.create_tenant("shop").await;
     let session = main.connect_client().await;
     let details = cluster.show_branch(&main).await;
+    // The host admits this client, but no backend receives its socket.
+    let postmaster = ProcessId::find(details["compute"]["pid"].as_i64().unwrap() as i32);
+    postmaster.unwrap().send_signal(Signal::STOP).unwrap();
+    let url = main.url.clone();
+    let login = tokio::spawn(async move { tokio_postgres::connect(&url, NoTls).await.map(drop) });
+    sleep(Duration::from_secs(1)).await;
     cluster.pause_node(details["compute"]["host"].as_str().unwrap());
     main.wait_for_connection().await;
     let result = timeout(REPLY_TIMEOUT, session.batch_execute("SELECT")).await;
     result.expect("the session hangs").unwrap_err();
+    assert!(
+        timeout(REPLY_TIMEOUT, login).await.is_ok(),
+        "the login hangs"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
