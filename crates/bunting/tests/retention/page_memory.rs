@@ -155,3 +155,13 @@ async fn nodes_stay_within_their_memory_budgets_with_large_commit_records() {
     check_copies(&cluster, &branches, &vec![digest; branches.len()]).await;
     check_peak_memory(&cluster, "concurrent large records");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn oversized_commit_record_fails_only_its_transaction() {
+    let cluster = TestCluster::start().await;
+    let client = prepare_large_commit(&cluster.create_tenant("shop").await, 17_000).await;
+    let error = client.batch_execute("COMMIT").await.unwrap_err();
+    let expected = tokio_postgres::error::SqlState::PROGRAM_LIMIT_EXCEEDED;
+    assert_eq!(error.code(), Some(&expected), "{error:?}");
+    client.batch_execute("CREATE TABLE items ()").await.unwrap();
+}

@@ -7,6 +7,7 @@ mod drain;
 mod early_release;
 mod output;
 mod pacing;
+mod record_size;
 mod wait;
 pub mod wal;
 
@@ -40,6 +41,7 @@ pub fn install_hooks() {
         activity::install_hooks();
         early_release::install_hooks();
         cancellation::install_hooks();
+        record_size::install_hooks();
         drain::install_exit_handler();
         // SAFETY: the handler takes no arguments and does not unwind.
         unsafe { libc::atexit(handle_exit) };
