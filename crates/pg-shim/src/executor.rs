@@ -1,4 +1,4 @@
-//! The hooks around each run of a plan, and on the relations of each plan and `COPY`.
+//! The hooks around each run of a plan, and on the relations and functions of each plan and `COPY`.
 
 use crate::{abi::*, commit, prefetch};
 
@@ -8,6 +8,7 @@ pub fn install_hooks() {
     unsafe {
         ExecutorRun_hook = Some(run_executor);
         ExecutorCheckPerms_hook = Some(check_permissions);
+        needs_fmgr_hook = Some(crate::extensions::check_function_version);
         get_relation_info_hook = Some(restrict_scans);
     }
 }

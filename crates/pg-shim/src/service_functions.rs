@@ -87,7 +87,7 @@ struct Function {
 pub unsafe fn install_hooks() {
     // SAFETY: a backend has one thread.
     unsafe {
-        crate::abi::needs_fmgr_hook = Some(is_tenant_function);
+        crate::abi::needs_fmgr_hook = Some(check_function_lookup);
         crate::abi::fmgr_hook = Some(switch_user);
         NEXT_ACCESS_HOOK.set(crate::abi::object_access_hook);
         crate::abi::object_access_hook = Some(check_function_call);
@@ -100,10 +100,15 @@ pub unsafe fn install_hooks() {
 pub unsafe fn remove_hooks() {
     // SAFETY: a backend has one thread.
     unsafe {
-        crate::abi::needs_fmgr_hook = None;
+        crate::abi::needs_fmgr_hook = Some(crate::extensions::check_function_version);
         crate::abi::fmgr_hook = None;
         crate::abi::object_access_hook = NEXT_ACCESS_HOOK.take();
     }
+}
+
+unsafe extern "C" fn check_function_lookup(oid: Oid) -> bool {
+    // SAFETY: PostgreSQL calls this while it looks the function up.
+    unsafe { crate::extensions::check_function_version(oid) || is_tenant_function(oid) }
 }
 
 pub fn is_inside_function() -> bool {

@@ -2,6 +2,7 @@
 
 mod access_methods;
 mod collations;
+mod extension_packages;
 mod extension_privileges;
 mod extension_types;
 mod placement;

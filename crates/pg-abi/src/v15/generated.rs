@@ -543,6 +543,7 @@ pub const NAMEDATALEN: u32 = 64;
 pub const FUNC_MAX_ARGS: u32 = 100;
 pub const FMGR_ABI_EXTRA: &::std::ffi::CStr = c"PostgreSQL";
 pub const INDEX_MAX_KEYS: u32 = 32;
+pub const MAXPGPATH: u32 = 1024;
 pub const FLOAT8PASSBYVAL: u32 = 1;
 pub const STATUS_OK: u32 = 0;
 pub const STATUS_EOF: i32 = -2;
@@ -921,6 +922,10 @@ pub const DependRelationId: u32 = 2608;
 pub const DependReferenceIndexId: u32 = 2674;
 pub const Anum_pg_depend_refclassid: u32 = 4;
 pub const Anum_pg_depend_refobjid: u32 = 5;
+pub const ExtensionRelationId: u32 = 3079;
+pub const Anum_pg_extension_oid: u32 = 1;
+pub const Anum_pg_extension_extname: u32 = 2;
+pub const Anum_pg_extension_extversion: u32 = 6;
 pub const InheritsRelationId: u32 = 2611;
 pub const LargeObjectMetadataRelationId: u32 = 2995;
 pub const NamespaceRelationId: u32 = 2615;
@@ -7106,6 +7111,7 @@ pub struct HashAggSpill {
     pub _address: u8,
 }
 unsafe extern "C" {
+    pub fn get_share_path(my_exec_path: *const ffi::c_char, ret_path: *mut ffi::c_char);
     pub fn rmtree(path: *const ffi::c_char, rmtopdir: bool) -> bool;
     pub fn pqsignal(signo: ffi::c_int, func: pqsigfunc) -> pqsigfunc;
     pub fn errstart(elevel: ffi::c_int, domain: *const ffi::c_char) -> bool;
@@ -7375,6 +7381,11 @@ unsafe extern "C" {
     pub fn SPI_finish() -> ffi::c_int;
     pub fn SPI_execute(src: *const ffi::c_char, read_only: bool, tcount: ffi::c_long)
         -> ffi::c_int;
+    pub fn SPI_getvalue(
+        tuple: HeapTuple,
+        tupdesc: TupleDesc,
+        fnumber: ffi::c_int,
+    ) -> *mut ffi::c_char;
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub fn pq_putemptymessage(msgtype: ffi::c_char);
@@ -7398,6 +7409,7 @@ unsafe extern "C" {
     pub static mut MyProcPid: ffi::c_int;
     pub static mut MyProcPort: *mut Port;
     pub static mut MyLatch: *mut Latch;
+    pub static mut my_exec_path: [ffi::c_char; 0usize];
     pub static mut MyDatabaseId: Oid;
     pub fn set_stack_base() -> pg_stack_base_t;
     pub fn restore_stack_base(base: pg_stack_base_t);

@@ -6,8 +6,10 @@
 //! extensions that are trusted anyway.
 
 mod script_guard;
+mod versions;
 
 pub use script_guard::{check_object_access, check_relations};
+pub use versions::check_function_version;
 
 use crate::abi::{self, Node, Oid};
 use crate::report::{Level, Report};

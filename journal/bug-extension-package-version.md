@@ -1,0 +1,18 @@
+# A move to a host with an older extension was not detected
+
+**Found by** an independent model that compared the documented limits with the brief.
+
+**Symptom and cause.** PostgreSQL never compares an extension's recorded version with its library. After a failover, an older library
+would read and write the values and indexes of a newer one. No wrong result was reproduced: the test machine has one version of each package.
+
+**Fix.** At its first lookup of a function that is not built in, a process compares `pg_extension` with the control files and scripts.
+The functions of an extension that is newer than its package then fail, and with them its types and indexes.
+
+**Rejected.** Refusing the session: the rest of the database is safe to use. Refusing a newer package: that is how every extension is upgraded.
+Restricting placement: the controller does not know a branch's extensions.
+
+**Not covered.** Data that a newer library wrote before `ALTER EXTENSION ... UPDATE`, because the catalog does not record that library.
+
+**Cost.** One scan of `pg_extension` in such a session. The refusal also hits an older package that happens to be compatible.
+
+**Test.** `extension_that_is_newer_than_its_package_is_refused`, which changes the recorded version.
