@@ -33,6 +33,8 @@ Removing the order would refuse each change of a key from `int` to `bigint`. Set
 start, but a session can set it again, and earlier commits had it on. We expected a useful size below which no scan is
 synchronized, but a tenant's shared buffers can be 1 MiB, so it is 32 blocks.
 
+The first version refused any truncation after a move. A seed of the twin test truncated all partitions, where no row can remain.
+
 ## Cost
 
 A rewrite with a backfill of every row of a larger table is now untraceable. For a converted key or a table without one, the

@@ -16,6 +16,15 @@ The undo reported success, with a dropped value on another row or a child under 
 | A foreign key was moved to another table | That table had no earlier row with the key, which counted as no change | The earlier parent comes from the earlier foreign key |
 | An undo had reversed only the first commit, or another partition | That counted as the reversal of the parent's replacement | The entry must cover the whole step and the parent's partition |
 
+## Failed attempts
+
+New seeds of the twin test found two faults in the first version. An update in the ledger's list no longer counted as a possible
+restoration, so the restored row lost its dropped value. And the undo of such an undo took its parent for another row. The list is
+now ignored if that undo is reversed whole.
+
+Three other failures of those seeds were the test's. A key from a sequence differs between a statement's trial and its run. The oracle
+lacked the conflict of a parent that changes after a script is printed, and that of a column with a default in a table to be dropped.
+
 ## Cost
 
 The ledger stores 16 bytes for each replaced row. Undos of earlier releases have no such entry, so their updates are still followed.

@@ -11,6 +11,16 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
     const REFUSE: Action = Refuse("0", "irreversible", "cannot be followed");
     check_scenarios(&[
         (
+            "later-replacement",
+            &[
+                USERS,
+                DROP_IBAN,
+                Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1)"),
+                Undo("1"),
+                REFUSE,
+            ],
+        ),
+        (
             "exchanged-keys",
             &[
                 USERS,
@@ -74,6 +84,10 @@ async fn a_child_passes_to_no_other_parent() {
             Conflict("0"), Commit("UPDATE people SET name = 'ann', iban = 'A'"), Undo("0"), Expect("TABLE orders", "7|1"),
         ]),
         ("earlier-replacement", &[USERS, REPLACE, ORDERS, DELETE_ORDERS, Undo("0"), Conflict("1")]),
+        ("reversed-undo", &[
+            USERS, ORDERS, REPLACE, Mistake("INSERT INTO orders VALUES (8, 1)"), Mistake(""), Undo("0..1"), Mistake(""),
+            Conflict("2..3 --table orders"), Undo("2..3"), Expect(OWNERS, "8|new"),
+        ]),
         ("partly-reversed-period", &[
             USERS, ORDERS, Mistake("UPDATE t SET name = '' WHERE id = 3"), REPLACE, Undo("0"), Conflict("0..1 --table orders"),
         ]),

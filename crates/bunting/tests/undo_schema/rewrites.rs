@@ -13,6 +13,9 @@ async fn a_later_rewrite_gives_no_row_the_values_of_another() {
         ("moved-before", &[PARTITIONS, DROP_N, Commit("UPDATE t SET id = 11 WHERE id = 1; INSERT INTO t VALUES (1); ALTER TABLE t ADD a serial"), REFUSE]),
         ("moved-after", &[PARTITIONS, DROP_N, Commit("ALTER TABLE t ADD a serial; UPDATE t SET id = 11 WHERE id = 1; INSERT INTO t VALUES (5)"), REFUSE]),
         ("moved-and-truncated", &[PARTITIONS, DROP_N, Commit("UPDATE t SET id = 11 WHERE id = 1; TRUNCATE low"), REFUSE]),
+        ("all-truncated", &[
+            PARTITIONS, DROP_N, Commit("UPDATE t SET id = 11 WHERE id = 1; TRUNCATE t; INSERT INTO t VALUES (5)"), Undo("0"), Expect("TABLE t", "5|NULL"),
+        ]),
         ("savepoint", &[
             USERS, DROP_IBAN,
             Commit("BEGIN; SAVEPOINT s; ALTER TABLE t ADD a serial; RELEASE s; DELETE FROM t; INSERT INTO t SELECT generate_series(1, 3); COMMIT"), REFUSE,

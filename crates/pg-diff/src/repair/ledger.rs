@@ -109,6 +109,8 @@ pub(crate) struct EarlierUndo {
     xid: u32,
     start_lsn: u64,
     end_lsn: u64,
+    /// Empty for an undo that was reversed.
+    entry_id: String,
     pub replaced_positions: HashSet<Position>,
 }
 
@@ -124,10 +126,6 @@ impl EarlierUndo {
     pub fn covers_commit(&self, commit: &Commit) -> bool {
         self.covers_lsn(commit.before)
     }
-
-    pub(super) fn starts_within(&self, commits: &Range<Lsn>) -> bool {
-        commits.contains(&Lsn(self.start_lsn))
-    }
 }
 
 pub(super) async fn list_earlier_undos(
@@ -135,10 +133,10 @@ pub(super) async fn list_earlier_undos(
     table_oid: u32,
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
-        "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn,
+        "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn, id::text AS entry_id,
   CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids ELSE '{{}}' END AS replaced_positions
 FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1
-UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '{{}}' FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
+UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '', '{{}}' FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -183,6 +181,25 @@ impl Ledger {
 WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
         );
         transaction.run_statement(insert).await
+    }
+
+    /// Whether the rows that `undo` has exchanged in the table `table_oid` end up as those from before the named
+    /// commits: it has reversed those commits, or is among them and is reversed whole.
+    pub(super) fn restores_replaced_rows(
+        &self,
+        undo: &EarlierUndo,
+        table_oid: u32,
+        selects_kind: bool,
+    ) -> bool {
+        let is_selected = !selects_kind
+            && self
+                .selected_oids
+                .as_ref()
+                .is_none_or(|it| it.contains(&table_oid));
+        self.commits
+            .iter()
+            .any(|it| it.contains(&Lsn(undo.start_lsn)))
+            || is_selected && self.named_entry_ids.contains(&undo.entry_id)
     }
 
     pub(super) fn format_commits(&self) -> String {

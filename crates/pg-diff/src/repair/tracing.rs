@@ -29,7 +29,7 @@ use futures::{StreamExt, TryStreamExt};
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
-use types::{Lsn, RelationId};
+use types::RelationId;
 
 pub(super) const COLUMNS: &str =
     "traced_tid tid, is_written bool, successor_id int8, traced_version xid";
@@ -41,7 +41,7 @@ pub(super) struct Tracing<'a> {
     pub snapshots: &'a dyn Snapshots,
     spool: &'a Arc<Spool>,
     selects_kind: bool,
-    named_commits: &'a [Range<Lsn>],
+    ledger: Option<&'a ledger::Ledger>,
     /// By table OID. Each has started after the table's last step.
     tracers: HashMap<u32, RowTracer<'a>>,
     /// By table OID and step index: the maps of a step that replaced the table's file.
@@ -64,7 +64,7 @@ impl<'a> Tracing<'a> {
             snapshots,
             spool: &repair.spool,
             selects_kind: repair.options.only.is_some(),
-            named_commits: repair.ledger.as_ref().map_or(&[], |it| &it.commits),
+            ledger: repair.ledger.as_ref(),
             tracers: HashMap::new(),
             step_maps: HashMap::new(),
             refilled_oids: repair
@@ -107,9 +107,11 @@ impl<'a> Tracing<'a> {
         file: Option<RelationId>,
     ) -> Result<RowTracer<'a>> {
         let mut earlier_undos = ledger::list_earlier_undos(session, table_oid).await?;
-        // An undo of the named commits has returned the row that this undo follows from before them.
         for undo in &mut earlier_undos {
-            if self.named_commits.iter().any(|it| undo.starts_within(it)) {
+            if self
+                .ledger
+                .is_some_and(|it| it.restores_replaced_rows(undo, table_oid, self.selects_kind))
+            {
                 undo.replaced_positions.clear();
             }
         }

@@ -285,7 +285,7 @@ impl RowTracer<'_> {
         let has_updates = is_undo
             && pairs
                 .iter()
-                .any(|(_, new)| new.block < Absence::Untraceable as u32);
+                .any(|(_, new)| new.block <= Absence::Untraceable as u32);
         let mut restored = Vec::new();
         if is_undo {
             let undo = UndoCommit {

@@ -175,6 +175,30 @@ impl Rewrite {
         Ok((changes, inserts))
     }
 
+    /// False if each row that moved out of a replaced file went to a file that the commit truncated or dropped too.
+    async fn may_keep_moved_rows(
+        &self,
+        snapshots: &dyn Snapshots,
+        before: &Session,
+    ) -> Result<bool> {
+        let query = ChangeQuery {
+            selection: CommitSelection::Commits(vec![self.commit.after]),
+            relations: None,
+        };
+        let commit = snapshots.resolve_changes(query).await?.commits.pop();
+        let changes = commit.unwrap_or_default().changes;
+        let is_dropped = |change: &Change| self.commit.dropped_relations.contains(&change.relation);
+        let catalog = find_relation(before, PG_CLASS_OID).await?;
+        Ok(
+            catalog.is_none_or(|it| has_transient_relation(&changes, it.file))
+                || changes.array_windows().any(|[change, next]| {
+                    change.operation == Operation::MoveOut
+                        && is_dropped(change)
+                        && !is_dropped(next)
+                }),
+        )
+    }
+
     /// Links each row with its copy. `detects_reinsertion` is that of `RowTracer`.
     pub(super) async fn match_rows(
         &self,
@@ -219,7 +243,8 @@ impl Rewrite {
             || row_count < logged_row_count
             || copies.is_empty() && row_count == logged_row_count
         {
-            let mut may_remain = changes.iter().any(|it| it.operation == Operation::MoveOut);
+            let mut may_remain = changes.iter().any(|it| it.operation == Operation::MoveOut)
+                && self.may_keep_moved_rows(snapshots, &before).await?;
             if detects_reinsertion && row_count > 0 {
                 let names = list_copied_columns(&old_columns, &new_columns, &[]);
                 may_remain |= match_by_values(tables, names, spool).await?.1 == row_count;

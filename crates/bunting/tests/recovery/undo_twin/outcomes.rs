@@ -135,6 +135,20 @@ impl Outcomes<'_> {
         })
     }
 
+    /// Whether the row that has `key` got other values after the script was printed.
+    fn is_changed_after_script(&self, table_index: usize, key: &Key) -> bool {
+        let columns = &self.schema.tables[table_index].key_columns;
+        let rows = self.record.changes.iter();
+        let mut changes = rows
+            .filter(|(id, _)| id.table_index == table_index)
+            .flat_map(|(_, changes)| changes);
+        changes.any(|it| {
+            it.is_after_script
+                && it.old != it.new
+                && get_key(it.new.as_ref(), columns).as_ref() == Some(key)
+        })
+    }
+
     pub fn violates_constraint(
         &self,
         id: RowId,
@@ -156,7 +170,8 @@ impl Outcomes<'_> {
                     || (is_restored && self.has_wrong_parent(id, foreign_key.parent_index, &key))
                     || (is_restored
                         && !self.is_certain
-                        && self.has_lost_parent(id, foreign_key, &key))
+                        && (self.has_lost_parent(id, foreign_key, &key)
+                            || self.is_changed_after_script(foreign_key.parent_index, &key)))
             })
         });
         let removes_referenced_key = table.has_key

@@ -136,17 +136,7 @@ impl Record {
             let changes = self.changes.get(id).into_iter().flatten();
             parents.extend(changes.flat_map(|change| change.old_parents.clone()));
             for parent in actual.list_parents(schema, *id) {
-                // `undo_schema::known_issues` covers a key that passed to a new parent after a script was printed.
-                let columns = &schema.tables[parent.0.table_index].key_columns;
-                let is_recreated = self.changes.get(&parent.0).into_iter().flatten().any(|it| {
-                    it.is_after_script
-                        && get_key(it.old.as_ref(), columns) != get_key(it.new.as_ref(), columns)
-                }) && self.current.rows.get(&parent.0)
-                    == actual.rows.get(&parent.0);
-                assert!(
-                    is_recreated || parents.contains(&parent),
-                    "{id:?} has passed to {parent:?}"
-                );
+                assert!(parents.contains(&parent), "{id:?} has passed to {parent:?}");
             }
         }
     }

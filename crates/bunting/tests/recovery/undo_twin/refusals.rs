@@ -106,7 +106,8 @@ impl Circumstances<'_> {
             (
                 "conflict: later write of a new object",
                 "a later commit has written",
-                self.has_later(&["CREATE ", " ADD "], WRITES),
+                self.has_later(&["CREATE ", " ADD "], WRITES)
+                    || self.has_later(&["CREATE "], &[" DEFAULT "]),
             ),
             (
                 "conflict: later change of an object",

@@ -88,7 +88,11 @@ impl<'a> Workload<'a> {
         let sql = format!("SET LOCAL lock_timeout = 1000; {sql}");
         if let Err(error) = session.batch_execute(&sql).await {
             // An inserted row has another tag than in the trial, so its trigger locks another counter.
-            assert_eq!(error.code(), Some(&SqlState::LOCK_NOT_AVAILABLE), "{sql}");
+            let is_locked = error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE);
+            // A key from a sequence differs too, and a move to another partition checks the row's references.
+            let is_violation = error.code() == Some(&SqlState::FOREIGN_KEY_VIOLATION)
+                && (sql.contains("= DEFAULT") || sql.contains("nextval"));
+            assert!(is_locked || is_violation, "{sql}: {error:?}");
             self.run_sql(writer, "ROLLBACK").await;
             self.begin_transaction(writer).await;
         }
