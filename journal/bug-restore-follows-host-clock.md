@@ -16,8 +16,8 @@ A time from `now()` or `history` stays exact, because the stamp itself does not 
 node on the host's wrong clock hid it. It missed a step below 100 ms until the next grant: the error is now kept relative to `CLOCK_BOOTTIME`.
 And it delayed only the reply, so another session could read a row before the time at which a restore has it.
 
-**Two faults of the second version**, found by an independent model that tested clients. After a step back, a commit was acknowledged while an earlier record's
-timestamp was still in the future, and a restore ends before that record: each commit now also waits for the earlier ones' lead. And after an idle second the third member's
+**Three faults of the second version**, found by an independent model that tested clients. After a step back, a commit was acknowledged while an earlier record's
+timestamp was still in the future, and a restore ends before that record: each commit now also waits for the earlier ones' lead. The lag was not read again after its wait. And after an idle second the third member's
 sample counted as outdated, so one wrong log node delayed commits.
 
 **Rejected.** Correcting the stamp: `now()` and the stamps would disagree. A lower limit than 500 ms: hosts would stop

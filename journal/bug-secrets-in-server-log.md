@@ -9,7 +9,8 @@
 
 **Two faults of the first version**, found by an independent model that tested clients. A pipe interleaves concurrent messages above 4 KiB, so the quotes
 no longer matched and literals were stored: each process now locks the pipe while it writes. And a comment, a dollar quote or the JSON format made it omit
-the plan that followed: it now has a lexer, and decodes the strings of JSON and YAML.
+the plan that followed: it now has a lexer, and decodes the strings of JSON and YAML. Another such model found that a syntax error quoted
+`E'...'`, dollar quotes and the text after an unclosed delimiter, which are now omitted.
 
 **Cost.** A slow statement's log no longer shows its strings, nor the body of a `DO`. Numbers, comments and what a tenant's `RAISE` prints remain: nothing marks them as secrets.
 

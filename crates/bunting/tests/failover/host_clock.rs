@@ -32,6 +32,7 @@ async fn check_restores(nodes: &[&str], offsets: [i64; 4]) {
         // Lets the grants that are in flight arrive before the step.
         tokio::time::sleep(Duration::from_millis(20)).await;
         clock.set_offset(SignedDuration::from_millis(offset));
+        times.push((row_count - 1, get_current_time()));
         let acknowledgement = async {
             let insertion = writer.batch_execute("INSERT INTO items DEFAULT VALUES");
             insertion.await.unwrap();
@@ -42,9 +43,9 @@ async fn check_restores(nodes: &[&str], offsets: [i64; 4]) {
             get_current_time()
         };
         let (acknowledged_at, read_at) = tokio::join!(acknowledgement, first_read);
-        times.push(acknowledged_at.min(read_at));
+        times.push((row_count, acknowledged_at.min(read_at)));
     }
-    for (row_count, time) in (1..).zip(times) {
+    for (row_count, time) in times {
         let copy = cluster.restore_branch(&main, time).await;
         let reader = copy.wait_for_connection().await;
         assert_eq!(query_i64(&reader, COUNT_QUERY).await, row_count);
@@ -95,5 +96,27 @@ async fn restore_holds_a_commit_that_follows_a_clock_correction() {
     assert_eq!(
         query_i64(&copy.wait_for_connection().await, COUNT_QUERY).await,
         1
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_omits_a_later_commit_although_the_clock_steps_during_its_wait() {
+    let (clock, cluster) = start_cluster(&["compute-1"], -300).await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.wait_for_connection().await;
+    client.batch_execute("CREATE TABLE items ()").await.unwrap();
+    let time = get_current_time();
+    let (insertion, ()) = tokio::join!(
+        client.batch_execute("INSERT INTO items DEFAULT VALUES"),
+        async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            clock.set_offset(SignedDuration::from_millis(-390));
+        }
+    );
+    insertion.unwrap();
+    let copy = cluster.restore_branch(&main, time).await;
+    assert_eq!(
+        query_i64(&copy.wait_for_connection().await, COUNT_QUERY).await,
+        0
     );
 }

@@ -3,13 +3,7 @@
 use super::sql_literals::LiteralRemover;
 
 /// In lower case. The rest of a message is omitted after any of these.
-const SECRET_MARKERS: [&str; 5] = [
-    "password",
-    "scram-sha-256$",
-    "postgres://",
-    "postgresql://",
-    "at or near \"'",
-];
+const SECRET_MARKERS: [&str; 4] = ["password", "scram-sha-256$", "postgres://", "postgresql://"];
 
 #[derive(Default)]
 enum Content {
@@ -112,9 +106,15 @@ fn find_secret(line: &str) -> Option<usize> {
     let line = line.to_ascii_lowercase();
     // A data exception quotes the rejected value.
     let value_marker = line.starts_with("22").then_some(&"\"");
+    // A syntax error quotes a token, which may be a literal, or everything after an unclosed delimiter.
+    const TOKEN_MARKER: &str = "at or near \"";
+    let token_marker = line.split_once(TOKEN_MARKER).and_then(|(message, token)| {
+        (token.contains(['\'', '$']) || message.contains("unterminated")).then_some(&TOKEN_MARKER)
+    });
     SECRET_MARKERS
         .iter()
         .chain(value_marker)
+        .chain(token_marker)
         .filter_map(|marker| Some(line.find(marker)? + marker.len()))
         .min()
 }
@@ -151,12 +151,26 @@ mod tests {
     }
 
     #[test]
+    fn syntax_error_quotes_no_literal() {
+        for (message, token, expected) in [
+            ("syntax error", "'key'\"", " [redacted]"),
+            ("syntax error", "E'key'\"", " [redacted]"),
+            ("syntax error", "$$\n\tkey$$\"", " [redacted]"),
+            ("unterminated /* comment", "/*\n\t'key'\"", " [redacted]"),
+            ("syntax error", "FORM\"", "FORM\""),
+        ] {
+            let prefix = format!("42601 [1] ERROR:  {message} at or near \"");
+            assert_redaction(&prefix, token, expected);
+        }
+    }
+
+    #[test]
     fn keeps_a_plan_in_each_format() {
         for plan in [
             "\tQuery Text: /* a */ f('key')\n\tResult\n\t  Filter: (a = 'key'::text)",
             "\t{\n\t  \"Query Text\": \"-- \\\"\\nf('key')\",\n\t  \"Output\": [\"'key'\", \"a\"]\n\t}",
             "\tQuery Text: \"f('key')\"\n\tPlan: \n\t  Filter: \"(a = 'key'::text)\"",
-            "\t<explain xmlns=\"a\">\n\t  <Query-Text>f('key')</Query-Text>\n\t</explain>",
+            "\t<explain xmlns=\"a\">\n\t  <Query-Text>--&#x0d;f('key')</Query-Text>\n\t</explain>",
         ] {
             let heading = "00000 [1] LOG:  duration: 0.1 ms  plan:\n";
             assert_redaction(heading, plan, &plan.replace("key", "?"));

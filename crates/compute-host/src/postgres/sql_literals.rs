@@ -50,7 +50,14 @@ impl LiteralRemover {
     fn advance_token(&mut self, first: char, text: &str) -> Option<usize> {
         let (token, length) = match (&self.0, text.as_bytes()) {
             (Token::None, [b'-', b'-', ..]) => {
-                return Some(text.find(['\n', '\r']).unwrap_or(text.len()));
+                // A plan in XML escapes a carriage return.
+                let mut ends = text
+                    .match_indices(['\n', '\r', '&'])
+                    .map(|(index, _)| index);
+                let end = ends.find(|&index| {
+                    !text[index..].starts_with('&') || text[index..].starts_with("&#x0d;")
+                });
+                return Some(end.unwrap_or(text.len()));
             }
             (Token::None, [b'/', b'*', ..]) => (Token::BlockComment { depth: 1 }, 2),
             (Token::None, [b'"', ..]) => (Token::QuotedIdentifier, 1),

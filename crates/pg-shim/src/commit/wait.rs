@@ -153,7 +153,13 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
                 MUST_BE_DURABLE.store(has_xid, Relaxed);
                 // On the log nodes' clocks, the commit's timestamp must not precede its request.
                 if has_xid && let Some(channel) = get_channel() {
-                    std::thread::sleep(channel.get_clock_lag());
+                    let mut waited = std::time::Duration::ZERO;
+                    while let lag = channel.get_clock_lag()
+                        && lag > waited
+                    {
+                        std::thread::sleep(lag - waited);
+                        waited = lag;
+                    }
                     channel.record_clock_lead();
                 }
                 // PostgreSQL commits asynchronously if this is zero. The commit record overwrites it.
