@@ -36,7 +36,8 @@ bunting bench pgbench --scale 20 --script select-only,simple-update,tpcb-like --
 | tpcb-like, 32 clients | 8.8 (8.5–9.1) | 3.7 (3.4–3.9) | 2.88 | 7.89 |
 | tpcb-like, 1 client | 0.76 (0.65–0.82) | 0.37 (0.30–0.37) | 1.22 | 2.65 |
 
-A transaction of several requests pays for each, and a log node answers only between its journal writes.
+A transaction of several requests pays for each, and a log node answers only between its journal writes. In one run by an independent
+model on a shared machine, the median of `SELECT 1` rose from 0.04 to 0.21 ms, and to 3.4 ms beside the tenant's bulk load.
 
 **Test.** `frozen_host_answers_no_read_after_its_successor_has_committed`. libfaketime does not reach the host's direct calls of the vDSO, and a time
 namespace's offset is fixed, so the test's library redirects the vDSO. The simulation checks each verification.
