@@ -170,6 +170,8 @@ async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, sess
 async fn run_writer(world: Rc<World>, session: Rc<Session>, catalog_version: u64) {
     let (mut end, mut admits_clients) = (None, false);
     let interval = world.draw_choice(&[20, 100, 100, 1000]);
+    // A writer that only commits renews its lease near the expiry.
+    let has_readers = world.draw_choice(&[false, true]);
     while session.proposer.borrow().get_stop_reason().is_none() {
         world.sleep_on_host(session.host, 0..interval).await;
         let now = world.read_clocks(session.host);
@@ -201,7 +203,7 @@ async fn run_writer(world: Rc<World>, session: Rc<Session>, catalog_version: u64
         drop(proposer);
         if needs_lease {
             session.update_proposer(|writer| writer.request_lease(now));
-        } else {
+        } else if has_readers {
             session.update_proposer(|writer| writer.verify_term(now.monotonic, now));
         }
         end = end.map(|previous| append_frame(&world, &session, previous));
