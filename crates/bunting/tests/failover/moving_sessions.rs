@@ -10,17 +10,18 @@ use rpc::{
     controller::BranchSelector,
 };
 use std::time::Duration;
-use test_cluster::{Client, Signal, TestCluster, query_i64, wait_until};
+use test_cluster::{Branch, Client, Signal, TestCluster, query_i64, wait_until};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, error::SqlState};
 
 /// Returns the call with which a controller begins a move.
 async fn prepare_hand_over(
     cluster: &TestCluster,
+    tenant_name: &str,
     keeps_long_transactions: bool,
 ) -> impl Future<Output = HandOverOutcome> {
     let selector = BranchSelector::Name("main".into());
-    let spec = get_spec(cluster, "controller-1", "shop", selector).await;
+    let spec = get_spec(cluster, "controller-1", tenant_name, selector).await;
     let request = HandOverCompute {
         key: spec.branch.log.key,
         writer_generation: spec.writer_generation,
@@ -66,7 +67,7 @@ async fn cancel_request_arrives_while_a_move_ends_sessions() {
             query_until_disconnected(&probe).await;
             client.cancel_token().cancel_query(NoTls).await.unwrap();
         };
-        let hand_over = prepare_hand_over(&cluster, false).await;
+        let hand_over = prepare_hand_over(&cluster, "shop", false).await;
         chain_transactions(&worker, async { tokio::join!(hand_over, cancel) }).await;
     };
     let (result, ()) = tokio::join!(client.batch_execute("SELECT pg_sleep(100)"), move_compute);
@@ -78,7 +79,7 @@ async fn shedding_that_a_new_transaction_declines_ends_no_session() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let (neighbour, worker) = (main.connect_client().await, main.connect_client().await);
-    let hand_over = prepare_hand_over(&cluster, true).await;
+    let hand_over = prepare_hand_over(&cluster, "shop", true).await;
     tokio::select! {
         outcome = chain_transactions(&worker, hand_over) => assert_eq!(outcome, HandOverOutcome::Declined),
         () = query_until_disconnected(&neighbour) => panic!("the move has ended a session"),
@@ -86,16 +87,13 @@ async fn shedding_that_a_new_transaction_declines_ends_no_session() {
     neighbour.batch_execute("SELECT").await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn compute_suspends_after_a_declined_move_has_ended_a_session() {
-    let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "5s");
-    let cluster = builder.start().await;
-    let main = cluster.create_tenant("shop").await;
+/// Returns whether a move has ended a session and was then declined. A slow query can defeat the attempt.
+async fn decline_move_late(cluster: &TestCluster, tenant_name: &str, main: &Branch) -> bool {
     let connect = || main.connect_client();
     let (paused, ended, worker) = tokio::join!(connect(), connect(), connect());
     let pid = query_i64(&paused, "SELECT pg_backend_pid()").await;
     let backend = ProcessId::find(pid as i32).unwrap();
-    let hand_over = prepare_hand_over(&cluster, true).await;
+    let hand_over = prepare_hand_over(cluster, tenant_name, true).await;
     // A backend that stops while it is held makes the move time out after other sessions have ended.
     let pause_backend = async {
         let run_query = || timeout(Duration::from_secs(1), paused.batch_execute("SELECT"));
@@ -112,12 +110,25 @@ async fn compute_suspends_after_a_declined_move_has_ended_a_session() {
         }
         sleep(Duration::from_secs(10)).await;
     };
-    tokio::select! {
-        _ = chain_transactions(&worker, hand_over) => {}
-        () = pause_backend => {}
-    }
+    let is_declined = tokio::select! {
+        outcome = chain_transactions(&worker, hand_over) => outcome == HandOverOutcome::Declined,
+        () = pause_backend => false,
+    };
     let _ = backend.send_signal(Signal::CONT);
-    drop((paused, ended, worker));
-    let is_suspended = async || cluster.show_branch(&main).await["compute"]["pid"].is_null();
-    wait_until("the compute suspends", is_suspended).await;
+    is_declined && (paused.is_closed() || ended.is_closed())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compute_suspends_after_a_declined_move_has_ended_a_session() {
+    let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "5s");
+    let cluster = builder.start().await;
+    for tenant_name in ["first", "second", "third"] {
+        let main = cluster.create_tenant(tenant_name).await;
+        if decline_move_late(&cluster, tenant_name, &main).await {
+            let is_suspended =
+                async || cluster.show_branch(&main).await["compute"]["pid"].is_null();
+            return wait_until("the compute suspends", is_suspended).await;
+        }
+    }
+    panic!("no move was declined after it had ended a session");
 }
