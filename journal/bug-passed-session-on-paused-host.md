@@ -12,6 +12,7 @@ resumed at once was fenced; `previous_writer_is_shown_until_a_job_fences_it` sho
 The first fix watched the host only once the backend had the socket. Another independent model showed that a login in progress still hung.
 
 **Cost.** Two descriptors in the proxy and one in the backend for each passed session. If a backend is killed while its proxy is paused, the client
-learns of it only when the proxy resumes. A proxy that has restarted no longer has the copy.
+learns of it only when the proxy resumes; an expected failure shows that. It takes two faults where the fixed hang took one, and only a third
+holder of the socket could end it. A proxy that has restarted no longer has the copy.
 
 **Test.** `session_on_a_paused_host_ends_at_the_failover`.

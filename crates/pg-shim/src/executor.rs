@@ -53,6 +53,7 @@ unsafe extern "C" fn run_executor(
     unsafe {
         crate::extensions::check_relations((*query).plannedstmt);
         prefetch::track_query(query, || {
+            commit::deliver_deferred_cancel();
             commit::record_plan(query);
             commit::pace_if_unlocked();
             commit::pace_rows((*query).dest);

@@ -27,6 +27,7 @@ unsafe extern "C" fn process_utility(
     crate::commit::record_utility_command();
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
+        crate::commit::deliver_deferred_cancel();
         self_test::run_if_requested(statement, text);
         let adds_members = service_role::check_command((*statement).utilityStmt, context);
         let copies_sequence = sequences::may_copy_sequence((*statement).utilityStmt);

@@ -3,7 +3,7 @@
 use crate::{sessions::wait_for_row, workload::configure_cluster};
 use local_cluster::ProcessId;
 use std::time::Duration;
-use test_cluster::{Signal, TestCluster, wait_until};
+use test_cluster::{Signal, TestCluster, query_i64, wait_until};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, error::SqlState};
 
@@ -78,4 +78,37 @@ async fn statement_timeout_and_cancel_end_a_read_without_a_log_quorum() {
     };
     let (result, ()) = tokio::join!(running.batch_execute("SELECT pg_sleep(100)"), lose_quorum);
     assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_request_in_a_short_stall_reaches_its_statement() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    cluster.kill_node("log-1");
+    cluster.pause_node("log-2");
+    // Outlasts the read lease.
+    sleep(Duration::from_secs(1)).await;
+    let cancel = async {
+        sleep(Duration::from_secs(2)).await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        cluster.resume_node("log-2");
+    };
+    let (result, ()) = tokio::join!(client.batch_execute("SELECT pg_sleep(10)"), cancel);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a paused proxy keeps a dead backend's socket open")]
+async fn session_of_a_killed_backend_ends_while_its_proxy_is_paused() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let backend = ProcessId::find(query_i64(&client, "SELECT pg_backend_pid()").await as i32);
+    cluster.pause_node("proxy-1");
+    backend.unwrap().send_signal(Signal::KILL).unwrap();
+    let result = timeout(REPLY_TIMEOUT, client.batch_execute("SELECT pg_sleep(100)")).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a paused proxy keeps a dead backend's socket open"
+    );
 }

@@ -18,19 +18,27 @@ pub fn install_exit_handler() {
     unsafe { on_exit(skip_library_destructors, std::ptr::null_mut()) };
 }
 
-/// PostgreSQL handles the signal before it executes the request that it is about to read. The host's
-/// own sessions continue.
-pub fn end_session_if_draining(socket: c_int) {
-    let Some(channel) = get_channel() else { return };
-    if channel.is_in_drain_phase(DrainPhase::Inactive)
+/// Returns false in a transaction, and for the host's own sessions.
+fn is_subject_to_phase(socket: c_int, phase: DrainPhase) -> bool {
+    get_channel().is_some_and(|channel| channel.is_in_drain_phase(phase))
         // SAFETY: reads a variable of this process.
-        || unsafe { crate::abi::IsTransactionOrTransactionBlock() }
-        || crate::privileges::is_operator_socket(socket)
+        && !unsafe { crate::abi::IsTransactionOrTransactionBlock() }
+        && !crate::privileges::is_operator_socket(socket)
+}
+
+/// Delays the request that has just arrived until the move proceeds or is declined.
+pub fn hold_session(socket: c_int) {
+    if let Some(channel) = get_channel()
+        && is_subject_to_phase(socket, DrainPhase::Holding)
     {
-        return;
+        while !is_terminated() && !channel.wait_for_end_of_hold(TERMINATION_CHECK_INTERVAL) {}
+        end_session_if_draining(socket);
     }
-    while !is_terminated() && !channel.wait_for_end_of_hold(TERMINATION_CHECK_INTERVAL) {}
-    if channel.is_in_drain_phase(DrainPhase::Ending) {
+}
+
+/// PostgreSQL handles the signal before it executes the request that it is reading.
+pub fn end_session_if_draining(socket: c_int) {
+    if is_subject_to_phase(socket, DrainPhase::Ending) {
         IS_DRAINED.store(true, Relaxed);
         // SAFETY: the function has no preconditions.
         unsafe { libc::raise(libc::SIGTERM) };

@@ -8,13 +8,14 @@
 
 use super::{
     cancellation::{self, CANCELLATION_DELAY},
-    early_release, get_channel,
+    drain, early_release, get_channel,
 };
 use crate::abi::{ErrorData, GetConfigOption, ProcDiePending, QueryCancelPending};
 use crate::report::pack_sqlstate;
 use std::{
     cell::Cell,
     ffi::{CStr, c_int},
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -25,8 +26,8 @@ thread_local! {
     static UNVERIFIED_INPUT_TIME: Cell<Option<u64>> = const { Cell::new(None) };
     /// Whether a cancellation has raised an error since the latest transfer.
     static HAS_CANCELLATION_ERROR: Cell<bool> = const { Cell::new(false) };
-    /// Whether the pending cancel request arrived before the input, so that PostgreSQL ignores it.
-    static IS_CANCEL_OUTDATED: Cell<bool> = const { Cell::new(false) };
+    /// Whether a cancel request arrived while input was held. PostgreSQL discards such a request.
+    static HAS_DEFERRED_CANCEL: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Why a wait has ended the session.
@@ -42,10 +43,31 @@ pub enum SessionEnd {
 /// Waits until the input that has just arrived may be processed.
 pub fn hold_input(socket: c_int) -> Result<(), SessionEnd> {
     UNVERIFIED_INPUT_TIME.set(Some(commit_channel::get_boot_time_nanoseconds()));
-    IS_CANCEL_OUTDATED.set(is_cancel_pending());
+    // SAFETY: only this process and its signal handlers use the variable.
+    let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
+    // A cancel request from before the input does not apply to it.
+    let earlier_flag = cancel_flag.swap(0, Relaxed);
+    drain::hold_session(socket);
     let result = wait_for_lease(socket);
-    IS_CANCEL_OUTDATED.set(false);
+    if cancel_flag.fetch_or(earlier_flag, Relaxed) != 0 {
+        HAS_DEFERRED_CANCEL.set(true);
+    }
     result
+}
+
+/// Must precede each plan and utility command.
+///
+/// # Safety
+///
+/// May raise a PostgreSQL error.
+pub unsafe fn deliver_deferred_cancel() {
+    if HAS_DEFERRED_CANCEL.take() {
+        // SAFETY: as for this function.
+        unsafe {
+            libc::raise(libc::SIGINT);
+            crate::abi::ProcessInterrupts();
+        }
+    }
 }
 
 /// Waits until `byte_count` bytes of output may leave.
@@ -60,6 +82,7 @@ pub fn hold_output(socket: c_int, byte_count: usize) -> Result<(), SessionEnd> {
     wait_for_lease(socket)?;
     UNVERIFIED_INPUT_TIME.set(None);
     HAS_CANCELLATION_ERROR.set(false);
+    HAS_DEFERRED_CANCEL.set(false);
     cancellation::record_output();
     Ok(())
 }
@@ -122,9 +145,7 @@ fn is_cancelled(wait_duration: Duration) -> bool {
     let milliseconds = setting.to_str().map_or(0, |text| text.parse().unwrap_or(0));
     let has_timed_out = UNVERIFIED_INPUT_TIME.get().is_some()
         && (1..=wait_duration.as_millis()).contains(&milliseconds);
-    has_timed_out
-        || HAS_CANCELLATION_ERROR.get()
-        || is_cancel_pending() && !IS_CANCEL_OUTDATED.get()
+    has_timed_out || HAS_CANCELLATION_ERROR.get() || is_cancel_pending()
 }
 
 fn is_disconnected(socket: c_int) -> bool {
