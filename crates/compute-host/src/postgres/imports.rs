@@ -29,7 +29,8 @@ const PASSED_FUNCTIONS: &[&str] = &[
      errno_location exit fork getauxval getegid getenv geteuid getgrnam getopt getpid getppid getpw*
      getrlimit getrusage gettimeofday getuid gnu_get_libc_version kill libc_start_main localtime*
      gmtime_r longjmp nanosleep sysconf
-     optarg opterr optind raise sem_* setenv setitimer setsid sigaction sigaddset sigdelset
+     sem_close sem_destroy sem_init sem_open sem_post sem_trywait sem_unlink
+     optarg opterr optind raise setenv setitimer setsid sigaction sigaddset sigdelset
      sigemptyset sigfillset siglongjmp sigprocmask sigsetjmp stack_chk_* system time unsetenv waitpid",
     // Memory, text, locales and numbers.
     "bcmp bind_textdomain_codeset bindtextdomain bsearch calloc ctype_* dcgettext
