@@ -91,8 +91,8 @@ async fn wait_for_catalog(shared: &Shared, catalog: &Catalog) {
     }
 }
 
-/// Returns once nobody lists this disk as destroyed, and either one peer has read the cluster record
-/// or every peer answers. Two removed members alone can therefore never confirm each other.
+/// Returns once nobody lists this disk as destroyed, and either one peer has passed this check or runs
+/// the previous release, or every peer answers. Two removed members alone can therefore never confirm each other.
 async fn wait_for_peers(shared: &Shared) {
     sleep(PEER_QUERY_DELAY).await;
     let addresses = list_peer_addresses(shared);
@@ -107,8 +107,11 @@ async fn wait_for_peers(shared: &Shared) {
         for response in join_all(calls).await {
             match response {
                 Ok(list) => lists.extend(list),
-                // The previous release lacks the request.
-                Err(error) => have_all_answered &= error.kind == ErrorKind::InvalidRequest,
+                // The previous release lacks the request, and serves without a check.
+                Err(error) if error.kind == ErrorKind::InvalidRequest => {
+                    lists.push(BTreeSet::new())
+                }
+                Err(_) => have_all_answered = false,
             }
         }
         if lists.iter().any(|list| list.contains(&shared.disk)) {
@@ -117,23 +120,29 @@ async fn wait_for_peers(shared: &Shared) {
         }
         if have_all_answered || !lists.is_empty() {
             // This node can then confirm the peer after that one's restart in the same outage.
-            *shared.destroyed_disks.lock() = lists.into_iter().reduce(|left, right| &left | &right);
+            // A node without peers has no evidence to pass on.
+            if !addresses.is_empty() {
+                *shared.destroyed_disks.lock() = Some(lists.into_iter().flatten().collect());
+            }
             return;
         }
         sleep(TICK_INTERVAL).await;
     }
 }
 
+/// Omits the logs that are deleted or that this node has left, because no repair updates their members.
 fn list_peer_addresses(shared: &Shared) -> BTreeSet<String> {
     let (store, mut addresses) = (shared.store.lock(), BTreeSet::new());
     let keys = store.active.keys().chain(store.idle.keys());
     for state in keys.filter_map(|&key| store.get_state(key)) {
-        let peers = state
+        let (own_members, peers): (Vec<_>, Vec<_>) = state
             .spec
             .configuration
             .iter_members()
-            .filter(|member| member.disk != shared.disk);
-        addresses.extend(peers.map(|member| member.node.address.clone()));
+            .partition(|member| member.disk == shared.disk);
+        if !state.is_deleted && !own_members.is_empty() {
+            addresses.extend(peers.iter().map(|member| member.node.address.clone()));
+        }
     }
     addresses
 }

@@ -42,7 +42,7 @@ pub struct Shared {
     pub started_at: Instant,
     /// Has passed after a start or a pause, until [`crate::removal`] has excluded a missed fence.
     pub serving_deadline: watch::Receiver<Instant>,
-    /// As read from the cluster record or a peer, since the last start or pause.
+    /// As read from the cluster record or a peer, since the last start or pause. Empty if no peer had a list.
     pub destroyed_disks: Mutex<Option<BTreeSet<DiskId>>>,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.

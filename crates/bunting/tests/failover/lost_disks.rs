@@ -280,28 +280,104 @@ async fn log_nodes_that_are_removed_while_they_run_in_a_partition_are_fenced() {
     );
 }
 
+async fn commit_row(client: &Client) {
+    let insert = client.batch_execute("INSERT INTO items VALUES (0)");
+    let result = timeout(test_cluster::WAIT_TIMEOUT, insert).await;
+    result.unwrap().unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn log_nodes_that_restart_during_an_outage_accept_commits() {
     let cluster = TestCluster::start().await;
     let (_main, client) = create_shop(&cluster).await;
     cluster.inject_faults(&["--outage"]).await;
     cluster.kill_node("controller-1");
-    let commit_row = async || {
-        let insert = client.batch_execute("INSERT INTO items VALUES (0)");
-        timeout(test_cluster::WAIT_TIMEOUT, insert)
-            .await
-            .unwrap()
-            .unwrap();
-    };
     cluster.kill_node("log-3");
     cluster.restart_node("log-1").await;
-    commit_row().await;
+    commit_row(&client).await;
     cluster.kill_node("log-2");
     cluster.restart_node("log-1").await;
     for name in ["log-2", "log-3"] {
         cluster.start_node(name).await;
     }
-    commit_row().await;
+    commit_row(&client).await;
+    // No running node has read the cluster record. The first commit shows that log-2 has rejoined.
+    cluster.kill_node("log-3");
+    commit_row(&client).await;
+    cluster.restart_node("log-1").await;
+    commit_row(&client).await;
+}
+
+async fn create_deleted_log(cluster: &TestCluster, tenant: &str) {
+    cluster.create_tenant(tenant).await.connect_client().await;
+    let log = crate::clean_stops::get_main_spec(cluster, tenant)
+        .await
+        .branch
+        .log;
+    cluster
+        .run_command(&["tenant", "delete", tenant, "--purge"])
+        .await;
+    let client = crate::internal_api::create_client(cluster);
+    let request = rpc::log::ExchangeArchived {
+        key: log.key,
+        archived: log_client::LogPosition::from_start(&log.start),
+        uploader_rank: None,
+    };
+    for member in log.configuration.iter_members() {
+        wait_until("the member has deleted the log", async || {
+            let call = client.call_with_timeout(
+                &member.node.address,
+                &request,
+                test_cluster::WAIT_TIMEOUT,
+            );
+            matches!(call.await, Ok(rpc::log::PeerLog::Deleted))
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_nodes_rejoin_during_an_outage_without_a_member_of_deleted_logs() {
+    let cluster = TestCluster::start().await;
+    // Every other node gets a tombstone that lists log-3.
+    create_deleted_log(&cluster, "first").await;
+    let added_name = cluster.add_node("log-node").await;
+    wait_for_node_state(&cluster, &added_name, "up").await;
+    cluster
+        .run_command(&["node", "drain", "log-1", "--wait"])
+        .await;
+    create_deleted_log(&cluster, "second").await;
+    cluster.run_command(&["node", "undrain", "log-1"]).await;
+    cluster
+        .run_command(&["node", "drain", "log-3", "--wait"])
+        .await;
+    cluster.kill_node("log-3");
+
+    let (_main, client) = create_shop(&cluster).await;
+    cluster.inject_faults(&["--outage"]).await;
+    let names = ["log-1", "log-2", &added_name];
+    names.iter().for_each(|name| cluster.kill_node(name));
+    for name in names {
+        cluster.start_node(name).await;
+    }
+    commit_row(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_node_rejoins_a_member_of_the_earlier_release_during_an_outage() {
+    let mut cluster = TestCluster::builder().start_earlier_release().await;
+    let (_main, client) = create_shop(&cluster).await;
+    cluster.set_binary(test_cluster::get_binary_path());
+    cluster.restart_node("log-1").await;
+    let identity_path = cluster.get_node("log-1").data_dir.join("store.identity");
+    test_cluster::wait_until("log-1 has verified the store", async || {
+        identity_path.exists()
+    })
+    .await;
+    cluster.inject_faults(&["--outage"]).await;
+    cluster.kill_node("log-3");
+    cluster.restart_node("log-1").await;
+    commit_row(&client).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
