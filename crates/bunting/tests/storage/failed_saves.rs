@@ -315,6 +315,29 @@ async fn host_loss_before_the_upload_is_a_crash_and_serves_no_outdated_rows() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a start does not wait for a host with unlogged tables")]
+async fn unlogged_tables_survive_a_host_that_is_down_for_long_before_its_upload() {
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts=2"]);
+    let cluster = builder.start().await;
+    let main = create_unlogged_table(&cluster).await;
+    let host = get_compute_host(&cluster, &main).await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    cluster.kill_node(&host);
+    cluster.clear_faults().await;
+    // The other host starts the compute after its timeout of 30 s.
+    drop(main.wait_for_connection().await);
+    cluster.start_node(&host).await;
+    wait_for_upload_count(&cluster, &host, 0.0).await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(
+        query_i64(&client, "SELECT count(*) FROM items").await,
+        ROW_COUNT as i64,
+        "known issue: a start does not wait for a host with unlogged tables"
+    );
+}
+
+#[tokio::test]
 async fn damaged_state_is_replaced_by_its_copy_or_fails_the_start() {
     let cluster = TestCluster::start().await;
     let main = create_unlogged_table(&cluster).await;
