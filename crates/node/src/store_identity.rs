@@ -44,7 +44,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Until then, a peer that has just accepted a copy by mistake can notice this node, and exit.
 const CONFLICTS_UNTIL_EXIT: u32 = 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StoreId(u64);
 
 #[derive(Serialize, Deserialize)]
@@ -128,16 +128,17 @@ pub fn connect_store(
         // Unlike a journal or a cache, a controller's disk holds nothing that a backup contradicts.
         let _ = std::fs::remove_file(data_directory.join(HEARTBEAT_FILE_NAME));
     }
+    let (id_sender, id_receiver) = watch::channel(known_id);
     if role != Role::Proxy {
+        let id_receiver = id_receiver.clone();
         let (objects, path) = (
             gated_objects.clone(),
             data_directory.join(HEARTBEAT_FILE_NAME),
         );
         tasks::spawn_critical_loop("the store's heartbeat", async move {
-            track_heartbeats(&objects, &path, role).await
+            track_heartbeats(&objects, &path, role, id_receiver).await
         });
     }
-    let (id_sender, id_receiver) = watch::channel(known_id);
     let verification = Verification {
         gates: gates.clone(),
         prober,
@@ -154,7 +155,7 @@ pub fn connect_store(
         };
         let verify = async {
             match known_id {
-                Some(_) => verification.verify_known_store().await,
+                Some(id) => verification.verify_known_store(id).await,
                 None => verification.verify_store(open_gate).await,
             }
         };
@@ -180,12 +181,12 @@ enum Decision {
 }
 
 impl Verification {
-    async fn verify_known_store(&self) -> anyhow::Result<()> {
+    async fn verify_known_store(&self, id: StoreId) -> anyhow::Result<()> {
         let objects = &self.prober.objects;
         let heartbeat_path = &self.path.with_file_name(HEARTBEAT_FILE_NAME);
         let check_store = || async move {
             read_identity(objects, self.expected, false).await?;
-            check_heartbeat(objects, heartbeat_path).await
+            check_heartbeat(objects, heartbeat_path, id).await
         };
         while let Err(error) = check_store().await {
             let error = error.downcast::<object_client::Error>()?;
@@ -317,7 +318,7 @@ impl Verification {
                 ));
             }
         };
-        check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME)).await?;
+        check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME), id).await?;
         self.claim.write_claim(objects).await?;
         Ok(Decision::Accept { id, is_confirmed })
     }

@@ -1,12 +1,13 @@
 //! A node uses neither a copy of its cluster's bucket nor another cluster's.
 
-use std::process::Stdio;
+use std::{path::PathBuf, process::Stdio, time::Duration};
 
 use test_cluster::{TestCluster, WAIT_TIMEOUT, query_i64, wait_until};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
 use crate::settings::{build_node_command, build_node_command_with_port, expect_exit};
+use crate::support::Database;
 
 /// Returns a client of the copy, and its URL.
 async fn copy_bucket(cluster: &TestCluster) -> (object_client::ObjectClient, String) {
@@ -117,7 +118,7 @@ async fn nodes_with_data_refuse_a_backup_at_the_same_url_or_that_a_peer_uses() {
     })
     .await;
     let backup = read_heartbeat().await.unwrap().bytes;
-    let get_path = |name| cluster.get_node(name).data_dir.join("store.heartbeat");
+    let get_path = |name| get_heartbeat_path(&cluster, name);
     let names = ["controller-1", "log-1", "page-1"];
     wait_until("the store has a later heartbeat", async || {
         let current = read_heartbeat().await.unwrap().bytes;
@@ -125,7 +126,7 @@ async fn nodes_with_data_refuse_a_backup_at_the_same_url_or_that_a_peer_uses() {
     })
     .await;
     // Covers the next read of each node.
-    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+    tokio::time::sleep(Duration::from_secs(15)).await;
     for name in names {
         cluster.kill_node(name);
     }
@@ -153,6 +154,91 @@ async fn nodes_with_data_refuse_a_backup_at_the_same_url_or_that_a_peer_uses() {
             .contains("an outdated copy")
     };
     wait_until("the controller refuses the backup", has_exited).await;
+}
+
+fn get_heartbeat_path(cluster: &TestCluster, name: &str) -> PathBuf {
+    cluster.get_node(name).data_dir.join("store.heartbeat")
+}
+
+/// Waits for two writes, because a node that refuses the store can make one before it exits.
+async fn wait_for_recorded_heartbeat(cluster: &TestCluster, name: &str) {
+    let path = get_heartbeat_path(cluster, name);
+    let get_write_time = || std::fs::metadata(&path).ok()?.modified().ok();
+    for _ in 0..2 {
+        let previous_time = get_write_time();
+        let has_written = async || get_write_time() != previous_time;
+        wait_until(&format!("{name} records a heartbeat"), has_written).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn foreign_or_damaged_heartbeat_does_not_outdate_a_bucket() {
+    let other = TestCluster::start().await;
+    let cluster = TestCluster::start().await;
+    let objects = cluster.connect_object_store();
+    let has_heartbeat = async || objects.get_object("heartbeat").await.unwrap().is_some();
+    wait_until("the store has a heartbeat", has_heartbeat).await;
+    cluster.kill_node("controller-1");
+    // The other cluster's counter passes this cluster's, which no longer advances.
+    wait_for_recorded_heartbeat(&other, "controller-1").await;
+    let foreign = std::fs::read(get_heartbeat_path(&other, "controller-1")).unwrap();
+    let own = objects.get_object("heartbeat").await.unwrap().unwrap();
+    let write = objects.put_object("heartbeat", foreign.clone().into());
+    write.await.unwrap();
+    // Covers the next read of log-1.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    objects.put_object("heartbeat", own.bytes).await.unwrap();
+    cluster.restart_node("log-1").await;
+
+    // page-1 gets the files of a node that joins from the other cluster.
+    cluster.kill_node("page-1");
+    let path = get_heartbeat_path(&cluster, "page-1");
+    std::fs::write(&path, foreign).unwrap();
+    std::fs::remove_file(path.with_extension("identity")).unwrap();
+    cluster.start_node("page-1").await;
+    tokio::join!(
+        wait_for_recorded_heartbeat(&cluster, "log-1"),
+        wait_for_recorded_heartbeat(&cluster, "page-1")
+    );
+
+    let write = objects.put_object("heartbeat", "damaged".into());
+    write.await.unwrap();
+    cluster.restart_node("log-1").await;
+    wait_for_recorded_heartbeat(&cluster, "log-1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a restore under running nodes leaves a gap")]
+async fn archive_has_no_gap_after_a_backup_is_restored_under_running_nodes() {
+    let builder = TestCluster::builder().with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms");
+    let cluster = builder.start().await;
+    let database = Database::create(&cluster, 10, 1).await;
+    let client = database.branch.wait_for_connection().await;
+    let archive_commit = async || {
+        let sql = "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint WHERE txid_current() > 0";
+        let lsn = query_i64(&client, sql).await as u64;
+        wait_until("the commit is archived", async || {
+            let ranges = database.list_log_ranges(&cluster).await;
+            ranges.iter().any(|&(_, end_lsn)| end_lsn > lsn)
+        })
+        .await;
+        lsn
+    };
+    let backup = database.list_objects(&cluster, "log").await;
+    for _ in 0..10 {
+        archive_commit().await;
+    }
+    let objects = cluster.connect_object_store();
+    for object in database.list_objects(&cluster, "log").await {
+        if backup.iter().all(|copied| copied.key != object.key) {
+            objects.delete_object(&object.key).await.unwrap();
+        }
+    }
+    let commit_lsn = archive_commit().await;
+    assert!(
+        database.find_archive_end(&cluster).await > commit_lsn,
+        "known issue: a restore under running nodes leaves a gap"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
