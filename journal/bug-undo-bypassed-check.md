@@ -14,7 +14,7 @@ The exemption depended only on the check's name.
 ## Fix
 
 The expression must be the same too, and a merged row is never exempt. We compare the expression's tree without source positions and
-cast formats: its text changes with a column's name, and its OID when an undo adds the check again.
+binary casts: its text changes with a column's name, and its OID when an undo adds the check again.
 
 ## Cost
 

@@ -11,6 +11,10 @@ An independent model that tested the recovery tools found the first two, which e
 A page node finds the start of a transaction by a binary search for its ID in the record index. We rejected a search with snapshots,
 because each starts a compute.
 
+Another independent model showed three `setval`s that the first version missed: one in a savepoint, whose record has no transaction ID,
+one before an `ALTER SEQUENCE`, and one before a `DROP SEQUENCE`. The search now goes back to the preceding commit, and the old file is
+read too. For a computed key, a `setval` in an earlier commit stays: nothing tells it from the daily reset.
+
 ## Cost
 
 The new request `FindTransactionStart`, and a read of the log for each step that deleted rows if the database has a sequence without

@@ -4,8 +4,10 @@ An independent model that tested the recovery tools found both. The undo reporte
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| After `ADD COLUMN ... DEFAULT`, `SET DEFAULT` and `VACUUM FULL`, a restored row got the new default | A rewrite clears `attmissingval` | It is read from the snapshot before the rewrite. If that commit added or converted the column, the value that all rows share after it is used |
+| After `ADD COLUMN ... DEFAULT`, `SET DEFAULT` and `VACUUM FULL`, a restored row got the new default | A rewrite clears `attmissingval` | It is read from the snapshot before the rewrite. If that commit added the column, its default after that commit is used, and it is a conflict if no row has that value. A later conversion or renamed label is a conflict |
 | The undo of `DROP COLUMN` computed a generated column in another time zone | Only the row engine compared generated values, and it does not fill that column | The undo is refused if inputs that existed before the drop now give another value |
+
+The first version took any value that all rows shared after the rewrite. Another independent model showed that a backfill makes that wrong.
 
 The second fix compares by inputs, and so needs no tracing of rows. Evaluating the expression in the old snapshot would have been
 shorter, but misses a replaced function.

@@ -12,7 +12,8 @@ The undo reported success, with a dropped value on another row or a child under 
 | A skipped row had an equal successor, which another undo restored | The oldest deleted row with those values matched | Only the rows that the undo's commits deleted match |
 | An earlier undo reversed a delete and an insert of one key | It does that by an update, which the log links | The ledger lists those versions, and they are untraceable |
 | A child was assigned to another parent, and then to the new holder of its old key | Only its first and last versions were compared | The versions between them are read too |
-| A parent's table or columns were replaced | The key was the only common column | Columns also match by name, and unmatched ones on both sides prevent the comparison |
+| A parent's table or columns were replaced | The key was the only common column | Columns also match by name, and a lost one prevents the comparison. The first version allowed that if no column was added, which an independent model showed to be wrong |
+| `--merge-columns` after a delete and an insert of one key, found by the twin test | A column in which both rows were equal counted as unchanged, and kept the other row's later value | Such a row must be unchanged in every column |
 | A foreign key was moved to another table | That table had no earlier row with the key, which counted as no change | The earlier parent comes from the earlier foreign key |
 | An undo had reversed only the first commit, or another partition | That counted as the reversal of the parent's replacement | The entry must cover the whole step and the parent's partition |
 

@@ -55,7 +55,7 @@ pub struct GetSequenceExtrema {
     pub files: Vec<RelationId>,
 }
 
-/// Sent to shard 0. Returns the last record boundary of `range` before which no record has the transaction ID
+/// Sent to shard 0. Returns the end of the last commit of `range` before which no record has the transaction ID
 /// `full_xid` or a later one, or else the start of `range`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindTransactionStart {

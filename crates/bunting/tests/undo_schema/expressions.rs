@@ -79,6 +79,10 @@ async fn only_an_old_version_is_exempt_from_its_own_check() {
          ALTER TABLE t ADD CONSTRAINT covered CHECK (spent <= credit) NOT VALID",
     );
     check_scenarios(&[
+        ("moved-casts", &[
+            Commit("CREATE TABLE t AS SELECT unnest('{a,b}'::varchar(9)[]) AS state; ALTER TABLE t ADD CHECK (state IN ('c', 'd')) NOT VALID"),
+            Mistake("DELETE FROM t WHERE state = 'a'"), Mistake("DELETE FROM t"), Undo("1"), Undo("0"), Expect("TABLE t", "a b"),
+        ]),
         ("merged", &[TABLE, Mistake("UPDATE t SET spent = 0"), Commit("UPDATE t SET credit = 2 WHERE id = 1"),
             Undo("0 --merge-columns --skip-conflicts"), Expect("TABLE t", "1|0|2 2|5|0 3|5|0")]),
         ("same-name", &[

@@ -1,5 +1,6 @@
 //! Expected failures. The README describes each.
 
+use crate::scenario::{Action::*, list_failures};
 use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
@@ -28,5 +29,40 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     assert!(
         result.is_some(),
         "known issue: an undo locks all large objects"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an earlier setval repeats a computed key")]
+async fn the_sequence_of_a_computed_key_passes_the_restored_rows_after_an_earlier_setval() {
+    let actions = &[
+        Commit("CREATE SEQUENCE ids; CREATE TABLE t (id text DEFAULT 'n' || nextval('ids'))"),
+        Commit("INSERT INTO t SELECT FROM generate_series(1, 9)\nSELECT setval('ids', 1)"),
+        Mistake("DELETE FROM t"),
+        Undo("0"),
+        Expect("SELECT nextval('ids') > 9", "t"),
+    ];
+    let failures = list_failures(&TestCluster::start().await, &[("setval", actions)]).await;
+    assert!(
+        failures.is_empty(),
+        "known issue: an earlier setval repeats a computed key"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a recreated table gets the children of other rows")]
+async fn a_dropped_parent_does_not_return_without_the_cascaded_keys_of_its_children() {
+    let actions = &[
+        Commit("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)"),
+        Commit(
+            "CREATE TABLE cards (id int REFERENCES t ON UPDATE CASCADE); INSERT INTO cards VALUES (1)",
+        ),
+        Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 3\nDROP TABLE t CASCADE"),
+        Conflict("0 --table t"),
+    ];
+    let failures = list_failures(&TestCluster::start().await, &[("dropped", actions)]).await;
+    assert!(
+        failures.is_empty(),
+        "known issue: a recreated table gets the children of other rows"
     );
 }

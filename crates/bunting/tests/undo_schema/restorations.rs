@@ -60,6 +60,17 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
 }
 
 #[tokio::test]
+async fn a_restored_row_gets_no_later_value_of_the_row_that_replaced_it() {
+    let actions = &[
+        USERS,
+        Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'A')"),
+        Commit("UPDATE t SET iban = 'N' WHERE id = 1"),
+        Conflict("0 --merge-columns"),
+    ];
+    check_scenarios(&[("merged", actions)]).await;
+}
+
+#[tokio::test]
 async fn a_child_passes_to_no_other_parent() {
     const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
     const DEFERRED_ORDERS: Action = Commit(
@@ -78,6 +89,7 @@ async fn a_child_passes_to_no_other_parent() {
         ("replaced-columns", &[
             USERS, ORDERS, DELETE_ORDERS, Commit("ALTER TABLE t DROP name, DROP iban, ADD name text, ADD iban text"), Commit(REPLACE_USER), Conflict("0"),
         ]),
+        ("dropped-columns", &[USERS, ORDERS, DELETE_ORDERS, Commit(REPLACE_USER), Commit("ALTER TABLE t DROP name, DROP iban"), Conflict("0")]),
         ("exchanged-tables", &[
             USERS, ORDERS, Commit("CREATE TABLE people (LIKE t INCLUDING ALL)"), DELETE_ORDERS,
             Commit("INSERT INTO people VALUES (1, 'new'); DROP TABLE t CASCADE; ALTER TABLE orders ADD FOREIGN KEY (user_id) REFERENCES people"),

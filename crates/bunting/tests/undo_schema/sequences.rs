@@ -16,6 +16,12 @@ async fn a_sequence_continues_after_the_one_that_replaced_it() {
     const FILL_BY_CALLS: Action =
         Commit("INSERT INTO t SELECT nextval('ids') FROM generate_series(1, 200)");
     check_scenarios(&[
+        ("unattached-savepoint", &[
+            UNATTACHED, FILL_BY_CALLS, Mistake("BEGIN; SAVEPOINT s; SELECT setval('ids', 1); RELEASE s; DELETE FROM t; COMMIT"), Undo("0"), FILL_BY_CALLS, HAS_400_ROWS,
+        ]),
+        ("unattached-dropped", &[
+            UNATTACHED, FILL_BY_CALLS, Mistake("DELETE FROM t; SELECT setval('ids', 1); DROP SEQUENCE ids"), Undo("0"), FILL_BY_CALLS, HAS_400_ROWS,
+        ]),
         ("redirected", &[SERIAL, FILL, Mistake(REDIRECT), FILL, Undo("0"), FILL, HAS_600_ROWS]),
         ("recreated", &[
             SERIAL, FILL, Mistake("DROP SEQUENCE t_id_seq CASCADE; CREATE SEQUENCE t_id_seq START 201 OWNED BY t.id; ALTER TABLE t ALTER id SET DEFAULT nextval('t_id_seq')"),
@@ -43,6 +49,9 @@ async fn a_sequence_is_advanced_only_if_it_was_set_back() {
         "CREATE SEQUENCE ids; CREATE TABLE t (id text PRIMARY KEY DEFAULT 'n' || nextval('ids')); ALTER SEQUENCE ids OWNED BY t.id",
     );
     check_scenarios(&[
+        ("text-key-altered", &[
+            TEXT_KEY, FILL, Mistake("DELETE FROM t; SELECT setval('ids', 1)"), Commit("ALTER SEQUENCE ids CACHE 2"), Undo("0"), FILL, HAS_400_ROWS,
+        ]),
         ("earlier-setval", &[
             SERIAL, Commit("SELECT setval('t_id_seq', 5000); INSERT INTO t DEFAULT VALUES\nSELECT setval('t_id_seq', 1)"),
             DELETE_ALL, Undo("0"), Expect("SELECT nextval('t_id_seq')", "5002"),

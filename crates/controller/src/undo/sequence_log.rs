@@ -49,6 +49,7 @@ impl Undo {
                 range: range.clone(),
                 files: files.clone(),
             };
+            request.files.dedup();
             request.files.retain(|file| {
                 ShardId::for_block(FileId::Relation(*file, Fork::Main), 0, range.shard.count)
                     == range.shard
@@ -62,7 +63,7 @@ impl Undo {
         let mut lineage = tenant.iter_lineage(tenant.get_live_branch(self.branch)?);
         let extrema = files
             .iter()
-            .map(|it| extrema.remove(it).unwrap_or_default());
+            .map(|it| extrema.get(it).copied().unwrap_or_default());
         Ok((
             extrema.collect(),
             lineage.all(|it| range.after <= it.start.lsn),

@@ -25,7 +25,7 @@ SELECT statement FROM (
     || quote_literal(obj_description(oid, 'pg_constraint')) FROM copies
 ) statements (number, statement) WHERE statement IS NOT NULL ORDER BY number";
 
-/// A `NOT VALID` check. Neither a rename of a column nor `drop_violated_checks` changes its `expression_tree`.
+/// A `NOT VALID` check. `expression_tree` omits the column names, and the binary casts that `drop_violated_checks` moves.
 #[derive(Deserialize, PartialEq)]
 pub(crate) struct InvalidCheck {
     name: String,
@@ -34,7 +34,9 @@ pub(crate) struct InvalidCheck {
 
 pub(crate) async fn list_checks(session: &Session, table_oid: u32) -> Result<Vec<InvalidCheck>> {
     let query = r"
-SELECT conname AS name, regexp_replace(conbin::text, ':(location|list_start|list_end|\w*format) -?\d+', '', 'g') AS expression_tree
+SELECT conname AS name, ARRAY(SELECT regexp_matches(conbin::text,
+  '\{(?!RELABELTYPE|ARRAYCOERCEEXPR|CASETESTEXPR)\w+|:constvalue [^}]*|:opnos [^)]*'
+  '|:(?:varattno|fieldnum|funcid|opno|\w*op|useOr|\w*testtype) \w+', 'g'))::text AS expression_tree
 FROM pg_constraint WHERE conrelid = $1 AND contype = 'c' AND NOT convalidated";
     session.query_records(query, &[&table_oid]).await
 }

@@ -208,8 +208,8 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
         Ok(versions)
     }
 
-    /// Returns the names, here and in `later`, of the columns that both have. If each also has a column that
-    /// the other lacks, a value may have moved to another column, so no comparison is possible.
+    /// Returns the names, here and in `later`, of the columns that both have. If `later` has lost one, two rows
+    /// may have differed only in that, so no comparison is possible.
     fn list_common_columns(&self, later: &Self) -> Option<[Vec<String>; 2]> {
         let [old, new] = [self, later].map(|table| {
             let columns = table.columns.iter();
@@ -224,7 +224,7 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
             Some((column.quoted_name.clone(), successor.quoted_name.clone()))
         });
         let (old_names, new_names): (Vec<_>, Vec<_>) = pairs.unzip();
-        (old_names.len() >= old.len().min(new.len())).then_some([old_names, new_names])
+        (old_names.len() == old.len()).then_some([old_names, new_names])
     }
 }
 

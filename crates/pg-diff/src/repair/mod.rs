@@ -352,12 +352,12 @@ impl Repair {
                 sequences::advance_sequence(transaction, snapshots, target, column).await?;
             }
         }
-        if result.tables.iter().any(|it| it.inserted + it.updated > 0) {
-            sequences::advance_restarted(transaction, &self.restarted_sequences).await?;
-        }
         transaction.add_to_script(bypass.end);
         transaction.run_statements(lifted_checks).await?;
         schema.run_after_rows(transaction).await?;
+        if result.tables.iter().any(|it| it.inserted + it.updated > 0) {
+            sequences::advance_restarted(transaction, &self.restarted_sequences).await?;
+        }
         if let Some((snapshots, ledger)) = snapshots.zip(self.ledger.as_ref()) {
             for reversal in reversals {
                 let lsn = ledger.commits[reversal.step_index as usize].start;
@@ -419,10 +419,13 @@ impl Repair {
                 target.is_traced = target.needs_tracing(self.options.merges_columns);
                 let converted = match snapshots {
                     Some(snapshots) => {
-                        added_columns::read_initial_values(snapshots, &mut target).await?;
-                        target
-                            .find_converted_column(snapshots, self.options.only.is_some())
+                        let added =
+                            added_columns::read_initial_values(snapshots, &mut target).await?;
+                        let selects_kind = self.options.only.is_some();
+                        added.or(target
+                            .find_converted_column(snapshots, selects_kind)
                             .await?
+                            .cloned())
                     }
                     None => None,
                 };

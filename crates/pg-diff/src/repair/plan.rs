@@ -15,6 +15,7 @@
 use super::constraints::CONFLICTS;
 use super::direct_updates::update_intact_rows;
 use super::input::REFILL_BIT;
+use super::replacements::REPLACEMENTS;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use super::wide_tables::pack_plan;
@@ -86,6 +87,16 @@ pub(super) fn format_is_intact(target: &Target, merges_columns: bool) -> String 
     }
     if merges_columns && target.is_traced {
         is_intact += &format!(" OR (t.xmin = s.traced_version) IS TRUE AND {is_mergeable}");
+        if target.has_replacements() {
+            // The insert has set every column, also one in which it equals the row that it replaced.
+            let columns = target.columns.iter().filter(|it| it.is_in_every_batch);
+            let is_unchanged = join_conditions(columns.map(|it| {
+                it.format_is_identical(&it.new.format_value("s"), &it.format_current_value())
+            }));
+            is_intact += &format!(
+                " AND ({is_unchanged} OR NOT EXISTS (SELECT FROM {REPLACEMENTS} r WHERE r.id = s.id))"
+            );
+        }
     }
     is_intact
 }

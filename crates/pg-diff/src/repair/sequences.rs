@@ -1,6 +1,7 @@
 //! Advances the sequences that would issue a restored value again.
 
 use super::catalog::Sequence;
+use super::recreated_objects::find_new_oid;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use crate::sql::format_literal;
@@ -101,9 +102,12 @@ pub(crate) async fn list_restarted(
     let extrema = read_extrema_since(snapshots, files, first_xid, step_lsns).await?;
     let mut extrema = extrema.into_iter();
     old.retain_mut(|old| {
+        let progress = old.get_progress();
         *old = old.select_furthest(old, extrema.next().unwrap_or_default());
         new.get(&old.oid)
-            .is_some_and(|new| new.file != old.file || new.get_progress() < old.get_progress())
+            .map_or(progress < old.get_progress(), |new| {
+                new.file != old.file || new.get_progress() < old.get_progress()
+            })
     });
     Ok(old)
 }
@@ -115,7 +119,8 @@ pub(super) async fn advance_restarted(
 ) -> Result<()> {
     for old in restarted {
         let query = "SELECT seqrelid::regclass::text FROM pg_sequence WHERE seqrelid = $1";
-        let names: Vec<String> = transaction.session.query_values(query, &[&old.oid]).await?;
+        let oid = find_new_oid(transaction.session, old.oid).await?;
+        let names: Vec<String> = transaction.session.query_values(query, &[&oid]).await?;
         let statements = names.iter().filter_map(|name| old.format_restoration(name));
         transaction.run_statements(statements.collect()).await?;
     }
@@ -152,9 +157,16 @@ pub(super) async fn advance_sequence(
             && let Some(step) = history.steps.iter().min_by_key(|it| it.first_xid)
         {
             let lsns = step.cuts.start.lsn..Lsn::MAX;
-            let extrema =
-                read_extrema_since(snapshots, vec![sequence.file], step.first_xid, lsns).await?;
-            furthest = old.select_furthest(sequence, extrema[0]);
+            let extrema = read_extrema_since(
+                snapshots,
+                vec![sequence.file, old.file],
+                step.first_xid,
+                lsns,
+            )
+            .await?;
+            furthest = old
+                .select_furthest(sequence, extrema[0])
+                .select_furthest(old, extrema[1]);
         }
         let statement = furthest.format_restoration(&sequence.name);
         return transaction.run_statements(Vec::from_iter(statement)).await;

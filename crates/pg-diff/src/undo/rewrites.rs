@@ -175,6 +175,15 @@ impl Rewrite {
         Ok((changes, inserts))
     }
 
+    /// Whether the commit may have updated rows of the relation.
+    pub async fn has_updates(&self, snapshots: &dyn Snapshots) -> Result<bool> {
+        let counts = self.resolve_commit(snapshots, None).await?.counts;
+        Ok(counts.iter().any(|(file, counts)| {
+            counts.updated_row_count > 0
+                && (Some(*file) == self.new_file || self.commit.dropped_relations.contains(file))
+        }))
+    }
+
     /// False if each row that moved out of a replaced file went to a file that the commit truncated or dropped too.
     async fn may_keep_moved_rows(
         &self,

@@ -108,15 +108,15 @@ impl BranchReader {
         Ok(())
     }
 
-    /// Returns the last record boundary from `after` through `lsn` at which no record had `full_xid` or a
-    /// later transaction ID, or else `after`.
+    /// Returns the end of the last commit from `after` through `lsn` before which no record had `full_xid` or a
+    /// later transaction ID, or else `after`. The record of a `setval` in a savepoint has no transaction ID.
     pub async fn find_transaction_start(&self, full_xid: u64, after: Lsn, lsn: Lsn) -> Result<Lsn> {
         let (mut start_lsn, mut low, mut high) = (after, after.0, lsn.0 + 1);
         while low + 1 < high {
             let middle = low.midpoint(high);
             let cursor = self.read_cursor(Lsn(middle)).await?;
             if cursor.counters.next_full_xid <= full_xid {
-                (start_lsn, low) = (cursor.point.lsn, middle);
+                (start_lsn, low) = (cursor.last_commit.lsn.max(after), middle);
             } else {
                 high = middle;
             }

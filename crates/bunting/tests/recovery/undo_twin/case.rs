@@ -90,7 +90,9 @@ async fn list_commit_arguments(cluster: &TestCluster, tenant: &str) -> Vec<Strin
 fn list_skipped_rows(verdict: &Verdict, record: &Record, actual: &Snapshot) -> BTreeSet<RowId> {
     let mut rows = verdict.permitted_skips.clone();
     rows.retain(|id| {
-        verdict.required_skips.contains(id) || actual.rows.get(id) == record.current.rows.get(id)
+        verdict.required_skips.contains(id)
+            || verdict.reversals.contains_key(id)
+                && actual.rows.get(id) == record.current.rows.get(id)
     });
     rows
 }
