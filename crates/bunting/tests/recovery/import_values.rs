@@ -82,6 +82,7 @@ async fn imports_a_materialized_view_that_depends_on_a_primary_key() {
 async fn user_in_the_search_path_keeps_its_schema() {
     let (source, url) = start_source(
         "CREATE ROLE \"Shöp\"; CREATE ROLE web; CREATE SCHEMA AUTHORIZATION \"Shöp\";
+         CREATE ROLE analyst; CREATE SCHEMA AUTHORIZATION analyst;
          CREATE TABLE public.orders AS SELECT 'public' origin; GRANT SELECT ON public.orders TO web;
          SET ROLE \"Shöp\"; CREATE TABLE orders AS SELECT 'own' origin; GRANT USAGE ON SCHEMA \"Shöp\" TO web;
          CREATE FUNCTION get_origin() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'TABLE orders';
@@ -114,6 +115,38 @@ async fn user_in_the_search_path_keeps_its_schema() {
     alter_source("ALTER SCHEMA \"Shöp\" RENAME TO owner");
     let client = run_import(&cluster, &arguments, &[]).await;
     expect_equal_results(&source, &client, &["TABLE orders", "SELECT current_schema"]).await;
+}
+
+#[tokio::test]
+async fn refuses_a_table_that_is_replaced_between_the_snapshot_and_the_lock() {
+    let (source, url) = start_source(
+        "CREATE TABLE prices AS SELECT 1 cents; ALTER TABLE prices OWNER TO reader;
+         GRANT CREATE ON SCHEMA public TO reader",
+    );
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    let arguments = ["--from", &url, "--database=app"];
+    let writer = connect_client(&url).await;
+    for change in [
+        "TRUNCATE prices; INSERT INTO prices VALUES (2)",
+        "ALTER TABLE prices ALTER cents TYPE bigint",
+        "ALTER TABLE prices RENAME TO old_prices; CREATE TABLE prices AS TABLE old_prices",
+        "ALTER TABLE prices RENAME cents TO old_cents; ALTER TABLE prices ADD cents int;
+         UPDATE prices SET cents = old_cents",
+    ] {
+        query_rows(&writer, &format!("BEGIN; {change}")).await;
+        let commit_change = async {
+            wait_for_blocked_session(&writer).await;
+            query_rows(&writer, "COMMIT").await;
+        };
+        let expected = ["public prices was created, altered or rewritten"];
+        tokio::join!(
+            expect_refusal(&cluster, &arguments, &expected),
+            commit_change
+        );
+    }
+    let client = run_import(&cluster, &arguments, &[]).await;
+    expect_equal_results(&source, &client, &["SELECT cents FROM prices"]).await;
 }
 
 #[tokio::test]

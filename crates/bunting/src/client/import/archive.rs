@@ -93,6 +93,10 @@ impl Entry {
         self.has_type("TABLE")
     }
 
+    pub fn is_table_data(&self) -> bool {
+        self.catalog_id == 0 && self.text.starts_with("TABLE DATA ")
+    }
+
     /// Returns whether this is a view, a function, a rule, a trigger or a policy that a user created.
     pub fn affects_access(&self) -> bool {
         const FIRST_USER_OBJECT_ID: u32 = 16384;

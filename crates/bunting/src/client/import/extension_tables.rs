@@ -73,7 +73,7 @@ impl ExtensionTables {
             let is_same =
                 |other: &&Entry| other.object_id == entry.object_id && other.text == entry.text;
             if let Some(index) = entries.iter().position(is_same)
-                && entry.text.starts_with("TABLE DATA ")
+                && entry.is_table_data()
             {
                 entries.remove(index);
                 selected.push(entry);

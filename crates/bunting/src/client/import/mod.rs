@@ -40,7 +40,7 @@ use programs::{
 };
 use progress::Progress;
 use signals::Signals;
-use source::{Source, inspect_source, read_catalogs};
+use source::{Source, inspect_source, read_catalogs, read_object_versions};
 use target::TargetDatabase;
 
 /// Only the listed privilege names reach the statement, because the source supplies `privileges`.
@@ -362,6 +362,7 @@ async fn copy_objects(
     progress: &mut Progress,
     notes: &mut Vec<String>,
 ) -> anyhow::Result<(Archive, Omissions)> {
+    let versions = &read_object_versions(source_url).await?;
     let extension_tables =
         ExtensionTables::dump_rows(source_url, source, target_url, program_directory).await?;
     let mut snapshot_session = None;
@@ -382,7 +383,10 @@ async fn copy_objects(
             target_url,
         )
         .await?;
-        let is_checked = match source.check_inspected_objects(source_url, &archive).await {
+        let is_checked = match source
+            .check_inspected_objects(source_url, &archive, versions)
+            .await
+        {
             Err(error) if is_connection_limit_error(&error) => false,
             result => result.map(|()| true)?,
         };
@@ -436,7 +440,9 @@ async fn copy_objects(
     }
     let (archive, omissions, is_checked, checksums, notes) = restored?;
     if !is_checked {
-        source.check_inspected_objects(source_url, &archive).await?;
+        source
+            .check_inspected_objects(source_url, &archive, versions)
+            .await?;
     }
     if source.has_generated_columns {
         let checksums = match checksums {
@@ -446,7 +452,8 @@ async fn copy_objects(
         notes.extend(check_difference(
             "the tenant computes other values than the source stores for these generated columns",
             &generated_columns::list_changed_columns(target_url, &checksums).await?,
-            "In the source, recompute them with an UPDATE or keep them with ALTER TABLE ... DROP EXPRESSION",
+            "If the source's values are outdated, recompute them there with an UPDATE. If the tenant's version, \
+             encoding or collation changes them, keep them with ALTER TABLE ... DROP EXPRESSION in the source",
             skip_unsupported,
         )?);
     }

@@ -1,8 +1,12 @@
--- Returns a JSON object with a hash, by OID, of what access.sql reads about each object. It takes no lock
--- on these objects, so it cannot wait for a statement that waits for pg_dump.
+-- Returns the fields of `ObjectVersions` as one JSON object. It takes no lock
+-- on the objects, so it cannot wait for a statement that waits for pg_dump.
 -- A row's xmin also shows a change that was reversed. TRUNCATE and REFRESH change that of a table.
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security \gset
-SELECT coalesce(json_object_agg(id, hash), '{}') FROM (
+SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{}'), 'storage_hashes', (
+  SELECT json_object_agg(c.oid, hashtext(ROW(relfilenode, nspname, relname, ARRAY(
+    SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum))::text))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
+) FROM (
   SELECT id, hashtext(string_agg(version, ' ' ORDER BY version)) AS hash FROM (
     SELECT c.oid, ROW(relowner, relacl, to_json(c) ->> 'relrowsecurity', to_json(c) ->> 'relforcerowsecurity',
       CASE relkind WHEN 'v' THEN xmin::text END)::text

@@ -18,6 +18,15 @@ use crate::output::escape_controls;
 /// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
 const MONEY_SAMPLE: &str = "-$1,234.50";
 
+/// The result of `object_versions.sql`. The keys are OIDs.
+#[derive(Deserialize)]
+pub struct ObjectVersions {
+    /// Covers what `access.sql` reads about each object.
+    access_hashes: BTreeMap<u32, i32>,
+    /// Covers each table's file, and the names by which `pg_dump` reads it and its columns.
+    storage_hashes: BTreeMap<u32, i32>,
+}
+
 /// An old server returns no field for a feature that it lacks.
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -61,7 +70,7 @@ pub struct Source {
     pub unproven_object_ids: BTreeSet<u32>,
     /// The names of the relations among them.
     pub unproven_relations: Vec<String>,
-    /// The result of `object_versions.sql` from before `access.sql` ran.
+    /// `ObjectVersions::access_hashes` from before `access.sql` ran.
     #[serde(skip)]
     object_versions: BTreeMap<u32, i32>,
     /// The extension's name for each quoted, qualified name of a configuration table.
@@ -125,20 +134,27 @@ impl Source {
 
     /// Fails unless the objects of `archive` are still as `access.sql` has read them, and so were in
     /// the dump's snapshot too.
+    ///
+    /// Also fails if a table's storage differs from `versions_before_snapshot`. `pg_dump` takes its
+    /// snapshot before its locks, and that snapshot sees no row of a table that is rewritten in between.
     pub async fn check_inspected_objects(
         &self,
         url: &str,
         archive: &Archive,
+        versions_before_snapshot: &ObjectVersions,
     ) -> anyhow::Result<()> {
         let current_versions = read_object_versions(url).await?;
         for entry in &archive.entries {
             let is_inspected = match self.object_versions.get(&entry.object_id) {
                 None => !entry.affects_access(),
-                version => version == current_versions.get(&entry.object_id),
+                version => version == current_versions.access_hashes.get(&entry.object_id),
             };
+            let [initial_hash, current_hash] = [versions_before_snapshot, &current_versions]
+                .map(|versions| versions.storage_hashes.get(&entry.object_id));
+            let has_same_storage = initial_hash.is_some() && initial_hash == current_hash;
             ensure!(
-                is_inspected,
-                "{} was created or altered in the source while the import started; repeat the import",
+                is_inspected && (has_same_storage || !entry.is_table_data()),
+                "{} was created, altered or rewritten in the source while the import started; repeat the import",
                 entry.format_name()
             );
         }
@@ -160,7 +176,7 @@ impl Source {
     }
 }
 
-async fn read_object_versions(url: &str) -> anyhow::Result<BTreeMap<u32, i32>> {
+pub async fn read_object_versions(url: &str) -> anyhow::Result<ObjectVersions> {
     let output = run_psql(url, include_str!("object_versions.sql"), &[]).await?;
     Ok(serde_json::from_slice(&output)?)
 }
@@ -214,7 +230,7 @@ pub async fn read_catalogs(
     source.changed_system_objects = list_system_objects(url, true).await?;
     source.denied_system_privileges = list_system_privileges(url, false).await?;
     source.encoding = encoding;
-    source.object_versions = object_versions;
+    source.object_versions = object_versions.access_hashes;
     Ok(source)
 }
 

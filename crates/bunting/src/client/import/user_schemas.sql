@@ -5,7 +5,10 @@ user_schemas AS (
 tenant_schema AS (SELECT coalesce((SELECT nspname FROM pg_namespace WHERE nspname = 'owner'), '')),
 object_owners AS (
   SELECT relowner FROM user_relations UNION SELECT proowner FROM pg_proc p JOIN user_objects ON id = p.oid
-  UNION SELECT role_id FROM user_schemas JOIN pg_namespace ON (nspname, nspowner) = (schema_name, role_id)),
+  UNION SELECT role_id FROM user_schemas JOIN pg_namespace n ON (nspname, nspowner) = (schema_name, role_id)
+  -- No name resolves to another role's empty schema.
+  WHERE rolname = current_user OR EXISTS (
+    SELECT FROM pg_depend WHERE (refclassid, refobjid, deptype) = (n.tableoid, n.oid, 'n'))),
 -- The role in --from, unless it serves only for the dump.
 application_role AS (
   SELECT * FROM user_schemas WHERE rolname = current_user AND NOT rolsuper AND role_id IN (TABLE object_owners)),
