@@ -49,7 +49,7 @@ pub(crate) async fn find_candidates(
 
 /// Whether equal stored values have equal texts.
 fn has_same_decoding(table: &TablePair, new: &Table) -> bool {
-    let has_same_type = |ColumnPair { old, new }: &ColumnPair| {
+    let has_same_type = |ColumnPair { old, new, .. }: &ColumnPair| {
         new.as_ref().is_some_and(|new| {
             (old.type_oid, &old.base_type, &old.type_parts)
                 == (new.type_oid, &new.base_type, &new.type_parts)

@@ -43,6 +43,7 @@ pub(crate) async fn check_conversions(
     for ColumnPair {
         old: column,
         new: new_column,
+        ..
     } in &table.columns
     {
         let Some(new_column) = new_column else {

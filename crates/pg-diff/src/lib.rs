@@ -112,6 +112,10 @@ impl<B: Branches> Comparison<B> {
                 conversion::check_conversions(&comparison.old, &comparison.new, &table).await?;
                 table.lossy_text_checks =
                     conversion::build_text_checks(&comparison.old, &table).await?;
+                for pair in &mut table.columns {
+                    pair.renamed_text =
+                        renamed_objects::build_renamed_text(&comparison, &table.old, pair).await?;
+                }
             }
             comparison.tables.push(table);
         }

@@ -1,18 +1,17 @@
 //! Gives `regclass` and similar values the names that their objects have in the new branch.
 
-use crate::repair::catalog::Column;
-use crate::sql::join_list;
-use crate::table::Table;
+use crate::sql::{format_literal, join_list};
+use crate::table::{ColumnPair, Table};
 use crate::undo::references::ColumnTypes;
 use crate::{Branches, Comparison, Result, Session};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// Returns the names of those objects `oids` that exist. `name_expression` reads the column `id`.
 async fn read_names(
     session: &Session,
     name_expression: &str,
     oids: &[u32],
-) -> Result<HashMap<u32, String>> {
+) -> Result<BTreeMap<u32, String>> {
     let query = format!("SELECT {name_expression} FROM unnest($1::oid[]) id");
     let names: Vec<Option<String>> = session.query_values(&query, &[&oids]).await?;
     let pairs = oids.iter().zip(names);
@@ -21,14 +20,22 @@ async fn read_names(
         .collect())
 }
 
-/// Returns the text in the new branch for the old values of `column`, or nothing if no object was renamed.
-pub(crate) async fn map_renamed_values(
+/// Returns an expression for the text that `column` of the old row `t` has in the new branch, or `None` if no object was renamed.
+pub(crate) async fn build_renamed_text(
     comparison: &Comparison<impl Branches>,
     table: &Table,
-    column: &Column,
-) -> Result<HashMap<String, String>> {
-    if table.reference_types.is_empty() {
-        return Ok(HashMap::new());
+    pair: &ColumnPair,
+) -> Result<Option<String>> {
+    let column = &pair.old;
+    // A column that was converted to a string type no longer follows renames.
+    let new_type = pair
+        .new
+        .as_ref()
+        .map(|new| new.base_type.trim_end_matches("[]"));
+    if table.reference_types.is_empty()
+        || matches!(new_type, Some("text" | "character varying" | "name"))
+    {
+        return Ok(None);
     }
     let (old, source) = (&comparison.old, table.format_source());
     let value = format!("t.{}", column.quoted_name);
@@ -39,7 +46,7 @@ pub(crate) async fn map_renamed_values(
         .filter(|it| *it != value);
     let Some((numeric_text, ancestor)) = numeric_text.zip(comparison.get_ancestor_session().await?)
     else {
-        return Ok(HashMap::new());
+        return Ok(None);
     };
     let format_name = |type_name| format!("nullif(id::{type_name}::text, id::text)");
     let name = format!(
@@ -54,24 +61,39 @@ pub(crate) async fn map_renamed_values(
          ) numbers WHERE {name} IS NOT NULL"
     );
     let oids: Vec<u32> = old.query_values(&query, &[]).await?;
-    let (mut names, inherited, mut renamed) = tokio::try_join!(
-        read_names(old, &name, &oids),
-        read_names(ancestor, &name, &oids),
-        read_names(&comparison.new, &name, &oids)
-    )?;
-    renamed.retain(|oid, name| inherited.contains_key(oid) && names.get(oid) != Some(name));
-    if renamed.is_empty() {
-        return Ok(HashMap::new());
+    let (mut old_maps, mut new_maps) = (HashMap::new(), HashMap::new());
+    for type_name in &table.reference_types {
+        let name = format_name(type_name);
+        let (mut names, inherited, mut new_names) = tokio::try_join!(
+            read_names(old, &name, &oids),
+            read_names(ancestor, &name, &oids),
+            read_names(&comparison.new, &name, &oids)
+        )?;
+        new_names.retain(|oid, _| inherited.contains_key(oid));
+        old_maps.insert(type_name.as_str(), format_map(&names));
+        names.extend(new_names);
+        new_maps.insert(type_name.as_str(), format_map(&names));
     }
-    names.extend(renamed);
-    let query = format!(
-        "SELECT DISTINCT ARRAY[{value}::text, {}] COLLATE \"C\" FROM {source} t WHERE num_nulls({value}) = 0",
-        types.format_column(column, Some("$1::text::jsonb"))?
-    );
-    let names = serde_json::json!(names).to_string();
-    let pairs: Vec<Vec<String>> = old.query_values(&query, &[&names]).await?;
-    Ok(pairs
-        .into_iter()
-        .map(|pair| (pair[0].clone(), pair[1].clone()))
-        .collect())
+    if old_maps == new_maps {
+        return Ok(None);
+    }
+    let [old_text, new_text] = [old_maps, new_maps]
+        .map(|maps| types.format_mapped_column(column, &|type_name| maps.get(type_name).cloned()));
+    let (old_text, new_text) = (old_text?, new_text?);
+    // The cast removes the quotes that the new branch's text lacks.
+    let cast = if column.base_type.ends_with("[]") {
+        "::text[]::text"
+    } else {
+        ""
+    };
+    Ok(Some(format!(
+        "(CASE WHEN {old_text} = {new_text} COLLATE \"C\" THEN {value}::text ELSE ({new_text}){cast} END) COLLATE \"C\""
+    )))
+}
+
+fn format_map(names: &BTreeMap<u32, String>) -> String {
+    format!(
+        "{}::jsonb",
+        format_literal(&serde_json::json!(names).to_string())
+    )
 }

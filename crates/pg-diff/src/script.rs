@@ -5,7 +5,6 @@
 
 use crate::large_objects::read_missing_objects;
 use crate::merge::Pair;
-use crate::renamed_objects::map_renamed_values;
 use crate::repair::Repair;
 use crate::repair::input::{
     Batch, ChangeWriter, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
@@ -248,10 +247,6 @@ async fn spool_differences(
             .map(encode_field)
             .collect()
     };
-    let mut renamed_values = Vec::new();
-    for pair in &table.columns {
-        renamed_values.push(map_renamed_values(comparison, &table.old, &pair.old).await?);
-    }
     let mut differences = Differences::open(comparison, table).await?;
     let mut writers = LeafWriters {
         spool,
@@ -266,9 +261,6 @@ async fn spool_differences(
             Pair::Changed { old, new } => (table.parse_row(old), Some(table.parse_row(new))),
             Pair::Added(_) => continue,
         };
-        for (value, renamed) in old.values.iter_mut().zip(&renamed_values) {
-            *value = value.map(|text| renamed.get(text).map_or(text, String::as_str));
-        }
         let mut id_flags = 0;
         if let Some(new) = new.as_ref().filter(|_| !overwrites) {
             let mut is_left = false;

@@ -48,6 +48,8 @@ pub(crate) struct ColumnPair {
     pub old: Column,
     /// `None` if the new branch lacks the column.
     pub new: Option<Column>,
+    /// In a script, the expression that replaces the text of the old row `t` if a referenced object was renamed.
+    pub renamed_text: Option<String>,
 }
 
 pub(crate) struct TablePair {
@@ -99,6 +101,9 @@ impl ColumnPair {
 
     /// Its value in the row `t`. A missing column reads as NULL.
     pub fn format_text(&self, side: Side) -> String {
+        if let (Side::Old, Some(text)) = (side, &self.renamed_text) {
+            return text.clone();
+        }
         let column = self.get_column(side);
         let value = column.map_or("NULL".to_owned(), |column| {
             format!("t.{}", column.quoted_name)
@@ -180,7 +185,11 @@ async fn match_columns(
         let is_shared =
             |new: &mut Column| new.number == old.number && Some(old.number) <= shared_count;
         let new = new_columns.extract_if(.., is_shared).next();
-        pairs.push(ColumnPair { old, new });
+        pairs.push(ColumnPair {
+            old,
+            new,
+            renamed_text: None,
+        });
     }
     for pair in pairs.iter_mut().filter(|pair| pair.new.is_none()) {
         pair.new = new_columns
@@ -240,6 +249,7 @@ impl TablePair {
         let pairs = columns.map(|column| ColumnPair {
             old: column.clone(),
             new: Some(column),
+            renamed_text: None,
         });
         Ok(Self {
             is_added: true,

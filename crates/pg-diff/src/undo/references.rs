@@ -60,6 +60,9 @@ impl Type {
     }
 }
 
+/// Takes a type name such as `regclass`, and returns a `jsonb` expression that maps its OIDs to their replacements.
+type MapLookup<'a> = &'a dyn Fn(&str) -> Option<String>;
+
 /// The types of a table's columns that may contain a reference or have a lossy text, by OID.
 pub(crate) struct ColumnTypes(HashMap<u32, Type>);
 
@@ -82,8 +85,13 @@ impl ColumnTypes {
     /// Returns the expression that reads `column` of the row `t`. `new_oids` is an expression of
     /// type `jsonb` that maps some OIDs to their replacements.
     pub fn format_column(&self, column: &Column, new_oids: Option<&str>) -> Result<String> {
+        self.format_mapped_column(column, &|_| new_oids.map(str::to_owned))
+    }
+
+    /// As `format_column`, with a separate map for each type.
+    pub fn format_mapped_column(&self, column: &Column, get_map: MapLookup) -> Result<String> {
         let value = format!("t.{}", column.quoted_name);
-        self.format_value(&value, column.type_oid, new_oids)
+        self.format_value(&value, column.type_oid, get_map)
             .ok_or_else(|| {
                 ErrorCode::Irreversible.with_message(format!(
                     "undo cannot restore column {}: its type {} contains a range of regclass or similar values",
@@ -155,18 +163,18 @@ impl ColumnTypes {
     }
 
     /// Returns `None` if a range contains a reference.
-    fn format_value(&self, value: &str, type_oid: u32, new_oids: Option<&str>) -> Option<String> {
+    fn format_value(&self, value: &str, type_oid: u32, get_map: MapLookup) -> Option<String> {
         if !self.has_reference(type_oid) {
             return Some(value.to_owned());
         }
         let definition = &self.0[&type_oid];
         let format_part = |value: &str, index: usize| {
-            self.format_value(value, definition.part_oids[index], new_oids)
+            self.format_value(value, definition.part_oids[index], get_map)
         };
         let text = match definition.kind {
             TypeKind::Scalar | TypeKind::Enum | TypeKind::Range => return None,
             TypeKind::Domain => return format_part(value, 0),
-            TypeKind::Reference => match new_oids {
+            TypeKind::Reference => match get_map(&definition.name) {
                 Some(map) => format!("coalesce({map} ->> {value}::oid::text, {value}::oid::text)"),
                 None => format!("{value}::oid::text"),
             },

@@ -258,6 +258,50 @@ async fn assert_script_exists(setup: &str, damage: &str, known_error: &str) {
 }
 
 #[tokio::test]
+async fn a_script_matches_keys_that_refer_to_renamed_objects() {
+    for (key_type, keys) in [("regclass", ["a", "b"]), ("regclass[]", ["{a}", "{b}"])] {
+        let [first_key, second_key] = keys;
+        for exchange in [
+            "",
+            "ALTER TABLE b RENAME TO a; ALTER TABLE \"x'\" RENAME TO b",
+        ] {
+            let databases = Databases::create(
+                &format!(
+                    "CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE t (target {key_type} PRIMARY KEY, days int);
+                     INSERT INTO t VALUES ('{first_key}', 1), ('{second_key}', 365)"
+                ),
+                &format!("ALTER TABLE t DROP days; ALTER TABLE a RENAME TO \"x'\"; {exchange}"),
+            );
+            databases.run_sql("new", &databases.build_script(&["t"]).await);
+            databases.assert_same_results(&["SELECT array_agg(days ORDER BY target) FROM t"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_script_keeps_the_name_in_a_reference_that_was_converted_to_text() {
+    let databases = Databases::create(
+        "CREATE TABLE a (); CREATE TABLE t (target regclass PRIMARY KEY, days int); INSERT INTO t VALUES ('a', 1)",
+        "ALTER TABLE t DROP days, ALTER target TYPE text USING 'public.a'; ALTER TABLE a RENAME TO x",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    assert_eq!(databases.run_sql("new", "TABLE t"), "public.a|1");
+}
+
+#[tokio::test]
+async fn a_script_writes_a_renamed_object_in_the_syntax_of_each_type() {
+    let databases = Databases::create(
+        "CREATE FUNCTION f(int) RETURNS int RETURN 1; CREATE TYPE handler AS (name regproc, signature regprocedure);
+         CREATE TABLE t (id int PRIMARY KEY, name regproc, signature regprocedure, handler handler);
+         INSERT INTO t VALUES (1, 'f', 'f(int)', ROW('f', 'f(int)'))",
+        "DELETE FROM t; ALTER FUNCTION f RENAME TO g",
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    let query = "SELECT name, signature, (handler).* FROM t";
+    assert_eq!(databases.run_sql("new", query), "g|g(integer)|g|g(integer)");
+}
+
+#[tokio::test]
 async fn writes_a_script_for_a_reference_to_a_renamed_object() {
     for damage in [
         "DELETE FROM t",
