@@ -15,5 +15,9 @@ Without that history, the row is skipped with a warning.
 **Cost.** Such a script searches the change index of both branches since they diverged. After that history has expired, a row
 whose object was only edited and granted is skipped too.
 
+**Open.** An independent model that tested the recovery tools found that the row is also skipped if `VACUUM FULL` rewrote
+`pg_largeobject_metadata` before the grant. Continuing the trace needs a snapshot at each rewrite, which was not attempted.
+Expected failure: `a_script_recognizes_an_edited_large_object_after_vacuum_full`.
+
 **Tests.** `recovery::diff::a_script_tells_an_edited_large_object_from_a_recreated_one`, which took over the edited case because
 a stock server has no change index, and `skips_a_row_whose_large_object_was_recreated_and_granted` in `pg-diff`.

@@ -280,6 +280,28 @@ async fn a_rename_is_followed_in_a_database_that_had_another_name_at_the_branch_
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a catalog rewrite ends the trace of a large object")]
+async fn a_script_recognizes_an_edited_large_object_after_vacuum_full() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, body oid);
+        INSERT INTO t VALUES (1, lo_from_bytea(70001, 'abc'))";
+    run_sql(&main, setup).await;
+    cluster.create_branch(&main, "before").await;
+    run_sql(&main, "VACUUM FULL pg_largeobject_metadata").await;
+    let change =
+        "SELECT lo_put(70001, 0, 'z'); GRANT SELECT ON LARGE OBJECT 70001 TO PUBLIC; DELETE FROM t";
+    run_sql(&main, change).await;
+    let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
+    run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+    assert_eq!(
+        query_text(&main.connect_client().await, "SELECT count(*) FROM t").await,
+        "1",
+        "known issue: a catalog rewrite ends the trace of a large object"
+    );
+}
+
+#[tokio::test]
 async fn a_script_tells_an_edited_large_object_from_a_recreated_one() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
