@@ -14,7 +14,7 @@ use futures::future::join_all;
 use log_reader::{LogReader, ReadBudget};
 use pg_boot::ends_with_checkpoint;
 use pg_wal::{CheckPoint, Decoder, layout::get_boundary_before};
-use rpc::{ErrorKind, compute::HasUnsavedState};
+use rpc::{ErrorKind, compute::HasUnsavedState, controller::IsNodeDown};
 use std::time::{Duration, Instant};
 use types::{BranchKey, LogSpec, Lsn, boot::BootState};
 
@@ -23,6 +23,7 @@ const FAILED_START_COUNT_MAX: usize = 5000;
 /// How long a start waits for a host that is down to upload the next object of the state.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_READ_BUDGET_BYTES: u64 = 64 << 20;
 const LOSS_METRIC: &str = "bunting_compute_saved_state_losses_total";
@@ -169,7 +170,8 @@ pub async fn load_last_state(
     }
 }
 
-/// Returns whether a host reports that it still saves or uploads a state of `key`.
+/// Returns whether a host reports that it still saves or uploads a state of `key`. One that a
+/// controller counts as down is ignored, because it may never finish.
 async fn is_upload_pending(host: &HostState, key: BranchKey) -> bool {
     let peers = host.nodes.get_recent_nodes(node::Role::ComputeHost).await;
     let request = HasUnsavedState { key };
@@ -177,7 +179,17 @@ async fn is_upload_pending(host: &HostState, key: BranchKey) -> bool {
         host.client
             .call_with_timeout(&peer.node.address, &request, UPLOAD_POLL_INTERVAL)
     });
-    join_all(calls).await.contains(&Ok(true))
+    let responses = join_all(calls).await;
+    for (peer, response) in peers.into_iter().zip(responses) {
+        if response == Ok(true) {
+            let request = IsNodeDown { node: peer.node };
+            let call = host.nodes.call_controller(&request);
+            if tokio::time::timeout(DIAGNOSIS_TIMEOUT, call).await != Ok(Ok(true)) {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 #[cfg(test)]

@@ -13,7 +13,9 @@ use control_protocol::{
 use futures::stream::FuturesUnordered;
 use rpc::{
     compute::StartCompute,
-    controller::{BranchSelector, GetComputeSpec, ReadCurrentLog, RereadTenant, RevokeOtherHosts},
+    controller::{
+        BranchSelector, GetComputeSpec, IsNodeDown, ReadCurrentLog, RereadTenant, RevokeOtherHosts,
+    },
     succession::{DesignateSuccessor, ResolveSuccessors},
 };
 use std::{sync::Arc, time::Duration};
@@ -41,6 +43,11 @@ pub async fn revoke_other_hosts(
 ) -> rpc::Result<()> {
     fences::revoke_other_hosts(controller.as_ref(), &request).await;
     Ok(())
+}
+
+pub async fn is_node_down(controller: Arc<Controller>, request: IsNodeDown) -> rpc::Result<bool> {
+    let topology = controller.get_topology();
+    Ok(topology.is_listed(&request.node) && topology.is_down(&request.node))
 }
 
 /// Sends `request` to the other controllers that answer pings, and yields the results as they arrive.

@@ -8,6 +8,7 @@ crate::define_requests! {
     GetComputeSpec => ComputeSpec,
     RereadTenant => (),
     RevokeOtherHosts => (),
+    IsNodeDown => bool,
     ResolveHostName => (String, String),
     FindTenantName => Option<String>,
     ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
@@ -54,6 +55,12 @@ pub struct FindTenantName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RereadTenant {
     pub tenant_name: String,
+}
+
+/// Returns the controller's diagnosis. A node that is down can still answer requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsNodeDown {
+    pub node: NodeAddress,
 }
 
 /// Precedes the first election of `writer_generation`. Returns once each compute host other than

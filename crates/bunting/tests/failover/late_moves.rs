@@ -3,6 +3,7 @@
 use crate::{
     clean_stops::{count_rows, create_unlogged_table, get_main_spec},
     internal_api::create_client,
+    partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node},
     workload::{configure_cluster, wait_for_node_state},
 };
 use catalog::Catalog;
@@ -198,4 +199,31 @@ async fn start_waits_for_the_failing_upload_of_a_source_that_is_up() {
         }
     );
     assert_eq!(count_rows(&main).await, 1000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_stops_waiting_for_the_upload_of_a_host_that_is_down_but_answers() {
+    let cluster = TestCluster::start().await;
+    let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
+    let storage_nodes = ["object-store", "page-1"];
+    std::fs::write(&connectivity_file, "").unwrap();
+    cut_off_node(&cluster, "compute-1", &storage_nodes).await;
+    wait_for_node_state(&cluster, "compute-1", "up").await;
+    let main = create_unlogged_table(&cluster, "shop").await;
+    cluster.add_node("compute-host").await;
+    cluster
+        .inject_faults(&["--denial-rate=1", "--method=PUT", "--prefix=compute/"])
+        .await;
+    cluster
+        .expect_failure(&["compute", "suspend", "shop", "main"])
+        .await;
+    std::fs::remove_file(&connectivity_file).unwrap();
+    // The restarts end the established connections.
+    for name in storage_nodes {
+        cluster.restart_node(name).await;
+    }
+    cluster.clear_faults().await;
+    wait_for_node_state(&cluster, "compute-1", "down").await;
+    main.wait_for_connection().await;
+    assert_ne!(get_main_spec(&cluster, "shop").await.host.name, "compute-1");
 }
