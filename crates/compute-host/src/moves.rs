@@ -78,9 +78,15 @@ impl Host {
         let Ok(Ok(monitor)) = timeout(LONG_TRANSACTION_TIMEOUT, connect).await else {
             return keeps_long_transactions.then_some(Err(LongTransaction));
         };
-        let long_wait = monitor.wait_for_long_transactions(SHORT_TRANSACTION_DURATION);
-        if !have_transactions_ended(long_wait).await && keeps_long_transactions {
-            return Some(Err(LongTransaction));
+        if keeps_long_transactions {
+            // On an overloaded host, some transaction may be that old at every moment.
+            let long_wait = monitor.wait_for_current_long_transactions(SHORT_TRANSACTION_DURATION);
+            if !have_transactions_ended(long_wait).await {
+                return Some(Err(LongTransaction));
+            }
+        } else {
+            have_transactions_ended(monitor.wait_for_long_transactions(SHORT_TRANSACTION_DURATION))
+                .await;
         }
         let guard = DrainGuard(guard);
         if keeps_long_transactions {

@@ -87,6 +87,22 @@ async fn shedding_that_a_new_transaction_declines_ends_no_session() {
     neighbour.batch_execute("SELECT").await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn overlapping_short_transactions_do_not_decline_a_shedding() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    for seconds in [0.5, 0.57, 0.63, 0.71, 0.79, 0.87] {
+        let (worker, sql) = (
+            main.connect_client().await,
+            format!("SELECT pg_sleep({seconds})"),
+        );
+        tokio::spawn(async move { while worker.batch_execute(&sql).await.is_ok() {} });
+        sleep(Duration::from_millis(100)).await;
+    }
+    let outcome = prepare_hand_over(&cluster, "shop", true).await.await;
+    assert_ne!(outcome, HandOverOutcome::Declined);
+}
+
 /// Returns whether a move has ended a session and was then declined. A slow query can defeat the attempt.
 async fn decline_move_late(cluster: &TestCluster, tenant_name: &str, main: &Branch) -> bool {
     let connect = || main.connect_client();

@@ -103,6 +103,10 @@ pub async fn set_up_service_role(socket_directory: &Path, setup: &ServiceSetup) 
 /// Observes the transactions of the other sessions.
 pub struct TransactionMonitor(Client);
 
+fn format_age_condition(age_min: Duration) -> String {
+    format!("now() - xact_start >= '{} ms'", age_min.as_millis())
+}
+
 impl TransactionMonitor {
     pub async fn connect(socket_directory: &Path) -> Result<Self, tokio_postgres::Error> {
         connect_as_admin(socket_directory, FALLBACK_DATABASE)
@@ -115,8 +119,24 @@ impl TransactionMonitor {
         &self,
         age_min: Duration,
     ) -> Result<(), tokio_postgres::Error> {
-        let condition = format!("now() - xact_start >= '{} ms'", age_min.as_millis());
-        self.wait_until_none_match(&condition).await
+        self.wait_until_none_match(&format_age_condition(age_min))
+            .await
+    }
+
+    /// Like `wait_for_long_transactions`, but ignores those that reach `age_min` meanwhile.
+    pub async fn wait_for_current_long_transactions(
+        &self,
+        age_min: Duration,
+    ) -> Result<(), tokio_postgres::Error> {
+        let start = std::time::Instant::now();
+        while !self
+            .list_sessions(&format_age_condition(age_min + start.elapsed()))
+            .await?
+            .is_empty()
+        {
+            tokio::time::sleep(TRANSACTION_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Returns once no session is in a transaction, or between two of one request.
