@@ -13,8 +13,9 @@ compare-and-swap has then either taken effect, or never will. That also covers m
 **Rejected.** A longer delay: the store's has no bound. A new job after an unconfirmed write: the controller may have crashed, or the store be down.
 Reading the record of every running compute periodically: a request for each active tenant, for ever.
 
-**Not covered.** A controller that pauses between storing the job and starting the write until the job has run, and then also fails before its own fence.
+**That was incomplete**, as a third such model showed. If storing the job took 21 s, it ran at once, and the request repeated its change on the rewritten record.
+A promotion or a branch's deletion now starts no attempt once its job is due, and stores a later job if the first was slow.
 
-**Cost.** One write of the tenant's record for each maintenance job.
+**Cost.** One write of the tenant's record for each maintenance job. If a write takes over 3 s, those two commands need one more.
 
-**Test.** `late_promotion_or_deletion_leaves_no_writer_on_the_previous_branch`.
+**Tests.** `failover/late_writes.rs`.

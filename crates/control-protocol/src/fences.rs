@@ -23,7 +23,7 @@ use std::{sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress};
 
 /// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
-const FENCE_MAINTENANCE_DELAY: Duration = Duration::from_secs(10);
+pub const FENCE_MAINTENANCE_DELAY: Duration = Duration::from_secs(10);
 
 /// Must precede the catalog write that moves, promotes or deletes a branch of tenant `name`.
 pub async fn schedule_fences(environment: &impl Environment, name: &str) -> Result<()> {

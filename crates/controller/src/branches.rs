@@ -171,13 +171,14 @@ pub async fn delete_branch(
     let id = tenant.resolve_live_branch(branch_name, &request)?;
     let (expected_name, authority) = (branch_name.to_owned(), request.authority);
     let now = controller.start_request_clock().await.received_at;
-    tokio::try_join!(
-        fences::schedule_fences(controller, &tenant.name),
+    let (check_job, ()) = tokio::try_join!(
+        crate::maintenance::schedule_checked_fences(controller, &tenant.name),
         controller
             .schedule_maintenance_after(&tenant.name, controller.get_retention().get_cleanup_age()),
     )?;
     let update = controller.update_once(&tenant, request, Some(id), move |record| {
         record.find_expected_branch(&expected_name, Some(id), authority)?;
+        check_job()?;
         record.delete_branch(id, now)
     });
     let tenant = update.await?;
@@ -279,7 +280,7 @@ pub async fn promote_branch(
         if !skips_sequences {
             promotion::prepare_promotion(controller, &tenant, [promoted.id, replaced.id]).await?;
         }
-        fences::schedule_fences(controller, name).await?;
+        let check_job = crate::maintenance::schedule_checked_fences(controller, name).await?;
         let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
         let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
         let replaced_seed = PasswordSeed::generate();
@@ -291,6 +292,7 @@ pub async fn promote_branch(
             if !skips_sequences && (is_pending(promoted) || is_pending(replaced)) {
                 return Err(Refusal::Outdated);
             }
+            check_job()?;
             record.promote_branch(
                 operation,
                 promoted,

@@ -2,10 +2,11 @@
 
 use crate::{Controller, maintenance_job, purge::record_purge_failure, tenant_deletion};
 use api::ErrorCode;
-use catalog::MaintenanceJob;
+use catalog::{MaintenanceJob, Refusal};
 use control_protocol::{
     Clock, ClusterView, Storage, computes,
     error::{Error, Result},
+    fences::FENCE_MAINTENANCE_DELAY,
     placement::compute_hash,
 };
 use futures::StreamExt;
@@ -13,10 +14,10 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::Semaphore;
-use types::Timestamp;
+use types::{CLOCK_SKEW_MAX, Timestamp};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
@@ -123,6 +124,29 @@ pub fn choose_maintenance_time(controller: &Controller, name: &str, delay: Durat
     let phase = (compute_hash(0, name) % step as u64) as i64;
     let earliest = (get_schedule_time(controller) + delay).0;
     Timestamp(earliest + (phase - earliest).rem_euclid(step))
+}
+
+/// Like `fences::schedule_fences`, and returns a check for the catalog change. That refuses an attempt
+/// once the job may have run, because nothing would fence after its delayed write.
+pub async fn schedule_checked_fences(
+    controller: &Controller,
+    name: &str,
+) -> Result<impl Fn() -> std::result::Result<(), Refusal> + use<>> {
+    let mut delay = FENCE_MAINTENANCE_DELAY;
+    loop {
+        let start = Instant::now();
+        controller.schedule_maintenance_after(name, delay).await?;
+        // The change may wait for another write, which is as slow as this one.
+        if start.elapsed() * 3 <= delay {
+            let deadline = start + delay - 2 * CLOCK_SKEW_MAX;
+            return Ok(move || {
+                (Instant::now() < deadline)
+                    .then_some(())
+                    .ok_or(Refusal::Outdated)
+            });
+        }
+        delay = start.elapsed() * 4;
+    }
 }
 
 /// Runs `change`, which gives a branch the expiry `expires_at`, and schedules a maintenance job for it.

@@ -52,3 +52,29 @@ async fn late_promotion_or_deletion_leaves_no_writer_on_the_previous_branch() {
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_precedes_its_job_although_that_was_slow_to_store() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.create_branch(&main, "copy").await;
+    cluster
+        .inject_faults(&[
+            "--method=PUT",
+            "--prefix=catalog/due/",
+            "--latency-ms=21000",
+        ])
+        .await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy", "--skip-sequences"])
+        .await;
+    let (catalog, now) = (
+        catalog::Catalog::new(&cluster.connect_object_store()),
+        types::Timestamp::now(),
+    );
+    let jobs = catalog
+        .list_due_jobs(now + Duration::from_secs(600))
+        .await
+        .unwrap();
+    assert!(jobs.iter().any(|job| job.due_at > now), "{jobs:?}");
+}
