@@ -276,3 +276,37 @@ async fn missing_cluster_record_pauses_cleanup_until_the_window_is_set() {
     cluster.run_command(&["retention", "set", "30d"]).await;
     assert_eq!(get_kept_window().await, Duration::from_secs(30 * 24 * 3600));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn starting_controller_does_not_use_the_default_window() {
+    let cluster = test_cluster::TestCluster::builder()
+        .with_arguments(["--retention=5s"])
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let expired_time = test_cluster::get_current_time();
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    cluster.kill_node("controller-1");
+    cluster
+        .inject_faults(&["--prefix=checks/", "--error-rate=1"])
+        .await;
+    let read_window_start = async {
+        let is_listening = async || {
+            cluster
+                .build_api_request("GET", "/v1/health")
+                .send()
+                .await
+                .is_ok()
+        };
+        test_cluster::wait_until("the controller answers", is_listening).await;
+        let branch = cluster.show_branch(&main).await;
+        cluster.clear_faults().await;
+        branch["earliest_restorable"]
+            .as_str()
+            .unwrap()
+            .parse::<jiff::Timestamp>()
+            .unwrap()
+    };
+    let (start, ()) = tokio::join!(read_window_start, cluster.start_node("controller-1"));
+    assert!(start > expired_time, "{start}");
+}

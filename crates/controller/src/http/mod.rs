@@ -98,6 +98,10 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(preconditions::build_routes())
         .merge(reports::build_routes())
         .merge(retention::build_routes())
+        .route_layer(middleware::map_request_with_state(
+            controller.clone(),
+            load_cluster_record,
+        ))
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),
             access::authenticate_request,
@@ -115,6 +119,17 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .method_not_allowed_fallback(refuse_unknown_route)
         .layer(middleware::from_fn(run_to_completion))
         .with_state(controller)
+}
+
+/// A controller that is still starting must not answer from the default record, whose window may differ.
+async fn load_cluster_record(
+    axum::extract::State(controller): State,
+    request: axum::extract::Request,
+) -> Result<axum::extract::Request> {
+    if controller.cluster.lock().version == 0 {
+        controller.remember_cluster(controller.catalog.get_cluster().await?);
+    }
+    Ok(request)
 }
 
 /// Adds what all operations share: the token and the error body.
