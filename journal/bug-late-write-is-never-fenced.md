@@ -15,6 +15,7 @@ Reading the record of every running compute periodically: a request for each act
 
 **That was incomplete**, as a third such model showed. If storing the job took 21 s, it ran at once, and the request repeated its change on the rewritten record.
 A promotion or a branch's deletion now starts no attempt once its job is due, and stores a later job if the first was slow.
+And if the job's own write failed, it was repeated only 60 to 120 s later. It now stays due.
 
 **Cost.** One write of the tenant's record for each maintenance job. If a write takes over 3 s, those two commands need one more.
 

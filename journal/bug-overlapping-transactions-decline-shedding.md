@@ -3,7 +3,7 @@
 **Found by** the fault test: on an overloaded machine, `shed-computes` moved nothing in 120 s.
 
 **Cause.** A shedding first waited for a moment at which no transaction was 200 ms old, and was declined after 3 s without one.
-Overload makes ordinary transactions that long. The logs of that run do not record a declined move, so this cause is inferred; the test shows the mechanism.
+Overload makes ordinary transactions that long. That run does not record declined moves, and its disk stalled for the last 40 s, so this cause is inferred; the test shows the mechanism.
 
 **Fix.** A shedding waits only for the transactions that are that old at its start. It then holds new ones, as before.
 

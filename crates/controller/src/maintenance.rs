@@ -231,7 +231,7 @@ async fn complete_jobs(
             let due_times = jobs.iter().map(|job| job.due_at);
             let now = due_times.chain(controller.get_trusted_time()).max();
             let now = now.expect("jobs must not be empty");
-            let result = maintenance_job::complete_urgent_work(controller, tenant, now).await;
+            let result = maintenance_job::complete_urgent_work(controller, tenant, now).await?;
             schedule_next_job(controller, name, result.map(|()| None)).await?;
             drop(permit);
             run_cleanup(controller, queue, name).await

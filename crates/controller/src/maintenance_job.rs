@@ -37,21 +37,25 @@ impl Default for Collections {
     }
 }
 
-/// Deletes the branches that have expired by `now`, and completes promotions and fences.
+/// Deletes the branches that have expired by `now`, and completes promotions and fences. After an
+/// outer error, the job must stay due.
 pub async fn complete_urgent_work(
     controller: &Controller,
     tenant: Arc<TenantRecord>,
     now: Timestamp,
-) -> Result<()> {
+) -> Result<Result<()>> {
     // A fence must not wait for a catalog write.
-    complete_recorded_work(controller, tenant.clone(), now).await?;
+    let result = complete_recorded_work(controller, tenant.clone(), now).await;
     // The write for which this job was stored may not have arrived yet.
     let tenant = controller.catalog.settle_writes(&tenant).await?;
     if tenant.is_deleted {
         // The repeated job completes the deletion.
         return Err(catalog::Refusal::Outdated.into());
     }
-    complete_recorded_work(controller, tenant, now).await
+    Ok(match result {
+        Ok(()) => complete_recorded_work(controller, tenant, now).await,
+        failure => failure,
+    })
 }
 
 async fn complete_recorded_work(

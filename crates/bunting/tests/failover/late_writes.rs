@@ -5,6 +5,16 @@ use test_cluster::{TestCluster, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn late_promotion_or_deletion_leaves_no_writer_on_the_previous_branch() {
+    check_late_writes(Duration::ZERO).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_write_is_fenced_although_the_write_of_its_job_has_failed() {
+    check_late_writes(Duration::from_secs(25)).await;
+}
+
+/// The fault continues for `extension` after the commands have failed.
+async fn check_late_writes(extension: Duration) {
     let cluster = TestCluster::start().await;
     let mut cases = Vec::new();
     for command in ["promote", "delete"] {
@@ -34,8 +44,20 @@ async fn late_promotion_or_deletion_leaves_no_writer_on_the_previous_branch() {
         assert_eq!(failure.get_code(), "unavailable");
     }))
     .await;
+    tokio::time::sleep(extension).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let jobs = catalog
+        .list_due_jobs(types::Timestamp::now() + Duration::from_secs(20))
+        .await
+        .unwrap();
+    for (tenant, ..) in &cases {
+        assert!(
+            extension.is_zero() || jobs.iter().any(|job| job.tenant_name == *tenant),
+            "{jobs:?}"
+        );
+    }
     cluster.clear_faults().await;
-    tokio::time::sleep(Duration::from_secs(51)).await;
+    tokio::time::sleep(Duration::from_secs(51) - extension).await;
 
     for (tenant, branch, id, session) in cases {
         let current = cluster
