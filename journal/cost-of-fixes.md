@@ -16,3 +16,19 @@ preconditions, which is one more request to the object store; that was not measu
 An independent model timed single undos on a loaded machine, at 5a2e65e and b9b72fc. One across a `VACUUM FULL` went
 from 3.5 s to 30 s, and one of 100 dropped tables with serial columns from 3.1 s to 38 s.
 Both now start snapshot computes for each rewrite or sequence.
+
+## With term verification
+
+The same method, on another such machine. pgbench is `bunting bench pgbench --scale 20 --script select-only,tpcb-like --clients 32 --duration 5s`, at a23b983.
+
+| | 5a2e65e | a49a269 |
+|---|---|---|
+| Commits a second | 30,573 (30,148–31,232) | 28,618 (27,524–30,360) |
+| Commit p99 in ms | 6.24 (6.24–6.42) | 6.82 (6.56–7.11) |
+| Restore p50 in ms | 106 (102–116) | 150 (132–165) |
+| Its request alone, mean in ms | 72 (63–73) | 91 (86–97) |
+| pgbench select-only, tps | 133,882 (133,726–144,639) | 42,370 (39,706–42,732) |
+| pgbench tpcb-like, tps | 9,191 (8,631–9,237) | 3,978 (3,958–3,997) |
+
+In its two slower runs, a49a269 waited 15 and 19 s for the host's CPUs, against 2 to 5 s in the other four runs.
+[Term verification](bug-frozen-host-reads.md), measured alone, explains tpcb-like.
