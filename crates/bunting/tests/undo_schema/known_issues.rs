@@ -116,3 +116,37 @@ async fn a_reversed_undo_and_a_later_default_give_the_exact_result() {
     failures.sort_unstable();
     assert!(failures.is_empty(), "known issue: {failures:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored row gets another value in an added column")]
+async fn a_restored_row_gets_the_value_of_a_column_that_was_added_in_a_rewrite() {
+    let actions = &[
+        USERS,
+        Mistake("DELETE FROM t WHERE id = 1"),
+        Commit("ALTER TABLE t ADD added timestamptz DEFAULT now(), ADD number serial"),
+        Undo("0"),
+        Expect("SELECT count(DISTINCT added) FROM t", "1"),
+    ];
+    let failures = list_failures(&TestCluster::start().await, &[("added", actions)]).await;
+    assert!(
+        failures.is_empty(),
+        "known issue: a restored row gets another value in an added column"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a widened added column is a conflict")]
+async fn a_row_is_restored_after_an_added_column_was_widened() {
+    let actions = &[
+        USERS,
+        Mistake("DELETE FROM t WHERE id = 1"),
+        Commit("ALTER TABLE t ADD days int DEFAULT 30\nALTER TABLE t ALTER days TYPE bigint"),
+        Undo("0"),
+        Expect("SELECT days FROM t WHERE id = 1", "30"),
+    ];
+    let failures = list_failures(&TestCluster::start().await, &[("widened", actions)]).await;
+    assert!(
+        failures.is_empty(),
+        "known issue: a widened added column is a conflict"
+    );
+}
