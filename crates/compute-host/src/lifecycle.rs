@@ -375,6 +375,9 @@ impl Run<'_> {
 
     /// Applies each new spec, and asks for one while the log or a page node fails.
     async fn track_spec(&self, server: Option<&Server>) -> Infallible {
+        if server.is_some() {
+            self.log.watch_rate_setting(self.compute.watch_spec());
+        }
         let apply = async {
             let mut specs = self.compute.watch_spec();
             loop {

@@ -53,6 +53,7 @@ impl LogSender {
             limit: Arc::new(LogLimit {
                 bytes_per_second: u64::MAX.into(),
                 is_shared: false.into(),
+                specs: Default::default(),
             }),
             closed: CancellationToken::new(),
         })
@@ -121,6 +122,10 @@ impl LogSender {
 
     pub fn update_spec(&self, spec: &ComputeSpec) {
         self.writer.update_spec(spec.branch.log.clone());
+    }
+
+    pub fn watch_rate_setting(&self, specs: tokio::sync::watch::Receiver<Arc<ComputeSpec>>) {
+        let _ = self.limit.specs.set(specs);
     }
 
     pub fn set_rate(&self, bytes_per_second: Option<u64>, is_shared: bool) {

@@ -12,12 +12,13 @@ use rpc::ErrorKind;
 use std::{
     convert::Infallible,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
-use types::Lsn;
+use tokio::sync::watch;
+use types::{ComputeSpec, Lsn};
 
 /// Keeps one compute's bulk load from delaying the commits of the others on its thread.
 const READ_BYTES_MAX: usize = 256 << 10;
@@ -146,6 +147,17 @@ pub struct LogLimit {
     pub bytes_per_second: AtomicU64,
     /// Whether the limit protects neighbours, and so comes with a window.
     pub is_shared: AtomicBool,
+    /// Set once the server runs. A lower limit applies before the compute's task has seen its spec.
+    pub specs: OnceLock<watch::Receiver<Arc<ComputeSpec>>>,
+}
+
+impl LogLimit {
+    fn get_rate(&self) -> u64 {
+        let specs = self.specs.get();
+        let setting = specs.and_then(|specs| specs.borrow().settings.log_bytes_per_second);
+        let rate = self.bytes_per_second.load(Ordering::Relaxed);
+        rate.min(setting.unwrap_or(u64::MAX))
+    }
 }
 
 /// Applies the lower of the tenant's limit and the rate that ingest lag allows.
@@ -170,7 +182,7 @@ impl Throttle {
 
     fn get_allowance(&mut self, framed_lsn: Lsn, channel: &HostEnd) -> Result<usize, Instant> {
         let (lag, now) = (self.storage.get_ingest_lag(framed_lsn), Instant::now());
-        let tenant_rate = self.limit.bytes_per_second.load(Ordering::Relaxed);
+        let tenant_rate = self.limit.get_rate();
         let rate = get_lag_rate(lag, self.lag_max).min(tenant_rate);
         let rate = (rate < u64::MAX).then_some(rate);
         channel.set_rate_limit(rate);

@@ -1,0 +1,11 @@
+# A commit passed a log rate that had just been lowered
+
+**Found by** `no_output_depends_on_a_commit_that_is_then_lost`, once, on a loaded machine. After `tenant set --log-rate 1`, a commit was still durable within seconds.
+
+**Cause, by reading.** The host confirmed the new spec at once, but the compute's task applied its rate later. That task also reads each process's memory use, which can block it.
+
+**Fix.** The log's throttle reads the tenant's limit from the current spec.
+
+**Cost.** One read lock for each frame.
+
+**Test.** Only that one. No test forces the delay.
