@@ -292,7 +292,9 @@ async fn get_target_range<'a>(
         Some(end) => end,
         None => match logs::get_archived_end(environment, tenant, source).await {
             // Only an archived commit after `time` proves that the archive holds the cut.
-            Ok((_, latest)) if latest == source.created_at => return get_head_range().await,
+            Ok((_, latest)) if latest == logs::get_initial_instant(tenant, source) => {
+                return get_head_range().await;
+            }
             Ok((archived_lsn, latest)) if time <= latest => archived_lsn,
             _ => return get_head_range().await,
         },

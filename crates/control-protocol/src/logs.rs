@@ -30,11 +30,10 @@ pub struct ArchiveEnd {
     pub max_commit_time: Timestamp,
 }
 
-/// Returns the latest instant that is restorable from an archive that ends at `max_commit_time`.
-fn get_latest_instant(branch: &BranchRecord, max_commit_time: Timestamp) -> Timestamp {
-    // A commit that is not archived yet can carry the same timestamp as the last one that is.
-    // A writer starts only once its clock has passed `created_at`.
-    (max_commit_time - Duration::from_micros(1)).max(branch.created_at)
+/// Returns an instant before every commit in `branch`'s own log. `branch.created_at` is no such
+/// instant: a branch can be created while no log node confirms the time.
+pub fn get_initial_instant(tenant: &TenantRecord, branch: &BranchRecord) -> Timestamp {
+    tenant.created_at.max(branch.start.max_commit_time)
 }
 
 async fn run_with_timeout<T, E: Into<Error>>(
@@ -183,16 +182,19 @@ pub async fn get_archived_end(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<(Lsn, Timestamp)> {
+    let initial_time = get_initial_instant(tenant, branch);
     if is_quorum_destroyed(environment, branch) {
         // No further commit can be archived, so the last one is restorable too.
         let end = read_archive_end(environment, tenant, branch).await?;
-        return Ok((end.lsn, end.max_commit_time.max(branch.created_at)));
+        return Ok((end.lsn, end.max_commit_time.max(initial_time)));
     }
     let end = match get_archived_position(environment, tenant, branch).await {
         Ok(end) => end,
         Err(_) => read_archive_end(environment, tenant, branch).await?,
     };
-    Ok((end.lsn, get_latest_instant(branch, end.max_commit_time)))
+    // A commit that is not archived yet can carry the same timestamp as the last one that is.
+    let latest = end.max_commit_time - Duration::from_micros(1);
+    Ok((end.lsn, latest.max(initial_time)))
 }
 
 /// Returns once no writer of an earlier generation than the record's can commit or serve a read.

@@ -170,7 +170,7 @@ pub async fn delete_branch(
     let tenant = controller.read_expected_tenant(name, &request).await?;
     let id = tenant.resolve_live_branch(branch_name, &request)?;
     let (expected_name, authority) = (branch_name.to_owned(), request.authority);
-    let now = controller.start_request_clock().await.received_at;
+    let now = controller.read_deletion_time().await;
     let (check_job, ()) = tokio::try_join!(
         crate::maintenance::schedule_checked_fences(controller, &tenant.name),
         controller

@@ -37,6 +37,12 @@ impl Controller {
         self.compare_clocks().await.0
     }
 
+    /// Returns the start of a recovery period. A clock that is behind would shorten that period.
+    pub async fn read_deletion_time(&self) -> Timestamp {
+        let time = self.start_request_clock().await.received_at;
+        time.max(self.node.get_store_time().unwrap_or(time))
+    }
+
     /// Like `start_request_clock`, but fails if one of `times` is relative to an unknown present.
     pub async fn start_clock_for(&self, times: &[&str]) -> Result<RequestClock> {
         let (clock, is_disputed) = self.compare_clocks().await;

@@ -87,7 +87,7 @@ async fn mark_deleted(
     request: ClientRequest,
 ) -> Result<()> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
-    let now = controller.start_request_clock().await.received_at;
+    let now = controller.read_deletion_time().await;
     // The job finishes the deletion if this controller stops after the next step.
     tokio::try_join!(
         maintenance::schedule_maintenance(

@@ -34,11 +34,12 @@ pub async fn create_tenant(
         .require_version(template.postgres_major_version)?;
     let (id, branch_id) = (TenantId::generate(), BranchId::generate());
     let topology = topology.restrict_to_home_zone(id);
+    let clock = controller.start_request_clock().await;
     let mut record = TenantRecord {
         id,
         name: name.to_owned(),
         version: 0,
-        created_at: controller.start_request_clock().await.received_at,
+        created_at: clock.received_at,
         is_deleted: false,
         recoverable_since: None,
         template: template.id,
@@ -71,6 +72,13 @@ pub async fn create_tenant(
         log_configuration: topology.choose_log_configuration(branch_id)?,
         compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
     })?;
+    // No earlier instant will ever be restorable.
+    control_protocol::log_clocks::confirm_request_time(
+        controller,
+        record.get_branch(branch_id)?,
+        clock,
+    )
+    .await?;
     match controller.catalog.create_tenant(record.clone()).await {
         Err(catalog::Error::Refused(Refusal::Outdated)) => {
             let deleted = controller.catalog.read_unfinished_deletion(name).await?;

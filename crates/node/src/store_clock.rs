@@ -20,8 +20,13 @@ pub type StoreClock = Arc<Mutex<Option<(Timestamp, Instant)>>>;
 impl Node {
     /// Returns the latest time that agrees with the store's clock. Only a controller reads that clock.
     pub fn get_store_time_limit(&self) -> Option<Timestamp> {
+        Some(self.get_store_time()? + TOLERANCE)
+    }
+
+    /// Returns a time that the store's clock has reached.
+    pub fn get_store_time(&self) -> Option<Timestamp> {
         let (time, instant) = (*self.store_clock.lock())?;
-        Some(time + instant.elapsed() + TOLERANCE)
+        Some(time + instant.elapsed())
     }
 
     /// Reads the store's clock at the start, and again while the wall clock exceeds its limit.

@@ -86,6 +86,11 @@ fn passes_seeds_with_two_removed_log_nodes() {
 }
 
 #[test]
+fn passes_the_seed_with_a_future_creation_time() {
+    assert!(run_seeds(48_770..48_771).contains("branch"));
+}
+
+#[test]
 fn replays_a_seed_identically() {
     for seed in 0..100 {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");

@@ -111,7 +111,7 @@ pub struct ComputeSpec {
     /// The owner role's password, which overrides the one stored in the branch.
     pub owner_password: Password,
     pub settings: ComputeSettings,
-    /// Every commit in the branch's own log must be stamped after this time.
+    /// A writer waits until its clock has passed this time, unless it is far in the future.
     #[serde(default)]
     pub created_at: Timestamp,
     /// By ascending writer generation.

@@ -105,3 +105,31 @@ async fn nodes_that_start_ahead_of_the_object_store_delete_nothing() {
     let client = copy.wait_for_connection().await;
     assert_eq!(test_cluster::query_i64(&client, "TABLE items").await, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_that_are_behind_do_not_shorten_a_recovery_period() {
+    let clock = TestClock::create();
+    let cluster = configure_cleanup(Duration::from_secs(600)).start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.create_branch(&main, "deleted").await;
+    cluster.create_tenant("deleted").await;
+    clock.set_offset(SignedDuration::from_mins(-14));
+    let names = [&LOG_NODES[..], &["controller-1"]].concat();
+    for name in &names {
+        cluster.stop_node(name).await;
+        cluster
+            .start_node_with_environment(name, &clock.get_environment())
+            .await;
+    }
+    for verb in ["delete", "undelete"] {
+        cluster.run_command(&["tenant", verb, "deleted"]).await;
+        cluster
+            .run_command(&["branch", verb, "shop", "deleted"])
+            .await;
+        if verb == "delete" {
+            names.iter().for_each(|name| cluster.kill_node(name));
+            cluster.start_all_nodes().await;
+            tokio::time::sleep(JUMP_DURATION).await;
+        }
+    }
+}

@@ -213,11 +213,8 @@ async fn nearest_instant_of_a_future_time_outlasts_the_log_quorum_and_the_contro
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn one_log_node_does_not_confirm_a_wrong_clock() {
-    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
-    let main = create_source(&cluster).await;
-    clock.set_offset(jiff::SignedDuration::from_mins(10));
+/// Leaves two log nodes up, of which one shares `clock` with the controller.
+async fn start_zone_with_clock(cluster: &TestCluster, clock: &TestClock) {
     cluster.stop_node("log-3").await;
     for node in ["log-1", "controller-1"] {
         cluster.stop_node(node).await;
@@ -234,6 +231,43 @@ async fn one_log_node_does_not_confirm_a_wrong_clock() {
             == 2
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn future_creation_time_makes_no_unarchived_instant_restorable() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = create_source(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    clock.set_offset(jiff::SignedDuration::from_mins(10));
+    start_zone_with_clock(&cluster, &clock).await;
+    let child = cluster.create_branch(&main, "child").await;
+    let creation = cluster.try_run(&["tenant", "create", "other"]).await;
+
+    for node in ["log-1", "controller-1"] {
+        cluster.stop_node(node).await;
+    }
+    cluster.start_all_nodes().await;
+    let client = child.wait_for_connection().await;
+    client.batch_execute("DELETE FROM items").await.unwrap();
+    let (time, nodes) = (get_current_time(), ["log-1", "log-2", "log-3"]);
+    nodes.iter().for_each(|node| cluster.pause_node(node));
+    let result = cluster.try_restore_branch(&child, time).await;
+    nodes.iter().for_each(|node| cluster.resume_node(node));
+    match result {
+        Ok(copy) => assert_eq!(query_i64(&copy.wait_for_connection().await, COUNT).await, 0),
+        Err(failure) => assert_eq!(failure.get_code(), "time_out_of_range", "{failure:?}"),
+    }
+
+    // A tenant's window starts at its creation time, so that time must not be in the future.
+    assert_eq!(creation.unwrap_err().get_code(), "unavailable");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_log_node_does_not_confirm_a_wrong_clock() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = create_source(&cluster).await;
+    clock.set_offset(jiff::SignedDuration::from_mins(10));
+    start_zone_with_clock(&cluster, &clock).await;
     let future_time = get_current_time() + Duration::from_secs(300);
     let nearest = expect_refusal(&cluster, &main, future_time, "confirmed the time").await;
     assert!(nearest <= get_current_time());

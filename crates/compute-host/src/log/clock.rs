@@ -24,8 +24,8 @@ pub async fn wait_for_commit_time(last_commit_time: Timestamp) -> anyhow::Result
     Ok(())
 }
 
-/// Waits until the wall clock has passed the branch's `created_at`, an instant that is restorable
-/// without a log quorum. A lead beyond the skew is the fault of the controller's clock.
+/// Waits until the wall clock has passed the branch's `created_at`, and so the tenant's, which is
+/// restorable without a log quorum. A lead beyond the skew is the fault of the controller's clock.
 pub async fn wait_for_creation_time(created_at: Timestamp) {
     while let now = Timestamp::now()
         && (created_at - 2 * CLOCK_SKEW_MAX..=created_at).contains(&now)
