@@ -51,24 +51,6 @@ async fn the_sequence_of_a_computed_key_passes_the_restored_rows_after_an_earlie
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a recreated table gets the children of other rows")]
-async fn a_dropped_parent_does_not_return_without_the_cascaded_keys_of_its_children() {
-    let actions = &[
-        Commit("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)"),
-        Commit(
-            "CREATE TABLE cards (id int REFERENCES t ON UPDATE CASCADE); INSERT INTO cards VALUES (1)",
-        ),
-        Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 3\nDROP TABLE t CASCADE"),
-        Conflict("0 --table t"),
-    ];
-    let failures = list_failures(&TestCluster::start().await, &[("dropped", actions)]).await;
-    assert!(
-        failures.is_empty(),
-        "known issue: a recreated table gets the children of other rows"
-    );
-}
-
-#[tokio::test]
 #[should_panic(
     expected = r#"known issue: ["keyless-repetition", "later-default", "reversed-replacement"]"#
 )]

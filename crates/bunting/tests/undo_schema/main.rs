@@ -7,6 +7,7 @@ mod expressions;
 mod identities;
 mod known_issues;
 mod limits;
+mod reassigned_keys;
 mod restorations;
 mod retention;
 mod rewrites;

@@ -82,6 +82,10 @@ async fn a_child_passes_to_no_other_parent() {
         ("updated-child", &[
             USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET id = 8\nUPDATE orders SET id = 9"), Undo("0"), Expect(OWNERS, "9|ann"),
         ]),
+        ("reversed-child", &[
+            USERS, DEFERRED_ORDERS, Commit("ALTER TABLE orders ADD note text"), REPLACE, Mistake("UPDATE orders SET note = ''"),
+            Undo("0..1"), Expect(OWNERS, "7|ann"),
+        ]),
         ("other-columns", &[
             USERS, ORDERS, DELETE_ORDERS, Commit("DROP TABLE t CASCADE; CREATE TABLE t (id int PRIMARY KEY, login text); INSERT INTO t VALUES (1, 'new')
                 ALTER TABLE orders ADD FOREIGN KEY (user_id) REFERENCES t"), Conflict("0"),

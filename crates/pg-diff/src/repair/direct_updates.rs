@@ -5,6 +5,7 @@
 
 use super::catalog::ForeignKey;
 use super::constraints::{format_violation, may_add_entries};
+use super::foreign_keys::select_replaced_references;
 use super::plan::{self, KEEPS};
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
@@ -16,8 +17,21 @@ fn iter_assigned_columns<'a>(target: &'a Target) -> impl Iterator<Item = &'a Tar
     updated.filter(|column| column.definition.generation_expression.is_none())
 }
 
+/// Sets `directly_updated`, except for children whose `xmin` from before the undo `replacements.rs` needs.
+pub(super) fn mark_targets(targets: &mut [Target], keys: &[ForeignKey]) {
+    let checked = keys
+        .iter()
+        .filter(|key| select_replaced_references(key, targets).is_some());
+    let child_oids = Vec::from_iter(checked.flat_map(|key| key.child.table_oids.clone()));
+    for target in targets {
+        if !child_oids.contains(&target.table.oid) && has_independent_updates(target, keys) {
+            target.directly_updated = Some(format!("{}_updated", target.staging));
+        }
+    }
+}
+
 /// Whether the changes are the updates of one step, of columns in no constraint between rows.
-pub(super) fn has_independent_updates(target: &Target, keys: &[ForeignKey]) -> bool {
+fn has_independent_updates(target: &Target, keys: &[ForeignKey]) -> bool {
     let sides = keys.iter().flat_map(|key| [&key.child, &key.parent]);
     let mut key_columns = sides
         .filter(|side| side.table_oids.contains(&target.table.oid))

@@ -361,6 +361,51 @@ JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {is_reference}"
     Some(query)
 }
 
+/// Selects the `version`, `table_oid` and `tid` that each child had before the undo, if it refers to a row `parent` of
+/// `target` that has got its key back and satisfies `condition`. A restored reference has its old version and no `tid`.
+/// The planned actions must have been carried out.
+pub(super) fn select_children_of_restored(
+    key: &ForeignKey,
+    targets: &[Target],
+    target: &Target,
+    condition: &str,
+) -> Option<String> {
+    let (child, is_reversed) = (Side::new(&key.child, targets), format_is_reversed("s.id"));
+    let parents =
+        Side::new(&key.parent, std::slice::from_ref(target)).select_old_keys(&is_reversed)?;
+    let mut children = format!(
+        "SELECT * FROM {} kept WHERE NOT version = pg_current_xact_id()::xid",
+        child.select_current()
+    );
+    for target in &child.targets {
+        let Target { staging, plan, .. } = target;
+        let columns = key
+            .child
+            .columns
+            .iter()
+            .filter_map(|it| target.find_column(it));
+        let is_kept = join_conditions(columns.map(|it| it.format_is_kept("s")));
+        let is_kept = format!("{is_kept} AND NOT {}", format_is_replacement(target));
+        let traced_version = if target.is_traced {
+            "s.traced_version"
+        } else {
+            "NULL"
+        };
+        children += &format!(
+            "\nUNION ALL SELECT {}, CASE WHEN {is_kept} THEN coalesce(p.{TID}, s.new_tid) END,
+  CASE WHEN {is_kept} THEN coalesce({traced_version}, s.new_version) ELSE s.old_version END{}
+FROM {staging} s JOIN {plan} p ON p.{ID} = s.id WHERE p.{KEEPS} AND {is_reversed}",
+            target.format_oid(),
+            child.format_keys("p")
+        );
+    }
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
+    Some(format!(
+        "SELECT child.version, child.table_oid, child.tid FROM {parents} parent
+JOIN ({children}) child ON {is_reference} WHERE {condition}"
+    ))
+}
+
 /// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row
 /// has now. `key` was created after the rows, so `check_foreign_key` has not recorded that dependency.
 pub(super) async fn check_recreated_key(

@@ -80,7 +80,7 @@ struct ParentVersion {
 }
 
 /// The referenced table in one snapshot.
-struct ParentTable<'a> {
+pub(super) struct ParentTable<'a> {
     session: Session,
     cut: Cut,
     key: &'a ForeignKey,
@@ -111,6 +111,17 @@ fn find_key_columns(
     parts.take(part_count).map(find_column).collect()
 }
 
+/// Returns an array of the texts of `columns` in the row `t`.
+async fn format_key_texts(session: &Session, columns: &[Column]) -> Result<String> {
+    let types = ColumnTypes::load_types(session, columns).await?;
+    let mut values = Vec::new();
+    for column in columns {
+        let value = types.format_column(column, None)?;
+        values.push(format!("pg_catalog.concat({value}) COLLATE \"C\""));
+    }
+    Ok(format!("ARRAY[{}]", join_list(values)))
+}
+
 impl<'a> ParentTable<'a> {
     /// With `accepts_predecessor`, a table or column that does not exist at `cut` is represented by the one
     /// with its name, and a foreign key by the one that it has replaced. That only selects the rows to compare,
@@ -134,6 +145,32 @@ impl<'a> ParentTable<'a> {
                 .find(|it| !current_keys.contains(it));
             referenced = replaced.unwrap_or(referenced);
         }
+        Self::find_table(session, cut, key, referenced, accepts_predecessor).await
+    }
+
+    /// Opens the table or partition `table_oid`, in which the referenced columns are `column_numbers`.
+    pub async fn open_relation(
+        tracing: &Tracing<'_>,
+        cut: Cut,
+        key: &'a ForeignKey,
+        table_oid: u32,
+        column_numbers: &[i16],
+    ) -> Result<Option<Self>> {
+        let session = open_session(tracing.snapshots, cut.lsn).await?;
+        let referenced = ReferencedKey {
+            table_oid,
+            column_numbers: column_numbers.to_vec(),
+        };
+        Self::find_table(session, cut, key, referenced, false).await
+    }
+
+    async fn find_table(
+        session: Session,
+        cut: Cut,
+        key: &'a ForeignKey,
+        mut referenced: ReferencedKey,
+        accepts_predecessor: bool,
+    ) -> Result<Option<Self>> {
         let (oid, name) = (
             referenced.table_oid,
             accepts_predecessor.then_some(&key.parent.name),
@@ -173,6 +210,9 @@ impl<'a> ParentTable<'a> {
                 format!("t.{}::{}", column.quoted_name, column.base_type),
                 format!("keys.key_{number}"),
             );
+            if column.base_type == "text" {
+                return format!("({left} OPERATOR(pg_catalog.=) {right})");
+            }
             part.parent_operator.format_uncast_call(&left, &right)
         }));
         let key_names = continue_list(parts().map(|(number, _)| format!("key_{number}")));
@@ -229,11 +269,11 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
 }
 
 /// The check of one foreign key.
-struct ParentCheck<'a, 'b> {
-    transaction: &'a mut Transaction<'b>,
-    tracing: &'a Tracing<'a>,
-    key: &'a ForeignKey,
-    targets: &'a [Target<'a>],
+pub(super) struct ParentCheck<'a, 'b> {
+    pub transaction: &'a mut Transaction<'b>,
+    pub tracing: &'a Tracing<'a>,
+    pub key: &'a ForeignKey,
+    pub targets: &'a [Target<'a>],
 }
 
 impl ParentCheck<'_, '_> {
@@ -288,6 +328,34 @@ impl ParentCheck<'_, '_> {
         Ok(is_same)
     }
 
+    /// Returns the keys that both snapshots have, but in different rows. Only rows that `first_xid` or a later
+    /// transaction wrote are compared.
+    pub async fn list_reassigned_keys(
+        &mut self,
+        [mut earlier, mut later]: [ParentTable<'_>; 2],
+        first_xid: u64,
+    ) -> Result<Vec<Vec<String>>> {
+        let query = format!(
+            "SELECT row_number() OVER () AS id, {} AS key, t.tableoid::int8 AS table_oid FROM {} t
+WHERE age(t.xmin) <= age('{}'::xid)",
+            format_key_texts(&later.session, &later.key_columns).await?,
+            later.table.source,
+            first_xid as u32
+        );
+        let mut parents: Vec<Parent> = later.session.query_records(&query, &[]).await?;
+        // A converted key may be no value of its earlier type.
+        for (old, new) in earlier.key_columns.iter_mut().zip(&mut later.key_columns) {
+            if old.base_type != new.base_type {
+                (old.base_type, new.base_type) = ("text".to_owned(), "text".to_owned());
+            }
+        }
+        let is_same = self
+            .compare_parents([Some(&earlier), Some(&later)], &parents)
+            .await?;
+        parents.retain(|it| is_same.get(&it.id) == Some(&false));
+        Ok(parents.into_iter().map(|it| it.key).collect())
+    }
+
     /// Returns the IDs of those `parents` that are not the row which had their key before `step`.
     async fn list_later_parents(
         &mut self,
@@ -338,17 +406,9 @@ impl ParentCheck<'_, '_> {
         let columns = list_columns(session, key.parent.table_oids[0]).await?;
         let columns =
             find_key_columns(key, &columns, &key.parent.column_numbers, false).unwrap_or_default();
-        let types = ColumnTypes::load_types(session, &columns).await?;
-        let mut values = Vec::new();
-        for column in &columns {
-            values.push(format!(
-                "pg_catalog.concat({}) COLLATE \"C\"",
-                types.format_column(column, None)?
-            ));
-        }
         let fields = format!(
-            "t.xmin::text::int8 AS version, t.tableoid::int8 AS table_oid, ARRAY[{}] AS key",
-            join_list(values)
+            "t.xmin::text::int8 AS version, t.tableoid::int8 AS table_oid, {} AS key",
+            format_key_texts(session, &columns).await?
         );
         let query = format!(
             "SELECT row_number() OVER () AS id, id >> {STEP_SHIFT} AS step_index, array_agg(DISTINCT version) AS versions, key,
@@ -442,6 +502,7 @@ pub(super) async fn check_written_children(
     tracing: &Tracing<'_>,
     key: &ForeignKey,
     targets: &[Target<'_>],
+    has_conflicts: bool,
 ) -> Result<()> {
     let head = tracing.snapshots.resolve_head().await?;
     let mut check = ParentCheck {
@@ -450,6 +511,11 @@ pub(super) async fn check_written_children(
         key,
         targets,
     };
+    let ledger = tracing.ledger;
+    let is_selected = ledger.is_none_or(|it| it.selects_table(key.child.table_oids[0]));
+    check
+        .check_reassigned_keys(has_conflicts || !is_selected)
+        .await?;
     let Some(orphans) = check.select_orphans(head, true).await? else {
         return Ok(());
     };

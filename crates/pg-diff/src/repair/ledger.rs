@@ -183,6 +183,12 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
         transaction.run_statement(insert).await
     }
 
+    pub(super) fn selects_table(&self, table_oid: u32) -> bool {
+        self.selected_oids
+            .as_ref()
+            .is_none_or(|it| it.contains(&table_oid))
+    }
+
     /// Whether the rows that `undo` has exchanged in the table `table_oid` end up as those from before the named
     /// commits: it has reversed those commits, or is among them and is reversed whole.
     pub(super) fn restores_replaced_rows(
@@ -191,11 +197,7 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
         table_oid: u32,
         selects_kind: bool,
     ) -> bool {
-        let is_selected = !selects_kind
-            && self
-                .selected_oids
-                .as_ref()
-                .is_none_or(|it| it.contains(&table_oid));
+        let is_selected = !selects_kind && self.selects_table(table_oid);
         self.commits
             .iter()
             .any(|it| it.contains(&Lsn(undo.start_lsn)))

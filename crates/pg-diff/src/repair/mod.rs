@@ -18,6 +18,7 @@ pub(crate) mod ledger;
 mod older_children;
 mod plan;
 mod privileges;
+mod reassigned_keys;
 pub(crate) mod recreated_columns;
 pub(crate) mod recreated_objects;
 mod replacement_halves;
@@ -237,9 +238,8 @@ impl Repair {
         // Any row may depend on a large object. The check of a recreated foreign key reads the plan.
         let plans_all_rows = self.large_objects.is_some()
             || reversals.iter().any(SchemaReversal::recreates_foreign_keys);
-        for target in targets.iter_mut().filter(|_| !plans_all_rows) {
-            target.directly_updated = direct_updates::has_independent_updates(target, &keys)
-                .then(|| format!("{}_updated", target.staging));
+        if !plans_all_rows {
+            direct_updates::mark_targets(&mut targets, &keys);
         }
         let change_count = targets.iter().map(Target::count_changes).sum();
         report_progress("loading changes", change_count);
@@ -368,13 +368,20 @@ impl Repair {
         if let Some(tracing) = tracing.filter(|_| changes_schema) {
             let mut recreated_keys = catalog::list_foreign_keys(session, &restored_oids).await?;
             recreated_keys.retain(|key| !keys.iter().any(|it| it.covers_same_tables(key)));
-            let parent_oids =
-                Vec::from_iter(recreated_keys.iter().map(|it| it.parent.table_oids[0]));
-            let bypass = privileges::plan_row_security_bypass(session, &parent_oids).await?;
+            let sides = recreated_keys.iter().flat_map(|it| [&it.child, &it.parent]);
+            let oids = Vec::from_iter(sides.map(|it| it.table_oids[0]));
+            let bypass = privileges::plan_row_security_bypass(session, &oids).await?;
             transaction.add_to_script(bypass.begin);
             for key in &recreated_keys {
                 foreign_keys::check_recreated_key(transaction, key, &targets).await?;
-                later_parents::check_written_children(transaction, &tracing, key, &targets).await?;
+                later_parents::check_written_children(
+                    transaction,
+                    &tracing,
+                    key,
+                    &targets,
+                    has_conflicts,
+                )
+                .await?;
             }
             transaction.add_to_script(bypass.end);
         }

@@ -18,6 +18,7 @@ use crate::Result;
 use crate::sql::{join_list, join_with};
 use crate::undo::Cut;
 use crate::undo::sessions::open_session;
+use types::Lsn;
 
 /// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
 pub(super) const REPLACEMENTS: &str = "pg_temp.undo_replacements";
@@ -40,10 +41,31 @@ pub(super) fn format_is_replacement(target: &Target) -> String {
     format!("EXISTS (SELECT FROM {REPLACEMENTS} replacement WHERE replacement.id = p.{ID})")
 }
 
-async fn remove_older_children(
+/// Deletes those of the `references`, a `FROM` and a `WHERE` clause, whose `version` had committed at `lsn`.
+pub(super) async fn remove_committed_children(
     transaction: &mut Transaction<'_>,
     tracing: &Tracing<'_>,
-    keys: &[ForeignKey],
+    references: &str,
+    lsn: Lsn,
+) -> Result<()> {
+    let query = format!("SELECT DISTINCT version::text::int8 {references}");
+    let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
+    if xids.is_empty() {
+        return Ok(());
+    }
+    let snapshot = open_session(tracing.snapshots, lsn).await?;
+    let earlier: Vec<i64> = snapshot.query_values(LIST_COMMITTED, &[&xids]).await?;
+    let earlier = join_list(earlier);
+    let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
+    transaction.run_statement(delete).await
+}
+
+/// Deletes the children that have had their reference since `start` from `table`, which is like `REFERENCES`.
+pub(super) async fn remove_older_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    table: &str,
+    key: &ForeignKey,
     start: Cut,
 ) -> Result<()> {
     #[derive(serde::Deserialize)]
@@ -51,21 +73,18 @@ async fn remove_older_children(
         table_oid: u32,
         tids: Vec<String>,
     }
-    for key in keys {
-        let reason = format_parent_reason(key);
-        let references =
-            format!("FROM {REFERENCES} WHERE reason = {reason} AND removal_id IS NULL");
-        let query = format!(
-            "SELECT table_oid::int8, array_agg(tid) AS tids {references} AND tid IS NOT NULL GROUP BY 1"
+    let reason = format_parent_reason(key);
+    let references = format!("FROM {table} WHERE reason = {reason} AND removal_id IS NULL");
+    let query = format!(
+        "SELECT table_oid::int8, array_agg(tid) AS tids {references} AND tid IS NOT NULL GROUP BY 1"
+    );
+    for Children { table_oid, tids } in transaction.session.query_records(&query, &[]).await? {
+        let older =
+            format_older_children(transaction, tracing, key, table_oid, &tids, start).await?;
+        let delete = format!(
+            "DELETE {references} AND table_oid = {table_oid} AND concat(tid, version) = ANY ({older})"
         );
-        for Children { table_oid, tids } in transaction.session.query_records(&query, &[]).await? {
-            let older =
-                format_older_children(transaction, tracing, key, table_oid, &tids, start).await?;
-            let delete = format!(
-                "DELETE {references} AND table_oid = {table_oid} AND concat(tid, version) = ANY ({older})"
-            );
-            transaction.run_statement(delete).await?;
-        }
+        transaction.run_statement(delete).await?;
     }
     Ok(())
 }
@@ -107,23 +126,13 @@ pub(super) async fn check_children(
             let references = format!(
                 "FROM {REFERENCES} WHERE step_index = {index} AND removal_id IS NULL AND {negation}{is_covered}"
             );
-            let query = format!("SELECT DISTINCT version::text::int8 {references}");
-            let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
-            if xids.is_empty() {
-                continue;
-            }
-            let snapshot = open_session(tracing.snapshots, lsn).await?;
-            let earlier = join_list(
-                snapshot
-                    .query_values::<i64>(LIST_COMMITTED, &[&xids])
-                    .await?,
-            );
-            let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
-            transaction.run_statement(delete).await?;
+            remove_committed_children(transaction, tracing, &references, lsn).await?;
         }
     }
     if let Some(cuts) = list_step_cuts(targets).into_values().next() {
-        remove_older_children(transaction, tracing, keys, cuts.start).await?;
+        for key in keys {
+            remove_older_children(transaction, tracing, REFERENCES, key, cuts.start).await?;
+        }
     }
     // A later child that is restored does not depend on the former holder of the key.
     let statements = format!(

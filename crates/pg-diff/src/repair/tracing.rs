@@ -41,7 +41,7 @@ pub(super) struct Tracing<'a> {
     pub snapshots: &'a dyn Snapshots,
     spool: &'a Arc<Spool>,
     selects_kind: bool,
-    ledger: Option<&'a ledger::Ledger>,
+    pub ledger: Option<&'a ledger::Ledger>,
     /// By table OID. Each has started after the table's last step.
     tracers: HashMap<u32, RowTracer<'a>>,
     /// By table OID and step index: the maps of a step that replaced the table's file.

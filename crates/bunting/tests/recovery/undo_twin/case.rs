@@ -251,10 +251,12 @@ pub async fn check_case(
     );
     let undoes_undo = !options.has_concurrent_writer;
     if undoes_undo {
-        let since = format!("--since={undo_start}");
-        cluster
-            .run_command(&["undo", &main.tenant, &since, "--apply"])
-            .await;
+        let reversal = UndoCommand {
+            arguments: vec![format!("--since={undo_start}")],
+            ..command
+        };
+        let result = reversal.run_undo(&["--apply"]).await;
+        assert_eq!(result["is_applied"], true, "undo of the undo: {result}");
         read_snapshot()
             .await
             .assert_equal_rows(&record.current, "after the undo of the undo");

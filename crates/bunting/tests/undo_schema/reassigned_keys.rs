@@ -1,0 +1,67 @@
+//! A recreated foreign key attaches each child to the row that it referred to.
+
+use crate::exactness::{ORIGINAL_USERS, OWNERS, PARTITIONS, USERS};
+use crate::scenario::{Action, Action::*, check_scenarios};
+
+const ORDERS: Action = Commit(
+    "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON UPDATE CASCADE ON DELETE CASCADE, note text); \
+     INSERT INTO orders VALUES (7, 1)",
+);
+const ADD_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 2)");
+const DROP_USERS: Action = Mistake("DROP TABLE t CASCADE");
+const EXCHANGE_UNUSED_KEYS: Action =
+    Mistake("UPDATE t SET id = -id WHERE id > 1; UPDATE t SET id = id + 5 WHERE id < 0");
+
+#[tokio::test]
+async fn a_recreated_foreign_key_gives_no_child_to_another_row() {
+    const EXCHANGE_KEYS: Action = Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4");
+    const EXCHANGE_AND_DROP: Action =
+        Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4; DROP TABLE t CASCADE");
+    const MESSAGE: &str = "may refer to another row";
+    const REFUSE: Action = Refuse("0..1 --table t", "conflict", MESSAGE);
+    const OWN_PARENT: Action = Expect(OWNERS, "7|ann");
+    check_scenarios(&[
+        ("earlier-commit", &[USERS, ORDERS, EXCHANGE_KEYS, DROP_USERS, REFUSE, Undo("0..1 --table t --table orders"), OWN_PARENT]),
+        ("same-commit", &[USERS, ORDERS, EXCHANGE_AND_DROP, Mistake(""), REFUSE, Undo("0"), OWN_PARENT]),
+        ("skipped-child", &[USERS, ORDERS, EXCHANGE_AND_DROP, Commit("UPDATE orders SET note = ''"), Refuse("0", "conflict", MESSAGE)]),
+        ("dropped-column", &[USERS, ORDERS, EXCHANGE_KEYS, Mistake("ALTER TABLE t DROP id CASCADE"), REFUSE]),
+        ("dropped-key", &[USERS, ORDERS, EXCHANGE_KEYS, Mistake("ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE"), REFUSE]),
+        ("reload", &[
+            USERS, ORDERS, Mistake("TRUNCATE t CASCADE; INSERT INTO t VALUES (1); INSERT INTO orders VALUES (8, 1); DROP TABLE t CASCADE"),
+            Mistake(""), REFUSE,
+        ]),
+        ("partition", &[
+            PARTITIONS, ORDERS, Mistake("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2); INSERT INTO orders VALUES (8, 2)"), DROP_USERS, REFUSE,
+        ]),
+        ("child-between", &[USERS, ORDERS, EXCHANGE_UNUSED_KEYS, ADD_ORDER, Mistake("DELETE FROM t WHERE id = 1; DROP TABLE t CASCADE"), Refuse("0,1", "conflict", MESSAGE)]),
+        ("dropped-child", &[
+            USERS, ORDERS, EXCHANGE_UNUSED_KEYS, ADD_ORDER, Mistake("DELETE FROM t WHERE id = 1; DROP TABLE t, orders"), Refuse("0,1", "conflict", MESSAGE),
+        ]),
+        ("script", &[USERS, ORDERS, EXCHANGE_UNUSED_KEYS, DROP_USERS, RefuseScript("0..1", "INSERT INTO orders VALUES (8, 2)", MESSAGE)]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn other_writes_before_the_drop_of_a_parent_are_no_conflict() {
+    const UNDO: Action = Undo("0..1 --table t");
+    const OWN_PARENTS: Action = Expect(OWNERS, "7|ann 8|bob");
+    check_scenarios(&[
+        ("busy", &[
+            USERS, ORDERS, Mistake("UPDATE t SET name = ''; INSERT INTO t VALUES (4); INSERT INTO orders VALUES (8, 2)\nVACUUM FULL t"),
+            DROP_USERS, UNDO, OWN_PARENTS, ORIGINAL_USERS,
+        ]),
+        ("unused-keys", &[USERS, ORDERS, EXCHANGE_UNUSED_KEYS, DROP_USERS, UNDO, ADD_ORDER, OWN_PARENTS]),
+        ("emptied", &[USERS, ORDERS, Mistake("DELETE FROM t WHERE id > 1; INSERT INTO t VALUES (4)"), DROP_USERS, ADD_ORDER, UNDO, OWN_PARENTS]),
+        ("same-commit", &[
+            USERS, ORDERS, ADD_ORDER, Mistake("UPDATE t SET name = ''; UPDATE orders SET note = ''; DROP TABLE t CASCADE"), Mistake(""), UNDO, OWN_PARENTS,
+        ]),
+        ("successor", &[
+            USERS, ORDERS, Mistake("UPDATE orders SET note = ''; DROP TABLE t CASCADE; CREATE TABLE t AS SELECT 1 AS id"), Mistake(""),
+            ADD_ORDER, UNDO, OWN_PARENTS,
+        ]),
+        ("converted", &[
+            USERS, ORDERS, Mistake("ALTER TABLE t ALTER id TYPE bigint; INSERT INTO t VALUES (1e10)"), DROP_USERS, ADD_ORDER, UNDO, OWN_PARENTS,
+        ]),
+        ("both-dropped", &[USERS, ORDERS, ADD_ORDER, EXCHANGE_UNUSED_KEYS, Mistake("DROP TABLE t, orders"), Undo("0..1"), OWN_PARENTS]),
+    ]).await;
+}

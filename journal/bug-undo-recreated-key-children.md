@@ -1,0 +1,32 @@
+# A recreated foreign key attached children to other rows
+
+Seed 1830056 of the twin-branch test found this on PostgreSQL 18. It was a known issue.
+
+## How it showed
+
+Commits exchanged the keys of a table with `ON UPDATE CASCADE`, and dropped it. An undo with `--table` restored the old keys and the
+foreign key, and left the children's new references. It reported success.
+
+## Cause
+
+Only restored children were checked under a foreign key that the undo recreates. The check of the other children compares the row that
+has a key with the row that gets it, and a dropped table has no rows. So it also missed a dropped key column or primary key, and a
+child that another commit added between the named ones.
+
+## Fix
+
+`reassigned_keys.rs` compares the snapshot before each step with the last one that has the referenced columns. If a key is in another
+row there, a child with a newer reference to it is a conflict. No snapshot shows the writes of the dropping commit itself. If that
+commit wrote both tables, and the undo keeps changes of the children, every newer reference is a conflict.
+
+We rejected a check of the children alone. It would refuse the ordinary undo of `DROP TABLE ... CASCADE` on a branch that keeps
+adding children.
+
+## Cost
+
+Not measured. If the steps added versions to the parent or created a table, the undo searches their migrations for the drop by
+bisection, and scans the parent once per step. The children are read only if a key was reassigned.
+
+## Tests
+
+`undo_schema::reassigned_keys`. Its second test has seven cases that must stay without a conflict.
