@@ -297,3 +297,40 @@ async fn failed_import_keeps_the_memberships_of_an_overlapping_import() {
     let query = "SELECT (pg_has_role('web', 'staff', 'USAGE'), pg_has_role('staff', 'USAGE'))";
     assert_eq!(query_text(&client, query).await, "(t,t)");
 }
+
+#[tokio::test]
+async fn memberships_commit_only_with_the_copy() {
+    let (_source, url) = start_source(
+        "CREATE ROLE staff; CREATE ROLE sales; CREATE ROLE web IN ROLE staff;
+         CREATE ROLE owner IN ROLE staff, sales, pg_monitor; CREATE TABLE items (); GRANT ALL ON items TO web, owner, reader;
+         CREATE MATERIALIZED VIEW rights AS SELECT (pg_has_role('staff', 'USAGE'), pg_has_role('sales', 'USAGE'))::text",
+    );
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    query_rows(&client, "CREATE ROLE staff; CREATE ROLE web").await;
+    let query = "SELECT (pg_has_role('web', 'staff', 'USAGE'), pg_has_role('staff', 'USAGE'), pg_has_role('sales', 'USAGE'))";
+    let lock_holder = connect_client(&url).await;
+    query_rows(&lock_holder, "BEGIN; LOCK items").await;
+    let occupy_target = async {
+        wait_for_blocked_session(&lock_holder).await;
+        for sql in [
+            "CREATE DATABASE import_0000abcd",
+            "CREATE DATABASE blog",
+            "CREATE TABLE orders ()",
+        ] {
+            query_rows(&client, sql).await;
+        }
+        query_rows(&lock_holder, "COMMIT").await;
+    };
+    let arguments = ["--from", &url, "--database=app"];
+    tokio::join!(
+        expect_refusal(&cluster, &arguments, &["cannot rename"]),
+        occupy_target
+    );
+    assert_eq!(query_text(&client, query).await, "(f,f,f)");
+
+    query_rows(&client, "DROP TABLE orders").await;
+    let client = run_import(&cluster, &arguments, &[]).await;
+    assert_eq!(query_text(&client, query).await, "(t,t,t)");
+    assert_eq!(query_text(&client, "TABLE rights").await, "(t,t)");
+}

@@ -120,7 +120,6 @@ pub async fn import_tenant(
         options.database.as_deref().unwrap_or(DEFAULT_DATABASE),
     )?;
     let mut progress = Progress::new(source.estimated_row_count);
-    let mut memberships = roles::MembershipChanges::default();
     let copy = async {
         let (source_version, target_version) =
             (source.major_version, branch.postgres_major_version);
@@ -134,8 +133,10 @@ pub async fn import_tenant(
             let encoding = std::mem::take(&mut source.encoding);
             source = read_catalogs(source_url, encoding, &roles).await?;
         }
-        memberships.read_initial_state(&target_url).await?;
-        let (mut notes, omission_note) = copy_database(
+        let mut notes =
+            check_undumped_properties(&source, &target_url, options.skip_unsupported).await?;
+        roles::copy_roles(&source, &target_url, is_new_tenant).await?;
+        let (copy_notes, omission_note) = copy_database(
             source_url,
             &source,
             &target_url,
@@ -144,31 +145,27 @@ pub async fn import_tenant(
             &mut progress,
         )
         .await?;
-        memberships.mark_complete(&target_url).await?;
-        notes.extend(roles::complete_memberships(&source, &target_url, &target).await?);
-        notes.extend(roles::extend_restrictive_policies(&source, &target_url).await?);
-        notes.extend(source.list_differences());
+        let (grants, role_notes) =
+            roles::FinalGrants::prepare_copy(&source, &target_url, &target).await?;
+        notes.extend([copy_notes, role_notes, source.list_differences()].concat());
         notes.extend(omission_note);
-        Ok(notes)
+        Ok((notes, grants))
     };
     let mut result = signals.run_cancellable(copy).await;
     progress.bar.finish_and_clear();
-    if let Ok(notes) = &mut result {
+    if let Ok((notes, grants)) = &mut result {
         let publish = async {
             rollback::check_same_branch(service, &branch).await?;
             target.check_same_server().await?;
-            target.publish_copy().await
+            grants.commit_with_copy(&target).await
         };
         match publish.await {
             Ok(note) => notes.extend(note),
             // The copy is complete, and the user can rename it. Its policies rely on its memberships.
             Err(error)
                 if !is_new_tenant
-                    && target.check_same_server().await.is_ok()
-                    && memberships
-                        .build_revocations(&source, &target)
-                        .await
-                        .is_ok_and(|script| script.is_empty()) =>
+                    && !grants.has_changes
+                    && target.check_same_server().await.is_ok() =>
             {
                 return Err(error);
             }
@@ -176,7 +173,7 @@ pub async fn import_tenant(
         }
     }
     match result {
-        Ok(notes) => {
+        Ok((notes, _)) => {
             notes
                 .iter()
                 .chain(&locale.note)
@@ -190,15 +187,13 @@ pub async fn import_tenant(
         }
         Err(error) => {
             let removal = async {
-                let revocations = memberships.build_revocations(&source, &target).await?;
                 target.drop_staging_database().await?;
-                target.run_maintenance_script(&revocations, &[]).await?;
                 rollback::check_same_branch(service, &branch).await
             };
             Err(error.context(match removal.await {
                 Ok(()) => "the import failed".to_owned(),
                 Err(cause) => {
-                    format!("the import failed, and its database import_* and its memberships may remain ({cause})")
+                    format!("the import failed, and its database import_* may remain ({cause})")
                 }
             }))
         }
@@ -289,8 +284,7 @@ async fn copy_database(
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<(Vec<String>, Option<String>)> {
-    let mut notes = check_undumped_properties(source, target_url, skip_unsupported).await?;
-    roles::copy_roles(source, target_url).await?;
+    let mut notes = Vec::new();
     let privileges = serde_json::to_string(&source.database_privileges)?;
     run_psql(
         target_url,
@@ -481,7 +475,10 @@ async fn refresh_views(
                 )
             })?;
         let script = "REFRESH MATERIALIZED VIEW :view; ANALYZE :view";
-        if let Some(message) = try_script(target_url, script, &[("view", view)]).await? {
+        if let Some(message) =
+            roles::try_script_with_memberships(source, target_url, script, &[("view", view)])
+                .await?
+        {
             omissions.add_entries(archive, [(entry.id, message)]);
         }
     }

@@ -120,18 +120,26 @@ impl TargetDatabase {
         self.run_on_same_server("", &self.name).await
     }
 
-    /// Returns a note if the replaced database has to be kept.
-    pub async fn publish_copy(&self) -> anyhow::Result<Option<String>> {
+    /// Runs `final_script` in the transaction of the renames. Returns a note if the replaced database
+    /// has to be kept.
+    pub async fn publish_copy(
+        &self,
+        final_script: &str,
+        variables: &[(&str, &str)],
+    ) -> anyhow::Result<Option<String>> {
         let swap = async {
             self.check_emptiness(&self.name).await?;
-            let rename_copy = r#"ALTER DATABASE :"staging" RENAME TO :"database"; COMMIT"#;
+            let rename_copy =
+                r#"ALTER DATABASE :"staging" RENAME TO :"database"; SET search_path = pg_catalog;"#;
             let script = [
                 READ_START_TIME,
                 CHECK_START_TIME,
                 RENAME_TARGET,
                 rename_copy,
+                final_script,
+                "COMMIT",
             ];
-            self.run_rename_script(&script.concat()).await
+            self.run_rename_script(&script.concat(), variables).await
         };
         swap.await.with_context(|| {
             format!(
@@ -156,7 +164,7 @@ impl TargetDatabase {
     /// Ends the target's sessions and renames it, so that no client of its URL commits any more.
     /// A second call reverses the rename.
     pub async fn exchange_names(&mut self) -> anyhow::Result<()> {
-        self.run_rename_script(&[RENAME_TARGET, "COMMIT"].concat())
+        self.run_rename_script(&[RENAME_TARGET, "COMMIT"].concat(), &[])
             .await?;
         std::mem::swap(&mut self.name, &mut self.replaced_name);
         Ok(())
@@ -164,19 +172,9 @@ impl TargetDatabase {
 
     /// Returns a time up to which every commit is visible, or `None` while a transaction is writing.
     pub async fn read_idle_time(&self) -> anyhow::Result<Option<String>> {
-        let time = self.run_maintenance_script(READ_IDLE_TIME, &[]).await?;
-        Ok((!time.is_empty()).then_some(time))
-    }
-
-    /// Adds the variable `staging` to `variables`, and returns the trimmed output.
-    pub async fn run_maintenance_script(
-        &self,
-        script: &str,
-        variables: &[(&str, &str)],
-    ) -> anyhow::Result<String> {
-        let variables = [variables, &[("staging", &self.staging_name)]].concat();
-        let output = run_psql(&self.format_url(MAINTENANCE_DATABASE), script, &variables).await?;
-        Ok(String::from_utf8_lossy(output.trim_ascii()).into_owned())
+        let output = self.run_script(READ_IDLE_TIME, &self.name).await?;
+        let time = str::from_utf8(output.trim_ascii())?;
+        Ok((!time.is_empty()).then(|| time.to_owned()))
     }
 
     /// Returns whether a new tenant has any object besides the staging database and `copied_roles`.
@@ -219,14 +217,19 @@ impl TargetDatabase {
         )))
     }
 
-    async fn run_rename_script(&self, script: &str) -> anyhow::Result<()> {
+    async fn run_rename_script(
+        &self,
+        script: &str,
+        variables: &[(&str, &str)],
+    ) -> anyhow::Result<()> {
+        let run_attempt = || self.run_script_with_variables(script, &self.name, variables);
         for _ in 1..RENAME_ATTEMPT_COUNT {
-            match self.run_script(script, &self.name).await {
+            match run_attempt().await {
                 Err(error) if error.to_string().contains("accessed by other users") => {}
                 result => return result.map(drop),
             }
         }
-        self.run_script(script, &self.name).await.map(drop)
+        run_attempt().await.map(drop)
     }
 
     async fn run_on_same_server(&self, script: &str, database: &str) -> anyhow::Result<()> {
@@ -235,6 +238,15 @@ impl TargetDatabase {
     }
 
     async fn run_script(&self, script: &str, database: &str) -> anyhow::Result<Vec<u8>> {
+        self.run_script_with_variables(script, database, &[]).await
+    }
+
+    async fn run_script_with_variables(
+        &self,
+        script: &str,
+        database: &str,
+        other_variables: &[(&str, &str)],
+    ) -> anyhow::Result<Vec<u8>> {
         let variables = [
             ("database", database),
             ("staging", &self.staging_name),
@@ -244,6 +256,7 @@ impl TargetDatabase {
                 self.session.as_ref().map_or("", |session| &session.output),
             ),
         ];
+        let variables = [&variables, other_variables].concat();
         run_psql(&self.format_url(MAINTENANCE_DATABASE), script, &variables).await
     }
 
