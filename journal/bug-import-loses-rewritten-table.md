@@ -15,4 +15,5 @@ A difference fails the import, because the snapshot's rows may no longer exist.
 
 **Cost.** One more catalog query. `VACUUM FULL`, `ADD COLUMN` or `CREATE TABLE` in that interval fails the import too, although it loses nothing.
 
-**Test.** `import_values::refuses_a_table_that_is_replaced_between_the_snapshot_and_the_lock`.
+**Test.** `import_values::copies_a_table_that_is_replaced_between_the_snapshot_and_the_lock`. The import now
+[takes another snapshot](bug-import-refuses-truncating-source.md) instead of failing.

@@ -118,14 +118,13 @@ async fn user_in_the_search_path_keeps_its_schema() {
 }
 
 #[tokio::test]
-async fn refuses_a_table_that_is_replaced_between_the_snapshot_and_the_lock() {
+async fn copies_a_table_that_is_replaced_between_the_snapshot_and_the_lock() {
     let (source, url) = start_source(
         "CREATE TABLE prices AS SELECT 1 cents; ALTER TABLE prices OWNER TO reader;
          GRANT CREATE ON SCHEMA public TO reader",
     );
     let cluster = TestCluster::start().await;
-    cluster.create_tenant("shop").await;
-    let arguments = ["--from", &url, "--database=app"];
+    let arguments = ["--from", &url];
     let writer = connect_client(&url).await;
     for change in [
         "TRUNCATE prices; INSERT INTO prices VALUES (2)",
@@ -139,14 +138,89 @@ async fn refuses_a_table_that_is_replaced_between_the_snapshot_and_the_lock() {
             wait_for_blocked_session(&writer).await;
             query_rows(&writer, "COMMIT").await;
         };
-        let expected = ["public prices was created, altered or rewritten"];
-        tokio::join!(
-            expect_refusal(&cluster, &arguments, &expected),
-            commit_change
-        );
+        let (client, ()) = tokio::join!(run_import(&cluster, &arguments, &[]), commit_change);
+        let query = "SELECT (count(*), sum(cents), min(pg_typeof(cents)::text)) FROM prices";
+        expect_equal_results(&source, &client, &[query]).await;
+        cluster
+            .run_command(&["tenant", "delete", "shop", "--purge"])
+            .await;
     }
-    let client = run_import(&cluster, &arguments, &[]).await;
-    expect_equal_results(&source, &client, &["SELECT cents FROM prices"]).await;
+}
+
+#[tokio::test]
+async fn copies_tables_that_the_source_keeps_truncating() {
+    let (_source, url) = start_source(
+        r#"CREATE EXTENSION citext; ALTER DATABASE source OWNER TO reader; SET ROLE reader;
+           CREATE TABLE batches AS SELECT 0 number; CREATE TABLE markers ();
+           CREATE TABLE "Stäging" (id serial PRIMARY KEY, unused int, batch int, "nöte" citext, day date) PARTITION BY HASH (id);
+           CREATE TABLE part PARTITION OF "Stäging" FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+           ALTER TABLE "Stäging" DROP unused; ALTER DATABASE source SET DateStyle = German;
+           CREATE TABLE lines (id int REFERENCES "Stäging", batch int, next_batch int GENERATED ALWAYS AS (batch + 1) STORED)"#,
+    );
+    let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
+    // Each dump waits for the locks of this transaction. A later batch has fewer rows.
+    let reload = r#"TRUNCATE markers, "Stäging", part, lines RESTART IDENTITY; SELECT pg_sleep(0.1);
+        UPDATE batches SET number = number + 1; INSERT INTO markers DEFAULT VALUES;
+        INSERT INTO "Stäging" (batch, "nöte", day)
+          SELECT number, E'é\n\\.\n', '2020-01-02' FROM batches, generate_series(1, 1 + 1000 / number);
+        INSERT INTO lines SELECT id, batch FROM "Stäging""#;
+    query_rows(&writer, reload).await;
+    let reload_forever = async {
+        loop {
+            query_rows(&writer, reload).await;
+        }
+    };
+    let arguments = ["--from", &url];
+    let client = tokio::select! {
+        client = run_import(&cluster, &arguments, &[]) => client,
+        () = reload_forever => unreachable!(),
+    };
+    let query = r#"SELECT (count(*) = 1 + 1000 / number, nextval('"Stäging_id_seq"') = count(*) + 1)
+        FROM batches, markers, "Stäging" JOIN lines USING (id, batch)
+        WHERE (batch, next_batch, "nöte", day) = (number, number + 1, E'é\n\\.\n', '2020-01-02') GROUP BY number"#;
+    assert_eq!(query_text(&client, query).await, "(t,t)");
+}
+
+#[tokio::test]
+async fn copies_a_source_that_has_one_free_connection() {
+    let (source, url) = start_source(
+        "CREATE TABLE tiles (side int, area int GENERATED ALWAYS AS (side * side) STORED);
+         INSERT INTO tiles VALUES (2)",
+    );
+    let cluster = TestCluster::start().await;
+    let (url, _relay_directory) = start_single_connection_relay(&source, &url);
+    let client = run_import(&cluster, &["--from", &url], &[]).await;
+    assert_eq!(query_text(&client, "SELECT area FROM tiles").await, "4");
+}
+
+/// Returns the URL of a pooler that closes a connection unless the previous one ends within 5 s.
+fn start_single_connection_relay(
+    source: &stock_postgres::StockPostgres,
+    url: &str,
+) -> (String, tempfile::TempDir) {
+    const SOCKET_NAME: &str = ".s.PGSQL.5432";
+    let directory = tempfile::tempdir().unwrap();
+    let listener = tokio::net::UnixListener::bind(directory.path().join(SOCKET_NAME)).unwrap();
+    let server_path = source.get_socket_directory().join(SOCKET_NAME);
+    let server_path = std::sync::Arc::new(tokio::sync::Mutex::new(server_path));
+    tokio::spawn(async move {
+        loop {
+            let (mut client, _) = listener.accept().await.unwrap();
+            let lock = server_path.clone().lock_owned();
+            tokio::spawn(async move {
+                if let Ok(path) =
+                    tokio::time::timeout(std::time::Duration::from_secs(5), lock).await
+                {
+                    let mut server = tokio::net::UnixStream::connect(&*path).await.unwrap();
+                    let _ = tokio::io::copy_bidirectional(&mut client, &mut server).await;
+                }
+            });
+        }
+    });
+    (
+        format!("{url}?host={}", directory.path().display()),
+        directory,
+    )
 }
 
 #[tokio::test]

@@ -165,6 +165,12 @@ impl Archive {
         Ok(archive)
     }
 
+    /// Yields the OID of each table whose rows the archive has.
+    pub fn iter_table_ids(&self) -> impl Iterator<Item = u32> {
+        let entries = self.entries.iter().filter(|entry| entry.is_table_data());
+        entries.map(|entry| entry.object_id)
+    }
+
     /// Restores the rows, indexes, constraints and triggers among `entries`. `stream` is the rest of
     /// the archive.
     pub async fn restore_data(

@@ -6,58 +6,47 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use super::archive::{Archive, Entry};
-use super::programs::{
-    Session, check_output, is_connection_limit_error, query_lines, spawn_command,
-};
+use super::programs::{Session, check_output, query_lines, spawn_command};
 use super::source::Source;
 
 const LIST_EXTENSIONS: &str = "SELECT name FROM pg_available_extensions";
 
 pub struct ExtensionTables {
-    /// Its output is the ID of the archive's snapshot, which the main dump must use too.
-    pub snapshot_session: Session,
     archive: Archive,
 }
 
 impl ExtensionTables {
-    /// Returns `None` if no extension that the tenant can have has such a table, or if the
-    /// source allows no second connection. The main dump has these rows too.
+    /// Returns the names of such tables of the extensions that the tenant can have.
+    pub async fn list_names<'a>(
+        source: &'a Source,
+        target_url: &str,
+    ) -> anyhow::Result<Vec<&'a str>> {
+        let extensions = query_lines(target_url, LIST_EXTENSIONS, &[]).await?;
+        let tables = source.extension_tables.iter();
+        let available = tables.filter(|(_, extension)| extensions.contains(extension));
+        Ok(available.map(|(table, _)| table.as_str()).collect())
+    }
+
+    /// Returns `None` without `names` or `snapshot_session`. The main dump has these rows too.
     pub async fn dump_rows(
         source_url: &str,
         source: &Source,
         target_url: &str,
         program_directory: &Path,
+        names: &[&str],
+        snapshot_session: Option<&Session>,
     ) -> anyhow::Result<Option<Self>> {
-        let extensions = query_lines(target_url, LIST_EXTENSIONS, &[]).await?;
-        let arguments: Vec<String> = source
-            .extension_tables
-            .iter()
-            .filter(|(_, extension)| extensions.contains(extension))
-            .map(|(table, _)| format!("--table={table}"))
-            .collect();
-        if arguments.is_empty() {
+        if names.is_empty() || snapshot_session.is_none() {
             return Ok(None);
         }
-        let snapshot_session = Session::export_snapshot(source_url).await?;
         let file = NamedTempFile::new()?;
         let mut command =
-            source.build_dump_command(program_directory, source_url, Some(&snapshot_session));
-        command.args(arguments).args(["--data-only", "--file"]);
-        let dumped = check_output(
-            spawn_command(command.arg(file.path()))?
-                .wait_with_output()
-                .await?,
-        );
-        if let Err(error) = &dumped
-            && is_connection_limit_error(error)
-        {
-            snapshot_session.close_connection().await?;
-            return Ok(None);
-        }
-        dumped?;
+            source.build_dump_command(program_directory, source_url, snapshot_session);
+        command.args(names.iter().map(|name| format!("--table={name}")));
+        command.args(["--data-only", "--file"]).arg(file.path());
+        check_output(spawn_command(&mut command)?.wait_with_output().await?)?;
         let archive = Archive::open_file(program_directory.join("pg_restore"), file, target_url);
         Ok(Some(Self {
-            snapshot_session,
             archive: archive.await?,
         }))
     }

@@ -5,21 +5,30 @@ use std::collections::BTreeSet;
 
 use super::archive::Archive;
 use super::omissions::Omissions;
-use super::programs::{Session, is_connection_limit_error, run_psql};
+use super::programs::{Session, format_array, run_psql};
+use super::saved_tables::SavedTables;
 use super::source::Source;
 
-const LIST_CHECKSUMS: &str = include_str!("generated_columns.sql");
+pub const LIST_CHECKSUMS: &str = include_str!("generated_columns.sql");
 
-/// Returns `None` if the source allows no second connection, which the dump needs.
-pub async fn open_snapshot_session(source_url: &str) -> anyhow::Result<Option<Session>> {
-    let session = Session::export_snapshot(source_url).await?;
-    match run_psql(source_url, "", &[]).await {
-        Err(error) if is_connection_limit_error(&error) => {
-            session.close_connection().await?;
-            Ok(None)
-        }
-        result => result.map(|_| Some(session)),
-    }
+/// Fails if a statement waits for the dump's lock on a table with such a column, because it could
+/// rewrite the table before `read_source_checksums` reads it.
+pub async fn lock_source_tables(
+    snapshot_session: &mut Session,
+    archive: &Archive,
+    saved_tables: &SavedTables,
+) -> anyhow::Result<()> {
+    let script = r"\encoding SQL_ASCII
+SELECT DISTINCT format('LOCK ONLY %s IN ACCESS SHARE MODE NOWAIT', attrelid::regclass)
+FROM pg_attribute WHERE attgenerated = 's' AND attrelid = ANY (:'table_ids') \gexec";
+    let ids = format_array(
+        archive
+            .iter_table_ids()
+            .filter(|id| !saved_tables.contains_table(*id)),
+    );
+    snapshot_session
+        .run_script(script, &[("table_ids", &ids)])
+        .await
 }
 
 /// Reads the dump's snapshot through `snapshot_session`, or else the current rows.
@@ -29,18 +38,25 @@ pub async fn read_source_checksums(
     snapshot_session: Option<Session>,
     archive: &Archive,
     omissions: &Omissions,
+    saved_tables: &SavedTables,
 ) -> anyhow::Result<Vec<u8>> {
     let tables = archive.entries.iter().filter(|entry| entry.is_table());
-    let omitted = tables.filter(|entry| omissions.contains_entry(entry.id));
-    let ids = Vec::from_iter(omitted.map(|entry| entry.object_id.to_string()));
+    let omitted = tables.filter(|entry| {
+        omissions.contains_entry(entry.id) || saved_tables.contains_table(entry.object_id)
+    });
     let variables = [
         ("encoding", source.encoding.text_encoding.as_str()),
-        ("omitted_ids", &format!("{{{}}}", ids.join(","))),
+        (
+            "table_ids",
+            &format_array(omitted.map(|entry| entry.object_id)),
+        ),
+        ("is_included", "false"),
     ];
-    match snapshot_session {
-        Some(session) => session.run_last_script(LIST_CHECKSUMS, &variables).await,
-        None => run_psql(source_url, LIST_CHECKSUMS, &variables).await,
-    }
+    let checksums = match snapshot_session {
+        Some(session) => session.run_last_script(LIST_CHECKSUMS, &variables).await?,
+        None => run_psql(source_url, LIST_CHECKSUMS, &variables).await?,
+    };
+    Ok([checksums, saved_tables.read_checksums()?].concat())
 }
 
 /// Returns the names of the columns whose checksum in the target is not in `source_checksums`.
@@ -48,7 +64,11 @@ pub async fn list_changed_columns(
     target_url: &str,
     source_checksums: &[u8],
 ) -> anyhow::Result<Vec<String>> {
-    let variables = [("encoding", "UTF8"), ("omitted_ids", "{}")];
+    let variables = [
+        ("encoding", "UTF8"),
+        ("table_ids", "{}"),
+        ("is_included", "false"),
+    ];
     let checksums = String::from_utf8(run_psql(target_url, LIST_CHECKSUMS, &variables).await?)?;
     let expected = BTreeSet::from_iter(str::from_utf8(source_checksums)?.lines());
     let changed = checksums.lines().filter(|line| !expected.contains(line));

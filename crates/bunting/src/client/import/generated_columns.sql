@@ -1,5 +1,6 @@
 -- Prints "CHECKSUM NAME" for each stored generated column. Each value is hashed with its row's primary key, or else
--- with the expression's inputs. The variable `encoding` is that of the stored text, and `omitted_ids` has OIDs of tables.
+-- with the expression's inputs. The variable `encoding` is that of the stored text.
+-- If `is_included`, it reads only the tables `table_ids`, and otherwise all others.
 \encoding SQL_ASCII
 SET search_path = pg_catalog; SET statement_timeout = 0; SET lock_timeout = 0; SET quote_all_identifiers = off;
 SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3; SET bytea_output = hex;
@@ -14,5 +15,5 @@ SELECT format(
 FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 JOIN pg_class c ON c.oid = adrelid JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN pg_constraint ON conrelid = adrelid AND contype = 'p'
-WHERE attgenerated = 's' AND relkind = 'r' AND nspname !~ '^pg_|^information_schema$' AND c.oid <> ALL (:'omitted_ids')
+WHERE attgenerated = 's' AND relkind = 'r' AND nspname !~ '^pg_|^information_schema$' AND (c.oid = ANY (:'table_ids')) = :is_included
   AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e') \gexec

@@ -4,6 +4,7 @@
 //! the tenant. The service never learns the source's address or password.
 
 mod archive;
+mod attempts;
 mod definitions;
 mod encoding;
 mod extension_tables;
@@ -14,6 +15,7 @@ mod programs;
 mod progress;
 mod roles;
 mod rollback;
+mod saved_tables;
 mod signals;
 mod source;
 mod system_objects;
@@ -31,14 +33,15 @@ use types::{MajorVersion, names::DEFAULT_DATABASE};
 use super::{Service, branches::print_branch};
 use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
+use attempts::{Attempts, check_table_versions};
 use extension_tables::ExtensionTables;
 use generated_columns::read_source_checksums;
 use omissions::Omissions;
 use programs::{
-    check_output, find_dump_directory, is_connection_limit_error, run_psql, spawn_command,
-    try_script,
+    check_output, find_dump_directory, run_psql, spawn_command, try_extra_connection, try_script,
 };
 use progress::Progress;
+use saved_tables::SavedTables;
 use signals::Signals;
 use source::{Source, inspect_source, read_catalogs, read_object_versions};
 use target::TargetDatabase;
@@ -284,7 +287,6 @@ async fn copy_database(
     skip_unsupported: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<(Vec<String>, Option<String>)> {
-    let mut notes = Vec::new();
     let privileges = serde_json::to_string(&source.database_privileges)?;
     run_psql(
         target_url,
@@ -292,16 +294,21 @@ async fn copy_database(
         &[("privileges", &privileges)],
     )
     .await?;
-    let (archive, mut omissions) = copy_objects(
-        source_url,
-        source,
-        target_url,
-        program_directory,
-        skip_unsupported,
-        progress,
-        &mut notes,
-    )
-    .await?;
+    let mut attempts = Attempts::default();
+    let (archive, mut omissions, mut notes) = loop {
+        let attempt = copy_objects(
+            source_url,
+            source,
+            target_url,
+            program_directory,
+            skip_unsupported,
+            progress,
+            &mut attempts,
+        );
+        if let Some(copy) = attempt.await? {
+            break copy;
+        }
+    };
     progress.start_step("Analyzing tables");
     run_psql(target_url, "ANALYZE", &[]).await?;
     if !source.materialized_views.is_empty() {
@@ -346,7 +353,7 @@ async fn copy_settings(source: &Source, target_url: &str) -> anyhow::Result<Vec<
 }
 
 /// Copies the schema and the rows from one snapshot. Unsupported objects are found before any row
-/// is loaded.
+/// is loaded. Returns `None`, with the target unchanged, if the snapshot may miss rows.
 async fn copy_objects(
     source_url: &str,
     source: &Source,
@@ -354,19 +361,27 @@ async fn copy_objects(
     program_directory: &Path,
     skip_unsupported: bool,
     progress: &mut Progress,
-    notes: &mut Vec<String>,
-) -> anyhow::Result<(Archive, Omissions)> {
+    attempts: &mut Attempts,
+) -> anyhow::Result<Option<(Archive, Omissions, Vec<String>)>> {
+    let extension_table_names = ExtensionTables::list_names(source, target_url).await?;
     let versions = &read_object_versions(source_url).await?;
-    let extension_tables =
-        ExtensionTables::dump_rows(source_url, source, target_url, program_directory).await?;
-    let mut snapshot_session = None;
-    if source.has_generated_columns && extension_tables.is_none() {
-        snapshot_session = generated_columns::open_snapshot_session(source_url).await?;
+    let (mut saved_tables, mut snapshot_session) = (SavedTables::new()?, None);
+    let table_ids = &attempts.rewritten_table_ids;
+    if source.has_generated_columns || !extension_table_names.is_empty() || !table_ids.is_empty() {
+        snapshot_session = saved_tables
+            .export_snapshot(source_url, source, table_ids)
+            .await?;
     }
-    let session = extension_tables
-        .as_ref()
-        .map(|tables| &tables.snapshot_session)
-        .or(snapshot_session.as_ref());
+    let (saved_tables, session) = (&saved_tables, snapshot_session.as_ref());
+    let extension_tables = ExtensionTables::dump_rows(
+        source_url,
+        source,
+        target_url,
+        program_directory,
+        &extension_table_names,
+        session,
+    )
+    .await?;
     let mut dump =
         spawn_command(&mut source.build_dump_command(program_directory, source_url, session))?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
@@ -377,13 +392,30 @@ async fn copy_objects(
             target_url,
         )
         .await?;
-        let is_checked = match source
-            .check_inspected_objects(source_url, &archive, versions)
-            .await
-        {
-            Err(error) if is_connection_limit_error(&error) => false,
-            result => result.map(|()| true)?,
-        };
+        let mut result = Ok(());
+        if let Some(session) = snapshot_session.take_if(|_| !source.has_generated_columns) {
+            session.close_connection().await?;
+        } else if let Some(session) = &mut snapshot_session {
+            result = generated_columns::lock_source_tables(session, &archive, saved_tables).await;
+        }
+        let current_versions = try_extra_connection(read_object_versions(source_url)).await;
+        if let Some(current) = &current_versions {
+            source.check_inspected_objects(&archive, current)?;
+            result = result.and(check_table_versions(
+                &archive,
+                [versions, current],
+                saved_tables,
+            ));
+        }
+        if let Err(cause) = result {
+            attempts.record_failure(
+                cause,
+                &archive,
+                current_versions.as_ref().unwrap_or(versions),
+            )?;
+            return Ok(None);
+        }
+        let mut notes = Vec::new();
         let mut omissions = Omissions::new(&archive, source);
         let kinds = [
             EntryKind::Essential,
@@ -407,24 +439,37 @@ async fn copy_objects(
         let mut entries = omissions.select_entries(&archive, &kinds);
         if let Some(tables) = extension_tables {
             tables.restore_rows(target_url, &mut entries).await?;
-            snapshot_session = source
-                .has_generated_columns
-                .then_some(tables.snapshot_session);
         }
-        // The query can wait behind a statement that waits for the dump, so both run at once.
+        saved_tables
+            .restore_rows(source, target_url, &mut entries)
+            .await?;
         let read_checksums = async {
             if snapshot_session.is_none() {
                 return Ok(None);
             }
-            read_source_checksums(source_url, source, snapshot_session, &archive, &omissions)
-                .await
-                .map(Some)
+            read_source_checksums(
+                source_url,
+                source,
+                snapshot_session,
+                &archive,
+                &omissions,
+                saved_tables,
+            )
+            .await
+            .map(Some)
         };
         let ((), checksums) = tokio::try_join!(
             archive.restore_data(target_url, &entries, stream, progress),
             read_checksums
         )?;
-        anyhow::Ok((archive, omissions, is_checked, checksums, notes))
+        saved_tables.restore_sequences(target_url).await?;
+        anyhow::Ok(Some((
+            archive,
+            omissions,
+            current_versions.is_some(),
+            checksums,
+            notes,
+        )))
     };
     let (dumped, restored) = tokio::join!(dump.wait_with_output(), restore);
     let dumped = dumped?;
@@ -432,16 +477,22 @@ async fn copy_objects(
     if dumped.status.signal() != Some(SignalKind::pipe().as_raw_value()) {
         check_output(dumped).map_err(|error| source.encoding.add_hint(error))?;
     }
-    let (archive, omissions, is_checked, checksums, notes) = restored?;
+    let Some((archive, omissions, is_checked, checksums, mut notes)) = restored? else {
+        return Ok(None);
+    };
     if !is_checked {
-        source
-            .check_inspected_objects(source_url, &archive, versions)
-            .await?;
+        let current = &read_object_versions(source_url).await?;
+        source.check_inspected_objects(&archive, current)?;
+        check_table_versions(&archive, [versions, current], saved_tables)
+            .context("the copy may lack rows; allow the role in --from one more connection, and repeat the import")?;
     }
     if source.has_generated_columns {
         let checksums = match checksums {
             Some(checksums) => checksums,
-            None => read_source_checksums(source_url, source, None, &archive, &omissions).await?,
+            None => {
+                read_source_checksums(source_url, source, None, &archive, &omissions, saved_tables)
+                    .await?
+            }
         };
         notes.extend(check_difference(
             "the tenant computes other values than the source stores for these generated columns",
@@ -451,7 +502,7 @@ async fn copy_objects(
             skip_unsupported,
         )?);
     }
-    Ok((archive, omissions))
+    Ok(Some((archive, omissions, notes)))
 }
 
 /// Populates the materialized views in dependency order. A view whose query fails stays unpopulated.

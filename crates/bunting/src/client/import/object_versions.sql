@@ -2,10 +2,14 @@
 -- on the objects, so it cannot wait for a statement that waits for pg_dump.
 -- A row's xmin also shows a change that was reversed. TRUNCATE and REFRESH change that of a table.
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security \gset
-SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{}'), 'storage_hashes', (
-  SELECT json_object_agg(c.oid, hashtext(ROW(relfilenode, nspname, relname, ARRAY(
-    SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum))::text))
+WITH tables AS (
+  SELECT c.oid AS id, relfilenode, nspname, relname, c.oid IN (SELECT unnest(extconfig) FROM pg_extension) AS is_configuration
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
+SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{}'), 'definition_hashes', (
+  SELECT json_object_agg(id, hashtext(ROW(CASE WHEN is_configuration THEN relfilenode END, nspname, relname, ARRAY(
+    SELECT ROW(attname, atttypid, atttypmod)::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum))::text))
+  FROM tables
+), 'file_numbers', (SELECT json_object_agg(id, relfilenode::bigint) FROM tables WHERE NOT is_configuration)
 ) FROM (
   SELECT id, hashtext(string_agg(version, ' ' ORDER BY version)) AS hash FROM (
     SELECT c.oid, ROW(relowner, relacl, to_json(c) ->> 'relrowsecurity', to_json(c) ->> 'relforcerowsecurity',

@@ -6,17 +6,14 @@ use std::process::Stdio;
 use std::sync::LazyLock;
 
 use anyhow::{Context, bail, ensure};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::client::psql::{build_client_command, find_psql};
 use crate::output::escape_controls;
 
-const EXPORT_SNAPSHOT: &str = r"
-SELECT count(set_config(name, '0', false)) FROM pg_settings
-WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout') \gset
-BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-SELECT pg_export_snapshot()";
+/// A pooler can queue a connection beyond its limit indefinitely.
+const EXTRA_CONNECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 
 /// Returns the directory of a `pg_dump` and `pg_restore` with one of `versions`; it is empty for
 /// `PATH`. They read no newer server, and their output loads into no older one.
@@ -76,8 +73,7 @@ pub fn format_failure(output: &std::process::Output) -> String {
     }
 }
 
-/// psql exits when its standard input is closed, or at the first error.
-async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Child> {
+fn build_psql_command(url: &str) -> Command {
     static PSQL: LazyLock<PathBuf> = LazyLock::new(|| find_psql(None));
     let mut command = build_command(&PSQL, url);
     command
@@ -85,7 +81,27 @@ async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyh
         .env("PGCLIENTENCODING", "UTF8")
         .env_remove("PGTZ")
         .env_remove("PGDATESTYLE");
-    let mut child = spawn_command(&mut command)?;
+    command
+}
+
+/// Runs `COPY` with the settings of `pg_restore`. psql reads no command from `rows`.
+pub async fn run_copy_statement(
+    url: &str,
+    arguments: &str,
+    rows: std::fs::File,
+) -> anyhow::Result<()> {
+    let settings = "SET search_path = ''; SET xmloption = content; SET statement_timeout = 0;
+        SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'";
+    let mut command = build_psql_command(url);
+    command
+        .args(["-c", settings, "-c", &format!("COPY {arguments}")])
+        .stdin(rows);
+    check_output(spawn_command(&mut command)?.wait_with_output().await?).map(drop)
+}
+
+/// psql exits when its standard input is closed, or at the first error.
+async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Child> {
+    let mut child = spawn_command(&mut build_psql_command(url))?;
     send_script(&mut child, script, variables).await;
     Ok(child)
 }
@@ -104,6 +120,14 @@ async fn send_script(child: &mut Child, script: &str, variables: &[(&str, &str)]
     let stdin = child.stdin.as_mut().expect("stdin is piped");
     // If psql cannot connect, it has exited, and its own message says why.
     let _ = stdin.write_all(input.as_bytes()).await;
+}
+
+/// Returns the text of an SQL array.
+pub fn format_array(ids: impl Iterator<Item = u32>) -> String {
+    format!(
+        "{{{}}}",
+        Vec::from_iter(ids.map(|id| id.to_string())).join(",")
+    )
 }
 
 pub async fn run_psql(
@@ -135,19 +159,41 @@ pub struct Session {
     pub output: String,
 }
 
+async fn read_line(process: &mut Child) -> anyhow::Result<String> {
+    let stdout = process.stdout.as_mut().expect("stdout is piped");
+    if let Some(line) = BufReader::new(stdout).lines().next_line().await? {
+        return Ok(line);
+    }
+    let mut stderr = Vec::new();
+    let pipe = process.stderr.as_mut().expect("stderr is piped");
+    pipe.read_to_end(&mut stderr).await?;
+    bail!(format_failure(&std::process::Output {
+        status: process.wait().await?,
+        stdout: Vec::new(),
+        stderr,
+    }))
+}
+
 impl Session {
-    pub async fn open(url: &str, script: &str) -> anyhow::Result<Self> {
-        let mut process = start_psql(url, &format!("{script};\n"), &[]).await?;
-        let stdout = process.stdout.as_mut().expect("stdout is piped");
-        let Some(output) = BufReader::new(stdout).lines().next_line().await? else {
-            bail!(format_failure(&process.wait_with_output().await?));
-        };
+    pub async fn open(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Self> {
+        let mut process = start_psql(url, &format!("{script};\n"), variables).await?;
+        let output = read_line(&mut process).await?;
         Ok(Self { process, output })
     }
 
-    /// The session's output is the ID of its transaction's snapshot.
-    pub async fn export_snapshot(url: &str) -> anyhow::Result<Self> {
-        Self::open(url, EXPORT_SNAPSHOT).await
+    /// `script` must print nothing.
+    pub async fn run_script(
+        &mut self,
+        script: &str,
+        variables: &[(&str, &str)],
+    ) -> anyhow::Result<()> {
+        send_script(
+            &mut self.process,
+            &format!("{script}\nSELECT 1;\n"),
+            variables,
+        )
+        .await;
+        read_line(&mut self.process).await.map(drop)
     }
 
     /// Returns the output of `script`, and closes the connection.
@@ -165,8 +211,13 @@ impl Session {
     }
 }
 
-pub fn is_connection_limit_error(error: &anyhow::Error) -> bool {
-    error.to_string().contains("too many connections")
+/// Returns `None` if `query`, which opens a further connection, fails for any cause. The message for a
+/// connection limit depends on the limit, the pooler and the server's language.
+pub async fn try_extra_connection<T>(query: impl Future<Output = anyhow::Result<T>>) -> Option<T> {
+    tokio::time::timeout(EXTRA_CONNECTION_TIMEOUT, query)
+        .await
+        .ok()?
+        .ok()
 }
 
 /// Returns the server's message for a rejected statement. A lost connection has none.

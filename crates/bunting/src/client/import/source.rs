@@ -23,8 +23,10 @@ const MONEY_SAMPLE: &str = "-$1,234.50";
 pub struct ObjectVersions {
     /// Covers what `access.sql` reads about each object.
     access_hashes: BTreeMap<u32, i32>,
-    /// Covers each table's file, and the names by which `pg_dump` reads it and its columns.
-    storage_hashes: BTreeMap<u32, i32>,
+    /// Covers each table's name and columns, and the file of an extension's configuration table.
+    pub definition_hashes: BTreeMap<u32, i32>,
+    /// Of the other tables.
+    pub file_numbers: BTreeMap<u32, u32>,
 }
 
 /// An old server returns no field for a feature that it lacks.
@@ -134,27 +136,19 @@ impl Source {
 
     /// Fails unless the objects of `archive` are still as `access.sql` has read them, and so were in
     /// the dump's snapshot too.
-    ///
-    /// Also fails if a table's storage differs from `versions_before_snapshot`. `pg_dump` takes its
-    /// snapshot before its locks, and that snapshot sees no row of a table that is rewritten in between.
-    pub async fn check_inspected_objects(
+    pub fn check_inspected_objects(
         &self,
-        url: &str,
         archive: &Archive,
-        versions_before_snapshot: &ObjectVersions,
+        current_versions: &ObjectVersions,
     ) -> anyhow::Result<()> {
-        let current_versions = read_object_versions(url).await?;
         for entry in &archive.entries {
             let is_inspected = match self.object_versions.get(&entry.object_id) {
                 None => !entry.affects_access(),
                 version => version == current_versions.access_hashes.get(&entry.object_id),
             };
-            let [initial_hash, current_hash] = [versions_before_snapshot, &current_versions]
-                .map(|versions| versions.storage_hashes.get(&entry.object_id));
-            let has_same_storage = initial_hash.is_some() && initial_hash == current_hash;
             ensure!(
-                is_inspected && (has_same_storage || !entry.is_table_data()),
-                "{} was created, altered or rewritten in the source while the import started; repeat the import",
+                is_inspected,
+                "{} was created or altered in the source while the import started; repeat the import",
                 entry.format_name()
             );
         }

@@ -103,7 +103,7 @@ impl TargetDatabase {
         locale: &TargetLocale,
     ) -> anyhow::Result<String> {
         let url = self.format_url(MAINTENANCE_DATABASE);
-        self.session = Some(Session::open(&url, READ_START_TIME).await?);
+        self.session = Some(Session::open(&url, READ_START_TIME, &[]).await?);
         self.check_emptiness(&self.name).await?;
         locale.create_database(&url, &self.staging_name).await?;
         Ok(self.format_url(&self.staging_name))

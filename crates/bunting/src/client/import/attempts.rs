@@ -1,0 +1,67 @@
+//! Decides whether a dump's snapshot sees the rows of every table, and what the next attempt must save.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::ensure;
+
+use super::archive::Archive;
+use super::saved_tables::SavedTables;
+use super::source::ObjectVersions;
+
+const ATTEMPT_COUNT_MAX: u32 = 20;
+
+/// Fails if a table differs between `initial`, from before the snapshot, and `current`, from after the
+/// dump's locks. The dump reads by name, and its snapshot sees no row in a newer file.
+pub fn check_table_versions(
+    archive: &Archive,
+    [initial, current]: [&ObjectVersions; 2],
+    saved_tables: &SavedTables,
+) -> anyhow::Result<()> {
+    for entry in archive.entries.iter().filter(|entry| entry.is_table_data()) {
+        let id = &entry.object_id;
+        let has_same_file = initial.file_numbers.get(id) == current.file_numbers.get(id);
+        ensure!(
+            initial.definition_hashes.contains_key(id)
+                && initial.definition_hashes.get(id) == current.definition_hashes.get(id)
+                && (has_same_file || saved_tables.contains_table(*id)),
+            "{} was created, altered or rewritten in the source",
+            entry.format_name()
+        );
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+pub struct Attempts {
+    failure_count: u32,
+    /// From after the first failure, because a single rewrite of a large table needs no temporary file.
+    first_file_numbers: Option<BTreeMap<u32, u32>>,
+    /// The tables that have got a new file since then.
+    pub rewritten_table_ids: BTreeSet<u32>,
+}
+
+impl Attempts {
+    /// Fails with `cause` if no attempt remains.
+    pub fn record_failure(
+        &mut self,
+        cause: anyhow::Error,
+        archive: &Archive,
+        current: &ObjectVersions,
+    ) -> anyhow::Result<()> {
+        self.failure_count += 1;
+        if self.failure_count == ATTEMPT_COUNT_MAX {
+            return Err(cause.context(format!(
+                "the source's tables changed while the import started, in each of {ATTEMPT_COUNT_MAX} attempts"
+            )));
+        }
+        let current = &current.file_numbers;
+        let first = self
+            .first_file_numbers
+            .get_or_insert_with(|| current.clone());
+        let ids = archive
+            .iter_table_ids()
+            .filter(|id| first.get(id) != current.get(id));
+        self.rewritten_table_ids.extend(ids);
+        Ok(())
+    }
+}
