@@ -106,6 +106,8 @@ impl LogNodes for Controller {
     }
 
     async fn fence_writers(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        let fence = (log.spec.key.branch, log.writer_generation);
+        self.started_fences.borrow_mut().push(fence);
         let goal = Goal::Fence {
             writer_generation: log.writer_generation,
         };

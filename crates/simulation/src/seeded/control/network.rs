@@ -86,7 +86,10 @@ impl Network for Controller {
             RevokeCompute::METHOD => {
                 let request: RevokeCompute = decode_value(&body)?;
                 let revocation = (node.clone(), request.key.branch, request.writer_generation);
-                self.revocations.borrow_mut().insert(revocation);
+                let fence = (request.key.branch, request.writer_generation);
+                if !self.started_fences.borrow().contains(&fence) {
+                    self.revocations.borrow_mut().insert(revocation);
+                }
                 Err(ErrorKind::Unavailable.with_message("no response"))
             }
             UpdateCompute::METHOD => {

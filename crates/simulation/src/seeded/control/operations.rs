@@ -118,6 +118,7 @@ impl Controller {
                 .await
                 .map(drop);
         }
+        self.started_fences.take();
         if self.world.draw_fault(0.5) {
             self.set_suspected_node(Some(&branch.compute_host));
             let record = if self.world.profile.has_host_returns {
@@ -164,7 +165,7 @@ impl Controller {
             && !is_revoked
         {
             self.world.check_result(Err(format!(
-                "branch {} was fenced without a revocation on its previous host {}",
+                "branch {} was fenced before a revocation on its previous host {}",
                 branch.id, source.name
             )));
         }
