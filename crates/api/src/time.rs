@@ -37,6 +37,7 @@ pub fn parse_expiry(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
 
 /// Returns whether `text` is valid, and counts from the present.
 pub fn is_relative_time(text: &str) -> bool {
+    let text = text.trim().trim_start_matches("in ");
     matches!(parse_expression(text), Ok(Expression::Offset(_)))
 }
 

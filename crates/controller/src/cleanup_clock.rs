@@ -10,9 +10,23 @@ const DRIFT_DIVISOR: u32 = 1000;
 pub struct CleanupClock {
     /// The latest plausible wall-clock time at some instant of the monotonic clock.
     anchor: Option<(Timestamp, Instant)>,
+    /// The first limit that the object store's clock gave. A later one may follow a step of every clock.
+    store_anchor: Option<(Timestamp, Instant)>,
 }
 
 impl CleanupClock {
+    /// Returns a time that both the log nodes' and the store's clocks have reached. Fences fall due by
+    /// the cleanup clock too, so a controller's clock that is behind, or once was, must not delay it.
+    pub fn confirm_time(
+        &mut self,
+        log_time: Timestamp,
+        store_limit: Timestamp,
+        instant: Instant,
+    ) -> Timestamp {
+        let (time, anchor_instant) = *self.store_anchor.get_or_insert((store_limit, instant));
+        log_time.min(time + instant.duration_since(anchor_instant))
+    }
+
     /// Returns `wall_time`, or an earlier time if the monotonic clock has advanced less since the
     /// previous calls. A backward step is followed at once, and so is its correction.
     pub fn limit_time(&mut self, wall_time: Timestamp, instant: Instant) -> Timestamp {

@@ -32,11 +32,8 @@ impl Clock for Controller {
     }
 
     fn get_trusted_time(&self) -> Option<Timestamp> {
-        Some(
-            self.health
-                .get_trusted_time()?
-                .min(self.node.get_store_time_limit()?),
-        )
+        self.health
+            .get_trusted_time(self.node.get_store_time_limit())
     }
 
     async fn sleep_for(&self, duration: Duration) {

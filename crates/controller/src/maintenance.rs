@@ -109,7 +109,7 @@ pub async fn schedule_cleanup(controller: &Controller, name: &str) {
 }
 
 /// Maintenance jobs fall due by the cleanup clock, so a wall clock that is ahead must not schedule them.
-fn get_schedule_time(controller: &Controller) -> Timestamp {
+pub fn get_schedule_time(controller: &Controller) -> Timestamp {
     controller.get_trusted_time().unwrap_or_else(Timestamp::now)
 }
 

@@ -48,15 +48,15 @@ impl Controller {
         let (clock, is_disputed) = self.compare_clocks().await;
         match times.iter().find(|text| is_relative_time(text)) {
             Some(text) if is_disputed => Err(Error::new_unavailable(format!(
-                "cannot evaluate {text:?}, because the log nodes' clocks disagree; pass an absolute time"
+                "cannot evaluate {text:?}, because the controller's, the log nodes' and the store's clocks disagree; pass an absolute time"
             ))),
             _ => Ok(clock),
         }
     }
 
     /// Uses this controller's clock once two log nodes agree with it, and otherwise the median of
-    /// three log nodes' clocks, for one of which its own can stand in. Also returns whether several log
-    /// nodes have answered, of which no two agree.
+    /// three log nodes' clocks, for one of which its own can stand in. Also returns whether the time is
+    /// disputed: no two log nodes agree or, if fewer answer, any other clock contradicts its own.
     pub async fn compare_clocks(&self) -> (RequestClock, bool) {
         let (own_time, origin) = (Timestamp::now(), self.get_monotonic_time());
         let topology = self.get_topology();
@@ -96,10 +96,20 @@ impl Controller {
         }
         let mut log_times = Vec::from_iter(clocks[1..].iter().map(|it| it.get_current_time(self)));
         log_times.sort_unstable();
-        let is_disputed = log_times.len() > 1
-            && log_times
+        let is_disputed = if log_times.len() >= CONFIRMING_NODE_COUNT {
+            log_times
                 .windows(2)
-                .all(|pair| pair[0] + CLOCK_SKEW_MAX < pair[1]);
+                .all(|pair| pair[0] + CLOCK_SKEW_MAX < pair[1])
+        } else {
+            let now = clocks[0].get_current_time(self);
+            let agreeing_times = now - CLOCK_SKEW_MAX..=now + CLOCK_SKEW_MAX;
+            log_times.iter().any(|time| !agreeing_times.contains(time))
+                || self.node.get_store_time() > Some(now + CLOCK_SKEW_MAX)
+                || self
+                    .node
+                    .get_store_time_limit()
+                    .is_none_or(|limit| limit < now)
+        };
         if log_times.len() == WITNESS_COUNT {
             clocks.swap_remove(0);
         }

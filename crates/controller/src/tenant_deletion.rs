@@ -93,7 +93,7 @@ async fn mark_deleted(
         maintenance::schedule_maintenance(
             controller,
             name,
-            Timestamp::now() + Duration::from_secs(30)
+            maintenance::get_schedule_time(controller) + Duration::from_secs(30)
         ),
         async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
     )?;

@@ -133,3 +133,33 @@ async fn clocks_that_are_behind_do_not_shorten_a_recovery_period() {
         }
     }
 }
+
+/// Expiries and fences share one schedule.
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_whose_clock_is_or_was_behind_runs_its_jobs() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = cluster.create_tenant("shop").await;
+    for log_nodes in [&[], &LOG_NODES[..]] {
+        cluster.create_branch(&main, "copy").await;
+        clock.set_offset(SignedDuration::from_mins(-14));
+        for name in log_nodes.iter().chain(&["controller-1"]) {
+            cluster.stop_node(name).await;
+            let environment = clock.get_environment();
+            cluster
+                .start_node_with_environment(name, &environment)
+                .await;
+        }
+        if !log_nodes.is_empty() {
+            tokio::time::sleep(JUMP_DURATION).await;
+            clock.set_offset(SignedDuration::ZERO);
+        }
+        cluster
+            .run_command(&["branch", "expire", "shop", "copy", "--at=5s"])
+            .await;
+        test_cluster::wait_until("the branch has expired", async || {
+            let list = cluster.run_command(&["branch", "list", "shop"]).await;
+            list["branches"].as_array().unwrap().len() == 1
+        })
+        .await;
+    }
+}

@@ -284,6 +284,33 @@ async fn one_log_node_does_not_confirm_a_wrong_clock() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn relative_time_is_refused_if_the_only_log_node_is_behind() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    create_source(&cluster).await;
+    clock.set_offset(jiff::SignedDuration::from_secs(-20));
+    for node in ["log-2", "log-3"] {
+        cluster.stop_node(node).await;
+    }
+    // In the second round, only the object store's clock is right.
+    for node in ["log-1", "controller-1"] {
+        cluster.stop_node(node).await;
+        cluster
+            .start_node_with_environment(node, &clock.get_environment())
+            .await;
+        let failures = tokio::join!(
+            cluster.expect_failure(&["restore", "shop", "--at=now"]),
+            cluster.expect_failure(&["branch", "expire", "shop", "main", "--at=in 10s"])
+        );
+        for failure in [failures.0, failures.1] {
+            assert!(
+                failure.get_message().contains("clocks disagree"),
+                "{failure:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn present_of_a_lagging_controller_holds_every_acknowledged_commit() {
     let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
     let main = create_source(&cluster).await;

@@ -59,17 +59,17 @@ impl Health {
 
     /// Returns the earliest of this controller's clock, the median of the log nodes' clocks, and
     /// what the monotonic clock allows. Cleanup uses it, so a clock that jumps ahead, even on every
-    /// node at once, erases nothing early.
-    pub fn get_trusted_time(&self) -> Option<Timestamp> {
+    /// node at once, erases nothing early. It is never before the time that the store confirms.
+    pub fn get_trusted_time(&self, store_limit: Option<Timestamp>) -> Option<Timestamp> {
         let offset = self.nodes.lock().find_median_offset()?;
         let (mut clock, now) = (self.cleanup_clock.lock(), Timestamp::now());
         // The limit follows only the log nodes, so a correction of this clock leaves no lag.
-        let time = clock
-            .limit_time(Timestamp(now.0 + offset), Instant::now())
-            .min(now);
+        let (log_time, instant) = (Timestamp(now.0 + offset), Instant::now());
+        let time = clock.limit_time(log_time, instant).min(now);
+        let time = time.max(clock.confirm_time(log_time, store_limit?, instant));
         metrics::gauge!("bunting_controller_cleanup_clock_lag_seconds")
             .set(now.duration_since(time));
-        Some(time)
+        store_limit.min(Some(time))
     }
 
     /// Returns a time that the clock of each compute host that is up has reached.
@@ -158,7 +158,7 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
         controller.node.directory.refresh_records().await;
         update_observations(&controller);
         lost_records::restore_lost_records(&controller).await;
-        controller.health.get_trusted_time();
+        control_protocol::Clock::get_trusted_time(controller.as_ref());
         let is_cut_off = controller.health.nodes.lock().is_cut_off_from_logs();
         controller
             .node

@@ -87,7 +87,8 @@ async fn create_branch(
     idempotency: Idempotency,
     Body(body): Body<api::CreateBranch>,
 ) -> Result<Json<api::Branch>> {
-    let clock = controller.start_request_clock().await;
+    let expiry = body.expires_at.as_deref();
+    let clock = controller.start_clock_for(expiry.as_slice()).await?;
     let target = match &body.lsn {
         Some(lsn) => require_operator(&caller).and(
             lsn.parse()
@@ -99,7 +100,7 @@ async fn create_branch(
     let now = idempotency
         .preconditions
         .get_request_time(clock.received_at);
-    let (request, expiry) = (idempotency.build_request(&body), body.expires_at.as_deref());
+    let request = idempotency.build_request(&body);
     let request = ForkRequest {
         operation: request.operation,
         source: check_branch_name(body.from.as_deref())?,
@@ -122,11 +123,14 @@ async fn restore_branch(
     idempotency: Idempotency,
     Body(body): Body<api::Restore>,
 ) -> Result<Json<api::Branch>> {
-    let clock = controller.start_clock_for(&[&body.at]).await?;
+    let expiry = body.expires_at.as_deref();
+    let clock = controller
+        .start_clock_for(&[&body.at, expiry.unwrap_or_default()])
+        .await?;
     let now = idempotency
         .preconditions
         .get_request_time(clock.received_at);
-    let (request, expiry) = (idempotency.build_request(&body), body.expires_at.as_deref());
+    let request = idempotency.build_request(&body);
     let request = ForkRequest {
         operation: request.operation,
         source: check_branch_name(body.from.as_deref())?,
@@ -263,9 +267,13 @@ async fn set_expiry(
     idempotency: Idempotency,
     Body(body): Body<api::SetExpiry>,
 ) -> Result<Json<api::Branch>> {
-    let received_at = controller.start_request_clock().await.received_at;
+    let text = body.expires_at.as_deref();
+    let received_at = controller
+        .start_clock_for(text.as_slice())
+        .await?
+        .received_at;
     let now = idempotency.preconditions.get_request_time(received_at);
-    let (request, text) = (idempotency.build_request(&body), body.expires_at.as_deref());
+    let request = idempotency.build_request(&body);
     let time = parse_optional_expiry(&controller, &path.tenant, &request, text, now).await?;
     branches::set_expiry(&controller, &path.tenant, &path.branch, time, request)
         .await
