@@ -10,6 +10,6 @@
 
 **Rejected.** Requiring a name that ends with the word, and stricter columns: `account_migrations (id, version)` can still be an application's.
 
-**Cost.** With a custom name, the printed undo covers one commit and keeps the tool's row. That case is an expected failure.
+**Cost.** With a custom name, the printed undo covers one commit and keeps the tool's row. [A later fix](bug-history-incomplete-migrations.md) compares all columns.
 
 **Test.** `history::a_table_that_resembles_that_of_a_tool_is_no_part_of_a_migration` in pg-ingest's `ingest`.

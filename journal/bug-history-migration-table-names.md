@@ -9,7 +9,7 @@ schema and kept the tool's row.
 
 **Fix.** The list has twelve more names, and most names that are specific to a tool also match after a prefix.
 
-A custom name is not recognized. An attempt to recognize it by its columns [deleted an application's row](bug-history-application-table-as-bookkeeping.md).
+A first attempt to recognize a [custom name](bug-history-incomplete-migrations.md) [deleted an application's row](bug-history-application-table-as-bookkeeping.md).
 
 **Rejected.** Matching every name that ends with `_migrations`: an undo would then delete an application's row from
 `bird_migrations`, which is worse.

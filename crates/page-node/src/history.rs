@@ -64,11 +64,12 @@ pub(crate) async fn get_activity(
         interval_count_max,
     } = request;
     let branch = open_first_shard(&registry, &spec, through_lsn).await?;
+    let log = LineageLog(&branch);
     branch
         .run_with_repair(|| {
             branch
                 .reader
-                .read_activity(since, until, interval_count_max, through_lsn)
+                .read_activity(since, until, interval_count_max, through_lsn, &log)
         })
         .await
 }

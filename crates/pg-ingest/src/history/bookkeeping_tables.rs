@@ -20,6 +20,33 @@ const PREFIXED_TABLE_NAMES: &str = "\
     refinery_schema_history schema_migrations schemaversions seaql_migrations sequelizemeta \
     serverpod_migrations south_migrationhistory sqlx_migrations strapi_migrations \
     strapi_migrations_internal typeorm_migrations yoyo_migration";
+/// The last word of a custom name.
+const CUSTOM_NAME_SUFFIXES: [&str; 2] = ["migration", "migrations"];
+/// A custom name may have one of these words instead.
+const TOOL_NAMES: [&str; 4] = ["alembic", "flyway", "goose", "knex"];
+/// All columns of the tables of Rails, golang-migrate, Ecto, Doctrine, Alembic, goose, Knex,
+/// Laravel, node-pg-migrate, Entity Framework and Flyway, in order.
+const COLUMN_LISTS: [&str; 11] = [
+    "version",
+    "version dirty",
+    "version inserted_at",
+    "version executed_at execution_time",
+    "version_num",
+    "id version_id is_applied tstamp",
+    "id name batch migration_time",
+    "id migration batch",
+    "id name run_on",
+    "MigrationId ProductVersion",
+    "installed_rank version description type script checksum installed_by installed_on execution_time success",
+];
+
+fn has_custom_name(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    let mut words = name.rsplit('_').enumerate();
+    words.any(|(index, word)| {
+        TOOL_NAMES.contains(&word) || index == 0 && CUSTOM_NAME_SUFFIXES.contains(&word)
+    })
+}
 
 fn has_known_name(name: &str) -> bool {
     let name = name.to_ascii_lowercase();
@@ -37,5 +64,17 @@ pub(super) async fn list_bookkeeping_tables(
     catalogs: &HeadCatalogs<'_>,
     database: u32,
 ) -> Result<Vec<Arc<CatalogRow>>> {
-    catalogs.list_tables(database, has_known_name).await
+    let has_known_columns = async |table: &CatalogRow| {
+        let columns = catalogs.list_columns(database, table.get_oid()).await?;
+        let names = Vec::from_iter(columns.iter().map(|column| column.get_name()));
+        Result::Ok(COLUMN_LISTS.contains(&&*names.join(" ")))
+    };
+    let is_candidate = |name: &str| has_known_name(name) || has_custom_name(name);
+    let mut tables = Vec::new();
+    for table in catalogs.list_tables(database, is_candidate).await? {
+        if has_known_name(&table.get_name()) || has_known_columns(&table).await? {
+            tables.push(table);
+        }
+    }
+    Ok(tables)
 }

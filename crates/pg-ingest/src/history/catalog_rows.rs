@@ -170,12 +170,6 @@ impl CatalogRow {
         self.read_array(locate_column!(self, FormData_pg_class, relkind)) == *b"c"
     }
 
-    /// The columns of `pg_class` that a row type repeats.
-    pub fn get_row_type_definition(&self) -> (String, u32, u32) {
-        let (owner, ..) = self.get_relation_settings();
-        (self.get_name(), self.get_namespace(), owner)
-    }
-
     /// Returns whether this row of `pg_type` is a row type or an array type.
     pub fn is_implicit_type(&self) -> bool {
         let [kind] = self.read_array(locate_column!(self, FormData_pg_type, typtype));

@@ -41,6 +41,8 @@ pub(super) enum RowKey {
     Oid(u32),
     /// Only in `pg_class`.
     FileNumber(u32),
+    /// The only key in `pg_attribute`: the relation's OID and the column's number.
+    Column(u32, i16),
 }
 
 /// A catalog of one database.
@@ -186,6 +188,14 @@ impl<'a> HeadCatalogs<'a> {
                 && is_selected(&row.get_name())
         });
         Ok(tables.map(|(_, (_, row))| row.clone()).collect())
+    }
+
+    /// Returns the current columns of the table `oid`.
+    pub async fn list_columns(&self, database: u32, oid: u32) -> Result<Vec<Arc<CatalogRow>>> {
+        let rows = self.scan_head((database, Catalog::Attribute)).await?;
+        let columns = (1..).map_while(|number| rows.get(&RowKey::Column(oid, number)));
+        let columns = columns.map(|(_, row)| row.clone());
+        Ok(columns.filter(|row| !row.is_dropped_column()).collect())
     }
 
     fn find_hint(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Option<u32> {
@@ -373,7 +383,13 @@ impl<'a> HeadCatalogs<'a> {
                             (*block, row.clone()),
                         );
                     }
-                    rows.insert(RowKey::Oid(row.get_oid()), (*block, row));
+                    let key = match catalog {
+                        Catalog::Attribute => {
+                            RowKey::Column(row.get_oid(), row.get_column_number())
+                        }
+                        _ => RowKey::Oid(row.get_oid()),
+                    };
+                    rows.insert(key, (*block, row));
                 }
             }
         }

@@ -232,7 +232,7 @@ impl<'a> Describer<'a> {
     }
 
     /// Returns whether a schema or a type changed beside the summary's rows. The change index is searched
-    /// only if the row types of the changed relations do not explain the invalidations.
+    /// only if the row types of the created and dropped relations do not explain the invalidations.
     async fn has_type_changes(&self) -> Result<bool> {
         let (summary, mut row_type_count) = (self.summary, 0);
         for (&(catalog, oid, _), change) in &self.changes {
@@ -242,13 +242,11 @@ impl<'a> Describer<'a> {
             {
                 return Ok(true);
             }
-            let [old, new] = [&change.old, &change.new].map(|row| {
-                let row = row
-                    .as_ref()
-                    .filter(|row| catalog == Catalog::Class && row.has_row_type());
-                row.map(|row| row.get_row_type_definition())
-            });
-            row_type_count += TYPES_PER_RELATION * usize::from(old != new);
+            // A grant on a renamed row type adds no invalidation to those of the rename.
+            let sole_version = change.old.as_ref().xor(change.new.as_ref());
+            if catalog == Catalog::Class && sole_version.is_some_and(|row| row.has_row_type()) {
+                row_type_count += TYPES_PER_RELATION;
+            }
         }
         if !summary.has_marker(Marker::Schema)
             && summary.count_markers(Marker::Type) <= row_type_count

@@ -73,6 +73,8 @@ const SUMMARIES: Series = Series::new(Kind::History, 1, 1);
 const BURSTS: Series = Series::new(Kind::History, 2, 4 * 3600);
 const ACTIVITY_BY_SECOND: Series = Series::new(Kind::Activity, 0, 300);
 const ACTIVITY_BY_MINUTE: Series = Series::new(Kind::Activity, 1, 4 * 3600);
+/// The commits whose activity may include rows that were rolled back.
+const UNCERTAIN_COMMITS: Series = Series::new(Kind::Activity, 2, 4 * 3600);
 
 const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 
@@ -93,6 +95,7 @@ pub(crate) fn expire_history(time: Timestamp, lsn: Lsn, batch: &mut Batch) {
         (BURSTS, second.saturating_sub(bursts::BURST_SECONDS_MAX)),
         (ACTIVITY_BY_SECOND, second),
         (ACTIVITY_BY_MINUTE, second),
+        (UNCERTAIN_COMMITS, second),
     ] {
         let (first_key, retained_key) = (series.build_key(0), series.build_key(second));
         if first_key < retained_key {

@@ -1,6 +1,6 @@
 //! Watches the records that shard 0 ingests, and stores activity and notable commits. No I/O.
 
-use super::activity::push_activity;
+use super::activity::{push_activity, push_uncertain_commit};
 use super::bursts::{BurstDetector, CommitRun};
 use super::catalog_rows::{Catalog, FIRST_USER_OID, TYPES_PER_RELATION, is_counted_file};
 use super::summary::{
@@ -227,6 +227,9 @@ impl Recorder {
         directory: &RelationDirectory,
         batch: &mut Batch,
     ) {
+        if end.status != TransactionStatus::Committed {
+            self.state.open.mark_possible_rollback(end.iter_xids());
+        }
         let parts = end
             .iter_xids()
             .filter_map(|xid| self.state.open.0.remove(&xid));
@@ -252,6 +255,11 @@ impl Recorder {
         let (relations, mut total) = (&changes.relations[..], WriteCounts::default());
         relations.iter().for_each(|(_, counts)| total += *counts);
         self.counts += total;
+        if changes.has_marker(Marker::PossibleRollback) {
+            // A branch must inherit both entries or neither.
+            push_activity(second, std::mem::take(&mut self.counts), point.lsn, batch);
+            push_uncertain_commit(second, total, point.lsn, batch);
+        }
         let mut listed = Vec::new();
         if total.updated_row_count.max(total.deleted_row_count) >= LARGE_ROW_COUNT_MIN {
             listed = self.thresholds.select_changes(relations, second, directory);

@@ -39,6 +39,8 @@ pub(super) enum Marker {
     Schema = 3,
     /// Repeated for each invalidated type, which may be the row type of a relation.
     Type = 4,
+    /// An abort record that followed the merge named a subtransaction without counts of its own.
+    PossibleRollback = 5,
 }
 
 impl CommitSummary {

@@ -78,13 +78,19 @@ impl OpenTransactions {
                     .entry(u32::from_le_bytes(*top_level_xid))
                     .or_default();
                 top_level.add_subtransaction(changes);
-                let markers = &mut top_level
-                    .catalogs
-                    .get_or_insert_default()
-                    .rewritten_relations;
-                if !markers.contains(&(Marker::MergedSubtransactions as u32)) {
-                    markers.push(Marker::MergedSubtransactions as u32);
-                }
+                top_level.add_marker(Marker::MergedSubtransactions);
+            }
+        }
+    }
+
+    /// Precedes the removal of the aborted `xids`. Their record does not name the top-level transaction.
+    pub(super) fn mark_possible_rollback(&mut self, mut xids: impl Iterator<Item = u32>) {
+        if xids.all(|xid| self.0.contains_key(&xid)) {
+            return;
+        }
+        for changes in self.0.values_mut() {
+            if changes.has_marker(Marker::MergedSubtransactions) {
+                changes.add_marker(Marker::PossibleRollback);
             }
         }
     }
@@ -105,6 +111,18 @@ impl TransactionChanges {
             }
         };
         &mut self.relations[index].1
+    }
+
+    pub fn has_marker(&self, marker: Marker) -> bool {
+        let catalogs = self.catalogs.as_ref();
+        catalogs.is_some_and(|it| it.rewritten_relations.contains(&(marker as u32)))
+    }
+
+    fn add_marker(&mut self, marker: Marker) {
+        if !self.has_marker(marker) {
+            let catalogs = self.catalogs.get_or_insert_default();
+            catalogs.rewritten_relations.push(marker as u32);
+        }
     }
 
     pub fn add_subtransaction(&mut self, other: Self) {

@@ -202,10 +202,13 @@ async fn counts_the_committed_rows_of_large_changes() {
     .await;
     let EventFilter { since, until, .. } = history.filter;
     for since in [since, until - Duration::from_secs(300)] {
-        let read = history
-            .branch
-            .get_reader()
-            .read_activity(since, until, 400, history.end_lsn);
+        let read = history.branch.get_reader().read_activity(
+            since,
+            until,
+            400,
+            history.end_lsn,
+            &history.lineage,
+        );
         let mut total = WriteCounts::default();
         read.await
             .unwrap()
@@ -486,23 +489,26 @@ async fn does_not_count_many_subtransactions_that_are_rolled_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the activity counts rolled-back rows")]
 async fn activity_omits_many_subtransactions_that_are_rolled_back() {
     let history = check_rolled_back_subtransactions().await;
     let (reader, filter) = (history.branch.get_reader(), &history.filter);
-    let read = reader.read_activity(filter.since, filter.until, 400, history.end_lsn);
-    let intervals = read.await.unwrap().intervals.into_iter();
-    let row_count: u64 = intervals.map(|(_, counts)| counts.deleted_row_count).sum();
-    assert!(row_count >= 200);
-    assert_eq!(
-        row_count, 200,
-        "known issue: the activity counts rolled-back rows"
-    );
+    for since in [filter.since, filter.until - Duration::from_secs(3600)] {
+        let read =
+            reader.read_activity(since, filter.until, 400, history.end_lsn, &history.lineage);
+        let mut total = WriteCounts::default();
+        for (_, counts) in read.await.unwrap().intervals {
+            total += counts;
+        }
+        assert_eq!(
+            (total.inserted_row_count, total.deleted_row_count),
+            (3000, 200)
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lists_a_changed_schema_or_type_beside_other_changes() {
-    let cases: [(&str, &[&str]); 14] = [
+    let cases: [(&str, &[&str]); 17] = [
         ("CREATE TEMP TABLE ids (id int PRIMARY KEY, note text)", &[]),
         ("ALTER TABLE ids RENAME TO keys", &[]),
         (
@@ -547,6 +553,18 @@ async fn lists_a_changed_schema_or_type_beside_other_changes() {
             &["alter_schema"],
         ),
         ("DROP TYPE pair", &["alter_schema"]),
+        (
+            "REVOKE USAGE ON TYPE u FROM PUBLIC; ALTER TABLE u RENAME TO w",
+            &["rename_table public.w from public.u", "alter_schema"],
+        ),
+        (
+            "ALTER TABLE w RENAME TO _w; ALTER TABLE _w RENAME TO x",
+            &["rename_table public.x from public.w"],
+        ),
+        (
+            "ALTER TABLE x OWNER TO pg_monitor",
+            &["alter_table public.x"],
+        ),
     ];
     let script = String::from_iter(cases.map(|(sql, _)| format!("BEGIN; {sql}; COMMIT;")));
     for records_per_restart in [RECORDS_PER_RESTART, usize::MAX] {
@@ -647,21 +665,42 @@ async fn no_count_omits_the_rows_from_before_the_horizon() {
     );
 }
 
-/// The log does not name a commit's session, so this delete looks like one of the application.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a migration omits its small commits")]
-async fn a_migration_includes_its_commit_of_few_rows() {
+/// Returns the event of a migration that runs `statements`, and that follows `earlier_statements`.
+async fn describe_migration(earlier_statements: &str, statements: &str) -> String {
     let script = format!(
         "{} CREATE TABLE schema_migrations (version int); INSERT INTO schema_migrations VALUES (0);
-         SELECT pg_sleep(2.1); SET synchronous_commit = off;
-         CREATE TABLE refunds (); DELETE FROM t WHERE id <= 5; INSERT INTO schema_migrations VALUES (1);
+         {earlier_statements}; SELECT pg_sleep(2.1); SET synchronous_commit = off;
+         DO $$ BEGIN CREATE TABLE refunds (); COMMIT; {statements}; COMMIT; INSERT INTO schema_migrations VALUES (1); END $$;
          CHECKPOINT;",
         CREATE_ROWS.0
     );
     let history = History::record(&script, RECORDS_PER_RESTART).await;
+    history.format_events(Some("refunds")).await.concat()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_includes_its_small_deletes_unless_an_application_writes() {
+    let delete = "DELETE FROM t WHERE id <= 5";
+    let replacement = format!("{delete}; COMMIT; INSERT INTO t VALUES (1)");
+    for (earlier_statements, statements, commit_count) in [
+        ("", delete, 3),
+        ("DELETE FROM t WHERE id = 9", delete, 2),
+        ("", &replacement, 2),
+    ] {
+        assert_eq!(
+            describe_migration(earlier_statements, statements).await,
+            format!("create_table public.refunds migration=1/{commit_count}")
+        );
+    }
+}
+
+/// The log does not name a commit's session, so this update looks like one of the application.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a migration omits its small commits")]
+async fn a_migration_includes_its_commit_of_few_rows() {
     assert_eq!(
-        history.format_events(Some("refunds")).await,
-        ["create_table public.refunds migration=1/3"],
+        describe_migration("", "UPDATE t SET body = 'a' WHERE id <= 5").await,
+        "create_table public.refunds migration=1/3",
         "known issue: a migration omits its small commits"
     );
 }
@@ -700,10 +739,11 @@ async fn a_table_that_resembles_that_of_a_tool_is_no_part_of_a_migration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a migration table has a custom name")]
 async fn groups_a_migration_with_a_table_that_has_a_custom_name() {
-    assert!(
-        is_migration_recorded_in("shop_migrations", "version int").await,
-        "known issue: a migration table has a custom name"
-    );
+    for (table, columns) in [
+        ("shop_migrations", "version int"),
+        ("alembic_version_shop", "version_num text"),
+    ] {
+        assert!(is_migration_recorded_in(table, columns).await, "{table}");
+    }
 }
