@@ -48,6 +48,10 @@ pub enum Refusal {
     BelowHorizon,
     #[error("the catalog record changed during the operation")]
     Outdated,
+    #[error("the change was withdrawn, because an earlier step or catalog write took too long")]
+    Overdue,
+    #[error("nothing is promoted, because a writer cannot be fenced: {reason}")]
+    FailedFence { reason: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -211,6 +215,16 @@ impl TenantRecord {
         branch.name = name.to_owned();
         branch.expires_at = None;
         branch.revoke_writers();
+        Ok(())
+    }
+
+    /// Revokes the routes to branch `id`, and permits no new one until its fence is recorded.
+    pub fn close_branch(&mut self, id: BranchId) -> Result<(), Refusal> {
+        if !self.get_live_branch(id)?.is_closed() {
+            let branch = self.get_branch_mut(id)?;
+            branch.previous_names.push(branch.name.clone());
+            branch.revoke_writers();
+        }
         Ok(())
     }
 

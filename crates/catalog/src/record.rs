@@ -77,7 +77,8 @@ pub struct BranchRecord {
     pub writer_generation: u32,
     /// No writer of a lower generation can commit or serve a read.
     pub fenced_generation: u32,
-    /// The names that promotions have taken from this branch since its last recorded fence.
+    /// The names that promotions have taken from this branch since its last recorded fence, or are
+    /// about to take.
     pub previous_names: Vec<String>,
     /// `None` selects the password that all branches had in format version 1: the key itself.
     pub password_seed: Option<PasswordSeed>,
@@ -106,6 +107,18 @@ impl BranchRecord {
         self.fenced_generation < self.writer_generation
     }
 
+    /// Returns whether a write that takes this branch's name may be in flight.
+    pub fn is_closed(&self) -> bool {
+        self.state == BranchState::Live
+            && self.is_fence_pending()
+            && self.previous_names.contains(&self.name)
+    }
+
+    /// Returns whether a proxy may get a route to this branch.
+    pub fn admits_clients(&self) -> bool {
+        !self.is_promotion_pending && !self.is_closed()
+    }
+
     /// Iterates over the names that this branch has lost, but whose cached routes may still reach it.
     /// No new branch may take one until the fence is recorded.
     pub fn iter_reserved_names(&self) -> impl Iterator<Item = &str> {
@@ -114,6 +127,7 @@ impl BranchRecord {
             self.is_fence_pending() && (is_deleted || self.state == BranchState::Live);
         self.previous_names
             .iter()
+            .filter(|name| **name != self.name)
             .chain(is_deleted.then_some(&self.name))
             .filter(move |_| is_reachable)
             .map(String::as_str)

@@ -388,7 +388,7 @@ async fn complete_move(
     // A concurrent promotion may have given the clients' branch name to another branch.
     if let Ok(branch) = tenant.find_live_branch(&previous.name)
         && branch.id == previous.id
-        && !branch.is_promotion_pending
+        && branch.admits_clients()
     {
         let request = CompleteMove {
             previous_generation: previous.writer_generation,

@@ -58,7 +58,10 @@ impl From<Refusal> for Error {
             Refusal::OtherTenant { .. } | Refusal::OtherBranch { .. } => {
                 ErrorCode::PreconditionFailed
             }
-            Refusal::Outdated | Refusal::DeletedDuringWrite => ErrorCode::Unavailable,
+            Refusal::Outdated
+            | Refusal::Overdue
+            | Refusal::FailedFence { .. }
+            | Refusal::DeletedDuringWrite => ErrorCode::Unavailable,
         };
         Self::new(code, refusal)
     }

@@ -7,6 +7,7 @@
 use crate::{
     Environment, RecordChange,
     calls::{call_while_up, get_topology_with},
+    closed_branches::{find_closed_branch, wait_for_exchange},
     computes::{self, STOP_TIMEOUT},
     error::{Error, Result},
     logs,
@@ -60,7 +61,7 @@ pub async fn release_name(
         })
 }
 
-/// Fences the selected branches, and records the fences that succeed.
+/// Fences the selected branches, and records the fences that succeed. That reopens a closed branch.
 pub async fn record_fences(
     environment: &impl Environment,
     tenant: &Arc<TenantRecord>,
@@ -71,12 +72,21 @@ pub async fn record_fences(
         .filter(|branch| is_selected(branch))
         .collect();
     let results = map_branches(selected.into_iter(), async |branch| {
-        fence_if_needed(environment, tenant, branch).await?;
+        // Clients wait for a closed branch, which stays on its host.
+        stop_and_fence(environment, tenant, branch, branch.is_closed()).await?;
         Ok((branch.id, branch.writer_generation))
     })
     .await;
     let mut updated = tenant.clone();
-    let fenced: Vec<_> = results.iter().flatten().copied().collect();
+    let mut fenced: Vec<_> = results.iter().flatten().copied().collect();
+    let mut closed_ids = Vec::from_iter(fenced.iter().map(|(id, _)| *id));
+    closed_ids.retain(|id| find_closed_branch(tenant, *id).is_some());
+    if !closed_ids.is_empty()
+        && let Some(current) = wait_for_exchange(environment, tenant, &closed_ids).await
+    {
+        updated = current;
+        fenced.retain(|(id, _)| !closed_ids.contains(id));
+    }
     if !fenced.is_empty() {
         updated = environment
             .update_tenant(tenant, build_fence_change(fenced))
@@ -134,7 +144,7 @@ pub async fn fence_if_needed(
     stop_and_fence(environment, tenant, branch, false).await
 }
 
-async fn stop_and_fence(
+pub(crate) async fn stop_and_fence(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,
@@ -188,7 +198,10 @@ async fn suspend_revoked_compute(
     match response {
         // A host of the previous release stops any generation, so it must not be asked after a move.
         Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => {
-            if tenant.is_deleted || branch.iter_reserved_names().next().is_some() {
+            if tenant.is_deleted
+                || branch.is_closed()
+                || branch.iter_reserved_names().next().is_some()
+            {
                 computes::stop_compute(environment, tenant, branch, StopMode::Suspend).await?;
             }
             Ok(())

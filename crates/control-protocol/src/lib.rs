@@ -9,6 +9,7 @@ pub mod assignments;
 pub mod balancing;
 pub mod calls;
 pub mod clock;
+pub mod closed_branches;
 pub mod computes;
 mod confirmation;
 pub mod deleted_logs;

@@ -1,16 +1,12 @@
 //! Describing, deleting, recovering and promoting branches.
 
 use crate::{Controller, maintenance, promotion};
-use catalog::{
-    Authority, BranchRecord, BranchState, ClientRequest, PasswordSeed, Refusal, TenantRecord,
-};
+use catalog::{Authority, BranchRecord, BranchState, ClientRequest, Refusal, TenantRecord};
 use control_protocol::{
     ClusterView, Storage, computes,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
-    fences,
-    fork::format_compact_time,
-    logs,
+    fences, logs,
     placement::compute_hash,
     records,
 };
@@ -18,9 +14,6 @@ use futures::TryFutureExt;
 use std::{net::SocketAddr, time::Duration};
 use types::Timestamp;
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
-
-/// Leaves room in a name for the suffix that a promotion adds.
-const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
 
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -169,17 +162,19 @@ pub async fn delete_branch(
 ) -> Result<api::Branch> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
     let id = tenant.resolve_live_branch(branch_name, &request)?;
-    let (expected_name, authority) = (branch_name.to_owned(), request.authority);
+    let authority = request.authority;
     let now = controller.read_deletion_time().await;
-    let (check_job, ()) = tokio::try_join!(
-        crate::maintenance::schedule_checked_fences(controller, &tenant.name),
-        controller
-            .schedule_maintenance_after(&tenant.name, controller.get_retention().get_cleanup_age()),
-    )?;
-    let update = controller.update_once(&tenant, request, Some(id), move |record| {
-        record.find_expected_branch(&expected_name, Some(id), authority)?;
-        check_job()?;
-        record.delete_branch(id, now)
+    let cleanup_age = controller.get_retention().get_cleanup_age();
+    controller
+        .schedule_maintenance_after(name, cleanup_age)
+        .await?;
+    let update = maintenance::change_before_job(controller, name, |deadline| {
+        let expected_name = branch_name.to_owned();
+        controller.update_once(&tenant, request, Some(id), move |record| {
+            record.find_expected_branch(&expected_name, Some(id), authority)?;
+            deadline.check_attempt()?;
+            record.delete_branch(id, now)
+        })
     });
     let tenant = update.await?;
     if tenant.get_live_branch(id).is_err() {
@@ -280,30 +275,16 @@ pub async fn promote_branch(
         if !skips_sequences {
             promotion::prepare_promotion(controller, &tenant, [promoted.id, replaced.id]).await?;
         }
-        let check_job = crate::maintenance::schedule_checked_fences(controller, name).await?;
-        let prefix = &replaced_name[..replaced_name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
-        let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));
-        let replaced_seed = PasswordSeed::generate();
-        let (promoted, replaced) = (promoted.id, replaced.id);
-        let update = controller.update_once(&tenant, request, Some(promoted), move |record| {
-            record.find_expected_branch(&promoted_name, Some(promoted), authority)?;
-            record.find_expected_branch(&replaced_name, Some(replaced), authority)?;
-            let is_pending = |id| record.find_pending_promotion(id).is_some();
-            if !skips_sequences && (is_pending(promoted) || is_pending(replaced)) {
-                return Err(Refusal::Outdated);
-            }
-            check_job()?;
-            record.promote_branch(
-                operation,
-                promoted,
-                replaced,
-                &record.choose_free_name(&base),
-                replaced_seed,
-            )?;
-            if skips_sequences {
-                record.finish_promotion(promoted)?;
-            }
-            Ok(())
+        let exchange = promotion::exchange::Exchange {
+            request,
+            ids: [promoted.id, replaced.id],
+            names: [promoted_name, replaced_name],
+            skips_sequences,
+        };
+        let update = maintenance::change_before_job(controller, name, |deadline| {
+            exchange
+                .clone()
+                .exchange_names(controller, &tenant, deadline)
         });
         tenant = update.await?;
     }

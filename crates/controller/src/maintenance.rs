@@ -23,6 +23,7 @@ const POLL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const CONCURRENT_JOBS_MAX: usize = 32;
 const CONCURRENT_URGENT_JOBS_MAX: usize = 128;
+const CHANGE_ATTEMPT_COUNT_MAX: u32 = 3;
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// Expiries, fences, promotions and deletions are urgent, and wait for no cleanup.
@@ -126,26 +127,45 @@ pub fn choose_maintenance_time(controller: &Controller, name: &str, delay: Durat
     Timestamp(earliest + (phase - earliest).rem_euclid(step))
 }
 
-/// Like `fences::schedule_fences`, and returns a check for the catalog change. That refuses an attempt
-/// once the job may have run, because nothing would fence after its delayed write.
-pub async fn schedule_checked_fences(
+/// The time from which a maintenance job may run.
+#[derive(Clone, Copy)]
+pub struct JobDeadline(Instant);
+
+impl JobDeadline {
+    /// Refuses an attempt to write once the job may have run, because nothing would fence after it.
+    pub fn check_attempt(self) -> std::result::Result<(), Refusal> {
+        (Instant::now() < self.0)
+            .then_some(())
+            .ok_or(Refusal::Overdue)
+    }
+}
+
+/// Stores a maintenance job as `fences::schedule_fences` does, and runs `change`. If that is refused as
+/// `Overdue`, repeats both with a later job.
+pub async fn change_before_job<T, F>(
     controller: &Controller,
     name: &str,
-) -> Result<impl Fn() -> std::result::Result<(), Refusal> + use<>> {
-    let mut delay = FENCE_MAINTENANCE_DELAY;
+    change: impl Fn(JobDeadline) -> F,
+) -> Result<T>
+where
+    F: Future<Output = std::result::Result<T, catalog::Error>>,
+{
+    let (mut delay, mut attempt_count) = (FENCE_MAINTENANCE_DELAY, 0);
     loop {
         let start = Instant::now();
         controller.schedule_maintenance_after(name, delay).await?;
         // The change may wait for another write, which is as slow as this one.
         if start.elapsed() * 3 <= delay {
-            let deadline = start + delay - 2 * CLOCK_SKEW_MAX;
-            return Ok(move || {
-                (Instant::now() < deadline)
-                    .then_some(())
-                    .ok_or(Refusal::Outdated)
-            });
+            attempt_count += 1;
+            match change(JobDeadline(start + delay - 2 * CLOCK_SKEW_MAX)).await {
+                Err(catalog::Error::Refused(Refusal::Overdue))
+                    if attempt_count < CHANGE_ATTEMPT_COUNT_MAX => {}
+                result => return Ok(result?),
+            }
+            delay *= 2;
+        } else {
+            delay = start.elapsed() * 4;
         }
-        delay = start.elapsed() * 4;
     }
 }
 

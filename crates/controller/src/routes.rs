@@ -159,8 +159,9 @@ async fn resolve_spec(
     // The compute starts while the record is reread. If the record was outdated, the log
     // refuses the start or the newer spec replaces it before any client is admitted.
     if let Some(tenant) = cached.as_ref().filter(|_| is_wake) {
-        let spec = tenant.build_compute_spec(select_branch(tenant, &request.branch)?);
-        if !controller.get_topology().is_overloaded(&spec.host) {
+        let branch = select_branch(tenant, &request.branch)?;
+        let spec = tenant.build_compute_spec(branch);
+        if !branch.is_closed() && !controller.get_topology().is_overloaded(&spec.host) {
             start_in_background(controller, spec);
         }
     }
@@ -192,16 +193,14 @@ async fn resolve_spec(
         let (controller, name) = (controller.clone(), name.clone());
         tokio::spawn(async move { maintenance::schedule_cleanup(&controller, &name).await });
     }
-    while is_wake && select_branch(&tenant, &request.branch)?.is_promotion_pending {
+    while is_wake && !select_branch(&tenant, &request.branch)?.admits_clients() {
         let (controller, id) = (
             controller.clone(),
             select_branch(&tenant, &request.branch)?.id,
         );
         // A task of its own, because the work can outlast the proxy's timeout.
         let task =
-            tokio::spawn(
-                async move { promotion::complete_promotion(&controller, &tenant, id).await },
-            );
+            tokio::spawn(async move { promotion::open_branch(&controller, &tenant, id).await });
         tenant = task
             .await
             .map_err(Error::new_unavailable)?

@@ -66,6 +66,14 @@ fn passes_seeds_with_zones_and_returning_disks() {
 }
 
 #[test]
+fn passes_seeds_with_closed_branches() {
+    let events = run_seeds(90_000..90_250);
+    for event in ["closed branch", "reopened branch"] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
 fn passes_seeds_with_returning_and_crashing_hosts() {
     let events = check_seeds(100_000..100_250);
     for event in [

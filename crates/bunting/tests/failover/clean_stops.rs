@@ -129,7 +129,7 @@ async fn route_to_a_promoted_branch_follows_the_fence_of_the_replaced_one() {
     cluster.create_branch(&main, "copy").await;
     let session = main.connect_client().await;
 
-    // The only write of `promote --skip-sequences`, whose controller then dies.
+    // The only write of `promote --skip-sequences` in the previous release, whose controller then dies.
     let catalog = Catalog::new(&cluster.connect_object_store());
     let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
     let [promoted, replaced] =

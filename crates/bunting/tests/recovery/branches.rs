@@ -220,7 +220,36 @@ async fn interrupt_fence(
 }
 
 async fn check_interrupted_fence(cluster: &TestCluster, branch: &Branch, command: &[&str]) {
-    let client = interrupt_fence(cluster, branch, command).await;
+    wait_for_fence(&interrupt_fence(cluster, branch, command).await).await;
+}
+
+/// Promotes `repaired` as a controller of the previous release does that dies before its fence. Returns
+/// an earlier session of `branch`.
+async fn exchange_without_fence(cluster: &TestCluster, branch: &Branch) -> tokio_postgres::Client {
+    let client = branch.connect_client().await;
+    cluster.kill_node("controller-1");
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let job = catalog::MaintenanceJob {
+        due_at: types::Timestamp::now() + Duration::from_secs(15),
+        tenant_name: "shop".into(),
+    };
+    catalog.schedule_maintenance(&job).await.unwrap();
+    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+    let ids = ["repaired", "main"].map(|name| tenant.find_live_branch(name).unwrap().id);
+    let (operation, seed) = (catalog::OperationId(1), catalog::PasswordSeed(1));
+    let update = catalog.update_tenant(&tenant, move |record| {
+        record.promote_branch(operation, ids[0], ids[1], "previous", seed)
+    });
+    update.await.unwrap();
+    client
+        .batch_execute("INSERT INTO writes VALUES (1)")
+        .await
+        .unwrap();
+    cluster.start_node("controller-1").await;
+    client
+}
+
+async fn wait_for_fence(client: &tokio_postgres::Client) {
     wait_until("the writer is fenced", async || {
         client
             .batch_execute("INSERT INTO writes VALUES (2)")
@@ -235,6 +264,10 @@ async fn a_promotion_is_fenced_after_its_controller_has_died() {
     let cluster = TestCluster::start().await;
     let (main, _) = create_branches(&cluster).await;
     check_interrupted_fence(&cluster, &main, &["branch", "promote", "shop", "repaired"]).await;
+    // The first write only closes the branches.
+    assert_eq!(read_label(&main).await, "original");
+    let client = exchange_without_fence(&cluster, &main).await;
+    wait_for_fence(&client).await;
     assert_eq!(read_label(&main).await, "repaired");
 }
 
@@ -294,12 +327,7 @@ async fn a_reused_name_does_not_reach_an_unfenced_promoted_branch() {
     let cluster = TestCluster::start().await;
     let (main, repaired) = create_branches(&cluster).await;
     let source = cluster.create_branch(&main, "source").await;
-    interrupt_fence(
-        &cluster,
-        &repaired,
-        &["branch", "promote", "shop", "repaired"],
-    )
-    .await;
+    exchange_without_fence(&cluster, &repaired).await;
     let successor = cluster.create_branch(&source, "repaired").await;
     assert_eq!(read_label(&successor).await, "original");
 }
@@ -309,7 +337,7 @@ async fn a_promotion_fences_the_branch_that_an_interrupted_one_replaced() {
     let cluster = TestCluster::start().await;
     let (main, repaired) = create_branches(&cluster).await;
     cluster.create_branch(&repaired, "second").await;
-    interrupt_fence(&cluster, &main, &["branch", "promote", "shop", "repaired"]).await;
+    exchange_without_fence(&cluster, &main).await;
     cluster
         .run_command(&["branch", "promote", "shop", "second"])
         .await;

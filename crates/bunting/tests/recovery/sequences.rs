@@ -276,19 +276,25 @@ async fn first_client_gets_new_values_after_the_controller_dies_during_a_promoti
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_sql(&main, "CREATE SEQUENCE ids").await;
-    let objects = cluster.connect_object_store();
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
     for (name, value, deletes_previous) in [("first", 100, false), ("second", 200, true)] {
         cluster.create_branch(&main, name).await;
         run_sql(&main, &format!("SELECT setval('ids', {value})")).await;
-        // The clean stop of the replaced compute waits for this, after the catalog write.
+        // Two more catalog writes follow the exchange.
+        cluster
+            .inject_faults(&[
+                "--latency-ms=2000",
+                "--method=PUT",
+                "--prefix=catalog/tenants/",
+            ])
+            .await;
         cluster
             .inject_faults(&["--outage", "--method", "PUT", "--prefix", "compute/"])
             .await;
-        let read_record = async || objects.get_object("catalog/tenants/shop").await.unwrap();
-        let initial_record = read_record().await;
         let kill_controller = async {
             wait_until("the names are exchanged", async || {
-                read_record().await != initial_record
+                let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+                tenant.find_live_branch(name).is_err()
             })
             .await;
             cluster.kill_node("controller-1");

@@ -4,9 +4,10 @@
 //! The request, a client's route lookup or a maintenance job then fences both branches, advances the
 //! sequences, and clears it.
 //!
-//! Invariant: no proxy gets a route to a branch whose promotion is pending.
+//! Invariant: no proxy gets a route to a branch that is closed, or whose promotion is pending.
 
 mod encoding;
+pub mod exchange;
 mod history;
 mod merge;
 mod past_names;
@@ -22,9 +23,10 @@ use catalog::TenantRecord;
 use control_protocol::{
     Storage, assignments,
     calls::wait_until_down,
+    closed_branches::find_closed_branch,
     error::{Error, Result},
     fences,
-    records::is_purging,
+    records::{RECORD_AGE_MAX, is_purging},
 };
 use history::History;
 use quick_cache::sync::Cache;
@@ -123,6 +125,22 @@ pub async fn complete_promotions(
         complete_promotion(controller, tenant, *id).await?;
     }
     Ok(())
+}
+
+/// Ends the step of a promotion for which branch `id` admits no client in `tenant`, and returns a later
+/// record. A promotion that does not exchange the names in time is cancelled.
+pub async fn open_branch(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    id: BranchId,
+) -> Result<Arc<TenantRecord>> {
+    if find_closed_branch(tenant, id).is_none() {
+        return complete_promotion(controller, tenant, id).await;
+    }
+    let lock = controller.promotion_locks.get_lock(id);
+    let _guard = lock.attempt.lock().await;
+    let tenant = controller.get_tenant(&tenant.name, RECORD_AGE_MAX).await?;
+    fences::record_fences(controller, &tenant, |it| it.id == id && it.is_closed()).await
 }
 
 /// If `tenant` shows an unfinished promotion of branch `id`, returns a record from after its end.

@@ -23,6 +23,7 @@ pub const HOST_COUNT: usize = 8;
 /// Faults are injected up to this time. Afterwards the system must recover.
 pub const FAULT_PHASE_END: Duration = Duration::from_secs(8);
 const PLACEMENT_FAULTS_SEED_MIN: u64 = 50_000;
+const CLOSED_BRANCHES_SEED_MIN: u64 = 90_000;
 const HOST_RETURNS_SEED_MIN: u64 = 100_000;
 const REMOVALS_SEED_MIN: u64 = 110_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -42,6 +43,8 @@ pub struct Profile {
     pub has_log_node_clock_jumps: bool,
     /// The log nodes are in three zones and are replaced while they are down, and a lost disk can return.
     pub has_placement_faults: bool,
+    /// A promotion closes its branches first, unlike one by a controller of the previous release.
+    pub has_closed_branches: bool,
     /// A compute host can return during its failover, and a successor can crash before it is recorded.
     pub has_host_returns: bool,
     /// Two members of a log are removed and return, in the place of the other faults of nodes.
@@ -65,6 +68,8 @@ pub struct BranchOracle {
     pub member_disks: BTreeSet<DiskId>,
     /// The highest writer generation that the catalog has returned.
     pub published_generation: u32,
+    /// The highest writer generation of a record from which a proxy can have a route.
+    pub routed_generation: u32,
     /// The host of the writers of each generation.
     pub writer_hosts: BTreeMap<u32, usize>,
     /// The catalog version of the latest password rotation that has succeeded.
@@ -111,6 +116,7 @@ impl World {
             retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
             has_placement_faults: (PLACEMENT_FAULTS_SEED_MIN..REMOVALS_SEED_MIN).contains(&seed),
+            has_closed_branches: (CLOSED_BRANCHES_SEED_MIN..HOST_RETURNS_SEED_MIN).contains(&seed),
             has_host_returns: seed >= HOST_RETURNS_SEED_MIN,
             has_removals: seed >= REMOVALS_SEED_MIN,
         };
@@ -253,6 +259,7 @@ impl World {
                 configuration: spec.configuration.clone(),
                 member_disks: BTreeSet::new(),
                 published_generation: 0,
+                routed_generation: 0,
                 writer_hosts: BTreeMap::new(),
                 credentials_version_min: 0,
                 host_credentials_versions: [0; _],

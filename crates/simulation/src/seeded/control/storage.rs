@@ -14,6 +14,9 @@ fn observe_record(world: &World, record: &TenantRecord) {
         let fenced_term = Term::new(branch.fenced_generation, 0);
         world.update_oracle(&record.build_log_spec(branch), |oracle| {
             oracle.published_generation = oracle.published_generation.max(branch.writer_generation);
+            if branch.admits_clients() {
+                oracle.routed_generation = oracle.routed_generation.max(branch.writer_generation);
+            }
             oracle.log.record_fence(fenced_term)
         });
     }

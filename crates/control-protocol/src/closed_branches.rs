@@ -1,0 +1,69 @@
+//! Ends the writers that a name reaches before the catalog write that gives it to another branch.
+//!
+//! The object store can apply that write at any later time, when no controller may be able to fence.
+//! An earlier write therefore closes the branches, and no proxy gets a route to a closed branch.
+//! Recording its fence reopens it. That is a compare-and-swap of the same record, so the names have
+//! then either been exchanged, or never will be.
+
+use crate::{Environment, error::Result, fences};
+use catalog::{BranchRecord, Refusal, TenantRecord};
+use futures::future::try_join_all;
+use std::{sync::Arc, time::Duration};
+use types::BranchId;
+
+/// The time from the fence to the exchange, apart from catalog writes. Safety does not depend on it.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The exchange may wait for another write, and each may need a second attempt.
+const WRITES_PER_EXCHANGE: u32 = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Fences those of the branches `ids` that are closed in `tenant`. Returns the check for the change
+/// that renames them, which refuses unless all have stayed closed since `tenant`.
+pub async fn fence_closed_branches<E: Environment>(
+    environment: &E,
+    tenant: &Arc<TenantRecord>,
+    ids: [BranchId; 2],
+) -> Result<impl Fn(&TenantRecord) -> std::result::Result<(), Refusal> + use<E>> {
+    let branches = ids.iter().filter_map(|id| find_closed_branch(tenant, *id));
+    try_join_all(branches.map(|branch| fences::stop_and_fence(environment, tenant, branch, true)))
+        .await?;
+    let fenced = tenant.clone();
+    Ok(move |record: &TenantRecord| {
+        let have_stayed_closed = ids.iter().all(|id| has_stayed_closed(&fenced, record, *id));
+        have_stayed_closed.then_some(()).ok_or(Refusal::Overdue)
+    })
+}
+
+/// Returns a record in which the fenced branches `ids` of `tenant` are renamed or reopened, or `None`
+/// if the promotion that has closed them must be presumed to have failed.
+pub(crate) async fn wait_for_exchange(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    ids: &[BranchId],
+) -> Option<Arc<TenantRecord>> {
+    let timeout = EXCHANGE_TIMEOUT + environment.get_write_duration() * WRITES_PER_EXCHANGE;
+    let deadline = environment.get_monotonic_time() + timeout;
+    while environment.get_monotonic_time() < deadline {
+        let current = environment
+            .get_tenant(&tenant.name, POLL_INTERVAL)
+            .await
+            .ok()?;
+        if !ids
+            .iter()
+            .any(|id| has_stayed_closed(tenant, &current, *id))
+        {
+            return Some(current);
+        }
+        environment.sleep_for(POLL_INTERVAL).await;
+    }
+    None
+}
+
+pub fn find_closed_branch(tenant: &TenantRecord, id: BranchId) -> Option<&BranchRecord> {
+    tenant.get_branch(id).ok().filter(|it| it.is_closed())
+}
+
+fn has_stayed_closed(earlier: &TenantRecord, later: &TenantRecord, id: BranchId) -> bool {
+    let branches = find_closed_branch(earlier, id).zip(find_closed_branch(later, id));
+    branches.is_some_and(|(earlier, later)| later.fenced_generation < earlier.writer_generation)
+}
