@@ -106,7 +106,9 @@ impl Storage for Controller {
                 }
             }
         });
-        update.await
+        update.await?;
+        crate::nodes::announce_destroyed_disks(self).await;
+        Ok(())
     }
 
     async fn discover_node(&self, name: &str) -> Result<()> {

@@ -4,13 +4,16 @@ use crate::{Controller, repair_status};
 use api::{ErrorCode, NodeState};
 use control_protocol::{
     ClusterView,
+    calls::call_while_up,
     error::{Error, Result},
     placement::{LOG_MEMBER_COUNT, NodeView, Topology},
 };
 use node::Role;
+use rpc::log::{DestroyedDisks, ExchangeDestroyedDisks};
 
 /// Covers two listings of the nodes and a ping.
 const DISCOVERY_TIME: std::time::Duration = std::time::Duration::from_millis(2500);
+const ANNOUNCEMENT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 
 fn find_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeView> {
     let node = topology.find_node(name);
@@ -187,11 +190,33 @@ pub async fn remove_node(
         cluster.destroyed_disks.extend(node.record.disk);
     });
     let is_draining = update.await?.draining_nodes.contains(name);
+    announce_destroyed_disks(controller).await;
     controller.node.directory.remove_record(name).await?;
     if is_draining {
         store_draining(controller, name, false, None).await?;
     }
     Ok(describe_node(controller, &topology, node))
+}
+
+/// Lets the log nodes tell a removed peer, even if the object store fails before their next read.
+pub async fn announce_destroyed_disks(controller: &Controller) {
+    let destroyed = controller.inspect_cluster(|cluster| DestroyedDisks {
+        version: cluster.version,
+        disks: cluster.destroyed_disks.clone(),
+    });
+    let (request, topology) = (
+        ExchangeDestroyedDisks { destroyed },
+        controller.get_topology(),
+    );
+    let calls = topology.iter_role(Role::LogNode).map(|view| {
+        call_while_up(
+            controller,
+            &view.record.node,
+            &request,
+            ANNOUNCEMENT_TIMEOUT,
+        )
+    });
+    futures::future::join_all(calls).await;
 }
 
 async fn store_draining(

@@ -7,6 +7,7 @@ mod append_loop;
 mod appender;
 mod archive;
 mod budget;
+mod destroyed_disks;
 mod index;
 mod journal;
 mod maintenance;

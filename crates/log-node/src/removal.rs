@@ -1,21 +1,22 @@
-//! Applies the fences that this node has missed because its disk was declared destroyed.
-//!
-//! A controller skips such a disk when it fences a log, so two that return would be a quorum for the
-//! old writer. After a start or a pause, the node therefore answers only once the catalog or a peer
-//! has shown that its disk is not declared destroyed, or once it has the catalog's fences.
+//! Collects the evidence for the node's [`RemovalCheck`], and applies the fences that a removed node has missed.
 
-use crate::shared::Shared;
+use crate::{destroyed_disks::store_destroyed_disks, shared::Shared, store::Store};
 use catalog::{Catalog, TenantRecord};
 use futures::{StreamExt, TryStreamExt, future::join_all};
-use log_protocol::{Command, Request};
-use rpc::{ErrorKind, log::GetDestroyedDisks};
+use log_protocol::{Command, DestroyedDisks, RemovalCheck, RemovalReport, Request};
+use parking_lot::Mutex;
+use rpc::{ErrorKind, log::ExchangeDestroyedDisks};
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::{sync::watch, time::sleep};
-use types::{DiskId, Term};
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+use types::{BranchKey, Term};
 
 /// Shorter than the silence after which a controller accepts the removal of a log node.
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(2);
@@ -26,39 +27,28 @@ const PEER_QUERY_DELAY: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const CONCURRENT_READS_MAX: usize = 64;
 
-/// Keeps `serving_deadline` in the future. The append thread answers no request after it.
+/// Keeps `serving_deadline` in the future while the node may serve some log. The append thread answers
+/// no request after it.
 pub async fn watch_removal(
     shared: Arc<Shared>,
     serving_deadline: watch::Sender<Instant>,
 ) -> anyhow::Result<()> {
     let catalog = Catalog::new(&shared.objects);
-    let extend_deadline = async {
-        loop {
-            let mut now = Instant::now();
-            if now >= *serving_deadline.borrow() && has_logs(&shared) {
-                *shared.destroyed_disks.lock() = None;
-                tokio::select! {
-                    biased;
-                    () = wait_for_pause() => continue,
-                    () = wait_for_catalog(&shared, &catalog) => {}
-                    () = wait_for_peers(&shared) => {}
-                }
-                now = Instant::now();
-            }
-            serving_deadline.send_replace(now + PAUSE_DURATION_MAX);
-            sleep(TICK_INTERVAL).await;
+    loop {
+        let has_logs = has_logs(&shared);
+        shared.removal_check.lock().restart_check(has_logs);
+        let period = RunPeriod {
+            shared: &shared,
+            peer_sets: Mutex::default(),
+            next_read_time: Mutex::new(Instant::now()),
+            new_evidence: Notify::new(),
+        };
+        tokio::select! {
+            biased;
+            () = period.extend_deadline(&serving_deadline) => {}
+            never = period.poll_catalog(&catalog) => match never {},
+            never = period.poll_peers() => match never {},
         }
-    };
-    let poll_catalog = async {
-        loop {
-            // The next poll repeats a read that fails.
-            let _ = apply_missed_fences(&shared, &catalog).await;
-            sleep(POLL_INTERVAL).await;
-        }
-    };
-    tokio::select! {
-        result = extend_deadline => result,
-        result = poll_catalog => result,
     }
 }
 
@@ -67,7 +57,7 @@ pub async fn watch_removal(
 pub async fn wait_for_first_check(shared: &Shared) {
     let mut deadline = shared.serving_deadline.clone();
     let is_serving = deadline.wait_for(|end| Instant::now() < *end);
-    let _ = tokio::time::timeout(PEER_QUERY_DELAY, is_serving).await;
+    let _ = timeout(PEER_QUERY_DELAY, is_serving).await;
 }
 
 fn has_logs(shared: &Shared) -> bool {
@@ -75,90 +65,174 @@ fn has_logs(shared: &Shared) -> bool {
     store.active.len() + store.idle.len() > 0
 }
 
-/// A pause outdates the responses that precede it.
-async fn wait_for_pause() {
-    let mut tick_time = Instant::now();
-    while tick_time.elapsed() < PAUSE_DURATION_MAX {
-        tick_time = Instant::now();
-        sleep(TICK_INTERVAL).await;
-    }
+/// The time from a start or a pause to the next pause, which cancels the calls in flight.
+struct RunPeriod<'a> {
+    shared: &'a Shared,
+    /// The distinct results of `list_peers`, once the catalog has failed.
+    peer_sets: Mutex<BTreeSet<Vec<String>>>,
+    /// Stays in the past while the catalog does not answer.
+    next_read_time: Mutex<Instant>,
+    new_evidence: Notify,
 }
 
-async fn wait_for_catalog(shared: &Shared, catalog: &Catalog) {
-    while let Err(error) = apply_missed_fences(shared, catalog).await {
-        tracing::warn!(%error, "cannot check whether this node was removed");
-        sleep(PEER_QUERY_DELAY).await;
-    }
-}
-
-/// Returns once nobody lists this disk as destroyed, and either one peer has passed this check or runs
-/// the previous release, or every peer answers. Two removed members alone can therefore never confirm each other.
-async fn wait_for_peers(shared: &Shared) {
-    sleep(PEER_QUERY_DELAY).await;
-    let addresses = list_peer_addresses(shared);
-    loop {
-        let calls = addresses.iter().map(|address| {
-            shared
-                .client
-                .call_with_timeout(address, &GetDestroyedDisks, PEER_QUERY_DELAY)
-        });
-        let mut lists = Vec::from_iter(shared.destroyed_disks.lock().clone());
-        let mut have_all_answered = true;
-        for response in join_all(calls).await {
-            match response {
-                Ok(list) => lists.extend(list),
-                // The previous release lacks the request, and serves without a check.
-                Err(error) if error.kind == ErrorKind::InvalidRequest => {
-                    lists.push(BTreeSet::new())
-                }
-                Err(_) => have_all_answered = false,
+impl RunPeriod<'_> {
+    /// Returns after a pause.
+    async fn extend_deadline(&self, serving_deadline: &watch::Sender<Instant>) {
+        let mut tick_time = Instant::now();
+        loop {
+            let may_serve = {
+                let (check, peer_sets) = (self.shared.removal_check.lock(), self.peer_sets.lock());
+                check.may_serve_all_logs()
+                    || peer_sets
+                        .iter()
+                        .any(|peers| check.may_serve_log(peers.iter()))
+            };
+            if may_serve {
+                serving_deadline.send_replace(tick_time + PAUSE_DURATION_MAX);
+            }
+            let _ = timeout(TICK_INTERVAL, self.new_evidence.notified()).await;
+            let previous_time = std::mem::replace(&mut tick_time, Instant::now());
+            if tick_time - previous_time >= PAUSE_DURATION_MAX {
+                return;
             }
         }
-        if lists.iter().any(|list| list.contains(&shared.disk)) {
-            tracing::warn!(disk = %shared.disk, "this disk is declared destroyed, and waits for the catalog's fences");
-            return std::future::pending().await;
-        }
-        if have_all_answered || !lists.is_empty() {
-            // This node can then confirm the peer after that one's restart in the same outage.
-            // A node without peers has no evidence to pass on.
-            if !addresses.is_empty() {
-                *shared.destroyed_disks.lock() = Some(lists.into_iter().flatten().collect());
+    }
+
+    async fn poll_catalog(&self, catalog: &Catalog) -> Infallible {
+        loop {
+            let result = apply_missed_fences(self.shared, catalog).await;
+            let may_serve = {
+                let mut check = self.shared.removal_check.lock();
+                check.record_catalog_fences(matches!(result, Ok(true)));
+                check.may_serve_all_logs()
+            };
+            self.new_evidence.notify_one();
+            match result {
+                Ok(_) => *self.next_read_time.lock() = Instant::now() + POLL_INTERVAL,
+                Err(_) if may_serve => {}
+                Err(error) => tracing::warn!(%error, "cannot check whether this node was removed"),
             }
-            return;
+            store_destroyed_disks(self.shared).await;
+            sleep(if may_serve {
+                POLL_INTERVAL
+            } else {
+                PEER_QUERY_DELAY
+            })
+            .await;
         }
-        sleep(TICK_INTERVAL).await;
+    }
+
+    /// A node that keeps running without the catalog asks too, because a peer may know of its removal.
+    async fn poll_peers(&self) -> Infallible {
+        let lacks_catalog = || self.next_read_time.lock().elapsed() >= PEER_QUERY_DELAY;
+        loop {
+            sleep(PEER_QUERY_DELAY).await;
+            if !lacks_catalog() {
+                continue;
+            }
+            let peer_sets = list_peer_sets(self.shared).await;
+            let peers = peer_sets.iter().flatten().cloned().collect();
+            *self.peer_sets.lock() = peer_sets;
+            while lacks_catalog() {
+                query_peers(self.shared, &peers).await;
+                self.new_evidence.notify_one();
+                store_destroyed_disks(self.shared).await;
+                sleep(TICK_INTERVAL).await;
+            }
+        }
     }
 }
 
-/// Omits the logs that are deleted or that this node has left, because no repair updates their members.
-fn list_peer_addresses(shared: &Shared) -> BTreeSet<String> {
-    let (store, mut addresses) = (shared.store.lock(), BTreeSet::new());
-    let keys = store.active.keys().chain(store.idle.keys());
-    for state in keys.filter_map(|&key| store.get_state(key)) {
-        let (own_members, peers): (Vec<_>, Vec<_>) = state
-            .spec
-            .configuration
-            .iter_members()
-            .partition(|member| member.disk == shared.disk);
-        if !state.is_deleted && !own_members.is_empty() {
-            addresses.extend(peers.iter().map(|member| member.node.address.clone()));
-        }
+async fn query_peers(shared: &Shared, peers: &BTreeSet<String>) {
+    let destroyed = shared.removal_check.lock().get_destroyed().clone();
+    let request = ExchangeDestroyedDisks { destroyed };
+    let calls = peers.iter().map(|address| {
+        shared
+            .client
+            .call_with_timeout(address, &request, PEER_QUERY_DELAY)
+    });
+    let responses = join_all(calls).await;
+    let mut check = shared.removal_check.lock();
+    for (address, response) in peers.iter().zip(responses) {
+        let report = match response {
+            Ok(report) => report,
+            // The previous release lacks the request, and serves without a check.
+            Err(error) if error.kind == ErrorKind::InvalidRequest => RemovalReport {
+                is_confirmed: true,
+                ..RemovalReport::default()
+            },
+            Err(_) => continue,
+        };
+        check.record_report(address, report, peers);
     }
-    addresses
+    if check.is_destroyed() && !request.destroyed.disks.contains(&shared.disk) {
+        tracing::warn!(disk = %shared.disk, "this disk is declared destroyed, and waits for the catalog's fences");
+    }
 }
 
-async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) -> Result<(), catalog::Error> {
-    let cluster = loop {
-        tokio::select! {
-            biased;
-            () = wait_for_pause() => {}
-            result = catalog.get_cluster() => break result?,
-        }
+pub async fn exchange_destroyed_disks(
+    shared: Arc<Shared>,
+    request: ExchangeDestroyedDisks,
+) -> rpc::Result<RemovalReport> {
+    shared.removal_check.lock().record_list(request.destroyed);
+    store_destroyed_disks(&shared).await;
+    let is_serving = Instant::now() < *shared.serving_deadline.borrow();
+    let check = shared.removal_check.lock();
+    Ok(RemovalReport {
+        destroyed: check.get_destroyed().clone(),
+        is_confirmed: is_serving && check.is_confirmed(),
+    })
+}
+
+pub fn may_serve_log(check: &RemovalCheck, store: &Store, key: BranchKey) -> bool {
+    check.may_serve_all_logs() || check.may_serve_log(list_peers(store, key).iter().flatten())
+}
+
+/// Returns the addresses of the other members of log `key`, unless it is deleted or this node has left
+/// it. No repair updates the members of such a log.
+fn list_peers(store: &Store, key: BranchKey) -> Option<Vec<String>> {
+    let state = store.get_state(key).filter(|state| !state.is_deleted)?;
+    let members = state.spec.configuration.iter_members();
+    let (own_members, peers): (Vec<_>, Vec<_>) = members.partition(|it| it.disk == store.disk);
+    let addresses = peers.iter().map(|member| member.node.address.clone());
+    (!own_members.is_empty()).then(|| addresses.collect())
+}
+
+/// A node that is a member of no log gets one empty set, so that it waits for no peer.
+async fn list_peer_sets(shared: &Shared) -> BTreeSet<Vec<String>> {
+    let keys: Vec<_> = {
+        let store = shared.store.lock();
+        store
+            .active
+            .keys()
+            .chain(store.idle.keys())
+            .copied()
+            .collect()
     };
-    let is_destroyed = cluster.destroyed_disks.contains(&shared.disk);
-    *shared.destroyed_disks.lock() = Some(cluster.destroyed_disks);
+    let mut peer_sets = BTreeSet::new();
+    for key in keys {
+        peer_sets.extend(list_peers(&shared.store.lock(), key));
+        tokio::task::consume_budget().await;
+    }
+    if peer_sets.is_empty() {
+        peer_sets.insert(Vec::new());
+    }
+    peer_sets
+}
+
+/// Returns whether this disk is declared destroyed, and now has the catalog's fences.
+async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) -> Result<bool, catalog::Error> {
+    let cluster = catalog.get_cluster().await?;
+    let is_destroyed = {
+        let mut check = shared.removal_check.lock();
+        check.record_cluster_read(DestroyedDisks {
+            version: cluster.version,
+            disks: cluster.destroyed_disks,
+        });
+        check.is_destroyed()
+    };
     if !is_destroyed || !has_logs(shared) {
-        return Ok(());
+        return Ok(is_destroyed);
     }
     futures::stream::iter(catalog.list_stored_tenants().await?)
         .map(Ok)
@@ -171,12 +245,8 @@ async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) -> Result<(), c
             }
             Ok(())
         })
-        .await
-}
-
-pub fn get_destroyed_disks(shared: &Shared) -> Option<BTreeSet<DiskId>> {
-    let is_serving = Instant::now() < *shared.serving_deadline.borrow();
-    shared.destroyed_disks.lock().clone().filter(|_| is_serving)
+        .await?;
+    Ok(true)
 }
 
 fn raise_terms(shared: &Shared, tenant: &TenantRecord) {

@@ -4,6 +4,7 @@ use crate::{
     append_loop::{AppendLoop, Task},
     archive,
     budget::BUDGET_BYTES_MIN,
+    destroyed_disks::DestroyedDisksFile,
     maintenance,
     memory::MemoryShares,
     reads, reclaim,
@@ -14,9 +15,10 @@ use crate::{
     shared::{Failure, Shared, run_blocking},
 };
 use anyhow::Context;
+use log_protocol::RemovalCheck;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
-use rpc::log::{CallAcceptor, GetDestroyedDisks};
+use rpc::log::CallAcceptor;
 use std::{
     path::PathBuf,
     sync::Arc,
@@ -76,9 +78,11 @@ impl LogService {
         let (tasks, task_receiver) = mpsc::channel(TASK_QUEUE_LENGTH);
         let (unarchived_logs, unarchived_receiver) = mpsc::unbounded_channel();
         let (deadline_sender, serving_deadline) = watch::channel(recovery_start);
+        let (destroyed_disks_file, destroyed) = DestroyedDisksFile::open(&settings.data_directory);
         let shared = Arc::new(Shared {
             serving_deadline,
-            destroyed_disks: Mutex::default(),
+            removal_check: Mutex::new(RemovalCheck::new(control.disk, destroyed)),
+            destroyed_disks_file,
             splits: SplitCache::new(settings.memory.split_bytes.into()),
             settings,
             disk: control.disk,
@@ -153,9 +157,7 @@ impl LogService {
                     .run_task(|sender| Task::Call(Box::new(request), sender))
                     .await
             })
-            .add_route(shared.clone(), |shared, _: GetDestroyedDisks| async move {
-                Ok(crate::removal::get_destroyed_disks(&shared))
-            })
+            .add_route(shared.clone(), crate::removal::exchange_destroyed_disks)
             .add_route(shared.clone(), reads::read_committed)
             .add_route(shared.clone(), reads::wait_for_commit)
             .add_route(shared.clone(), read_archived_records)

@@ -3,16 +3,17 @@
 use crate::{
     Settings,
     append_loop::Task,
+    destroyed_disks::DestroyedDisksFile,
     journal::Segments,
     shard_reads::SplitCache,
     store::{Notifications, Store},
     waiters::{Progress, Threshold},
 };
-use log_protocol::Now;
+use log_protocol::{Now, RemovalCheck};
 use object_client::ObjectClient;
 use parking_lot::{Mutex, RwLock};
 use rpc::ErrorKind;
-use std::{collections::BTreeSet, io, sync::Arc, time::Instant};
+use std::{io, sync::Arc, time::Instant};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use types::{BranchKey, DiskId, Timestamp};
 
@@ -40,10 +41,11 @@ pub struct Shared {
     pub disk_reads: Semaphore,
     pub splits: SplitCache,
     pub started_at: Instant,
-    /// Has passed after a start or a pause, until [`crate::removal`] has excluded a missed fence.
+    /// Has passed after a start or a pause, until [`crate::removal`] has excluded a missed fence for some log.
     pub serving_deadline: watch::Receiver<Instant>,
-    /// As read from the cluster record or a peer, since the last start or pause. Empty if no peer had a list.
-    pub destroyed_disks: Mutex<Option<BTreeSet<DiskId>>>,
+    /// Locked after `store`.
+    pub removal_check: Mutex<RemovalCheck>,
+    pub destroyed_disks_file: DestroyedDisksFile,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.
     pub unarchived_logs: mpsc::UnboundedSender<BranchKey>,

@@ -99,7 +99,7 @@ pub struct Notifications {
 
 /// Monotonic times count from the start of the node.
 pub struct Store {
-    disk: DiskId,
+    pub disk: DiskId,
     pub incarnation: Incarnation,
     pub active: HashMap<BranchKey, ActiveLog>,
     pub idle: BTreeMap<BranchKey, IdleLog>,

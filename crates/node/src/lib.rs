@@ -24,6 +24,7 @@ pub use directory::NodeDirectory;
 pub use host_label::{HostLabel, HostLabelKey, TenantHash};
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
+pub use pending_uploads::replace_file;
 pub use reachability::watch_reachability;
 pub use recent_tenants::RecentTenants;
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, PingPeer, ReadMetrics, Role};

@@ -49,7 +49,7 @@ impl Node {
 }
 
 /// Atomic and durable.
-pub(crate) async fn replace_file(path: PathBuf, bytes: Vec<u8>) -> anyhow::Result<()> {
+pub async fn replace_file(path: PathBuf, bytes: Vec<u8>) -> anyhow::Result<()> {
     let write = tokio::task::spawn_blocking(move || {
         let directory = path.with_file_name("");
         let mut file = tempfile::NamedTempFile::new_in(&directory)?;

@@ -1,21 +1,23 @@
 //! Requests that a log node serves to writers and controllers.
 
-use log_protocol::{LogPosition, Reply, Request};
+pub use log_protocol::DestroyedDisks;
+use log_protocol::{LogPosition, RemovalReport, Reply, Request};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
-use types::{BranchKey, DiskId, Frame, Lsn};
+use types::{BranchKey, Frame, Lsn};
 
 crate::define_requests! {
     CallAcceptor => Reply,
     ReadStoredFrames => Vec<Frame>,
     ArchiveLog => LogPosition,
     ExchangeArchived => PeerLog,
-    GetDestroyedDisks => Option<BTreeSet<DiskId>>,
+    ExchangeDestroyedDisks => RemovalReport,
 }
 
-/// Returns the cluster record's destroyed disks, if the node has learned them since its last start or pause.
+/// The node keeps the newer of this list and its own, also on its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetDestroyedDisks;
+pub struct ExchangeDestroyedDisks {
+    pub destroyed: DestroyedDisks,
+}
 
 /// One protocol request, handled like one that arrives on a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]

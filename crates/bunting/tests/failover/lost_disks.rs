@@ -231,9 +231,11 @@ async fn check_fence_after_return(
         has_fence = is_fenced() => has_fence,
         never = end_outage => never,
     };
-    cluster.start_node("log-3").await;
-    cluster.kill_node("log-2");
-    assert!(is_fenced().await, "log-3 was not fenced");
+    if has_fence {
+        cluster.start_node("log-3").await;
+        cluster.kill_node("log-2");
+        assert!(is_fenced().await, "log-3 was not fenced");
+    }
     has_fence
 }
 
@@ -263,16 +265,69 @@ async fn removed_log_nodes_are_fenced_without_the_object_store() {
     assert!(check_fence_after_pause(resume_in_outage).await);
 }
 
+/// Lets the third log node run for long enough to answer its peers.
+async fn run_third_node(cluster: &TestCluster) {
+    cluster.start_node("log-3").await;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    cluster.kill_node("log-3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_are_not_confirmed_by_a_member_that_restarts_in_an_outage() {
+    let resume_in_outage = async |cluster: &TestCluster, name: &str| {
+        cluster.inject_faults(&["--outage"]).await;
+        cluster.resume_node(name);
+        if name == LOST_NODES[1] {
+            run_third_node(cluster).await;
+        }
+    };
+    assert!(check_fence_after_pause(resume_in_outage).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_log_node_without_the_catalog_learns_of_its_removal_from_a_peer() {
+    let cluster = configure_cluster("--log-nodes 3").start().await;
+    let (_main, _client) = create_shop(&cluster).await;
+    let log = crate::clean_stops::get_main_spec(&cluster, "shop")
+        .await
+        .branch
+        .log;
+    cut_off_lost_nodes(&cluster).await;
+    let client = log_client::LogClient::new(crate::internal_api::create_client(&cluster));
+    let member = log
+        .configuration
+        .iter_members()
+        .find(|it| it.node.name == "log-1");
+    let is_silent = async || {
+        client.probe_member(&log, member.unwrap()).await == log_client::MemberState::Unreachable
+    };
+    wait_until("log-1 serves", async || !is_silent().await).await;
+    for _ in LOST_NODES {
+        cluster.add_node("log-node").await;
+    }
+    remove_node(&cluster, "log-1").await;
+    wait_until("log-1 stops serving", is_silent).await;
+}
+
+/// The nodes keep running, and reach only the other log nodes.
+async fn cut_off_lost_nodes(cluster: &TestCluster) {
+    for name in LOST_NODES {
+        restart_with_io_faults(cluster, name, "REFUSED_REQUEST", "GET /bunting/catalog/").await;
+    }
+    for name in ["compute-1", "controller-1"] {
+        cut_off_node(cluster, name, &LOST_NODES).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
 async fn log_nodes_that_are_removed_while_they_run_in_a_partition_are_fenced() {
     let cut_off_nodes = async |cluster: &TestCluster| {
-        for name in LOST_NODES {
-            restart_with_io_faults(cluster, name, "REFUSED_REQUEST", "GET /bunting/catalog/").await;
-        }
-        for name in ["compute-1", "controller-1"] {
-            cut_off_node(cluster, name, &LOST_NODES).await;
-        }
+        cut_off_lost_nodes(cluster).await;
+        // The two have rejoined by then. A running log-3 would tell them of their removal.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        cluster.add_node("log-node").await;
+        cluster.pause_node("log-3");
     };
     assert!(
         check_fence_after_return(cut_off_nodes, async |_, _| {}).await,
@@ -305,6 +360,37 @@ async fn log_nodes_that_restart_during_an_outage_accept_commits() {
     cluster.kill_node("log-3");
     commit_row(&client).await;
     cluster.restart_node("log-1").await;
+    commit_row(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_whose_members_all_resume_in_an_outage_does_not_wait_for_another_node() {
+    let builder =
+        configure_cluster("--log-nodes 3").with_environment("BUNTING_LOG_REPAIR_DELAY", "1h");
+    let cluster = builder.start().await;
+    let (main, client) = create_shop(&cluster).await;
+    let added_name = cluster.add_node("log-node").await;
+    let names = ["log-1", "log-2", "log-3"];
+    let (mut remaining_names, mut index) = (Vec::from(names), 0);
+    while let Some(&name) = remaining_names.first() {
+        // Without this node, a new log has `name` and the added node as members.
+        let excluded_name = names.into_iter().find(|it| *it != name).unwrap();
+        cluster.pause_node(excluded_name);
+        wait_for_node_state(&cluster, excluded_name, "down").await;
+        wait_for_node_state(&cluster, &added_name, "up").await;
+        index += 1;
+        let copy = cluster.create_branch(&main, &format!("copy-{index}")).await;
+        commit_row(&copy.connect_client().await).await;
+        let members = cluster.show_branch(&copy).await["log_nodes"].to_string();
+        remaining_names.retain(|name| !(members.contains(name) && members.contains(&added_name)));
+        cluster.resume_node(excluded_name);
+        wait_for_node_state(&cluster, excluded_name, "up").await;
+    }
+    cluster.inject_faults(&["--outage"]).await;
+    cluster.kill_node(&added_name);
+    names.iter().for_each(|name| cluster.pause_node(name));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    names.iter().for_each(|name| cluster.resume_node(name));
     commit_row(&client).await;
 }
 

@@ -1,0 +1,148 @@
+//! Decides which logs a node may serve, given that its disk may have been declared destroyed.
+//!
+//! A controller skips such a disk when it fences a log, so two of them would be a quorum for the old
+//! writer. After a start or a pause, a log therefore needs evidence from the catalog, from a peer that
+//! has such evidence, or from all of its other members. Two removed members cannot give each other any.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use types::DiskId;
+
+/// The list of the cluster record with that `version`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DestroyedDisks {
+    pub version: u64,
+    pub disks: BTreeSet<DiskId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RemovalReport {
+    /// The newest list that the node has seen, also before its last start.
+    pub destroyed: DestroyedDisks,
+    /// Whether the node has evidence for all of its logs since its last start or pause.
+    pub is_confirmed: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct RemovalCheck {
+    disk: DiskId,
+    report: RemovalReport,
+    /// The addresses that have answered since the last start or pause.
+    answered_peers: BTreeSet<String>,
+    /// A node that held no log has missed no fence.
+    was_empty: bool,
+    has_catalog_fences: bool,
+}
+
+impl RemovalCheck {
+    pub fn new(disk: DiskId, destroyed: DestroyedDisks) -> Self {
+        Self {
+            disk,
+            report: RemovalReport {
+                destroyed,
+                is_confirmed: false,
+            },
+            answered_peers: BTreeSet::new(),
+            was_empty: false,
+            has_catalog_fences: false,
+        }
+    }
+
+    /// Follows a start or a pause, which outdates every earlier response.
+    pub fn restart_check(&mut self, has_logs: bool) {
+        *self = Self::new(self.disk, self.report.destroyed.clone());
+        self.was_empty = !has_logs;
+    }
+
+    pub fn get_destroyed(&self) -> &DestroyedDisks {
+        &self.report.destroyed
+    }
+
+    pub fn is_destroyed(&self) -> bool {
+        self.get_destroyed().disks.contains(&self.disk)
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.report.is_confirmed
+    }
+
+    /// Keeps `destroyed` unless a newer list is known.
+    pub fn record_list(&mut self, destroyed: DestroyedDisks) {
+        if destroyed.version > self.report.destroyed.version {
+            self.report.destroyed = destroyed;
+        }
+    }
+
+    pub fn record_cluster_read(&mut self, destroyed: DestroyedDisks) {
+        self.record_list(destroyed);
+        self.report.is_confirmed = true;
+    }
+
+    /// Notes whether the last attempt to raise every log's term to the catalog's has succeeded.
+    pub fn record_catalog_fences(&mut self, has_succeeded: bool) {
+        self.has_catalog_fences = has_succeeded;
+    }
+
+    /// `peers` holds the addresses of the other members of all logs.
+    pub fn record_report(
+        &mut self,
+        address: &str,
+        report: RemovalReport,
+        peers: &BTreeSet<String>,
+    ) {
+        self.record_list(report.destroyed);
+        self.answered_peers.insert(address.to_owned());
+        self.report.is_confirmed |= report.is_confirmed || peers.is_subset(&self.answered_peers);
+    }
+
+    pub fn may_serve_all_logs(&self) -> bool {
+        !self.lacks_fences() && (self.is_confirmed() || self.was_empty)
+    }
+
+    /// `peers` yields the addresses of the log's other members.
+    pub fn may_serve_log<'a>(&self, mut peers: impl Iterator<Item = &'a String>) -> bool {
+        self.may_serve_all_logs()
+            || (!self.lacks_fences() && peers.all(|peer| self.answered_peers.contains(peer)))
+    }
+
+    fn lacks_fences(&self) -> bool {
+        self.is_destroyed() && !self.has_catalog_fences
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_report(version: u64, disks: &[u64]) -> RemovalReport {
+        let disks = disks.iter().copied().map(DiskId).collect();
+        RemovalReport {
+            destroyed: DestroyedDisks { version, disks },
+            is_confirmed: false,
+        }
+    }
+
+    #[test]
+    fn log_needs_all_of_its_members_and_the_newest_list_decides() {
+        let addresses = ["b", "c", "d"].map(str::to_owned);
+        let peers = BTreeSet::from(addresses.clone());
+        let get_open_logs = |check: &RemovalCheck| {
+            [&addresses[..2], &addresses[1..]].map(|members| check.may_serve_log(members.iter()))
+        };
+        let mut check = RemovalCheck::new(DiskId(1), DestroyedDisks::default());
+        for (address, report, expected) in [
+            ("b", build_report(1, &[]), [false, false]),
+            ("c", build_report(2, &[1]), [false, false]),
+            ("b", build_report(3, &[]), [true, false]),
+            ("d", build_report(2, &[1]), [true, true]),
+            ("d", build_report(4, &[1]), [false, false]),
+        ] {
+            check.record_report(address, report, &peers);
+            assert_eq!(get_open_logs(&check), expected, "{check:?}");
+        }
+        check.record_catalog_fences(true);
+        assert_eq!(get_open_logs(&check), [true, true]);
+        check.restart_check(true);
+        assert_eq!(get_open_logs(&check), [false, false]);
+    }
+}
