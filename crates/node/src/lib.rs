@@ -1,6 +1,7 @@
 //! What every server role shares: options, registration, pings, telemetry and shutdown.
 
 mod directory;
+mod heartbeat_history;
 mod host_label;
 mod memory;
 mod options;

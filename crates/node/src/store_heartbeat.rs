@@ -1,12 +1,16 @@
-//! Tells a complete copy of the store from an older backup while no other node is running.
+//! Tells a complete copy of the store from an older backup.
 //!
-//! The controllers increment a counter in the store, and each node with state keeps its last value on its disk.
-//! Counters are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
+//! The controllers extend a history of heartbeats in the store, and each node with state keeps the last one on its
+//! disk. Histories are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
 
-use crate::{Role, store_identity::StoreId};
-use anyhow::ensure;
+use crate::{Role, heartbeat_history::History, store_identity::StoreId};
+use anyhow::bail;
 use object_client::{CasOutcome, ObjectClient, Version};
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    time::{Duration, Instant},
+};
 use tokio::sync::watch;
 use types::envelope::Format;
 
@@ -14,48 +18,90 @@ const KEY: &str = "heartbeat";
 const FORMAT: Format = Format {
     name: "store heartbeat",
     magic: *b"BSHC",
-    version: 1,
+    version: 2,
 };
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// A controller that has stored no heartbeat for this long may continue a backup, so it starts an epoch.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(20);
 
-type Counters = BTreeMap<StoreId, u64>;
+type Histories = BTreeMap<StoreId, History>;
+
+#[derive(Debug)]
+struct OutdatedStore {
+    count: u64,
+    expected: u64,
+    /// False if the loss of the heartbeat object alone explains it.
+    is_proven: bool,
+}
+
+impl std::fmt::Display for OutdatedStore {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "it is an outdated copy, which is at heartbeat {} and lacks this node's heartbeat {}. Keep this \
+             data directory, which can hold later commits, and see docs/operations.md",
+            self.count, self.expected
+        )
+    }
+}
 
 /// Fails if the store lacks the heartbeat that the file `path` holds for `store_id`.
 pub async fn check_heartbeat(
     objects: &ObjectClient,
     path: &Path,
     store_id: StoreId,
-) -> anyhow::Result<(Counters, Option<Version>)> {
+) -> anyhow::Result<(Histories, Option<Version>)> {
     let bytes = tokio::fs::read(path).await.unwrap_or_default();
-    let recorded: Counters = FORMAT.decode(&bytes).unwrap_or_default();
-    let expected = recorded.get(&store_id).copied().unwrap_or_default();
-    let (counters, version) = match objects.get_object(KEY).await? {
+    let recorded: Histories = FORMAT.decode(&bytes).unwrap_or_default();
+    let (histories, version) = match objects.get_object(KEY).await? {
         // An object that cannot be decoded is no evidence of a backup. A controller replaces it.
         Some(object) => (
-            FORMAT.decode(&object.bytes).unwrap_or(recorded),
+            FORMAT.decode(&object.bytes).unwrap_or_else(|_| {
+                Histories::from_iter(
+                    recorded
+                        .iter()
+                        .map(|(id, it)| (*id, History::new(it.count))),
+                )
+            }),
             Some(object.version),
         ),
-        None => (Counters::new(), None),
+        None => (Histories::new(), None),
     };
-    let count = counters.get(&store_id).copied().unwrap_or_default();
-    ensure!(
-        count >= expected,
-        "it is an outdated copy, which ends at heartbeat {count} of {expected}. Keep this data \
-         directory, which can hold later commits, and see docs/operations.md"
-    );
-    Ok((counters, version))
+    if let Some(expected) = recorded.get(&store_id) {
+        let history = histories.get(&store_id);
+        let outdated = OutdatedStore {
+            count: history.map_or(0, |it| it.count),
+            expected: expected.count,
+            is_proven: history.is_some_and(|it| it.lacks_heartbeat(expected)),
+        };
+        if outdated.is_proven || outdated.count < outdated.expected {
+            bail!(outdated);
+        }
+    }
+    Ok((histories, version))
 }
 
+/// Returns only if a backup has replaced the store.
 pub async fn track_heartbeats(
     objects: &ObjectClient,
     path: &Path,
     role: Role,
     id_receiver: watch::Receiver<Option<StoreId>>,
-) {
+) -> anyhow::Result<()> {
     let store_id = wait_for_store_id(id_receiver).await;
+    let mut recorded_at: Option<Instant> = None;
     loop {
-        if let Err(error) = record_heartbeat(objects, path, role, store_id).await {
-            tracing::debug!("cannot store a heartbeat: {error:#}");
+        let starts_epoch = recorded_at.is_none_or(|time| time.elapsed() > EPOCH_TIMEOUT);
+        match record_heartbeat(objects, path, role, store_id, starts_epoch).await {
+            Ok(()) => recorded_at = Some(Instant::now()),
+            Err(error)
+                if error
+                    .downcast_ref()
+                    .is_some_and(|it: &OutdatedStore| it.is_proven) =>
+            {
+                return Err(error);
+            }
+            Err(error) => tracing::debug!("cannot store a heartbeat: {error:#}"),
         }
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
@@ -75,16 +121,18 @@ async fn record_heartbeat(
     path: &Path,
     role: Role,
     store_id: StoreId,
+    starts_epoch: bool,
 ) -> anyhow::Result<()> {
-    let (mut counters, version) = check_heartbeat(objects, path, store_id).await?;
+    let (mut histories, version) = check_heartbeat(objects, path, store_id).await?;
     if role == Role::Controller {
-        *counters.entry(store_id).or_default() += 1;
+        let history = histories.entry(store_id).or_insert_with(|| History::new(0));
+        history.add_heartbeat(starts_epoch);
         let write =
-            objects.compare_and_swap(KEY, version.as_ref(), FORMAT.encode(&counters).into());
+            objects.compare_and_swap(KEY, version.as_ref(), FORMAT.encode(&histories).into());
         if !matches!(write.await?, CasOutcome::Written(_)) {
-            return Ok(());
+            bail!("the write was not confirmed");
         }
     }
-    counters.retain(|id, _| *id == store_id);
-    crate::pending_uploads::replace_file(path.to_owned(), FORMAT.encode(&counters)).await
+    histories.retain(|id, _| *id == store_id);
+    crate::pending_uploads::replace_file(path.to_owned(), FORMAT.encode(&histories)).await
 }

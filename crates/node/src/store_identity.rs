@@ -129,16 +129,14 @@ pub fn connect_store(
         let _ = std::fs::remove_file(data_directory.join(HEARTBEAT_FILE_NAME));
     }
     let (id_sender, id_receiver) = watch::channel(known_id);
-    if role != Role::Proxy {
-        let id_receiver = id_receiver.clone();
-        let (objects, path) = (
-            gated_objects.clone(),
-            data_directory.join(HEARTBEAT_FILE_NAME),
-        );
-        tasks::spawn_critical_loop("the store's heartbeat", async move {
-            track_heartbeats(&objects, &path, role, id_receiver).await
-        });
-    }
+    let (objects, receiver) = (gated_objects.clone(), id_receiver.clone());
+    let heartbeat_path = data_directory.join(HEARTBEAT_FILE_NAME);
+    let detect_backup = async move {
+        if role == Role::Proxy {
+            return Ok(());
+        }
+        track_heartbeats(&objects, &heartbeat_path, role, receiver).await
+    };
     let verification = Verification {
         gates: gates.clone(),
         prober,
@@ -161,6 +159,7 @@ pub fn connect_store(
         };
         let result = tokio::try_join!(
             verify,
+            detect_backup,
             verification.detect_moved_cluster(known_id.is_some())
         );
         if let Err(error) = result {
@@ -302,7 +301,9 @@ impl Verification {
         let Some(id) = read_identity(objects, self.expected, is_controller).await? else {
             return Ok(Decision::Wait("no controller has started on it".to_owned()));
         };
-        let is_confirmed = match self.compare_with_peers().await? {
+        let evidence = self.compare_with_peers().await?;
+        check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME), id).await?;
+        let is_confirmed = match evidence {
             Evidence::SameStore => true,
             Evidence::Unsupported => false,
             // Some node must be the first in a new cluster, and in one that moves to a copy.
@@ -318,7 +319,6 @@ impl Verification {
                 ));
             }
         };
-        check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME), id).await?;
         self.claim.write_claim(objects).await?;
         Ok(Decision::Accept { id, is_confirmed })
     }

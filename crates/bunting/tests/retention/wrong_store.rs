@@ -156,6 +156,33 @@ async fn nodes_with_data_refuse_a_backup_at_the_same_url_or_that_a_peer_uses() {
     wait_until("the controller refuses the backup", has_exited).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn node_refuses_a_backup_while_it_runs_and_after_the_backup_has_passed_its_heartbeat() {
+    let cluster = TestCluster::start().await;
+    let objects = cluster.connect_object_store();
+    wait_for_recorded_heartbeat(&cluster, "controller-1").await;
+    let backup = objects.get_object("heartbeat").await.unwrap().unwrap();
+    wait_for_recorded_heartbeat(&cluster, "controller-1").await;
+    cluster.kill_node("controller-1");
+    wait_for_recorded_heartbeat(&cluster, "log-1").await;
+    let process = cluster.get_process("log-1");
+    objects.put_object("heartbeat", backup.bytes).await.unwrap();
+    wait_until("log-1 exits", async || !process.is_alive()).await;
+    assert!(cluster.read_log("log-1").contains("an outdated copy"));
+
+    cluster.wipe_node("controller-1");
+    // The controller does not become ready without the other nodes.
+    let start = cluster.try_run(&["node", "start", "controller-1"]);
+    let pass_heartbeat = async {
+        for _ in 0..2 {
+            wait_for_recorded_heartbeat(&cluster, "controller-1").await;
+        }
+    };
+    let _ = tokio::join!(start, pass_heartbeat);
+    let mut command = build_node_command(&cluster, "log-node", "log-1");
+    expect_exit(&mut command, "an outdated copy").await;
+}
+
 fn get_heartbeat_path(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.get_node(name).data_dir.join("store.heartbeat")
 }

@@ -1,0 +1,65 @@
+//! A counter that also shows whether it has continued from an earlier value of itself. No I/O.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const EPOCH_COUNT_MAX: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    /// Random. Histories with different origins cannot be compared.
+    origin: u64,
+    pub count: u64,
+    /// A random ID for the heartbeats from each count on. A backup and its original continue with different IDs.
+    epochs: BTreeMap<u64, u64>,
+}
+
+impl History {
+    pub fn new(count: u64) -> Self {
+        Self {
+            origin: rand::random(),
+            count,
+            epochs: BTreeMap::from([(count, 0)]),
+        }
+    }
+
+    pub fn add_heartbeat(&mut self, starts_epoch: bool) {
+        self.count += 1;
+        if starts_epoch {
+            self.epochs.insert(self.count, rand::random());
+        }
+        if self.epochs.len() > EPOCH_COUNT_MAX {
+            self.epochs.pop_first();
+        }
+    }
+
+    /// Returns whether this history provably lacks the last heartbeat of `other`.
+    pub fn lacks_heartbeat(&self, other: &Self) -> bool {
+        let epoch = self.epochs.range(..=other.count).next_back();
+        let has_diverged = epoch.is_some() && epoch != other.epochs.last_key_value();
+        self.origin == other.origin && (self.count < other.count || has_diverged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_backup_lacks_a_heartbeat() {
+        let mut original = History::new(0);
+        original.add_heartbeat(true);
+        let mut backup = original.clone();
+        original.add_heartbeat(false);
+        let recorded = original.clone();
+        for index in 0..10 {
+            assert!(backup.lacks_heartbeat(&recorded));
+            backup.add_heartbeat(index == 0);
+        }
+        for index in 0..4 * EPOCH_COUNT_MAX {
+            assert!(!original.lacks_heartbeat(&recorded));
+            original.add_heartbeat(index % 2 == 0);
+        }
+        assert!(!History::new(0).lacks_heartbeat(&recorded));
+    }
+}
