@@ -19,7 +19,7 @@ use rpc::compute::{
     ComputeStatus, GetCompute, HasUnsavedState, ListComputes, StartCompute, StopCompute, StopMode,
     UpdateCompute,
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use types::{BranchId, NodeAddress, Term};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -243,6 +243,41 @@ pub async fn distribute_password(
         .await;
     store_rotation_marks(environment, &tenant.name).await?;
     results.into_iter().collect()
+}
+
+/// Gives the running computes of `branches` the passwords of `tenant`, as far as their hosts answer. A
+/// rotation that has failed may have taken effect without that step.
+pub async fn refresh_passwords(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branches: Vec<&BranchRecord>,
+) {
+    let mut by_host = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for branch in branches {
+        if branch.state == BranchState::Live
+            && branch.log_configuration.get_credentials_version() > 0
+        {
+            let rotated = by_host.entry(&branch.compute_host).or_default();
+            rotated.insert(tenant.get_key(branch), branch);
+        }
+    }
+    let mut refreshes = Vec::new();
+    for (host, rotated) in by_host {
+        refreshes.push(async move {
+            let running = call_while_up(environment, host, &ListComputes, STATUS_TIMEOUT).await;
+            let mut updates = Vec::new();
+            for compute in running.unwrap_or_default() {
+                // The fence of an earlier generation has its own procedure.
+                if let Some(branch) = rotated.get(&compute.key)
+                    && branch.writer_generation == compute.term.get_writer_generation()
+                {
+                    updates.push(update_compute(environment, tenant, branch, false));
+                }
+            }
+            join_all(updates).await;
+        });
+    }
+    run_until_timeout(environment, STATUS_TIMEOUT, join_all(refreshes)).await;
 }
 
 /// Returns once each compute of `tenant` that runs or starts has its settings, or is fenced.

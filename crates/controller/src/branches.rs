@@ -122,6 +122,7 @@ pub async fn show_branch(
             return Err(Refusal::Outdated.into());
         }
     };
+    computes::refresh_passwords(controller, &tenant, vec![branch]).await;
     let latest = match archived {
         Ok(Ok(())) => Some(now),
         _ => logs::get_archived_end(controller, &tenant, branch)

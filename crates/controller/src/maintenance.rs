@@ -132,7 +132,7 @@ pub fn choose_maintenance_time(controller: &Controller, name: &str, delay: Durat
 pub struct JobDeadline(Instant);
 
 impl JobDeadline {
-    /// Refuses an attempt to write once the job may have run, because nothing would fence after it.
+    /// Refuses an attempt to write once the job may have run, because nothing would complete the change.
     pub fn check_attempt(self) -> std::result::Result<(), Refusal> {
         (Instant::now() < self.0)
             .then_some(())

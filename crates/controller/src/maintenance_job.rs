@@ -3,7 +3,7 @@
 use crate::{Controller, history_leases, promotion, purge, trailing_log};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
-    ClusterView,
+    ClusterView, computes,
     error::{Error, Result},
     fences,
     records::map_branches,
@@ -63,6 +63,7 @@ async fn complete_recorded_work(
     tenant: Arc<TenantRecord>,
     now: Timestamp,
 ) -> Result<()> {
+    computes::refresh_passwords(controller, &tenant, Vec::from_iter(tenant.iter_branches())).await;
     let tenant = retention::expire_branches(controller, tenant, now).await?;
     let fenced = fences::complete_fences(controller, &tenant).await;
     promotion::complete_promotions(controller, &tenant)

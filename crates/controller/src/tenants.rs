@@ -1,6 +1,6 @@
 //! Creating and configuring tenants.
 
-use crate::{Controller, templates, tenant_deletion::finish_deletion};
+use crate::{Controller, maintenance, templates, tenant_deletion::finish_deletion};
 use api::ErrorCode;
 use catalog::{
     Authority, ClientRequest, NewBranch, OperationId, PasswordSeed, Refusal, TenantRecord,
@@ -146,10 +146,13 @@ pub async fn rotate_password(
     request: ClientRequest,
 ) -> Result<Arc<TenantRecord>> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
-    let password_key = generate_password_key();
-    let update = controller.update_once(&tenant, request, None, move |record| {
-        record.rotate_passwords(&password_key);
-        Ok(())
+    let update = maintenance::change_before_job(controller, name, |deadline| {
+        let password_key = generate_password_key();
+        controller.update_once(&tenant, request, None, move |record| {
+            deadline.check_attempt()?;
+            record.rotate_passwords(&password_key);
+            Ok(())
+        })
     });
     let tenant = update.await?;
     // Until then, another controller may start a compute from its cached record.

@@ -145,3 +145,44 @@ async fn rotation_does_not_defer_a_repair_to_the_next_pass() {
         |line: &&str| line.contains("cannot repair") && line.contains("record changed");
     assert_eq!(log.lines().find(is_deferral), None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_that_takes_effect_after_its_failure_reaches_a_running_compute() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect_client().await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let faults =
+        "--method=PUT --prefix=catalog/tenants/ --delayed-write-rate=1 --write-delay-ms=1000";
+    cluster
+        .inject_faults(&Vec::from_iter(faults.split(' ')))
+        .await;
+    let failure = cluster
+        .expect_failure(&["tenant", "rotate-password", "shop"])
+        .await;
+    assert_eq!(failure.get_code(), "unavailable");
+    cluster.clear_faults().await;
+    wait_until("a job ends the previous password", async || {
+        let result = try_connect(&main.url).await;
+        result.is_err_and(|error| error.code() == Some(&SqlState::INVALID_PASSWORD))
+    })
+    .await;
+
+    // A URL that is printed before the job opens too.
+    for (command, pointer) in [
+        ("branch show shop main", "/url"),
+        ("branch list shop", "/branches/0/url"),
+    ] {
+        let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+        let late_write = catalog.update_tenant(&tenant, move |record| {
+            record.rotate_passwords(&types::Password(command.to_owned()));
+            Ok(())
+        });
+        late_write.await.unwrap();
+        let output = cluster
+            .run_command(&Vec::from_iter(command.split(' ')))
+            .await;
+        let url = output.pointer(pointer).unwrap().as_str().unwrap();
+        try_connect(url).await.unwrap();
+    }
+}

@@ -154,6 +154,12 @@ async fn list_branches(
     Parameters(parameters): Parameters<api::ListBranches>,
 ) -> Result<Json<api::BranchList>> {
     let tenant = controller.get_current_tenant(&path.tenant).await?;
+    computes::refresh_passwords(
+        controller.as_ref(),
+        &tenant,
+        Vec::from_iter(tenant.iter_branches()),
+    )
+    .await;
     Ok(Json(branches::describe_branches(
         &controller,
         &tenant,
@@ -191,6 +197,7 @@ async fn get_url(
     let tenant =
         records::get_tenant_with_branch(controller.as_ref(), &path.tenant, &path.branch).await?;
     let branch = tenant.find_live_branch(&path.branch)?;
+    computes::refresh_passwords(controller.as_ref(), &tenant, vec![branch]).await;
     branches::describe_branch(&controller, &tenant, branch, caller.get_authority()).map(Json)
 }
 
