@@ -241,7 +241,8 @@ pub async fn distribute_password(
         .buffer_unordered(CONCURRENT_UPDATES_MAX)
         .collect()
         .await;
-    store_rotation_marks(environment, &tenant.name).await?;
+    let current = environment.get_current_tenant(&tenant.name).await?;
+    store_rotation_marks(environment, &current).await?;
     results.into_iter().collect()
 }
 
@@ -298,18 +299,20 @@ pub async fn distribute_settings(
 }
 
 /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
-async fn store_rotation_marks(environment: &impl Environment, name: &str) -> Result<()> {
-    let tenant = environment.get_current_tenant(name).await?;
+pub(crate) async fn store_rotation_marks(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+) -> Result<()> {
     let branches = tenant
         .iter_branches()
         .filter(|branch| branch.state == BranchState::Live);
     try_for_each_branch(branches, async |branch| {
         if logs::is_quorum_destroyed(environment, branch) {
             // A fence carries the mark too, and is repeated if the disks return.
-            return logs::fence_log(environment, &tenant, branch).await;
+            return logs::fence_log(environment, tenant, branch).await;
         }
         skip_deleted_log(
-            logs::resolve_head(environment, &tenant, branch)
+            logs::resolve_head(environment, tenant, branch)
                 .await
                 .map(drop),
         )
@@ -380,7 +383,7 @@ pub fn update_compute_in_background(
     environment.send_in_background(&branch.compute_host, request);
 }
 
-async fn update_compute(
+pub(crate) async fn update_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,

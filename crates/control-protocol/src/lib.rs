@@ -28,6 +28,7 @@ pub mod reversed_failovers;
 pub mod shards;
 pub mod shedding;
 pub mod successors;
+pub mod token_marks;
 mod versions;
 pub mod window;
 mod zones;

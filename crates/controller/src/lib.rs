@@ -128,6 +128,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         "--api-token needs at least {API_TOKEN_BYTES_MIN} bytes"
     );
     let node = Node::start(Role::Controller, options.node.clone()).await?;
+    node.update_condition(|condition| condition.marks_revocations = true);
     let tls = options.tls.load_server_config(options.api_listen)?;
     let listener = node::bind_listener(options.api_listen)?;
     let controller = Arc::new_cyclic(|weak_self| Controller {

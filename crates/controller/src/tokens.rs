@@ -1,8 +1,13 @@
 //! The API tokens that reach one tenant.
 
 use crate::Controller;
-use catalog::{ClientRequest, Refusal, TokenHash, TokenScope};
-use control_protocol::{error::Result, records::RECORD_AGE_MAX};
+use catalog::{ClientRequest, Refusal, TenantRecord, TokenHash, TokenScope};
+use control_protocol::{
+    error::{Error, Result},
+    records::{READ_TIMEOUT, RECORD_AGE_MAX},
+    token_marks,
+};
+use std::{pin::pin, sync::Arc};
 
 const TOKEN_SECRET_BYTES: usize = 20;
 
@@ -62,7 +67,42 @@ pub async fn revoke_tokens(
         record.revoke_tokens();
         Ok(())
     });
-    update.await?;
-    tokio::time::sleep(RECORD_AGE_MAX).await;
-    Ok(())
+    let tenant = update.await?;
+    let (result, ()) = tokio::join!(
+        token_marks::store_revocation(controller, &tenant),
+        tokio::time::sleep(RECORD_AGE_MAX)
+    );
+    result.map_err(|error| {
+        Error::new_unavailable(format!(
+            "the tokens are revoked, but a controller without the object store may still accept them; repeat the revocation: {error}"
+        ))
+    })
+}
+
+/// Returns a record that has every successful revocation of tenant `name`. While the catalog does not
+/// answer, that is the cached one, if a log quorum confirms it.
+pub async fn read_token_record(
+    controller: &Controller,
+    name: &str,
+) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
+    let mut read = pin!(controller.catalog.get_tenant(name, RECORD_AGE_MAX));
+    let mut confirmation = pin!(async {
+        tokio::time::sleep(READ_TIMEOUT).await;
+        let age_max = controller.health.get_marked_duration();
+        let cached = controller.catalog.get_cached_tenant(name, age_max)?;
+        token_marks::confirm_tokens(controller, &cached)
+            .await
+            .then_some(cached)
+    });
+    tokio::select! {
+        biased;
+        result = &mut read => match result {
+            Err(error @ catalog::Error::Unavailable(_)) => confirmation.await.ok_or(error),
+            result => result,
+        },
+        cached = &mut confirmation => match cached {
+            Some(cached) => Ok(cached),
+            None => read.await,
+        },
+    }
 }

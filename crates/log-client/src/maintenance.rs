@@ -29,6 +29,8 @@ const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Head {
     /// The highest term that a quorum of the members reported.
     pub term: types::Term,
+    /// That of the newest configuration which the quorum knows.
+    pub credentials_version: u64,
     pub position: LogPosition,
     /// The archived position at the time.
     pub archived: LogPosition,
@@ -123,6 +125,7 @@ impl LogClient {
         members.sort_by_key(|member| !completion.holders.contains(&member.disk));
         Ok(Head {
             term: completion.term,
+            credentials_version: spec.configuration.get_credentials_version(),
             position: completion.commit,
             archived: completion.archived,
             key: spec.key,

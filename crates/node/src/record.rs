@@ -93,6 +93,9 @@ pub struct Condition {
     pub reachable_disks: Vec<DiskId>,
     /// Set by a controller: whether a partition may keep it from a log quorum.
     pub is_cut_off_from_logs: Option<bool>,
+    /// Set by a controller whose revocations of tokens mark the tenant's logs.
+    #[serde(default)]
+    pub marks_revocations: bool,
     /// The share of this compute host's cores that PostgreSQL has used in the last seconds.
     pub compute_cpu_percent: u32,
     /// This compute host's major versions, as numbers, because a later release may have others.

@@ -68,7 +68,7 @@ fn passes_seeds_with_zones_and_returning_disks() {
 #[test]
 fn passes_seeds_with_closed_branches() {
     let events = run_seeds(90_000..90_250);
-    for event in ["closed branch", "reopened branch"] {
+    for event in ["closed branch", "reopened branch", "refused token"] {
         assert!(events.contains(event), "no seed reached {event:?}");
     }
 }

@@ -61,7 +61,6 @@ async fn wait_for_audit_record(cluster: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a tenant's token needs the catalog")]
 async fn tenant_token_reads_a_url_during_an_outage() {
     let cluster = TestCluster::start().await;
     cluster.create_tenant("shop").await;
@@ -79,8 +78,70 @@ async fn tenant_token_reads_a_url_during_an_outage() {
         token["token"].as_str(),
     ))
     .await;
-    assert_eq!(
-        status, 200,
-        "known issue: a tenant's token needs the catalog"
-    );
+    assert_eq!(status, 200);
+}
+
+/// Revokes tokens by `controller-2`, while `controller-1` is paused with records that hold them.
+async fn check_missed_revocations(cluster: &TestCluster) {
+    let cases = [
+        ("plain", &["tenant revoke-tokens plain"][..]),
+        ("erased", &["tenant delete erased"]),
+        (
+            "replaced",
+            &[
+                "branch create replaced copy",
+                "branch promote replaced copy",
+                "tenant revoke-tokens replaced",
+            ],
+        ),
+    ];
+    let mut requests = Vec::new();
+    for (name, _) in cases {
+        cluster.create_tenant(name).await;
+        let token = cluster.run_command(&["tenant", "create-token", name]).await;
+        let path = format!("/v1/tenants/{name}/branches/main/url");
+        let request = build_request(cluster, "GET", &path, token["token"].as_str());
+        assert_eq!(send_request(request.try_clone().unwrap()).await.0, 200);
+        requests.push(request);
+    }
+    cluster.pause_node("controller-1");
+    for command in cases.iter().flat_map(|(_, commands)| *commands) {
+        cluster
+            .run_command(&Vec::from_iter(command.split(' ')))
+            .await;
+    }
+    cluster.inject_faults(&["--outage"]).await;
+    cluster.kill_node("controller-2");
+    cluster.resume_node("controller-1");
+    for (status, body) in futures::future::join_all(requests.into_iter().map(send_request)).await {
+        assert_eq!(status, 503, "{body}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_that_has_missed_a_revocation_refuses_the_token_during_an_outage() {
+    let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
+    check_missed_revocations(&builder.start().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_by_the_earlier_release_holds_during_an_outage() {
+    let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
+    let mut cluster = builder.start_earlier_release().await;
+    cluster.set_binary(test_cluster::get_binary_path());
+    cluster.restart_node("controller-1").await;
+    check_missed_revocations(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_does_not_block_a_start_from_a_cached_route() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.connect_client().await;
+    cluster.suspend_compute(&main).await;
+    for command in ["create-token", "revoke-tokens"] {
+        cluster.run_command(&["tenant", command, "shop"]).await;
+    }
+    cluster.kill_node("controller-1");
+    main.connect_client().await;
 }

@@ -30,12 +30,36 @@ pub struct Health {
     cleanup_clock: Mutex<CleanupClock>,
     /// When the last successful read of the cluster record began.
     pub cluster_read_at: Mutex<Option<Instant>>,
+    /// Since when every other controller is known to mark the logs when it revokes tokens.
+    marks_since: Mutex<Option<Instant>>,
 }
 
 impl Health {
     /// Returns the last reply of node `name` to a ping.
     pub fn get_status(&self, name: &str) -> Option<NodeStatus> {
         self.nodes.lock().0.get(name)?.status.clone()
+    }
+
+    /// Returns the length of the period up to now in which every revocation of tokens has marked the logs.
+    pub fn get_marked_duration(&self) -> Duration {
+        self.marks_since
+            .lock()
+            .map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    fn update_marked_period(&self, own_name: &str) {
+        let nodes = self.nodes.lock();
+        let are_all_marking = nodes.0.iter().all(|(name, node)| {
+            node.record.role != node::Role::Controller
+                || name == own_name
+                || node
+                    .status
+                    .as_ref()
+                    .is_some_and(|it| it.condition.marks_revocations)
+        });
+        let mut since = self.marks_since.lock();
+        *since =
+            (are_all_marking && !nodes.0.is_empty()).then(|| since.unwrap_or_else(Instant::now));
     }
 
     /// Waits until the log node `name` has missed `PINGS_UNTIL_REMOVAL` pings. Returns false if it
@@ -157,6 +181,9 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
     loop {
         controller.node.directory.refresh_records().await;
         update_observations(&controller);
+        controller
+            .health
+            .update_marked_period(&controller.node.address.name);
         lost_records::restore_lost_records(&controller).await;
         control_protocol::Clock::get_trusted_time(controller.as_ref());
         let is_cut_off = controller.health.nodes.lock().is_cut_off_from_logs();

@@ -1,7 +1,10 @@
 //! Who calls, which operations they may call, and how often.
 
 use super::{State, extract::receive_body};
-use crate::{Controller, tokens::hash_token};
+use crate::{
+    Controller,
+    tokens::{hash_token, read_token_record},
+};
 use api::ErrorCode;
 use axum::{
     extract::{ConnectInfo, MatchedPath, Request},
@@ -10,10 +13,7 @@ use axum::{
     response::Response,
 };
 use catalog::Authority;
-use control_protocol::{
-    error::{Error, Result},
-    records::RECORD_AGE_MAX,
-};
+use control_protocol::error::{Error, Result};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use quick_cache::sync::Cache;
 use std::{
@@ -202,14 +202,19 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
     let cached = controller
         .catalog
         .get_cached_tenant(&name, std::time::Duration::MAX);
-    let (key, age_max) = if cached.is_some_and(|tenant| accepts(&tenant)) {
-        (RateKey::Tenant(name.clone()), RECORD_AGE_MAX)
+    let limits = &controller.rate_limits;
+    let result = if cached.is_some_and(|tenant| accepts(&tenant)) {
+        limits.count_request(RateKey::Tenant(name.clone()))?;
+        read_token_record(controller, &name).await
     } else {
-        (RateKey::Address(address), std::time::Duration::ZERO)
+        limits.count_request(RateKey::Address(address))?;
+        controller
+            .catalog
+            .get_tenant(&name, std::time::Duration::ZERO)
+            .await
     };
-    controller.rate_limits.count_request(key)?;
     let token_hash = *hash.as_bytes();
-    match controller.catalog.get_tenant(&name, age_max).await {
+    match result {
         Ok(tenant) => Ok(Caller::Tenant {
             name,
             token_hash,

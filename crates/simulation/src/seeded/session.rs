@@ -74,7 +74,7 @@ impl Session {
         host: usize,
         spec: &LogSpec,
         goal: Goal,
-    ) -> Result<Completion, StopReason> {
+    ) -> Result<(Completion, LogSpec), StopReason> {
         let session = Self::start(world, host, spec.clone(), goal);
         session
             .wait_until_finished(FAULT_PHASE_END + RECOVERY_TIMEOUT)
@@ -93,7 +93,8 @@ impl Session {
             oracle.log.record_commit(completion.commit)
         }));
         world.check_result(session.check_leases());
-        Ok(completion)
+        let spec = session.proposer.borrow().get_spec().clone();
+        Ok((completion, spec))
     }
 
     pub async fn wait_until_finished(&self, timeout: Duration) {

@@ -44,6 +44,7 @@ pub struct Profile {
     /// The log nodes are in three zones and are replaced while they are down, and a lost disk can return.
     pub has_placement_faults: bool,
     /// A promotion closes its branches first, unlike one by a controller of the previous release.
+    /// Tokens are revoked too.
     pub has_closed_branches: bool,
     /// A compute host can return during its failover, and a successor can crash before it is recorded.
     pub has_host_returns: bool,

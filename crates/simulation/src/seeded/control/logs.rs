@@ -16,7 +16,11 @@ use types::{LogMember, LogSpec, NodeAddress, Term, Timestamp};
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Controller {
-    async fn run_goal(&self, spec: &LogSpec, goal: Goal) -> Result<Completion, MaintenanceError> {
+    async fn run_goal(
+        &self,
+        spec: &LogSpec,
+        goal: Goal,
+    ) -> Result<(Completion, LogSpec), MaintenanceError> {
         let published = self
             .world
             .update_oracle(spec, |oracle| oracle.published_generation);
@@ -70,7 +74,7 @@ impl LogNodes for Controller {
     }
 
     async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
-        Ok(self.run_goal(spec, Goal::GetArchived).await?.archived)
+        Ok(self.run_goal(spec, Goal::GetArchived).await?.0.archived)
     }
 
     async fn resolve_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
@@ -79,7 +83,7 @@ impl LogNodes for Controller {
         let goal = Goal::ReachHead {
             writer_generation: log.writer_generation,
         };
-        let head = self.run_goal(spec, goal).await?;
+        let (head, final_spec) = self.run_goal(spec, goal).await?;
         if head.commit.lsn < acknowledged_lsn {
             world.check_result(Err(format!("{head:?} is below {acknowledged_lsn}")));
         }
@@ -87,6 +91,7 @@ impl LogNodes for Controller {
         let holder = LogNode::get_host(world.draw_choice(&head.holders));
         Ok(Head {
             term: head.term,
+            credentials_version: final_spec.configuration.get_credentials_version(),
             position: head.commit,
             archived: head.archived,
             key: spec.key,

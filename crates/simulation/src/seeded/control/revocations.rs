@@ -1,9 +1,10 @@
 //! Deletions, promotions and password rotations, each of which must also cover a branch's successors.
 
 use super::Controller;
-use catalog::{BranchRecord, OperationId, PasswordSeed, Refusal, TenantRecord};
+use catalog::{BranchRecord, OperationId, PasswordSeed, Refusal, TenantRecord, TokenScope};
 use control_protocol::{
     RecordChange, Storage, closed_branches::fence_closed_branches, computes, error::Result, fences,
+    token_marks,
 };
 use std::{
     sync::{Arc, mpsc},
@@ -151,8 +152,30 @@ impl Controller {
         Ok(updated)
     }
 
+    /// After a successful revocation, no log may confirm the tokens of an earlier record.
+    async fn revoke_tokens(&self, record: &TenantRecord) -> Result<()> {
+        let update = self.update_tenant(record, |record| {
+            record.add_token([0; 32], TokenScope::Tenant, record.token_generation)?;
+            record.revoke_tokens();
+            Ok(())
+        });
+        token_marks::store_revocation(self, &*update.await?).await?;
+        if token_marks::confirm_tokens(self, record).await {
+            let violation = format!(
+                "the revoked tokens of catalog version {} are accepted",
+                record.version
+            );
+            self.world.check_result(Err(violation));
+        }
+        self.world.record_event("refused token", record.version);
+        Ok(())
+    }
+
     /// After a successful rotation, no writer may admit a client with an earlier password.
     pub(super) async fn rotate_passwords(&self, record: &TenantRecord) -> Result<()> {
+        if self.world.profile.has_closed_branches && self.world.draw_fault(0.5) {
+            return self.revoke_tokens(record).await;
+        }
         let update = self.update_tenant(record, |record| {
             record.rotate_passwords(&record.password_key.clone());
             Ok(())
