@@ -53,19 +53,19 @@ impl Controller {
         Ok(call_while_up(self, node, &request, QUERY_TIMEOUT).await?)
     }
 
-    /// Returns each branch's commits that wrote the file `relation` since the two diverged, or none if
+    /// Returns the commits of `branch` that wrote the file `relation` since `branches` diverged, or none if
     /// that history has expired or is too long.
     pub async fn list_diverged_commits(
         &self,
         tenant: &TenantRecord,
         branches: [&BranchRecord; 2],
+        branch: &BranchRecord,
         relation: RelationId,
-    ) -> Result<[Vec<Commit>; 2]> {
-        let mut lists = [Vec::new(), Vec::new()];
+    ) -> Result<Vec<Commit>> {
         let lsn = find_divergence(tenant, branches);
         let lineages = branches.iter().flat_map(|it| tenant.iter_lineage(it));
         let Some(start) = lineages.map(|it| it.start).find(|it| Some(it.lsn) == lsn) else {
-            return Ok(lists);
+            return Ok(Vec::new());
         };
         let query = ChangeQuery {
             selection: CommitSelection::Period {
@@ -74,19 +74,19 @@ impl Controller {
             },
             relations: Some(vec![relation]),
         };
-        for (branch, commits) in branches.into_iter().zip(&mut lists) {
-            match self.query_change_index(tenant, branch, query.clone()).await {
-                Ok(changes) => *commits = changes.commits,
-                Err(error)
-                    if matches!(
-                        error.0.code,
-                        ErrorCode::TimeOutOfRange | ErrorCode::LimitExceeded
-                    ) => {}
-                Err(error) => return Err(error),
+        let mut commits = match self.query_change_index(tenant, branch, query).await {
+            Err(error)
+                if matches!(
+                    error.0.code,
+                    ErrorCode::TimeOutOfRange | ErrorCode::LimitExceeded
+                ) =>
+            {
+                Vec::new()
             }
-            commits.retain(|commit| commit.after > start.lsn);
-        }
-        Ok(lists)
+            result => result?.commits,
+        };
+        commits.retain(|commit| commit.after > start.lsn);
+        Ok(commits)
     }
 
     /// Returns the blocks of the file `relation` whose visible rows can differ between two

@@ -3,7 +3,7 @@
 use crate::{Controller, changes::find_divergence, promotion};
 use catalog::{Authority, BranchRecord, TenantRecord};
 use control_protocol::{error::Result, logs};
-use pg_diff::{Branches, Comparison, Session};
+use pg_diff::{Branches, Comparison, Session, Side};
 use rpc::ingress::ServiceSetup;
 use serde::Deserialize;
 use std::{ops::Range, sync::Arc};
@@ -49,6 +49,13 @@ impl ComparedBranches {
         Ok(Comparison::prepare(self, old, new, request).await?)
     }
 
+    fn get_branch(&self, side: Side) -> &BranchRecord {
+        match side {
+            Side::Old => &self.old,
+            Side::New => &self.new,
+        }
+    }
+
     async fn open_live_session(&self, branch: &BranchRecord) -> Result<Session> {
         let database = self.controller.open_live_database(
             &self.tenant,
@@ -60,11 +67,11 @@ impl ComparedBranches {
     }
 
     /// Opens the database `oid` at `lsn`, where it may have another name, or not exist.
-    async fn open_past_database(&self, lsn: Lsn, oid: u32) -> Result<Option<Session>> {
+    async fn open_past_database(&self, side: Side, lsn: Lsn, oid: u32) -> Result<Option<Session>> {
         let setup = promotion::build_setup();
         let server = self
             .controller
-            .open_snapshot_database(&self.tenant, self.new.id, lsn, &setup)
+            .open_snapshot_database(&self.tenant, self.get_branch(side).id, lsn, &setup)
             .await?;
         let session = server.open_session().await?;
         let Some(database) = find_database(&session, &format!("oid = '{oid}'")).await? else {
@@ -94,21 +101,34 @@ impl Branches for ComparedBranches {
         blocks.await.map_err(|error| error.0)
     }
 
-    async fn list_diverged_commits(&self, file: RelationId) -> pg_diff::Result<[Vec<Commit>; 2]> {
-        let commits =
-            self.controller
-                .list_diverged_commits(&self.tenant, [&self.old, &self.new], file);
+    async fn list_diverged_commits(
+        &self,
+        side: Side,
+        file: RelationId,
+    ) -> pg_diff::Result<Vec<Commit>> {
+        let commits = self.controller.list_diverged_commits(
+            &self.tenant,
+            [&self.old, &self.new],
+            self.get_branch(side),
+            file,
+        );
         commits.await.map_err(|error| error.0)
     }
 
-    async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {
-        let lsn = find_divergence(&self.tenant, [&self.old, &self.new]);
-        let Some((lsn, oid)) = lsn.zip(self.database_oid) else {
+    async fn open_past_session(&self, side: Side, lsn: Lsn) -> pg_diff::Result<Option<Session>> {
+        let Some(oid) = self.database_oid else {
             return Ok(None);
         };
-        self.open_past_database(lsn, oid)
+        self.open_past_database(side, lsn, oid)
             .await
             .map_err(|error| error.0)
+    }
+
+    async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {
+        match find_divergence(&self.tenant, [&self.old, &self.new]) {
+            Some(lsn) => self.open_past_session(Side::New, lsn).await,
+            None => Ok(None),
+        }
     }
 
     async fn open_scratch_session(&self) -> pg_diff::Result<Session> {

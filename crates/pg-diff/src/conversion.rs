@@ -2,7 +2,7 @@
 //! without an error, and the text of some values does not represent them exactly.
 
 use crate::repair::catalog::Column;
-use crate::table::{ColumnPair, TablePair};
+use crate::table::{ColumnPair, Table, TablePair};
 use crate::undo::references::{ColumnTypes, LOSSY_VALUE_PREFIX};
 use crate::{Result, Session, refuse_request};
 use api::ErrorCode;
@@ -38,13 +38,14 @@ pub(crate) async fn build_text_checks(old: &Session, table: &TablePair) -> Resul
 pub(crate) async fn check_conversions(
     old: &Session,
     new: &Session,
-    table: &TablePair,
+    table: &Table,
+    columns: &[ColumnPair],
 ) -> Result<()> {
     for ColumnPair {
         old: column,
         new: new_column,
         ..
-    } in &table.columns
+    } in columns
     {
         let Some(new_column) = new_column else {
             continue;
@@ -61,7 +62,7 @@ pub(crate) async fn check_conversions(
         return Err(refuse_request(format!(
             "in branch {:?}, column {}.{} has type {}, which cannot store the old values of type {} ({reason}); \
              give it the same type in both branches with ALTER TABLE first",
-            new.branch, table.old.name, column.quoted_name, new_column.type_name, column.type_name
+            new.branch, table.name, column.quoted_name, new_column.type_name, column.type_name
         )));
     }
     Ok(())
@@ -70,7 +71,7 @@ pub(crate) async fn check_conversions(
 /// Returns the start of a value that the new type changes, or `None` if `old` lacks that type.
 async fn find_changed_value(
     old: &Session,
-    table: &TablePair,
+    table: &Table,
     column: &Column,
     new_column: &Column,
 ) -> Result<Option<String>> {
@@ -82,7 +83,7 @@ async fn find_changed_value(
     } else {
         format!("{stored}::{old_type}::text <> {value}")
     };
-    let target = table.old.format_source();
+    let target = table.format_source();
     let query = format!("SELECT left({value}, 100) FROM {target} t WHERE {condition} LIMIT 1");
     let find = async {
         let find_type = "SELECT WHERE to_regtype($1) IS NOT NULL";

@@ -4,11 +4,11 @@ use crate::repair::large_objects::{LargeObjects, SELECT_STATEMENT};
 use crate::repair::transaction::spool_query;
 use crate::spool::Spool;
 use crate::sql::join_with;
-use crate::{Branches, Comparison, Result, Session};
+use crate::{Branches, Comparison, Result, Session, Side};
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use types::changes::{Commit, RowVersion};
+use types::changes::RowVersion;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -35,53 +35,78 @@ async fn read_properties(
         .collect())
 }
 
-/// The row of a large object in `pg_largeobject_metadata`, where the branches diverged.
-#[derive(Deserialize)]
+/// The row of a large object in `pg_largeobject_metadata`, where the branches diverged or after a rewrite.
+#[derive(Clone, Deserialize)]
 struct InheritedRow {
     oid: u32,
     xmin: String,
     version: RowVersion,
 }
 
-async fn read_inherited_rows(ancestor: &Session, oids: &[u32]) -> Result<Vec<InheritedRow>> {
+async fn read_inherited_rows(session: &Session, oids: &[u32]) -> Result<Vec<InheritedRow>> {
     let query = "
 SELECT m.oid::int8, m.xmin::text,
   json_build_array(ARRAY[d.oid, pg_relation_filenode(m.tableoid)]::int8[], translate(m.ctid::text, '()', '[]')::json) AS version
 FROM pg_largeobject_metadata m, pg_database d WHERE m.oid = ANY ($1) AND datname = current_database()";
-    ancestor.query_records(query, &[&oids]).await
+    session.query_records(query, &[&oids]).await
 }
 
-/// Returns the objects whose current row, which has the value in `xmins`, continues one of `rows`. A grant
-/// or a new owner updates the row, whereas `lo_unlink` deletes it.
-fn list_originals(
-    rows: &[InheritedRow],
-    commits: &[Commit],
+/// Returns the objects whose current row in `side`, which has the value in `xmins`, continues one of `rows`.
+/// A grant or a new owner updates the row, whereas `lo_unlink` deletes it. `VACUUM FULL` moves it to another file.
+async fn list_originals(
+    branches: &impl Branches,
+    side: Side,
+    mut rows: Vec<InheritedRow>,
     xmins: &HashMap<u32, String>,
-) -> HashSet<u32> {
-    let unchanged = rows
-        .iter()
-        .filter(|row| xmins.get(&row.oid) == Some(&row.xmin));
-    let mut originals = HashSet::from_iter(unchanged.map(|row| row.oid));
-    let mut oids: HashMap<_, _> = rows.iter().map(|row| (row.version, row.oid)).collect();
-    for commit in commits {
-        let xids = commit
-            .subtransactions
+) -> Result<HashSet<u32>> {
+    let (mut originals, mut rewrite_lsn) = (HashSet::new(), None);
+    loop {
+        let Some(file) = rows.first().map(|row| row.version.0) else {
+            return Ok(originals);
+        };
+        let commits = branches.list_diverged_commits(side, file).await?;
+        // The transaction of a `CLUSTER` may have replaced an object before `rows` were read.
+        if commits
             .iter()
-            .copied()
-            .chain([commit.full_xid as u32]);
-        let xids: HashSet<String> = xids.map(|xid| xid.to_string()).collect();
-        for row in commit.list_row_changes(|file| Some(file.file_number)) {
-            if let Some(oid) = row.old.and_then(|old| oids.remove(&old))
-                && let Some(new) = row.new
-            {
-                oids.insert(new, oid);
-                if xmins.get(&oid).is_some_and(|xmin| xids.contains(xmin)) {
-                    originals.insert(oid);
+            .any(|it| Some(it.after) == rewrite_lsn && !it.changes.is_empty())
+        {
+            return Ok(originals);
+        }
+        let unchanged = rows.extract_if(.., |row| xmins.get(&row.oid) == Some(&row.xmin));
+        originals.extend(unchanged.map(|row| row.oid));
+        let rewrite = commits
+            .iter()
+            .find(|it| it.dropped_relations.contains(&file));
+        rewrite_lsn = rewrite.map(|commit| commit.after);
+        let mut oids: HashMap<_, _> = rows.iter().map(|row| (row.version, row.oid)).collect();
+        for commit in &commits {
+            let xids = commit
+                .subtransactions
+                .iter()
+                .copied()
+                .chain([commit.full_xid as u32]);
+            let xids: HashSet<String> = xids.map(|xid| xid.to_string()).collect();
+            for row in commit.list_row_changes(|file| Some(file.file_number)) {
+                if let Some(oid) = row.old.and_then(|old| oids.remove(&old))
+                    && let Some(new) = row.new
+                {
+                    if xmins.get(&oid).is_some_and(|xmin| xids.contains(xmin)) {
+                        originals.insert(oid);
+                    } else if rewrite_lsn.is_none_or(|lsn| commit.after <= lsn) {
+                        oids.insert(new, oid);
+                    }
                 }
             }
         }
+        let Some(lsn) = rewrite_lsn.filter(|_| !oids.is_empty()) else {
+            return Ok(originals);
+        };
+        let Some(session) = branches.open_past_session(side, lsn).await? else {
+            return Ok(originals);
+        };
+        session.begin_snapshot(&[]).await?;
+        rows = read_inherited_rows(&session, &Vec::from_iter(oids.into_values())).await?;
     }
-    originals
 }
 
 /// Returns those of `oids` that exist in the old branch, and are absent or another object in the new one.
@@ -107,22 +132,25 @@ async fn list_missing_objects(
         Some(ancestor) => read_inherited_rows(ancestor, &unproven).await?,
         None => Vec::new(),
     };
-    let remove_originals =
-        |unproven: &mut Vec<u32>, rows: &[InheritedRow], commits: [Vec<Commit>; 2]| {
-            let old = list_originals(rows, &commits[0], &old_xmins);
-            let new = list_originals(rows, &commits[1], &new_xmins);
-            unproven.retain(|oid| !(old.contains(oid) && new.contains(oid)));
-        };
-    remove_originals(&mut unproven, &rows, Default::default());
+    let is_unchanged = |row: &&InheritedRow| {
+        [&old_xmins, &new_xmins]
+            .iter()
+            .all(|it| it.get(&row.oid) == Some(&row.xmin))
+    };
+    let unchanged: HashSet<u32> = rows
+        .iter()
+        .filter(is_unchanged)
+        .map(|row| row.oid)
+        .collect();
+    unproven.retain(|oid| !unchanged.contains(oid));
     let read_digests = |session| read_properties(session, "sha256(lo_get(oid))", &unproven);
     let (old_digests, new_digests) = tokio::try_join!(read_digests(old), read_digests(new))?;
     let has_other_contents = |oid: &u32| old_digests.get(oid) != new_digests.get(oid);
     unproven.retain(has_other_contents);
     rows.retain(|row| has_other_contents(&row.oid));
-    if let Some(row) = rows.first() {
-        let commits = branches.list_diverged_commits(row.version.0).await?;
-        remove_originals(&mut unproven, &rows, commits);
-    }
+    let old_originals = list_originals(branches, Side::Old, rows.clone(), &old_xmins).await?;
+    let new_originals = list_originals(branches, Side::New, rows, &new_xmins).await?;
+    unproven.retain(|oid| !(old_originals.contains(oid) && new_originals.contains(oid)));
     oids.extend(unproven);
     Ok(oids)
 }

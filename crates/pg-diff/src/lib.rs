@@ -5,6 +5,7 @@
 //! and the module `undo` share the module `repair`, which puts rows back.
 
 mod candidates;
+mod changed_parents;
 mod conversion;
 mod large_objects;
 mod merge;
@@ -24,13 +25,14 @@ pub mod undo;
 
 pub use output::Output;
 pub use session::Session;
+pub use table::Side;
 pub use tokio_postgres::Config;
 
 use api::{ApiError, Diff, DiffEntry, DiffSummary, ErrorCode, UndoMode};
 use std::ops::Range;
 use table::TablePair;
 use tokio::sync::OnceCell;
-use types::{RelationId, changes::Commit};
+use types::{Lsn, RelationId, changes::Commit};
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 
@@ -43,13 +45,22 @@ pub trait Branches: Send + Sync {
         &self,
         file: RelationId,
     ) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
-    /// Returns the commits of the old and of the new branch that wrote `file` since they diverged. A list
-    /// is empty if a part of that history is unknown.
+    /// Returns the commits of one branch that wrote `file` or changed catalogs since the two diverged.
+    /// The list is empty if a part of that history is unknown.
     fn list_diverged_commits(
         &self,
+        _side: Side,
         _file: RelationId,
-    ) -> impl Future<Output = Result<[Vec<Commit>; 2]>> + Send {
-        async { Ok(Default::default()) }
+    ) -> impl Future<Output = Result<Vec<Commit>>> + Send {
+        async { Ok(Vec::new()) }
+    }
+    /// Opens the database as it was at the end `lsn` of one of those commits.
+    fn open_past_session(
+        &self,
+        _side: Side,
+        _lsn: Lsn,
+    ) -> impl Future<Output = Result<Option<Session>>> + Send {
+        async { Ok(None) }
     }
     /// Opens the database as it was where the branches diverged, if they have a common ancestor.
     fn open_ancestor_session(&self) -> impl Future<Output = Result<Option<Session>>> + Send;
@@ -109,7 +120,13 @@ impl<B: Branches> Comparison<B> {
             let mut table = TablePair::load(&comparison, old_name, new_name).await?;
             if comparison.request.sql {
                 script::check_column_names(&comparison.new.branch, &table)?;
-                conversion::check_conversions(&comparison.old, &comparison.new, &table).await?;
+                conversion::check_conversions(
+                    &comparison.old,
+                    &comparison.new,
+                    &table.old,
+                    &table.columns,
+                )
+                .await?;
                 table.lossy_text_checks =
                     conversion::build_text_checks(&comparison.old, &table).await?;
                 for pair in &mut table.columns {

@@ -3,6 +3,7 @@
 //! Two snapshots cannot tell a mistake from an intended write. So the repair inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
+use crate::changed_parents::{list_parent_changes, load_columns};
 use crate::large_objects::read_missing_objects;
 use crate::merge::Pair;
 use crate::repair::Repair;
@@ -15,7 +16,7 @@ use crate::spool::{LineWriter, Spool};
 use crate::sql::{decode_field, encode_field};
 use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair};
 use crate::undo::{Options, definitions};
-use crate::{Branches, Comparison, Result, Session, refuse_request};
+use crate::{Branches, Comparison, Result, refuse_request};
 use api::{Diff, TableSummary};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -55,38 +56,6 @@ pub(crate) fn check_column_names(new_branch: &str, table: &TablePair) -> Result<
         }
     }
     Ok(())
-}
-
-/// Refuses to recreate one of the tables `table_oids` or of the `columns` if another relation has the name of one of its indexes.
-async fn check_index_names(
-    old: &Session,
-    new: &Session,
-    table_oids: Vec<u32>,
-    columns: &[(u32, i16)],
-) -> Result<()> {
-    let (column_tables, column_numbers): (Vec<u32>, Vec<i16>) = columns.iter().copied().unzip();
-    // The value is the name of the index's table, if that is to be recreated.
-    let query = "
-SELECT json_object_agg(indexrelid::regclass::text, CASE WHEN indrelid = ANY ($1) THEN indrelid::regclass::text END)::text
-FROM pg_index WHERE indrelid = ANY ($1) OR EXISTS (
-  SELECT FROM unnest($2::oid[], $3::int2[]) missing (table_oid, number)
-  WHERE table_oid = indrelid AND (number = ANY (indkey) OR number IN (
-    SELECT refobjsubid FROM pg_depend WHERE (classid, objid, refobjid) = ('pg_class'::regclass, indexrelid, indrelid))))";
-    let tables: Vec<Option<String>> = old
-        .query_values(query, &[&table_oids, &column_tables, &column_numbers])
-        .await?;
-    let query = "SELECT key FROM json_each_text($1::text::json) WHERE to_regclass(key) IS NOT NULL AND to_regclass(value) IS NULL";
-    match new
-        .query_values::<String>(query, &[&tables[0]])
-        .await?
-        .first()
-    {
-        Some(index) => Err(refuse_request(format!(
-            "a script cannot recreate index {index}, because branch {:?} has another relation with that name; rename it there first",
-            new.branch
-        ))),
-        None => Ok(()),
-    }
 }
 
 pub(crate) async fn build_repair(
@@ -159,17 +128,18 @@ pub(crate) async fn build_repair(
     }
     let Comparison { old, new, .. } = comparison;
     if !missing_tables.is_empty() || !missing_columns.is_empty() {
-        check_index_names(
+        let oids = Vec::from_iter(missing_tables.iter().copied());
+        let parent_changes = list_parent_changes(comparison, &oids).await?;
+        let ancestor = comparison.get_ancestor_session();
+        repair.schema_reversals = definitions::plan_restoration(
             old,
             new,
-            missing_tables.iter().copied().collect(),
+            ancestor,
+            &missing_tables,
             &missing_columns,
+            parent_changes,
         )
         .await?;
-        let ancestor = comparison.get_ancestor_session();
-        repair.schema_reversals =
-            definitions::plan_restoration(old, new, ancestor, &missing_tables, &missing_columns)
-                .await?;
     }
     repair.large_objects =
         read_missing_objects(comparison, Vec::from_iter(object_oids), &repair.spool).await?;
@@ -317,12 +287,24 @@ async fn spool_differences(
     let mut leaves = Vec::new();
     for (name, writer) in writers.writers {
         let mut new_leaves = table.new.iter().flat_map(|new| &new.leaves);
+        let new_leaf = new_leaves.find(|leaf| leaf.name == name);
+        let mut columns = columns.clone();
+        let is_renamed =
+            |it: &SourceColumn| it.identity != Identity::Name(it.definition.name.clone());
+        if new_leaf.is_none() && columns.iter().any(is_renamed) {
+            // It follows the renames of its parent's columns only after the rows.
+            let own_columns = load_columns(comparison, &name, &name).await?;
+            for ColumnPair { old, new, .. } in own_columns.into_iter().flat_map(|(_, pairs)| pairs)
+            {
+                if let Some(column) = columns.iter_mut().find(|it| it.definition.name == old.name) {
+                    column.identity = Identity::Name(new.unwrap_or(old).name);
+                }
+            }
+        }
         let batch = Batch {
             step_index: 0,
-            columns: columns.clone(),
-            new_filenode: new_leaves
-                .find(|leaf| leaf.name == name)
-                .map(|leaf| leaf.file.file_number),
+            columns,
+            new_filenode: new_leaf.map(|leaf| leaf.file.file_number),
             changes: writer.into_changes().await?,
         };
         if batch.changes.count_rows() > 0 {

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use types::RelationId;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Side {
+pub enum Side {
     Old,
     New,
 }
@@ -77,7 +77,7 @@ pub(crate) struct ParsedRow<'a> {
 }
 
 impl Table {
-    async fn load(session: &Session, name: &str) -> Result<Option<Self>> {
+    pub async fn load(session: &Session, name: &str) -> Result<Option<Self>> {
         Ok(session
             .query_records(include_str!("table.sql"), &[&name])
             .await?
@@ -161,7 +161,7 @@ async fn count_shared_columns(
 }
 
 /// Matches a renamed column by its number, and any other by its name.
-async fn match_columns(
+pub(crate) async fn match_columns(
     comparison: &Comparison<impl Branches>,
     old: &Table,
     new: Option<&Table>,

@@ -280,24 +280,38 @@ async fn a_rename_is_followed_in_a_database_that_had_another_name_at_the_branch_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a catalog rewrite ends the trace of a large object")]
 async fn a_script_recognizes_an_edited_large_object_after_vacuum_full() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let setup = "CREATE TABLE t (id int PRIMARY KEY, body oid);
-        INSERT INTO t VALUES (1, lo_from_bytea(70001, 'abc'))";
+        INSERT INTO t SELECT id, lo_from_bytea(70000 + id, 'abc') FROM generate_series(1, 5) id";
     run_sql(&main, setup).await;
-    cluster.create_branch(&main, "before").await;
-    run_sql(&main, "VACUUM FULL pg_largeobject_metadata").await;
-    let change =
-        "SELECT lo_put(70001, 0, 'z'); GRANT SELECT ON LARGE OBJECT 70001 TO PUBLIC; DELETE FROM t";
-    run_sql(&main, change).await;
+    let before = cluster.create_branch(&main, "before").await;
+    let (rewrite, grant) = (
+        "VACUUM FULL pg_largeobject_metadata",
+        "GRANT SELECT ON LARGE OBJECT 70005 TO PUBLIC",
+    );
+    run_sql(&before, rewrite).await;
+    run_sql(&before, grant).await;
+    let recreate = |oid| format!("SELECT lo_unlink({oid}), lo_from_bytea({oid}, 'other')");
+    for sql in [
+        &recreate(70002),
+        rewrite,
+        &recreate(70003),
+        grant,
+        rewrite,
+        &recreate(70004),
+        "SELECT lo_put(body, 0, 'z') FROM t; DELETE FROM t;
+         GRANT UPDATE ON LARGE OBJECT 70001, 70002, 70003, 70004 TO PUBLIC",
+    ] {
+        run_sql(&main, sql).await;
+    }
     let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
     run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+    let query = "SELECT ARRAY(SELECT id FROM t ORDER BY 1)";
     assert_eq!(
-        query_text(&main.connect_client().await, "SELECT count(*) FROM t").await,
-        "1",
-        "known issue: a catalog rewrite ends the trace of a large object"
+        query_text(&main.connect_client().await, query).await,
+        "{1,5}"
     );
 }
 

@@ -220,40 +220,54 @@ const CREATE_INDEXED_TABLE: &str =
     "CREATE TABLE t (id int PRIMARY KEY, email text); CREATE UNIQUE INDEX by_email ON t (email)";
 
 #[tokio::test]
-async fn refuses_to_recreate_a_table_without_one_of_its_indexes() {
+async fn writes_a_script_for_a_table_whose_index_name_is_taken() {
     let databases = Databases::create(
-        CREATE_INDEXED_TABLE,
-        "DROP TABLE t; CREATE TABLE other (id int); CREATE INDEX by_email ON other (id)",
+        &format!(
+            "{CREATE_INDEXED_TABLE}; INSERT INTO t VALUES (1, 'a'); COMMENT ON INDEX by_email IS 'login';
+             ALTER TABLE t CLUSTER ON t_pkey; CREATE TABLE notes (id int REFERENCES t)"
+        ),
+        "DROP TABLE t CASCADE; CREATE TABLE other (id int CONSTRAINT t_pkey PRIMARY KEY);
+         CREATE TABLE by_email (); CREATE INDEX by_email1 ON other (id)",
     );
-    let error = databases.compare_tables(&["t"], true).await.unwrap_err();
-    assert!(error.message.contains("index public.by_email"), "{error:?}");
-    databases.run_sql("new", "ALTER INDEX by_email RENAME TO by_id");
     databases.run_sql("new", &databases.build_script(&["t"]).await);
-    databases.assert_same_results(&["SELECT indexdef FROM pg_indexes WHERE tablename = 't'"]);
+    databases.assert_same_results(&[
+        "TABLE t",
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE 't'::regclass IN (conrelid, confrelid) ORDER BY 1",
+    ]);
+    let query = "TABLE by_email; SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY indexname";
+    assert_eq!(
+        databases.run_sql("new", query),
+        "CREATE INDEX by_email1 ON public.other USING btree (id)\n\
+         CREATE UNIQUE INDEX by_email2 ON public.t USING btree (email)\n\
+         CREATE UNIQUE INDEX t_pkey ON public.other USING btree (id)\n\
+         CREATE UNIQUE INDEX t_pkey1 ON public.t USING btree (id)"
+    );
 }
 
 #[tokio::test]
 async fn does_not_recreate_a_column_without_its_index() {
-    for definition in ["(email)", "(lower(email))", "(id) WHERE email > ''"] {
+    let create_index = |definition| format!("CREATE UNIQUE INDEX by_email ON t {definition}");
+    let add_constraint =
+        |column| format!("ALTER TABLE t ADD CONSTRAINT by_email UNIQUE ({column})");
+    for (old_index, new_index) in [
+        (create_index("(email)"), create_index("(id)")),
+        (create_index("(lower(email))"), create_index("(id)")),
+        (create_index("(id) WHERE email > ''"), create_index("(id)")),
+        (add_constraint("email"), add_constraint("id")),
+    ] {
         let databases = Databases::create(
-            &CREATE_INDEXED_TABLE.replace("(email)", definition),
-            "ALTER TABLE t DROP email; CREATE INDEX by_email ON t (id)",
+            &format!(
+                "CREATE TABLE t (id int PRIMARY KEY, email text); INSERT INTO t VALUES (1, 'a'); {old_index}"
+            ),
+            &format!("ALTER TABLE t DROP email; {new_index}"),
         );
-        let error = databases.compare_tables(&["t"], true).await.unwrap_err();
-        assert!(error.message.contains("index public.by_email"), "{error:?}");
-        databases.run_sql("new", "DROP INDEX by_email");
+        let query = "SELECT pg_get_indexdef('by_email'::regclass)";
+        let expected = databases.run_sql("new", query);
         databases.run_sql("new", &databases.build_script(&["t"]).await);
-        databases.assert_same_results(&["SELECT pg_get_indexdef('by_email'::regclass)"]);
-    }
-}
-
-/// Checks that a script for the table `t` exists. An error without `known_error` is a different bug.
-async fn assert_script_exists(setup: &str, damage: &str, known_error: &str) {
-    let databases = Databases::create(setup, damage);
-    databases.compare_tables(&["t"], false).await.unwrap();
-    if let Err(error) = databases.compare_tables(&["t"], true).await {
-        assert!(error.message.contains(known_error), "{error:?}");
-        panic!("known issue: no script after a later schema change: {error:?}");
+        assert_eq!(databases.run_sql("new", query), expected);
+        databases.run_sql("old", "ALTER INDEX by_email RENAME TO by_email1");
+        databases
+            .assert_same_results(&["TABLE t", "SELECT pg_get_indexdef('by_email1'::regclass)"]);
     }
 }
 
@@ -324,36 +338,73 @@ async fn writes_a_script_for_a_reference_to_a_renamed_object() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: no script after a later schema change")]
-async fn writes_a_script_for_a_table_whose_index_name_is_taken() {
-    assert_script_exists(
-        "CREATE TABLE t (id int PRIMARY KEY)",
-        "DROP TABLE t; CREATE TABLE other (id int CONSTRAINT t_pkey PRIMARY KEY)",
-        "t_pkey",
-    )
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: no script after a later schema change")]
 async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
-    assert_script_exists(
-        "CREATE TABLE t (id int PRIMARY KEY, total int); CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (1, 2)",
-        "DROP TABLE child; ALTER TABLE t ALTER total TYPE bigint",
-        "total",
-    ).await;
+    let columns = "id int PRIMARY KEY, total int DEFAULT 0 CHECK (total > 0), note varchar(9)";
+    let exchange = "ALTER TABLE t RENAME total TO x; ALTER TABLE t RENAME note TO total; ALTER TABLE t RENAME x TO note";
+    for child in [
+        "; CREATE TABLE child () INHERITS (t)",
+        "; CREATE TABLE middle () INHERITS (t); CREATE TABLE child () INHERITS (middle)",
+        "PARTITION BY LIST (id); CREATE TABLE child PARTITION OF t FOR VALUES IN (1); CREATE TABLE rest PARTITION OF t FOR VALUES IN (2)",
+    ] {
+        for (change, query, expected) in [
+            (
+                "ALTER TABLE t ALTER total TYPE bigint, ALTER note TYPE text",
+                "*",
+                "1|2|a",
+            ),
+            (exchange, "total, note", "a|2"),
+            (
+                "ALTER TABLE t RENAME note TO label; ALTER TABLE t ALTER label TYPE text",
+                "label",
+                "a",
+            ),
+            ("ALTER TABLE t DROP note", "*", "1|2|a"),
+        ] {
+            let databases = Databases::create(
+                &format!(
+                    "CREATE TABLE t ({columns}) {child}; INSERT INTO child VALUES (1, 2, 'a')"
+                ),
+                &format!("DROP TABLE IF EXISTS child, middle; {change}"),
+            );
+            databases.run_sql("new", &databases.build_script(&["t"]).await);
+            let query = format!("SELECT {query} FROM t WHERE tableoid = 'child'::regclass");
+            assert_eq!(
+                databases.run_sql("new", &query),
+                expected,
+                "{child}; {change}"
+            );
+        }
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: no script after a later schema change")]
+async fn refuses_a_type_of_the_parent_that_would_round_the_values_of_a_dropped_child() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total numeric); CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (1, 2.55)",
+        "DROP TABLE child; ALTER TABLE t ALTER total TYPE numeric(5, 1)",
+    );
+    let error = databases.compare_tables(&["t"], true).await.unwrap_err();
+    assert!(error.message.contains("\"2.55\" would change"), "{error:?}");
+}
+
+#[tokio::test]
 async fn writes_a_script_for_a_detached_partition_whose_parent_has_changed() {
-    assert_script_exists(
-        "CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY LIST (id);
-         CREATE TABLE part PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 2)",
-        "ALTER TABLE t DETACH PARTITION part; ALTER TABLE t RENAME total TO subtotal",
-        "total",
-    )
-    .await;
+    let (detach, rename) = (
+        "ALTER TABLE t DETACH PARTITION part",
+        "ALTER TABLE t RENAME total TO subtotal",
+    );
+    for changes in [[detach, rename], [rename, detach]] {
+        let databases = Databases::create(
+            "CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY LIST (id);
+             CREATE TABLE part PARTITION OF t FOR VALUES IN (1, 3); INSERT INTO t VALUES (1, 2), (3, 4)",
+            &format!("DELETE FROM t WHERE id = 3; {}", changes.join(";")),
+        );
+        databases.run_sql("new", &databases.build_script(&["t"]).await);
+        assert_eq!(
+            databases.run_sql("new", "SELECT id, subtotal FROM t ORDER BY 1"),
+            "1|2\n3|4"
+        );
+    }
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use types::names::TRUSTED_STATEMENT_PREFIX;
 const FIRST_RANK_AFTER_ROWS: i32 = 50;
 /// That of the owner of a routine that follows the rows. An earlier statement may need the routine, and run it.
 const LATE_OWNER_RANK: i32 = 53;
+const ALIGNMENT_RANK: i32 = 70;
 /// Those of domains and generated columns, of defaults, of indexes and checks, and of `REFRESH`.
 const EVALUATING_RANKS: [RangeInclusive<i32>; 4] = [50..=51, 56..=56, 61..=71, 97..=97];
 
@@ -49,6 +50,17 @@ pub(super) struct Statement {
 }
 
 impl Statement {
+    /// Returns a statement about a relation, for insertion into sorted statements.
+    pub fn new(address: Address, kind: StatementKind, text: String) -> Self {
+        Self {
+            address,
+            catalog: "pg_class".to_owned(),
+            rank: ALIGNMENT_RANK,
+            kind,
+            text,
+        }
+    }
+
     /// Whether it may call a tenant's function for existing rows, if it follows them.
     pub fn evaluates_rows(&self) -> bool {
         EVALUATING_RANKS

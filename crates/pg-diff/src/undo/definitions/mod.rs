@@ -3,6 +3,7 @@
 //! **Invariant:** every catalog row that differs between the snapshots before and after a step is
 //! reversed and verified in the undo's transaction, reported as left out, or refused by name.
 
+mod adaptations;
 mod attachments;
 mod changes;
 mod creation;
@@ -14,6 +15,7 @@ mod renames;
 mod replaced_sequences;
 mod sequences;
 
+pub use adaptations::ParentChanges;
 pub(crate) use execution::{SchemaExecution, report_conflict};
 
 use super::{Snapshots, refuse_reversal, sessions::open_session};
@@ -176,11 +178,14 @@ pub async fn plan_restoration(
     ancestor: impl Future<Output = Result<Option<&Session>>>,
     table_oids: &HashSet<u32>,
     columns: &[(u32, i16)],
+    parent_changes: ParentChanges,
 ) -> Result<Vec<SchemaReversal>> {
-    let (old_entries, new_entries) = tokio::try_join!(
+    let (old_entries, mut new_entries) = tokio::try_join!(
         list_entries(old, "true", &[]),
         list_entries(new, "true", &[])
     )?;
+    let holders = adaptations::list_name_holders([old, new], table_oids, columns).await?;
+    new_entries.retain(|_, entry| !holders.iter().any(|holder| holder.has_entry(entry)));
     let renamed =
         renames::list_renamed_entries(&old_entries, &new_entries, ancestor, table_oids).await?;
     let get_name = |entry: &Entry| (entry.id.catalog.clone(), entry.description.clone());
@@ -205,10 +210,15 @@ pub async fn plan_restoration(
         .creation
         .statements
         .retain(|it| it.kind != StatementKind::Inheritance);
+    reversal.adapt_children(parent_changes);
     let names = objects::list_names(old, &reversal.creation.referenced).await?;
     reversal.names = renames::select_temporary_names(names, &renamed, &new_entries);
+    let mut following = SchemaReversal::default();
+    reversal
+        .rename_indexes([old, new], &holders, &mut following)
+        .await?;
     // The objects have their current names again for a following reversal, and so for the rows.
-    let following = (!reversal.names.is_empty()).then(SchemaReversal::default);
+    let following = (!reversal.names.is_empty()).then_some(following);
     Ok([reversal].into_iter().chain(following).collect())
 }
 

@@ -40,6 +40,15 @@ fn list_candidates(
         entry.id.address.sub == 0 && holder.is_some_and(|address| *address != entry.id.address)
     };
     let mut excluded_oids = recreated_oids.clone();
+    // A detached table is only attached again.
+    for table in old.values().filter(|it| it.id.catalog == "pg_class") {
+        if new
+            .get(&table.id)
+            .is_some_and(|now| now.description == table.description)
+        {
+            excluded_oids.remove(&table.id.address.oid);
+        }
+    }
     excluded_oids.extend(
         old.values()
             .filter(is_replaced)
