@@ -468,3 +468,26 @@ async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers_or_is_refus
         );
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the undo of a burst keeps the inserts of a trigger")]
+async fn the_printed_undo_of_a_burst_removes_the_rows_that_a_trigger_archived() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    for sql in [
+        CREATE_ORDERS,
+        "CREATE TABLE archive (id int PRIMARY KEY);
+         CREATE FUNCTION archive_order() RETURNS trigger LANGUAGE plpgsql
+           AS 'BEGIN INSERT INTO archive VALUES (OLD.id); RETURN NULL; END';
+         CREATE TRIGGER archive_order AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION archive_order()",
+        "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; COMMIT; END LOOP; END $$",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    apply_printed_undo(&cluster, "shop", "burst").await;
+    assert_eq!(
+        query_i64(&client, "SELECT count(*) FROM archive").await,
+        0,
+        "known issue: the undo of a burst keeps the inserts of a trigger"
+    );
+}
