@@ -106,6 +106,7 @@ impl Host {
                 node.client.clone(),
                 node.objects.clone(),
                 node.directory.clone(),
+                node.address.clone(),
                 &node.data_directory,
             )?,
             succession: Succession::new(&node.client),

@@ -6,7 +6,7 @@ use rpc::{
     ErrorKind, Router,
     compute::{
         BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
-        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost,
+        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReadStagedObject, ReleaseCompute, ReplicateState, ReserveHost,
         RevokeCompute, StartCompute, StopCompute, StoreStateCopy, UpdateCompute,
     },
     ingress::CancelQuery,
@@ -64,6 +64,14 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         })
         .add_route(host.clone(), |host, request: StoreStateCopy| async move {
             let result = host.storage.store_state_copy(request.key, &request.state);
+            result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+        })
+        .add_route(host.clone(), |host, request: ReplicateState| async move {
+            let result = host.storage.replicate_state(request).await;
+            result.map_err(|error| ErrorKind::Unavailable.with_message(error))
+        })
+        .add_route(host.clone(), |host, request: ReadStagedObject| async move {
+            let result = host.storage.read_staged_object(request).await;
             result.map_err(|error| ErrorKind::Unavailable.with_message(error))
         })
         .add_route(host.clone(), |host, request: CompleteMove| async move {

@@ -65,6 +65,7 @@ impl Host {
         let compute = self.get_compute(key);
         compute.is_some_and(|it| it.is_suspension_requested() && it.has_unlogged_relations())
             || self.storage.list_uploads().contains(&key)
+            || self.storage.has_replica(key)
     }
 
     pub async fn hand_over_compute(

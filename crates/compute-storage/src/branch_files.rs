@@ -1,7 +1,16 @@
 //! Directories of a host that have one entry for each branch.
 
-use std::{fs, io, path::Path};
+use anyhow::Context;
+use std::{fs, io, os::unix::fs::DirBuilderExt, path::Path};
 use types::BranchKey;
+
+pub(crate) fn create_private_directory(path: &Path) -> anyhow::Result<()> {
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .with_context(|| format!("cannot create {}", path.display()))
+}
 
 pub fn format_file_name(branch: BranchKey) -> String {
     format!("{}-{}", branch.tenant, branch.branch)

@@ -17,6 +17,7 @@ mod overlay;
 mod pacer;
 mod page_client;
 mod pins;
+mod replicas;
 mod saved_state;
 mod saved_store;
 mod spill;
@@ -33,7 +34,8 @@ use bytesize::ByteSize;
 use compute::ComputeFiles;
 use object_client::ObjectClient;
 use pg_boot::Owner;
-use rpc::compute::ComputeWorkingSet;
+use replicas::{ReplicaSource, Replicas};
+use rpc::compute::{ComputeWorkingSet, ReadStagedObject, ReplicateState};
 use saved_store::SavedStore;
 use std::{
     os::fd::OwnedFd,
@@ -114,6 +116,7 @@ struct HostState {
     nodes: node::NodeDirectory,
     cache_directory: PathBuf,
     saved_store: SavedStore,
+    replicas: Arc<Replicas>,
     preloads: working_set::Preloads,
     is_disk_low: watch::Sender<bool>,
     handle: Handle,
@@ -140,13 +143,14 @@ pub struct Prepared {
 }
 
 impl StorageHost {
-    /// Uses two subdirectories of `host_directory`. Everything in `cache` can be lost, and `staging`
-    /// holds the saved states that are not uploaded yet.
+    /// Uses three subdirectories of `host_directory`. Everything in `cache` can be lost, `staging`
+    /// holds the saved states that are not uploaded yet, and `replicas` those of other hosts.
     pub fn new(
         options: StorageOptions,
         client: rpc::Client,
         objects: ObjectClient,
         nodes: node::NodeDirectory,
+        address: NodeAddress,
         host_directory: &Path,
     ) -> anyhow::Result<Self> {
         boot::check_disk_budget(options.disk_budget.as_u64())?;
@@ -169,6 +173,19 @@ impl StorageHost {
             "saved state expiry",
             saved_store.clone().expire_local_copies(),
         );
+        let replicas = Replicas::open(
+            host_directory.join("replicas"),
+            &client,
+            objects.clone(),
+            is_disk_low.subscribe(),
+        )?;
+        let source = ReplicaSource {
+            staging: saved_store.staging.clone(),
+            client: client.clone(),
+            nodes: nodes.clone(),
+            address,
+        };
+        tasks::spawn_critical_loop("saved state replication", source.replicate_states());
         tasks::spawn_critical_loop("memory release", node::release_freed_memory());
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
         tasks::spawn_critical_loop(
@@ -184,6 +201,7 @@ impl StorageHost {
             nodes,
             cache_directory,
             saved_store,
+            replicas,
             preloads: Default::default(),
             is_disk_low,
             handle: runtime.handle().clone(),
@@ -197,10 +215,27 @@ impl StorageHost {
         &self,
         is_purged: impl Fn(BranchKey) -> bool,
     ) -> std::io::Result<()> {
+        self.shared.replicas.purge_branches(&is_purged).await;
         self.shared.saved_store.purge_branches(is_purged).await
     }
 
-    /// Lists the branches whose saved state is only on this host's disk.
+    pub async fn replicate_state(&self, request: ReplicateState) -> anyhow::Result<()> {
+        let apply = self.shared.replicas.clone().apply_request(request);
+        self.shared.handle.spawn(apply).await?
+    }
+
+    pub async fn read_staged_object(&self, request: ReadStagedObject) -> anyhow::Result<Option<Bytes>> {
+        let staging = self.shared.saved_store.staging.clone();
+        let read = async move { staging.read_object(request.key, &request.object_key) };
+        self.shared.handle.spawn(read).await?
+    }
+
+    /// Returns whether this host uploads a state of `branch` that another host has saved.
+    pub fn has_replica(&self, branch: BranchKey) -> bool {
+        self.shared.replicas.staging.has_upload(branch)
+    }
+
+    /// Lists the branches whose state this host has saved, and not uploaded yet.
     pub fn list_uploads(&self) -> Vec<BranchKey> {
         self.shared.saved_store.staging.list_uploads()
     }

@@ -1,19 +1,18 @@
 //! Keeps saved state in the object store, with a copy on the host's disk for a warm start.
 
 use crate::{
-    branch_files::{format_file_name, remove_branch_files},
+    branch_files::{create_private_directory, format_file_name, remove_branch_files},
     overlay::{format_key, format_prefix},
     saved_state::SavedState,
-    staging::{Staging, StateWriter},
+    staging::{Staging, StagingRole, StateWriter},
 };
 use anyhow::Context;
 use bytes::Bytes;
 use object_client::ObjectClient;
 use std::{
     collections::HashSet,
-    fs::{self, DirBuilder},
+    fs,
     io,
-    os::unix::fs::DirBuilderExt,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -76,20 +75,9 @@ impl SavedStore {
         objects: ObjectClient,
         is_disk_low: watch::Receiver<bool>,
     ) -> anyhow::Result<Self> {
-        for path in [&directory, &staging_directory] {
-            DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(path)
-                .with_context(|| format!("cannot create {}", path.display()))?;
-        }
-        let staging = Staging::open(
-            staging_directory.clone(),
-            directory.clone(),
-            objects.clone(),
-            is_disk_low,
-        )
-        .with_context(|| format!("cannot read {}", staging_directory.display()))?;
+        create_private_directory(&directory)?;
+        let role = StagingRole::Source { copy_directory: directory.clone() };
+        let staging = Staging::open(staging_directory, role, objects.clone(), is_disk_low)?;
         Ok(Self {
             directory,
             objects,
@@ -204,11 +192,7 @@ impl SavedStore {
 
     /// Cancels the uploads of the purged branches, and removes their files.
     pub async fn purge_branches(&self, is_purged: impl Fn(BranchKey) -> bool) -> io::Result<()> {
-        for branch in self.staging.list_uploads() {
-            if is_purged(branch) {
-                self.staging.discard_state(branch).await;
-            }
-        }
+        self.staging.purge_branches(&is_purged).await;
         block_in_place(|| remove_branch_files(&self.directory, is_purged))
     }
 

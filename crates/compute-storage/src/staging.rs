@@ -8,12 +8,13 @@
 //! all page objects that it refers to, and before its marker.
 
 use crate::{
-    branch_files::{format_file_name, list_branches, map_absence},
+    branch_files::{create_private_directory, format_file_name, list_branches, map_absence},
     last_stop::format_marker_key,
     overlay::format_prefix,
     saved_state::SavedState,
     saved_store::{decode_last_copy, decode_state, delete_obsolete_objects, format_state_key},
 };
+use anyhow::Context;
 use bytes::Bytes;
 use futures::StreamExt;
 use object_client::ObjectClient;
@@ -35,7 +36,6 @@ use tokio::{
 };
 use types::{BranchKey, Lsn};
 
-const UPLOAD_COUNT_METRIC: &str = "bunting_compute_pending_state_uploads";
 const STATE_FILE_SUFFIX: &str = "-state";
 /// For the whole host. It bounds the memory of uploads, and the share of a slow link that each gets.
 const CONCURRENT_UPLOADS_MAX: usize = 8;
@@ -50,11 +50,17 @@ const ERROR_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// The last error of a branch's upload, until an attempt succeeds. Closed when the upload ends.
 type ErrorSender = watch::Sender<Option<String>>;
 
+pub enum StagingRole {
+    /// The states of this host's stops. `copy_directory` holds their local copies.
+    Source { copy_directory: PathBuf },
+    /// The states of other hosts' stops.
+    Replica,
+}
+
 pub struct Staging {
     /// Has one subdirectory for each branch.
     directory: PathBuf,
-    /// Holds the local copies of states.
-    copy_directory: PathBuf,
+    role: StagingRole,
     objects: ObjectClient,
     is_disk_low: watch::Receiver<bool>,
     permits: Semaphore,
@@ -70,20 +76,23 @@ impl Staging {
     /// Resumes the uploads of an earlier process, on the current runtime.
     pub fn open(
         directory: PathBuf,
-        copy_directory: PathBuf,
+        role: StagingRole,
         objects: ObjectClient,
         is_disk_low: watch::Receiver<bool>,
     ) -> anyhow::Result<Arc<Self>> {
+        create_private_directory(&directory)?;
+        let branches = list_branches(&directory)
+            .with_context(|| format!("cannot read {}", directory.display()))?;
         let staging = Arc::new(Self {
             directory,
-            copy_directory,
+            role,
             objects,
             is_disk_low,
             permits: Semaphore::new(CONCURRENT_UPLOADS_MAX),
             uploads: Mutex::default(),
         });
-        metrics::gauge!(UPLOAD_COUNT_METRIC).set(0);
-        for branch in list_branches(&staging.directory)? {
+        staging.set_gauge(0);
+        for branch in branches {
             staging.start_upload(branch);
         }
         Ok(staging)
@@ -106,6 +115,18 @@ impl Staging {
             self.cancel_upload(branch).await;
             block_in_place(|| self.remove_files(branch));
         }
+    }
+
+    pub async fn purge_branches(&self, is_purged: impl Fn(BranchKey) -> bool) {
+        for branch in self.list_uploads() {
+            if is_purged(branch) {
+                self.discard_state(branch).await;
+            }
+        }
+    }
+
+    pub fn is_disk_low(&self) -> bool {
+        *self.is_disk_low.borrow()
     }
 
     pub fn has_upload(&self, branch: BranchKey) -> bool {
@@ -144,8 +165,8 @@ impl Staging {
         };
         let is_same_stop = |state: SavedState| self.get_state_path(branch, state.stop_lsn) == path;
         let state = decode_state(&bytes).or_else(|_| {
-            let copy_path = self.copy_directory.join(format_file_name(branch));
-            if let Some(copy) = read_file(&copy_path)?
+            if let StagingRole::Source { copy_directory } = &self.role
+                && let Some(copy) = read_file(&copy_directory.join(format_file_name(branch)))?
                 && decode_state(&copy).is_ok_and(is_same_stop)
             {
                 bytes = copy;
@@ -153,6 +174,27 @@ impl Staging {
             decode_last_copy(&path.to_string_lossy(), &bytes)
         })?;
         Ok(Some((state, bytes)))
+    }
+
+    /// Returns the object key of the latest staged stop.
+    pub fn find_state_key(&self, branch: BranchKey) -> io::Result<Option<String>> {
+        let path = self.find_state_path(branch)?;
+        Ok(path.and_then(|path| Some(format_prefix(branch) + path.file_name()?.to_str()?)))
+    }
+
+    /// Returns `None` unless `key` is a staged page object, or the latest staged state.
+    pub fn read_object(&self, branch: BranchKey, key: &str) -> anyhow::Result<Option<Bytes>> {
+        if key.ends_with(STATE_FILE_SUFFIX) {
+            let state = self.read_state(branch)?;
+            let state = state.filter(|(state, _)| format_state_key(branch, state.stop_lsn) == key);
+            return Ok(state.map(|(_, bytes)| bytes));
+        }
+        let name = key.strip_prefix(&format_prefix(branch));
+        anyhow::ensure!(
+            name.is_some_and(|name| !name.contains('/')),
+            "{key:?} is not an object of {branch}"
+        );
+        Ok(read_file(&self.get_object_path(branch, key))?)
     }
 
     /// Returns the file of the latest staged stop. Names start with the LSN at a fixed width.
@@ -230,8 +272,16 @@ impl Staging {
     fn update_uploads<T>(&self, change: impl FnOnce(&mut HashMap<BranchKey, Upload>) -> T) -> T {
         let mut uploads = self.uploads.lock();
         let result = change(&mut uploads);
-        metrics::gauge!(UPLOAD_COUNT_METRIC).set(uploads.len() as f64);
+        self.set_gauge(uploads.len());
         result
+    }
+
+    fn set_gauge(&self, upload_count: usize) {
+        let name = match self.role {
+            StagingRole::Source { .. } => "bunting_compute_pending_state_uploads",
+            StagingRole::Replica => "bunting_compute_state_replicas",
+        };
+        metrics::gauge!(name).set(upload_count as f64);
     }
 
     async fn cancel_upload(&self, branch: BranchKey) {
@@ -349,10 +399,13 @@ pub struct StateWriter {
 }
 
 impl StateWriter {
+    pub fn has_pages(&self, key: &str) -> bool {
+        self.staging.get_object_path(self.branch, key).exists()
+    }
+
     pub async fn write_pages(&self, key: &str, pages: Bytes) {
         let path = self.staging.get_object_path(self.branch, key);
-        let is_disk_low = *self.staging.is_disk_low.borrow();
-        if is_disk_low || !self.try_write_file(&path, &pages) {
+        if self.staging.is_disk_low() || !self.try_write_file(&path, &pages) {
             let read_pages = || Ok(Some(pages.clone()));
             self.staging
                 .upload_object(key, read_pages, &self.errors)

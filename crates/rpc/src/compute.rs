@@ -19,6 +19,8 @@ crate::define_requests! {
     GetWorkingSet => Option<ComputeWorkingSet>,
     HandOverCompute => HandOverOutcome,
     StoreStateCopy => (),
+    ReplicateState => (),
+    ReadStagedObject => Option<Bytes>,
     CompleteMove => (),
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
@@ -151,6 +153,24 @@ pub enum HandOverOutcome {
 pub struct StoreStateCopy {
     pub key: BranchKey,
     pub state: Bytes,
+}
+
+/// Repeated by `source` while its upload of `state_key` is pending. In the background, the receiver
+/// copies that state with its page objects, and uploads them too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicateState {
+    pub key: BranchKey,
+    pub source: NodeAddress,
+    pub state_key: String,
+    /// Makes the receiver drop its replica instead, unless that is of a later stop.
+    pub is_obsolete: bool,
+}
+
+/// Returns `None` if the object is uploaded or obsolete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStagedObject {
+    pub key: BranchKey,
+    pub object_key: String,
 }
 
 /// Sent to the target of a move that the catalog has recorded. Like [`StartCompute`], but also tells

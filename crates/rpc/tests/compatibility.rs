@@ -86,7 +86,7 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
-    check_calls! { RevokeOtherHosts, HasUnsavedState, IsNodeDown }
+    check_calls! { RevokeOtherHosts, HasUnsavedState, IsNodeDown, ReplicateState, ReadStagedObject }
     check_calls! { PingPeer, ExchangeDestroyedDisks }
     check_calls! { FindTransactionStart }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }

@@ -51,6 +51,13 @@ pub async fn expect_failed_stop(cluster: &TestCluster, command: &str, expected_c
     assert!(message.contains(expected_cause), "{message}");
 }
 
+/// Replaces the empty `directory` of `host` with a dangling link, below which nothing can be created.
+fn break_directory(cluster: &TestCluster, host: &str, directory: &str) {
+    let path = cluster.get_data_directory().join(host).join(directory);
+    std::fs::remove_dir(&path).unwrap();
+    std::os::unix::fs::symlink("missing", &path).unwrap();
+}
+
 /// Runs `operation` while clients connect without pause, as an application's pool does.
 async fn run_with_reconnecting_clients(branch: &Branch, operation: impl Future<Output = ()>) {
     let reconnect = async |_| {
@@ -132,10 +139,7 @@ async fn unlogged_tables_stay_on_the_host_until_they_are_uploaded() {
 async fn unlogged_tables_are_uploaded_directly_if_the_disk_refuses_them() {
     let cluster = TestCluster::start().await;
     let main = create_unlogged_table(&cluster).await;
-    // No directory can be created below a dangling link.
-    let staging_directory = cluster.get_data_directory().join("compute-1/staging");
-    std::fs::remove_dir(&staging_directory).unwrap();
-    std::os::unix::fs::symlink("missing", &staging_directory).unwrap();
+    break_directory(&cluster, "compute-1", "staging");
     cluster.inject_faults(DENY_UPLOADS).await;
     let end_fault = async {
         wait_until("an upload has failed", async || {
@@ -277,6 +281,26 @@ async fn damage_staged_state(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
     (path, content)
 }
 
+fn get_other_host(host: &str) -> &'static str {
+    if host == "compute-1" { "compute-2" } else { "compute-1" }
+}
+
+fn list_state_names(cluster: &TestCluster, host: &str, directory: &str) -> Vec<String> {
+    let list_entries = |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten();
+    list_entries(cluster.get_data_directory().join(host).join(directory))
+        .flat_map(|branch| list_entries(branch.path()))
+        .map(|file| file.file_name().into_string().unwrap())
+        .filter(|name| name.ends_with("-state"))
+        .collect()
+}
+
+async fn wait_for_replica(cluster: &TestCluster, source: &str, peer: &str) {
+    wait_until(&format!("{peer} has the state of {source}"), async || {
+        list_state_names(cluster, peer, "replicas") == list_state_names(cluster, source, "staging")
+    })
+    .await;
+}
+
 /// PostgreSQL empties unlogged tables after a crash, and a stop whose upload is pending has not
 /// succeeded.
 #[tokio::test]
@@ -287,6 +311,7 @@ async fn host_loss_before_the_upload_is_a_crash_and_serves_no_outdated_rows() {
         .await;
     let main = create_unlogged_table(&cluster).await;
     let host = get_compute_host(&cluster, &main).await;
+    break_directory(&cluster, get_other_host(&host), "replicas");
     cluster.suspend_compute(&main).await;
     let sql = "DELETE FROM items WHERE id > 10; CREATE TABLE logged AS SELECT 7 AS value";
     execute_sql(&main.connect_client().await, sql).await;
@@ -306,29 +331,63 @@ async fn host_loss_before_the_upload_is_a_crash_and_serves_no_outdated_rows() {
     // The late upload neither replaces nor deletes the newer state.
     cluster.start_node(&host).await;
     wait_for_upload_count(&cluster, &host, 0.0).await;
-    cluster.kill_node(if host == "compute-1" {
-        "compute-2"
-    } else {
-        "compute-1"
-    });
+    cluster.kill_node(get_other_host(&host));
     check_table(&main.wait_for_connection().await, "items", 1).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a start does not wait for a host with unlogged tables")]
 async fn unlogged_tables_survive_a_host_that_is_down_for_long_before_its_upload() {
     let builder = TestCluster::builder().with_arguments(["--compute-hosts=2"]);
     let cluster = builder.start().await;
     let main = create_unlogged_table(&cluster).await;
     let host = get_compute_host(&cluster, &main).await;
+    let peer = get_other_host(&host);
     cluster.inject_faults(DENY_UPLOADS).await;
     expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    wait_for_replica(&cluster, &host, peer).await;
+    // The second state replaces the first, and refers to its page objects.
+    let sql = "CREATE UNLOGGED TABLE later AS TABLE items";
+    execute_sql(&main.connect_client().await, sql).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    wait_for_replica(&cluster, &host, peer).await;
     cluster.kill_node(&host);
+    cluster.restart_node(peer).await;
     cluster.clear_faults().await;
-    // The other host starts the compute after its timeout of 30 s.
-    drop(main.wait_for_connection().await);
+    check_rows(&main).await;
+    check_table(&main.connect_client().await, "later", ROW_COUNT).await;
     cluster.start_node(&host).await;
     wait_for_upload_count(&cluster, &host, 0.0).await;
+    check_rows(&main).await;
+
+    // A lost replica is replaced, and a purge removes one whose source is down.
+    cluster.inject_faults(&[DENY_UPLOADS, &["--method=PUT"]].concat()).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    cluster.kill_node(&host);
+    cluster.wipe_node(&host);
+    cluster.start_node(&host).await;
+    wait_for_replica(&cluster, peer, &host).await;
+    cluster.kill_node(peer);
+    cluster.run_command(&["tenant", "delete", "shop", "--purge"]).await;
+    wait_until("the purge has removed the replica", async || {
+        list_state_names(&cluster, &host, "replicas").is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a start does not wait for a host with unlogged tables")]
+async fn unlogged_tables_without_a_replica_survive_a_host_that_is_down_for_long() {
+    let cluster = TestCluster::start().await;
+    let main = create_unlogged_table(&cluster).await;
+    cluster.inject_faults(DENY_UPLOADS).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    cluster.kill_node("compute-1");
+    cluster.clear_faults().await;
+    cluster.add_node("compute-host").await;
+    // The other host starts the compute after its timeout of 30 s.
+    drop(main.wait_for_connection().await);
+    cluster.start_node("compute-1").await;
+    wait_for_upload_count(&cluster, "compute-1", 0.0).await;
     let client = main.wait_for_connection().await;
     assert_eq!(
         query_i64(&client, "SELECT count(*) FROM items").await,
