@@ -6,8 +6,15 @@ use crate::host::Host;
 use futures::future::join_all;
 use node::Role;
 use parking_lot::Mutex;
-use rpc::{ErrorKind, compute::RevokeCompute, controller::RevokeOtherHosts};
-use std::{collections::HashMap, time::Duration};
+use rpc::{
+    ErrorKind,
+    compute::{RevokeCompute, UNLOGGED_STALL_TIMEOUT},
+    controller::RevokeOtherHosts,
+};
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 use tokio::time::sleep;
 use types::{BranchKey, ComputeSpec};
 
@@ -38,12 +45,17 @@ impl Host {
             key,
             writer_generation,
             assigned_host: spec.host.clone(),
+            tenant_name: Some(spec.tenant_name.clone()),
         };
-        // A controller knows which hosts are down, so a failover waits for no timeout.
+        let start_time = Instant::now();
+        // A controller knows which hosts are down, so only a failover with unlogged tables waits for one.
         tokio::select! {
             Ok(()) = self.node.directory.call_controller(&request) => {}
             true = self.revoke_peers(&request) => {}
-            else => {}
+            // A stalled host may have returned, and its stop have outlasted the controller's call.
+            else => if start_time.elapsed() > UNLOGGED_STALL_TIMEOUT {
+                self.revoke_peers(&request).await;
+            }
         }
         generations.lock().insert(key, writer_generation);
     }

@@ -6,8 +6,9 @@ use rpc::{
     ErrorKind, Router,
     compute::{
         BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
-        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReadStagedObject, ReleaseCompute, ReplicateState, ReserveHost,
-        RevokeCompute, StartCompute, StopCompute, StoreStateCopy, UpdateCompute,
+        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReadStagedObject,
+        ReleaseCompute, ReplicateState, ReserveHost, RevokeCompute, StartCompute, StopCompute,
+        StoreStateCopy, UpdateCompute,
     },
     ingress::CancelQuery,
 };

@@ -224,7 +224,10 @@ impl StorageHost {
         self.shared.handle.spawn(apply).await?
     }
 
-    pub async fn read_staged_object(&self, request: ReadStagedObject) -> anyhow::Result<Option<Bytes>> {
+    pub async fn read_staged_object(
+        &self,
+        request: ReadStagedObject,
+    ) -> anyhow::Result<Option<Bytes>> {
         let staging = self.shared.saved_store.staging.clone();
         let read = async move { staging.read_object(request.key, &request.object_key) };
         self.shared.handle.spawn(read).await?

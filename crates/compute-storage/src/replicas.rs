@@ -143,7 +143,8 @@ impl Replicas {
     /// State keys are ordered by their LSN, so a late request does not affect a newer replica.
     pub async fn apply_request(self: Arc<Self>, request: ReplicateState) -> anyhow::Result<()> {
         let (branch, state_key) = (request.key, request.state_key.clone());
-        let is_retained = |key: &String| *key > state_key || (*key == state_key && !request.is_obsolete);
+        let is_retained =
+            |key: &String| *key > state_key || (*key == state_key && !request.is_obsolete);
         let mut downloads = self.downloads.lock().await;
         if let Some(download) = downloads.remove(&branch) {
             if !is_retained(&download.state_key) {
@@ -155,7 +156,12 @@ impl Replicas {
                 return self.check_disk_space();
             }
         }
-        if self.staging.find_state_key(branch)?.as_ref().is_some_and(is_retained) {
+        if self
+            .staging
+            .find_state_key(branch)?
+            .as_ref()
+            .is_some_and(is_retained)
+        {
             return Ok(());
         }
         if request.is_obsolete {
@@ -184,7 +190,10 @@ impl Replicas {
     async fn download_state(self: Arc<Self>, request: ReplicateState) -> anyhow::Result<()> {
         let _permit = self.permits.acquire().await;
         let read_object = async |object_key: String| {
-            let read = ReadStagedObject { key: request.key, object_key };
+            let read = ReadStagedObject {
+                key: request.key,
+                object_key,
+            };
             self.client
                 .call_with_timeout(&request.source.address, &read, READ_TIMEOUT)
                 .await

@@ -9,14 +9,7 @@ use crate::{
 use anyhow::Context;
 use bytes::Bytes;
 use object_client::ObjectClient;
-use std::{
-    collections::HashSet,
-    fs,
-    io,
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, fs, io, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{sync::watch, task::block_in_place};
 use types::{BranchKey, Lsn, envelope::Format};
 
@@ -76,7 +69,9 @@ impl SavedStore {
         is_disk_low: watch::Receiver<bool>,
     ) -> anyhow::Result<Self> {
         create_private_directory(&directory)?;
-        let role = StagingRole::Source { copy_directory: directory.clone() };
+        let role = StagingRole::Source {
+            copy_directory: directory.clone(),
+        };
         let staging = Staging::open(staging_directory, role, objects.clone(), is_disk_low)?;
         Ok(Self {
             directory,

@@ -1,6 +1,11 @@
 //! Requests that end as soon as their node is found to be down.
 
-use crate::{Environment, clock::run_until_timeout, error::Result, placement::Topology};
+use crate::{
+    Environment,
+    clock::run_until_timeout,
+    error::Result,
+    placement::{NodeView, Topology},
+};
 use futures::future::{Either, join_all, select};
 use node::Role;
 use std::{collections::BTreeMap, pin::pin, time::Duration};
@@ -42,30 +47,41 @@ pub async fn call_across_pause<R: rpc::Request>(
 ) -> rpc::Result<R::Response> {
     loop {
         let response = call_while_up(environment, host, request, timeout).await;
-        if response.is_ok() || !environment.get_topology().is_down(host) {
+        let may_be_paused =
+            |view: &NodeView| view.has_missed_ping && view.down_time < PAUSE_DURATION_MAX;
+        if response.is_ok()
+            || !environment.get_topology().is_down(host)
+            || !wait_for_return(environment, host, may_be_paused).await
+        {
             return response;
         }
-        let mut failure_count = 0;
-        while environment.get_topology().is_down(host) {
-            environment.sleep_for(DOWN_POLL_INTERVAL).await;
-            let probe = environment.send_request(host, &rpc::compute::ListComputes, timeout);
-            let probe = run_until_timeout(environment, RETURN_PROBE_TIMEOUT, probe).await;
-            failure_count = if matches!(probe, Some(Err(_))) {
-                failure_count + 1
-            } else {
-                0
-            };
-            let (is_refused, topology) = (
-                failure_count >= REFUSED_PROBE_COUNT,
-                environment.get_topology(),
-            );
-            let may_be_paused = topology.find_node(&host.name).is_some_and(|view| {
-                view.has_missed_ping && view.down_time < PAUSE_DURATION_MAX && !is_refused
-            });
-            if topology.is_down(host) && !may_be_paused {
-                return response;
-            }
+    }
+}
+
+/// Returns true once the compute host `host` is up, and false once it refuses connections or
+/// `may_return` does not hold.
+pub(crate) async fn wait_for_return(
+    environment: &impl Environment,
+    host: &NodeAddress,
+    may_return: impl Fn(&NodeView) -> bool,
+) -> bool {
+    let mut failure_count = 0;
+    loop {
+        let topology = environment.get_topology();
+        if !topology.is_down(host) {
+            return true;
         }
+        if failure_count >= REFUSED_PROBE_COUNT
+            || !topology.find_node(&host.name).is_some_and(&may_return)
+        {
+            return false;
+        }
+        environment.sleep_for(DOWN_POLL_INTERVAL).await;
+        let probe = environment.send_request(host, &rpc::compute::ListComputes, PAUSE_DURATION_MAX);
+        failure_count = match run_until_timeout(environment, RETURN_PROBE_TIMEOUT, probe).await {
+            Some(Err(_)) => failure_count + 1,
+            _ => 0,
+        };
     }
 }
 

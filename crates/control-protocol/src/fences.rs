@@ -11,7 +11,8 @@ use crate::{
     computes::{self, STOP_TIMEOUT},
     error::{Error, Result},
     logs,
-    records::{is_purging, map_branches},
+    records::{get_available_tenant, is_purging, map_branches},
+    stalled_hosts::wait_for_stalled_host,
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use futures::future::join_all;
@@ -190,11 +191,21 @@ async fn suspend_revoked_compute(
         key,
         writer_generation,
         assigned_host: branch.compute_host.clone(),
+        tenant_name: None,
     };
-    let (response, ()) = futures::join!(
-        revoke_host(environment, &branch.compute_host, &request),
-        revoke_other_hosts(environment, &other_hosts_request)
-    );
+    let response = loop {
+        let host = &branch.compute_host;
+        let (response, mut down_hosts) = futures::join!(
+            revoke_host(environment, host, &request),
+            revoke_live_hosts(environment, &other_hosts_request)
+        );
+        if response.is_err() && environment.get_topology().is_down(host) {
+            down_hosts.push(host.clone());
+        }
+        if !wait_for_stalled_host(environment, tenant, branch, &down_hosts).await {
+            break response;
+        }
+    };
     match response {
         // A host of the previous release stops any generation, so it must not be asked after a move.
         Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => {
@@ -210,8 +221,31 @@ async fn suspend_revoked_compute(
     }
 }
 
-/// The record does not say where an earlier generation runs, so this calls every host that is up.
+/// Precedes an election on `request.assigned_host`.
 pub async fn revoke_other_hosts(environment: &impl Environment, request: &RevokeOtherHosts) {
+    let wait_for_host = async |hosts: Vec<NodeAddress>| {
+        let name = request.tenant_name.as_ref().filter(|_| !hosts.is_empty())?;
+        let mut tenant = get_available_tenant(environment, name, Duration::MAX)
+            .await
+            .ok()?;
+        let cached = tenant.get_branch(request.key.branch);
+        if !cached.is_ok_and(|branch| branch.writer_generation >= request.writer_generation) {
+            tenant = get_available_tenant(environment, name, Duration::ZERO)
+                .await
+                .ok()?;
+        }
+        let branch = tenant.get_branch(request.key.branch).ok()?;
+        Some(wait_for_stalled_host(environment, &tenant, branch, &hosts).await)
+    };
+    while wait_for_host(revoke_live_hosts(environment, request).await).await == Some(true) {}
+}
+
+/// The record does not say where an earlier generation runs, so this calls every host that is up.
+/// Returns the hosts that have missed the call because they are down.
+async fn revoke_live_hosts(
+    environment: &impl Environment,
+    request: &RevokeOtherHosts,
+) -> Vec<NodeAddress> {
     let (topology, revocation) = (environment.get_topology(), &request.build_host_request());
     let mut calls = Vec::new();
     for view in topology.iter_role(Role::ComputeHost) {
@@ -220,15 +254,15 @@ pub async fn revoke_other_hosts(environment: &impl Environment, request: &Revoke
             continue;
         }
         calls.push(async move {
-            let current = get_topology_with(environment, &[host]).await;
-            if current.is_ok_and(|current| !current.is_down(host))
-                && let Err(error) = revoke_host(environment, host, revocation).await
-            {
-                tracing::warn!(branch = %revocation.key, host = host.name, %error, "cannot revoke the earlier writer generations");
+            if get_topology_with(environment, &[host]).await.ok()?.is_down(host) {
+                return Some(host.clone());
             }
+            let error = revoke_host(environment, host, revocation).await.err()?;
+            tracing::warn!(branch = %revocation.key, host = host.name, %error, "cannot revoke the earlier writer generations");
+            environment.get_topology().is_down(host).then(|| host.clone())
         });
     }
-    join_all(calls).await;
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 async fn revoke_host(

@@ -27,6 +27,7 @@ pub mod retention;
 pub mod reversed_failovers;
 pub mod shards;
 pub mod shedding;
+mod stalled_hosts;
 pub mod successors;
 pub mod token_marks;
 mod versions;

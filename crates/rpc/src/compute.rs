@@ -2,11 +2,15 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use types::{
     BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, MajorVersion, NodeAddress,
     TemplateInfo, TenantId, Term,
     host_load::{HostLoad, Reservation},
 };
+
+/// A host that stalls for less than this keeps the unlogged tables of its running computes.
+pub const UNLOGGED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 crate::define_requests! {
     StartCompute => ComputeStatus,

@@ -70,6 +70,8 @@ pub struct RevokeOtherHosts {
     pub key: BranchKey,
     pub writer_generation: u32,
     pub assigned_host: NodeAddress,
+    /// Without it, the controller waits for no host that is down.
+    pub tenant_name: Option<String>,
 }
 
 impl RevokeOtherHosts {

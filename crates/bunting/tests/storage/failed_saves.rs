@@ -282,7 +282,11 @@ async fn damage_staged_state(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
 }
 
 fn get_other_host(host: &str) -> &'static str {
-    if host == "compute-1" { "compute-2" } else { "compute-1" }
+    if host == "compute-1" {
+        "compute-2"
+    } else {
+        "compute-1"
+    }
 }
 
 fn list_state_names(cluster: &TestCluster, host: &str, directory: &str) -> Vec<String> {
@@ -360,14 +364,18 @@ async fn unlogged_tables_survive_a_host_that_is_down_for_long_before_its_upload(
     check_rows(&main).await;
 
     // A lost replica is replaced, and a purge removes one whose source is down.
-    cluster.inject_faults(&[DENY_UPLOADS, &["--method=PUT"]].concat()).await;
+    cluster
+        .inject_faults(&[DENY_UPLOADS, &["--method=PUT"]].concat())
+        .await;
     expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
     cluster.kill_node(&host);
     cluster.wipe_node(&host);
     cluster.start_node(&host).await;
     wait_for_replica(&cluster, peer, &host).await;
     cluster.kill_node(peer);
-    cluster.run_command(&["tenant", "delete", "shop", "--purge"]).await;
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
     wait_until("the purge has removed the replica", async || {
         list_state_names(&cluster, &host, "replicas").is_empty()
     })

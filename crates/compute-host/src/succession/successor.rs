@@ -76,15 +76,17 @@ async fn poll_writer(
             .call_with_timeout(&spec.host.address, &request, POLL_TIMEOUT)
             .await
         {
-            detector
-                .lock()
-                .record_reply(report.state, sent_at.elapsed());
+            let mut detector = detector.lock();
+            detector.record_reply(report.state, sent_at.elapsed());
+            detector.has_unlogged_relations = report.has_unlogged_relations;
             if let Some(spec) = report
                 .spec
                 .filter(|spec| spec.successors.contains(successor))
             {
                 specs.send_replace(Arc::new(spec));
             }
+        } else {
+            detector.lock().record_failed_poll(sent_at.elapsed());
         }
         sleep(POLL_INTERVAL).await;
     }

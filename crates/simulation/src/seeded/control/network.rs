@@ -10,7 +10,7 @@ use rpc::{
         RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
-    page::{CollectGarbage, FindCut, FlushBranch, IngestStatus},
+    page::{CollectGarbage, FindCut, FlushBranch, GetBootState, IngestStatus},
     succession::{AttestDesignation, OpenDesignation, WatchWriter},
 };
 use std::time::Duration;
@@ -81,6 +81,8 @@ impl Network for Controller {
             CollectGarbage::METHOD => {
                 encode_value(&self.collect_garbage(decode_value(&body)?).await?)
             }
+            // Any branch may have unlogged tables, so a fence waits for each stalled host.
+            GetBootState::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
             // No writer stops on request, so only a fence ends one.
             StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
             RevokeCompute::METHOD => {
