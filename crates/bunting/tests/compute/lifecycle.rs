@@ -108,3 +108,14 @@ async fn compute_restarts_after_a_crash_of_its_postmaster_or_a_backend() {
         assert_eq!(sum, index as i64 + 1);
     }
 }
+
+#[tokio::test]
+async fn start_completes_with_a_slow_first_session() {
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "post_auth_delay=16");
+    let cluster = builder.start().await;
+    cluster.create_tenant("shop").await;
+    cluster
+        .run_command(&["compute", "restart", "shop", "main"])
+        .await;
+}

@@ -18,9 +18,6 @@ const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
     -c default_transaction_read_only=off -c lock_timeout=5s -c statement_timeout=0 \
     -c idle_session_timeout=0 -c local_preload_libraries=";
 
-/// Bounds a start's wait for its first commit, which needs a log quorum.
-const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(15);
-
 const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(3);
 
 /// The superuser's settings that the owner may set, and let other roles set.
@@ -46,6 +43,8 @@ pub fn format_setting_grants() -> String {
 ///
 /// The default database comes first because the first client then finds its catalog pages and its
 /// relation cache file in place.
+///
+/// Only the start's timeout applies, because a new start would read every page again.
 pub async fn run_first_session(
     directory: &DataDirectory,
     must_commit: bool,
@@ -55,10 +54,7 @@ pub async fn run_first_session(
     let attempt =
         |database| update_owner_role(&socket_directory, database, must_commit, is_template);
     let attempts = attempt(DEFAULT_DATABASE).or_else(|_| attempt(FALLBACK_DATABASE));
-    tokio::time::timeout(FIRST_SESSION_TIMEOUT, attempts)
-        .await
-        .context("the compute's first session timed out")?
-        .context("the compute's first session failed")
+    attempts.await.context("the compute's first session failed")
 }
 
 /// Fails if the shim does not authenticate the owner, whom `pg_hba.conf` alone would admit.
