@@ -21,7 +21,7 @@ const RELEASE_0_1_PROTOCOL_VERSION: u8 = b'1';
 const UPGRADE_ADVICE: &str = "0.1.0 cannot share a cluster with a later version: stop every node, and start all with the new binary";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel closes a connection whose peer acknowledges nothing for this long.
-const PEER_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ConnectionKind {

@@ -5,10 +5,10 @@
 //! [`start_relay`] and relays the client's bytes, in which case the host passes the stream to the
 //! postmaster. The compute does not suspend while the host holds the stream.
 
-use crate::{ErrorKind, Result, Stream, encoding, wire};
+use crate::{ErrorKind, Result, Stream, encoding, handshake::PEER_TIMEOUT, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -104,7 +104,13 @@ pub fn get_socket(stream: &Stream) -> &TcpStream {
 /// A client or a backend may stop reading for any time, and the kernel would count that against
 /// the stream's timeout. Keepalive probes still find a dead peer.
 fn allow_backpressure(stream: &Stream) -> io::Result<()> {
-    socket2::SockRef::from(get_socket(stream)).set_tcp_user_timeout(None)
+    let socket = socket2::SockRef::from(get_socket(stream));
+    // The last probe leaves `PEER_TIMEOUT` after the first, so a shorter partition ends no session.
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_interval(Duration::from_secs(1))
+        .with_retries(PEER_TIMEOUT.as_secs() as u32 + 1);
+    socket.set_tcp_keepalive(&keepalive)?;
+    socket.set_tcp_user_timeout(None)
 }
 
 pub async fn write_value(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
@@ -123,4 +129,23 @@ pub async fn read_value<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
     let message = wire::read_message(stream).await;
     let message = message.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
     encoding::decode_value(&message.body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_relayed_session_ends_soon_after_the_peer_timeout() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let stream = Either::Left(socket.unwrap());
+        allow_backpressure(&stream).unwrap();
+        let socket = socket2::SockRef::from(get_socket(&stream));
+        let interval = socket.tcp_keepalive_interval().unwrap();
+        assert_eq!(
+            interval * (socket.tcp_keepalive_retries().unwrap() - 1),
+            PEER_TIMEOUT
+        );
+    }
 }
