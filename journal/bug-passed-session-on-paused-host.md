@@ -13,6 +13,6 @@ The first fix watched the host only once the backend had the socket. Another ind
 
 **Cost.** Two descriptors in the proxy and one in the backend for each passed session. If a backend is killed while its proxy is paused, the client
 learns of it only when the proxy resumes; an expected failure shows that. It takes two faults where the fixed hang took one, and only a third
-holder of the socket could end it. A proxy that has restarted no longer has the copy.
+holder of the socket could end it. A proxy that has restarted no longer has the copy. A [later fix](bug-passed-session-without-its-proxy.md) added that holder.
 
 **Test.** `session_on_a_paused_host_ends_at_the_failover`.

@@ -6,6 +6,8 @@
 //! session if there is one. It gets the traffic secrets of that one session, never the private key.
 
 #[cfg(feature = "sender")]
+mod copies;
+#[cfg(feature = "sender")]
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -45,28 +47,14 @@ impl Handoff {
     /// larger than the message, so the write is whole.
     pub fn send_socket(&self, postmaster: BorrowedFd, client: BorrowedFd) -> io::Result<()> {
         let bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let descriptors = [client];
-        let mut ancillary = SendAncillaryBuffer::new(&mut space);
-        ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
-        let buffers = [IoSlice::new(&bytes)];
-        rustix::net::sendmsg(postmaster, &buffers, &mut ancillary, SendFlags::NOSIGNAL)?;
-        Ok(())
+        send_message(postmaster, &bytes, &[client])
     }
 
     /// Reads the first data on `socket` without blocking, and returns the client's descriptor if
     /// one is attached. Data without a descriptor is a client's own and becomes `initial_bytes`.
     pub fn receive_socket(socket: BorrowedFd) -> io::Result<(Self, Option<OwnedFd>)> {
-        let mut bytes = vec![0; MESSAGE_BYTES_MAX];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
-        let buffers = &mut [IoSliceMut::new(&mut bytes)];
-        let message = rustix::net::recvmsg(socket, buffers, &mut ancillary, RecvFlags::DONTWAIT)?;
-        bytes.truncate(message.bytes);
-        let client = ancillary.drain().find_map(|message| match message {
-            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-            _ => None,
-        });
+        let (bytes, mut descriptors) = receive_message(socket)?;
+        let client = descriptors.pop();
         let handoff = match client {
             Some(_) => postcard::from_bytes(&bytes).map_err(io::Error::other)?,
             None => Self {
@@ -77,4 +65,31 @@ impl Handoff {
         };
         Ok((handoff, client))
     }
+}
+
+fn send_message(socket: BorrowedFd, bytes: &[u8], descriptors: &[BorrowedFd]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    ancillary.push(SendAncillaryMessage::ScmRights(descriptors));
+    let buffers = [IoSlice::new(bytes)];
+    rustix::net::sendmsg(socket, &buffers, &mut ancillary, SendFlags::NOSIGNAL)?;
+    Ok(())
+}
+
+/// Does not block. The kernel ends a read after a message that has descriptors.
+fn receive_message(socket: BorrowedFd) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
+    let mut bytes = vec![0; MESSAGE_BYTES_MAX];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+    let buffers = &mut [IoSliceMut::new(&mut bytes)];
+    let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    let message = rustix::net::recvmsg(socket, buffers, &mut ancillary, flags)?;
+    let descriptors = ancillary.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors.collect()),
+        _ => None,
+    });
+    Ok((
+        bytes[..message.bytes].to_vec(),
+        descriptors.unwrap_or_default(),
+    ))
 }

@@ -79,10 +79,10 @@ impl Connection {
     }
 }
 
-/// The sender's copy of a passed socket. The session continues if this is dropped.
+/// A copy of a passed socket. The session continues if this is dropped.
 pub struct PassedSession {
-    socket: std::net::TcpStream,
-    backend: UnixStream,
+    pub(crate) socket: std::net::TcpStream,
+    pub(crate) backend: UnixStream,
 }
 
 impl PassedSession {
@@ -92,8 +92,16 @@ impl PassedSession {
     }
 
     /// Returns once the backend has exited, and at once for a backend of an earlier release.
-    pub async fn wait_for_exit(&mut self) {
-        let _ = self.backend.read(&mut [0]).await;
+    pub async fn wait_for_exit(&self) {
+        while self.backend.readable().await.is_ok()
+            && matches!(self.backend.try_read(&mut [0]), Err(error) if error.kind() == io::ErrorKind::WouldBlock)
+        {
+        }
+    }
+
+    /// The client reads the end of the stream after the backend's last output.
+    pub fn end_output(&self) -> io::Result<()> {
+        self.socket.shutdown(std::net::Shutdown::Write)
     }
 
     /// Ends the connection for the client and the backend.

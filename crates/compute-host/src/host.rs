@@ -9,6 +9,7 @@ use crate::{
     log::{LogThreads, start_log_threads},
     memory_scores::LargestTenant,
     options::ComputeOptions,
+    passed_sessions::PassedSessions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
     releases::{Assignment, Releases},
     shared_buffers::BufferBudget,
@@ -52,6 +53,7 @@ pub struct Host {
     pub shim_files: BTreeMap<MajorVersion, File>,
     /// The parent of every data directory. Only the host's user can enter it.
     pub computes_directory: PathBuf,
+    pub session_socket_path: Option<PathBuf>,
     pub load: LoadReporter,
     pub buffer_budget: BufferBudget,
     pub metering_tasks: TaskTracker,
@@ -88,6 +90,12 @@ impl Host {
         let computes_directory = node.data_directory.join("computes");
         reset_directory(&computes_directory)
             .with_context(|| format!("cannot reset {}", computes_directory.display()))?;
+        // A host must start on a full disk too.
+        let socket_directory = node.data_directory.join("cache/sessions");
+        let session_socket_path = reset_directory(&socket_directory)
+            .and_then(|()| PassedSessions::start_listener(&socket_directory))
+            .inspect_err(|error| tracing::warn!(%error, "cannot keep copies of passed sessions"))
+            .ok();
         let load = LoadReporter::new(&options)?;
         Ok(Arc::new(Self {
             installations,
@@ -113,6 +121,7 @@ impl Host {
             verifiers: VerifierStore::open(&node.data_directory)?,
             shim_files,
             computes_directory,
+            session_socket_path,
             buffer_budget: BufferBudget::new(load.capacity.memory_bytes),
             load,
             metering_tasks: TaskTracker::new(),
@@ -411,7 +420,10 @@ fn reset_directory(path: &Path) -> io::Result<()> {
     if path.try_exists()? {
         fs::remove_dir_all(path)?;
     }
-    fs::DirBuilder::new().mode(0o700).create(path)
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
 }
 
 /// The seals keep one compute from changing the code that the others run.

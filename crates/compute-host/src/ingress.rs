@@ -28,6 +28,7 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
     let is_local = is_peer_local(&stream)?;
     let admission = guard.as_ref().map(|guard| Admission {
         socket_path: is_local.then(|| guard.get_socket_path().to_owned()),
+        session_socket_path: host.session_socket_path.clone(),
     });
     ingress::write_value(&mut stream, &admission).await?;
     let Ok(guard) = guard else { return Ok(()) };

@@ -17,6 +17,7 @@ mod memory_scores;
 mod metering;
 mod moves;
 mod options;
+mod passed_sessions;
 mod postgres;
 mod readiness;
 mod releases;
@@ -53,6 +54,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     );
     node.serve_requests(router, None).await?;
     tokio::join!(host.suspend_all(), host.succession.wait_for_retirements());
+    if let Some(path) = &host.session_socket_path {
+        // The next start removes it otherwise.
+        let _ = std::fs::remove_file(path);
+    }
     host.metering_tasks.close();
     let _ = tokio::time::timeout(USAGE_UPLOAD_TIMEOUT, host.metering_tasks.wait()).await;
     Ok(())

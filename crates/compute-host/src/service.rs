@@ -10,7 +10,7 @@ use rpc::{
         ReleaseCompute, ReplicateState, ReserveHost, RevokeCompute, StartCompute, StopCompute,
         StoreStateCopy, UpdateCompute,
     },
-    ingress::CancelQuery,
+    ingress::{CancelQuery, GetSessionSocket},
 };
 use std::sync::Arc;
 use tokio::task::block_in_place;
@@ -24,6 +24,9 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         })
         .add_route(host.clone(), |host, request: CancelQuery| async move {
             ingress::cancel_query(&host, request).await
+        })
+        .add_route(host.clone(), |host, _: GetSessionSocket| async move {
+            Ok(host.session_socket_path.clone())
         })
         .add_route(host.clone(), |host, request: StartCompute| async move {
             Ok(host.start_compute(request.spec).await?.get_status().clone())

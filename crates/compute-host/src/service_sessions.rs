@@ -31,7 +31,10 @@ pub async fn serve_session(
 ) -> anyhow::Result<()> {
     let controller_address = login.controller_address.clone();
     let server = prepare_server(host, spec, login).await;
-    let admission = server.as_ref().map(|_| Admission { socket_path: None });
+    let admission = server.as_ref().map(|_| Admission {
+        socket_path: None,
+        session_socket_path: None,
+    });
     ingress::write_value(&mut stream, &admission).await?;
     let (_guard, socket_directory) = server?;
     let (_, startup) = ingress::accept_relay(&mut stream).await?;

@@ -23,7 +23,7 @@ const PENDING_CONNECTIONS_MAX: usize = 8192;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 
 pub struct Proxy {
-    router: Router,
+    router: Arc<Router>,
     tls: Option<ServerConfig>,
     always_relay: bool,
     /// One permit per connection that has no data path yet.
@@ -31,7 +31,7 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub fn new(router: Router, tls: Option<Arc<ServerConfig>>, always_relay: bool) -> Self {
+    pub fn new(router: Arc<Router>, tls: Option<Arc<ServerConfig>>, always_relay: bool) -> Self {
         let tls = tls.map(|config| {
             let mut config = Arc::unwrap_or_clone(config);
             config.alpn_protocols = vec![startup::ALPN_PROTOCOL.into()];

@@ -7,6 +7,7 @@ use crate::{
     relay::relay_session,
     route::Route,
     routing::{Admitted, Router},
+    session_copies::send_copy,
 };
 use bytes::Bytes;
 use client_handoff::{Connection, connect_postmaster};
@@ -52,6 +53,12 @@ impl Session {
             let wait_for_exit = async {
                 session.wait_for_acknowledgement().await?;
                 drop(self.admitted.host);
+                if let Some(path) = &self.admitted.admission.session_socket_path
+                    && let Err(error) =
+                        Box::pin(send_copy(&session, path, &self.route, &self.admitted.spec)).await
+                {
+                    tracing::debug!(%error, "cannot leave a copy of the session with its host");
+                }
                 session.wait_for_exit().await;
                 Ok(())
             };

@@ -9,6 +9,7 @@ mod refusal;
 mod relay;
 mod route;
 mod routing;
+mod session_copies;
 mod spec_cache;
 mod startup;
 mod takeovers;
@@ -72,7 +73,11 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     }
     let addresses = addresses.iter().map(IpAddr::to_string).collect();
     node.update_condition(|condition| condition.public_addresses = addresses);
-    let router = routing::Router::new(node.clone(), options.wakes_per_second);
+    let router = Arc::new(routing::Router::new(node.clone(), options.wakes_per_second));
+    tasks::spawn_critical_task(
+        "the adoption of sessions",
+        session_copies::adopt_sessions(node.clone(), router.clone()),
+    );
     let requests = rpc::Router::new().add_route(
         router.takeovers.clone(),
         takeovers::Takeovers::record_takeover,

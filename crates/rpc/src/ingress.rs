@@ -19,7 +19,11 @@ use types::{ComputeSpec, Lsn};
 /// PostgreSQL's own limit.
 pub const STARTUP_PACKET_BYTES_MAX: usize = 10_000;
 
-crate::define_requests! { CancelQuery => () }
+crate::define_requests! { CancelQuery => (), GetSessionSocket => Option<PathBuf> }
+
+/// Returns `Admission::session_socket_path`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSessionSocket;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConnectClient {
@@ -61,6 +65,8 @@ pub struct ServiceSetup {
 pub struct Admission {
     /// The postmaster's Unix socket, if the proxy is on the same machine.
     pub socket_path: Option<PathBuf>,
+    /// The Unix socket at which the host keeps copies of passed sessions.
+    pub session_socket_path: Option<PathBuf>,
 }
 
 /// The client's startup packet follows, and nothing else until PostgreSQL has answered it.

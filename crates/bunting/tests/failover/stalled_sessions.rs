@@ -99,7 +99,6 @@ async fn cancel_request_in_a_short_stall_reaches_its_statement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a paused proxy keeps a dead backend's socket open")]
 async fn session_of_a_killed_backend_ends_while_its_proxy_is_paused() {
     let cluster = TestCluster::start().await;
     let client = cluster.create_tenant("shop").await.connect_client().await;
@@ -107,8 +106,27 @@ async fn session_of_a_killed_backend_ends_while_its_proxy_is_paused() {
     cluster.pause_node("proxy-1");
     backend.unwrap().send_signal(Signal::KILL).unwrap();
     let result = timeout(REPLY_TIMEOUT, client.batch_execute("SELECT pg_sleep(100)")).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a paused proxy keeps a dead backend's socket open"
-    );
+    result.expect("the session hangs").unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sessions_on_a_paused_host_end_after_a_restart_of_their_proxy() {
+    let cluster = configure_cluster("--compute-hosts 2").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let sessions = [main.connect_client().await, main.connect_client().await];
+    let details = cluster.show_branch(&main).await;
+    cluster.restart_node("proxy-1").await;
+    wait_until("the proxy has the sessions", async || {
+        cluster
+            .read_metric("proxy-1", "bunting_proxy_adopted_sessions_total")
+            .await
+            >= 2.0
+    })
+    .await;
+    sessions[0].batch_execute("SELECT").await.unwrap();
+    cluster.pause_node(details["compute"]["host"].as_str().unwrap());
+    for session in sessions {
+        let result = timeout(test_cluster::WAIT_TIMEOUT, session.batch_execute("SELECT")).await;
+        result.expect("the session hangs").unwrap_err();
+    }
 }

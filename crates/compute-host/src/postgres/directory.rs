@@ -5,7 +5,7 @@ use std::{
     fs::{DirBuilder, File},
     io,
     os::{
-        fd::{AsFd, AsRawFd},
+        fd::{AsFd, AsRawFd, RawFd},
         unix::fs::{DirBuilderExt, chown},
     },
     path::{Path, PathBuf},
@@ -38,12 +38,7 @@ impl DataDirectory {
 
     /// Returns a path for this process and others of its user, valid while `self` lives.
     pub fn get_short_path(&self) -> PathBuf {
-        format!(
-            "/proc/{}/fd/{}",
-            std::process::id(),
-            self.handle.as_raw_fd()
-        )
-        .into()
+        format_short_path(self.handle.as_raw_fd())
     }
 
     pub fn get_owner_id(&self) -> Option<u32> {
@@ -87,6 +82,10 @@ impl Drop for DataDirectory {
             Err(_) => remove(),
         }
     }
+}
+
+pub fn format_short_path(descriptor: RawFd) -> PathBuf {
+    format!("/proc/{}/fd/{descriptor}", std::process::id()).into()
 }
 
 /// The processes of a killed server, and the host's own file operations, can still add files for a

@@ -22,7 +22,7 @@ pub use admin::{
 };
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
-pub use directory::DataDirectory;
+pub use directory::{DataDirectory, format_short_path};
 pub use extensions::parse_extension_name;
 pub use installation::{Build, Installation};
 pub use process::{Command, Launcher, Process};
