@@ -11,5 +11,19 @@ than the first ones, so they exclude no cause that needs their size.
 | A cancel breaks a temporary table with `ON COMMIT DELETE ROWS` | For 12 s, inserts into such a table with two indexes, and `pg_cancel_backend` every 0 to 10 ms | Reproduced: later inserts of that session fail with `could not read block`, 90 times on 15 and 103 on 18. **Stock PostgreSQL does the same**, 346 and 320 times, so it was left |
 | Spilled layers use up descriptors | | [Reproduced and fixed](bug-spill-files-use-all-descriptors.md) |
 
-Two leads were not run again: the [machines that were lost during `verify`](dense-at-size.md), and the [queue on a busy row](fleet-load.md) that never drained.
-An independent model had seen no memory growth in a `verify` of 7.9 GB, and no such queue in two runs. A closer attempt needs more disk and idle cores.
+An independent model had seen no memory growth in a `verify` of 7.9 GB, and no queue on a busy row in two runs. [Both leads were run again](lost-machines-and-lock-queue.md).
+
+## With connections and uploads timed
+
+Another model ran 99fba4a9 in three zones, with one network namespace for each machine, at a load of 60 to 115. It inserted 1.2 million rows of 1 kB in batches of 25,000, and
+split the tenant into 4 and then 16 shards meanwhile. Under 500 updates a second, it then paused a page node 15 times, and restored a copy at once each time.
+
+| Lead | Result |
+|---|---|
+| 30 s of uploads after a split | Not reproduced. No batch took over 0.9 s. The only warnings were five of "closing the branch after a failed flush", as many as the splits had replaced shards |
+| 12.7 s without commits | Not reproduced. Every second after the first had at least 444 commits |
+| 9.5 s to connect to a copy | **Reproduced:** 9.4 s for the first restore, which directly followed the load, and 0.2 to 4.0 s for the others |
+
+A second run sampled `bunting_page_ingested_bytes_total` during such a first restore, after 800,000 rows. The two other page nodes ingested 7.7 GB between the pause and the
+connection, which succeeded after 12.1 s, as soon as they had finished. So the stall is the takeover: each shard's new owner ingests from that shard's last flush, and with more
+shards a flush comes after more log. That is the [calculated cost](dense-at-size.md#what-remains) of a takeover. It stayed within the promised minute, and was left.
