@@ -8,4 +8,5 @@
 
 **Cost.** One read lock for each frame.
 
-**Test.** Only that one. No test forces the delay.
+**Test.** `lower_log_rate_applies_while_a_memory_sample_blocks`. A preloaded library blocks the host's read of a process's status.
+Its first run showed that this read also kept the host from answering pings, so the host counted as down. The read now leaves the runtime's worker first.

@@ -14,7 +14,7 @@ use std::{
     sync::Once,
     time::{Duration, Instant},
 };
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 use types::{BranchKey, TenantId};
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -145,7 +145,8 @@ impl<'a> UsageMonitor<'a> {
             (
                 Instant::now(),
                 self.cpu_time,
-                read_server_memory(self.server.postmaster.get_id()),
+                // A blocked worker thread can keep the whole runtime from polling its sockets.
+                block_in_place(|| read_server_memory(self.server.postmaster.get_id())),
             )
         };
         self.memory_sample.get_or_insert_with(read_sample).2

@@ -1,9 +1,14 @@
 /* Preloaded into one node. Refuses connections to the ports in REFUSED_PORTS, each of which has a
    comma on both sides, unless the file CONNECTIVITY_FILE exists. Blocks positional writes while the
-   file DISK_STALL_FILE exists. Fails the vectored writes that start with REFUSED_REQUEST. */
+   file DISK_STALL_FILE exists, and fails them while DISK_FULL_FILE does.
+   Fails the vectored writes that start with REFUSED_REQUEST.
+   Blocks the opening of another process's status while STATUS_STALL_FILE exists, and extends that file. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
+#include <fnmatch.h>
 #include <netinet/in.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -25,9 +30,25 @@ int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
     return syscall(SYS_connect, descriptor, address, length);
 }
 
+int open64(const char *path, int flags, ...) {
+    va_list arguments;
+    va_start(arguments, flags);
+    int mode = va_arg(arguments, int);
+    va_end(arguments);
+    const char *stall_path = getenv("STATUS_STALL_FILE");
+    if (stall_path && fnmatch("/proc/[0-9]*/status", path, FNM_PATHNAME) == 0) {
+        while (truncate(stall_path, 1) == 0) usleep(10000);
+    }
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
 ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
     const char *path = getenv("DISK_STALL_FILE");
     while (path && access(path, F_OK) == 0) usleep(10000);
+    if ((path = getenv("DISK_FULL_FILE")) && access(path, F_OK) == 0) {
+        errno = ENOSPC;
+        return -1;
+    }
     return syscall(SYS_pwrite64, descriptor, buffer, length, offset);
 }
 

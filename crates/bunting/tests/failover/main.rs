@@ -15,6 +15,7 @@ mod internal_api;
 mod late_failovers;
 mod late_moves;
 mod late_writes;
+mod log_rate;
 mod log_repair;
 mod lost_disks;
 mod lost_log;
