@@ -12,6 +12,8 @@ The functions of an extension that is newer than its package then fail, and with
 Restricting placement: the controller does not know a branch's extensions.
 
 **Not covered.** Data that a newer library wrote before `ALTER EXTENSION ... UPDATE`, because the catalog does not record that library.
+`data_of_a_newer_package_is_not_misread_before_the_extension_is_updated` is its expected failure, with a made-up package. A fix was considered and not built: a commit could record
+the package's version. But nothing says whether two versions differ in their format, so each failover to a host that a rolling upgrade has not reached would disable the extension.
 
 **Cost.** One scan of `pg_extension` in such a session. The refusal also hits an older package that happens to be compatible.
 

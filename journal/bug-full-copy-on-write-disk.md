@@ -10,7 +10,7 @@ Left open by the model that wrote [the first fix](bug-full-log-disk.md).
 
 **Rejected.** Waiting for space in the write deadlocks, because reclaim must write first. `chattr +C` exists only on Btrfs, and turns off its checksums.
 
-**Limits.** Another process or a snapshot that takes the reserve still ends the node, which loses nothing. Only Btrfs was run.
+**Limits.** Another process or a snapshot that takes the reserve still ends the node, which loses nothing. `log_node_continues_after_its_disk_has_refused_an_overwrite` is the expected failure. Only Btrfs was run.
 
 **Cost.** Up to 128 MiB of such a disk stay unused.
 

@@ -175,3 +175,34 @@ async fn start_that_waits_for_a_paused_page_node_continues_on_another() {
     assert_ne!(workload.get_page_node().await, page_node);
     workload.check_branch().await;
 }
+
+/// A full copy-on-write file system also refuses to overwrite an allocated block.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a refused overwrite ends the log node")]
+async fn log_node_continues_after_its_disk_has_refused_an_overwrite() {
+    let cluster = TestCluster::start().await;
+    let fault_file = cluster.get_scratch_directory().join("full");
+    restart_with_io_faults(
+        &cluster,
+        "log-1",
+        "DISK_FULL_FILE",
+        fault_file.to_str().unwrap(),
+    )
+    .await;
+    let client = cluster
+        .create_tenant("shop")
+        .await
+        .wait_for_connection()
+        .await;
+    let process = cluster.get_process("log-1");
+    std::fs::write(&fault_file, "").unwrap();
+    client.batch_execute("CREATE TABLE items ()").await.unwrap();
+    crate::workload::wait_for_node_state(&cluster, "log-1", "down").await;
+    std::fs::remove_file(&fault_file).unwrap();
+    tokio::select! {
+        () = crate::workload::wait_for_node_state(&cluster, "log-1", "up") => {}
+        () = wait_until("the node exits", async || !process.is_alive()) => {
+            panic!("known issue: a refused overwrite ends the log node")
+        }
+    }
+}

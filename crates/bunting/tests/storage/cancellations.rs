@@ -62,18 +62,42 @@ async fn uniqueness_check_and_status_lookup_can_be_cancelled() {
     assert_eq!(query_text(&client, statements[1]).await, "aborted");
 }
 
+const FORCE_PARALLEL_PLANS: &str = "SELECT set_config(name, 'on', false) FROM pg_settings
+        WHERE name IN ('force_parallel_mode', 'debug_parallel_query')";
+const SPLIT_SCHEMA: &str = "CREATE TABLE items WITH (autovacuum_enabled = off) AS SELECT generate_series(0, 1e8::integer, 1000) id;
+    CREATE INDEX ON items (id)";
+
+fn format_insertion(last_id: u32) -> String {
+    format!(
+        "DO $$ BEGIN FOR id IN 50000001..{last_id} LOOP INSERT INTO items VALUES (id); END LOOP; END $$"
+    )
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a cancelled leader waits for its blocked worker")]
+async fn wait_of_a_parallel_worker_for_a_page_split_can_be_cancelled() {
+    let query = "SELECT count(*) FROM items WHERE id = 50000001";
+    let warm_up = format!(
+        "{}; {FORCE_PARALLEL_PLANS}; {query}",
+        format_insertion(50_000_001)
+    );
+    let (_cluster, _, [writer, reader]) = start_without_page_node(SPLIT_SCHEMA, &warm_up).await;
+    let insertion = format_insertion(50_000_999);
+    assert!(is_cancelled_within(&writer, &insertion, Duration::from_secs(40)).await);
+    assert!(is_cancelled_within(&reader, query, Duration::from_secs(40)).await);
+    // The session must become ready, or end.
+    let reply = tokio::time::timeout(Duration::from_secs(15), reader.batch_execute("")).await;
+    assert!(
+        reply.is_ok(),
+        "known issue: a cancelled leader waits for its blocked worker"
+    );
+}
+
 /// The split reads the right sibling after it has filled the new page, and an error would leave that page behind.
 #[tokio::test]
 async fn page_split_can_be_cancelled() {
-    let schema = "CREATE TABLE items WITH (autovacuum_enabled = off) AS SELECT generate_series(0, 1e8::integer, 1000) id;
-        CREATE INDEX ON items (id)";
-    let format_insertion = |last_id| {
-        format!(
-            "DO $$ BEGIN FOR id IN 50000001..{last_id} LOOP INSERT INTO items VALUES (id); END LOOP; END $$"
-        )
-    };
     let (cluster, main, [first, second]) =
-        start_without_page_node(schema, &format_insertion(50_000_001)).await;
+        start_without_page_node(SPLIT_SCHEMA, &format_insertion(50_000_001)).await;
     let sql = format_insertion(50_000_999);
     // One session waits for the page, and the other for the first one's buffer lock.
     let insert_rows = |client| is_cancelled_within(client, &sql, Duration::from_secs(40));
@@ -89,15 +113,34 @@ async fn page_split_can_be_cancelled() {
     assert_eq!(query_text(&client, count_rows).await, "101002");
 }
 
-#[tokio::test]
-async fn multixact_lookup_can_be_cancelled() {
+/// Returns a session that has the table's block 400, but not the multixacts of its rows.
+async fn start_without_multixacts(settings: &str) -> (TestCluster, Client) {
     // Each row gets a multixact of a lock and an update, which a reader must look up.
     let schema = "CREATE TABLE items WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 150000) id;
         DO $$ DECLARE row_id tid; BEGIN FOR row_id IN SELECT ctid FROM items FOR KEY SHARE LOOP \
             BEGIN DELETE FROM items WHERE ctid = row_id; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END; \
         END LOOP; END $$";
     let warm_up = "SELECT FROM items WHERE ctid = '(0,1)'; SELECT count(*)::text FROM items WHERE ctid = '(400,999)'";
-    let (cluster, _, [client, _]) = start_without_page_node(schema, warm_up).await;
+    let warm_up = format!("{settings}; {warm_up}");
+    let (cluster, _, [client, _]) = start_without_page_node(schema, &warm_up).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn wait_of_a_parallel_worker_under_a_buffer_lock_can_be_cancelled() {
+    let (cluster, client) = start_without_multixacts(FORCE_PARALLEL_PLANS).await;
+    let sql = "SELECT count(*)::text FROM items WHERE ctid = '(400,1)'";
+    assert!(is_cancelled_within(&client, sql, Duration::from_secs(40)).await);
+    // The leader sends its error first, and then waits for the worker's exit.
+    let reply = tokio::time::timeout(Duration::from_secs(40), client.batch_execute("")).await;
+    reply.expect("the leader hangs").unwrap();
+    cluster.resume_node("page-1");
+    assert_eq!(query_text(&client, sql).await, "1");
+}
+
+#[tokio::test]
+async fn multixact_lookup_can_be_cancelled() {
+    let (cluster, client) = start_without_multixacts("").await;
     let sql = "SELECT count(*)::text FROM items WHERE ctid = '(400,1)'";
     assert!(is_cancelled_within(&client, sql, Duration::from_secs(40)).await);
     cluster.resume_node("page-1");

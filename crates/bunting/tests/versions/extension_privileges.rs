@@ -68,7 +68,6 @@ const PRIVILEGED_READS: [(&str, &str); 4] = [
 
 /// Writes the extensions `allowed` and `stock_trusted`, and a `pg_config` that finds them.
 fn write_installation(directory: &Path) {
-    fs::set_permissions(directory, fs::Permissions::from_mode(0o755)).unwrap();
     fs::create_dir(directory.join("extension")).unwrap();
     for (name, control) in [
         ("allowed", ""),
@@ -92,26 +91,32 @@ fn write_installation(directory: &Path) {
         )
         .unwrap();
     }
+}
+
+/// Starts a cluster of PostgreSQL 18 with the packages in `directory/extension`.
+pub async fn start_with_packages(directory: &Path, allowed_names: &str) -> TestCluster {
+    fs::set_permissions(directory, fs::Permissions::from_mode(0o755)).unwrap();
     let (path, original) = (directory.join("pg_config"), format_pg_configs(&[V18]));
     let script = format!("#!/bin/sh\n[ $1 = --sharedir ] && exec dirname $0\nexec {original} $1");
     fs::write(&path, script).unwrap();
     fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+    let path = directory.display();
+    TestCluster::builder()
+        .with_environment("BUNTING_PG_CONFIG", format!("{path}/pg_config"))
+        .with_environment("BUNTING_ALLOWED_EXTENSIONS", allowed_names)
+        .with_environment(
+            "BUNTING_POSTGRES_SETTINGS",
+            format!("extension_control_path={path}:$system"),
+        )
+        .start()
+        .await
 }
 
 #[tokio::test]
 async fn captured_name_in_a_script_gains_no_privilege() {
     let directory = tempfile::tempdir().unwrap();
     write_installation(directory.path());
-    let path = directory.path().display();
-    let cluster = TestCluster::builder()
-        .with_environment("BUNTING_PG_CONFIG", format!("{path}/pg_config"))
-        .with_environment("BUNTING_ALLOWED_EXTENSIONS", "allowed, dependent")
-        .with_environment(
-            "BUNTING_POSTGRES_SETTINGS",
-            format!("extension_control_path={path}:$system"),
-        )
-        .start()
-        .await;
+    let cluster = start_with_packages(directory.path(), "allowed, dependent").await;
     let main = cluster.create_tenant("shop").await;
     let owner = main.connect_client().await;
     let operator = cluster.connect_as_operator(&main).await;
@@ -164,7 +169,7 @@ async fn captured_name_in_a_script_gains_no_privilege() {
         "CREATE EVENT TRIGGER log_ddl ON ddl_command_start EXECUTE FUNCTION public.log_ddl()";
     expect_error(&owner, create_trigger, "permission denied").await;
     fs::write(
-        format!("{path}/extension/allowed--1--2.sql"),
+        directory.path().join("extension/allowed--1--2.sql"),
         "CREATE TABLE added ()",
     )
     .unwrap();
