@@ -178,6 +178,8 @@ pub async fn leave_overloaded_host(
     let starts_none = |host: &NodeAddress| {
         topology
             .find_node(&host.name)
+            // A host that has not answered its first ping yet has reported nothing.
+            .filter(|node| node.postgres_versions.is_some())
             .is_some_and(|node| !node.is_answering && !node.is_down)
     };
     let should_leave = |host| topology.is_overloaded(host) || starts_none(host);
