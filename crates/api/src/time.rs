@@ -69,12 +69,25 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
             "it is ambiguous, because it has no UTC offset; append Z for UTC, or an offset like +01",
         ));
     }
+    if instant.contains(':') && instant.parse::<civil::Time>().is_ok() {
+        return Err(refuse_text(text, "it is ambiguous, because it has no date"));
+    }
+    check_duration_units(&words).map_err(|reason| refuse_text(text, reason))?;
     lowercase.parse().map(Expression::Offset).map_err(|_| {
         refuse_text(
             text,
             &format!("expected a date and time with an offset, or a relative time: {EXAMPLES}"),
         )
     })
+}
+
+/// Fails if lowercasing `text` could turn months into minutes. An ISO 8601 duration is unambiguous.
+pub fn check_duration_units(text: &str) -> Result<(), &'static str> {
+    let units = Vec::from_iter(text.split(|character: char| !character.is_ascii_alphabetic()));
+    if units.contains(&"M") && !units.iter().any(|unit| ["P", "PT"].contains(unit)) {
+        return Err("the unit M is ambiguous; write \"minutes\" or \"months\"");
+    }
+    Ok(())
 }
 
 fn has_second_60(instant: &str) -> bool {
@@ -159,7 +172,13 @@ mod tests {
 
     #[test]
     fn accepts_only_future_expiry_times() {
-        for text in ["2 hours", "in 2h", "2027-01-06T15:15:09.12Z"] {
+        for text in [
+            "2 hours",
+            "in 2h",
+            "PT120M",
+            "120 MINUTES",
+            "2027-01-06T15:15:09.12Z",
+        ] {
             assert_eq!(
                 parse_expiry(text, NOW),
                 Ok(Timestamp(NOW.0 + 7_200_000_000))

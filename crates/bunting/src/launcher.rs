@@ -114,7 +114,7 @@ fn print_cluster(cluster: &LocalCluster, output: Output) -> anyhow::Result<()> {
     let nodes = cluster.get_status();
     let status = json!({
         "nodes": nodes,
-        "data_dir": cluster.get_directory(),
+        "data_dir": cluster.get_directory().to_string_lossy(),
         "api_url": cluster.get_api_urls().first(),
     });
     output.print_result(&status, || format_nodes(&nodes))

@@ -15,9 +15,11 @@ pub struct Retention(pub Duration);
 
 pub fn parse_retention(text: &str) -> Result<Retention, String> {
     // `M` means months and `m` minutes, so only a text that fails as typed is folded.
-    let duration = humantime::parse_duration(text)
-        .or_else(|_| humantime::parse_duration(&text.to_lowercase()))
-        .map_err(|error| format!("{error}; expected a duration such as 7d or \"36 hours\""))?;
+    let duration = humantime::parse_duration(text).or_else(|_| {
+        api::time::check_duration_units(text)?;
+        humantime::parse_duration(&text.to_lowercase())
+            .map_err(|error| format!("{error}; expected a duration such as 7d or \"36 hours\""))
+    })?;
     if !(RETENTION_MIN..=RETENTION_MAX).contains(&duration) {
         return Err(format!(
             "the minimum is {RETENTION_MIN:?}, and the maximum 1000 years"

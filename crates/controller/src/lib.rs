@@ -124,7 +124,7 @@ struct Controller {
 
 pub async fn run_node(options: Options) -> anyhow::Result<()> {
     anyhow::ensure!(
-        options.api_token.expose_value().len() >= API_TOKEN_BYTES_MIN,
+        options.api_token.expose_value().trim().len() >= API_TOKEN_BYTES_MIN,
         "--api-token needs at least {API_TOKEN_BYTES_MIN} bytes"
     );
     let node = Node::start(Role::Controller, options.node.clone()).await?;

@@ -92,9 +92,16 @@ pub struct NodeStatus {
     pub pid: Option<i32>,
     /// Where the node's clients connect: PostgreSQL for a proxy, HTTP for a controller.
     pub address: String,
+    #[serde(serialize_with = "serialize_path")]
     pub data_dir: PathBuf,
+    #[serde(serialize_with = "serialize_path")]
     pub log_file: PathBuf,
     pub metrics_url: String,
+}
+
+/// Replaces the bytes that are not UTF-8, which JSON cannot hold.
+fn serialize_path<S: serde::Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&path.display())
 }
 
 impl LocalCluster {

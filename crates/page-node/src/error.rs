@@ -5,6 +5,9 @@ use rpc::ErrorKind;
 pub(crate) fn convert_error(error: impl Into<pg_ingest::Error>) -> rpc::Error {
     use {layers::Error as Layers, pg_ingest::Error as Ingest};
     let error = error.into();
+    if let Ingest::Layers(Layers::Damaged { .. }) = error {
+        count_damage();
+    }
     let kind = match &error {
         Ingest::Layers(Layers::BelowHorizon { .. })
         | Ingest::TimeExpired(_)
@@ -21,6 +24,10 @@ pub(crate) fn convert_error(error: impl Into<pg_ingest::Error>) -> rpc::Error {
         Ingest::InvalidRequest(_) => ErrorKind::InvalidRequest,
     };
     kind.with_message(error)
+}
+
+pub(crate) fn count_damage() {
+    metrics::counter!("bunting_page_layer_damage_total").increment(1);
 }
 
 pub(crate) fn convert_log_error(error: log_reader::Error) -> rpc::Error {

@@ -1,7 +1,7 @@
 //! Rebuilds damaged or missing layers by ingesting their part of the log again.
 
 use crate::branch::Branch;
-use crate::error::{convert_error, convert_log_error};
+use crate::error::{convert_error, convert_log_error, count_damage};
 use crate::ingest::open_log;
 use layers::{Rebuild, RunId};
 use pg_ingest::RebuildIngester;
@@ -85,6 +85,7 @@ impl Branch {
     /// A rebuild reads older runs, so those of them that are damaged too are rebuilt first.
     pub async fn repair_run(self: &Arc<Self>, run: RunId) -> rpc::Result<()> {
         let count_outcome = |outcome| {
+            count_damage();
             metrics::counter!("bunting_page_repairs_total", "outcome" => outcome).increment(1)
         };
         let mut pending = vec![(self.clone(), run)];
@@ -107,7 +108,10 @@ impl Branch {
                     }
                 }
             };
-            count_outcome("failed");
+            // A deleted or reassigned branch is expected to lose its runs.
+            if error.kind != ErrorKind::Superseded {
+                count_outcome("failed");
+            }
             return Err(error);
         }
         Ok(())

@@ -308,7 +308,9 @@ async fn verify_branch(
         .map_err(convert_error)?;
     tokio::spawn(async move {
         for run in report.damaged_runs {
-            if let Err(error) = branch.repair_run(run).await {
+            if let Err(error) = branch.repair_run(run).await
+                && error.kind != rpc::ErrorKind::Superseded
+            {
                 tracing::error!(key = %branch.identity.key, ?run, %error, "cannot repair a run");
             }
         }

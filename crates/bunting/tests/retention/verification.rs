@@ -135,3 +135,39 @@ async fn verify_names_a_saved_state_that_was_uploaded_and_is_missing() {
     let _client = main.wait_for_connection().await;
     cluster.run_command(&["verify", "ledger"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_beside_a_purge_counts_no_damage() {
+    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let main = cluster.create_tenant("shop").await;
+    let names = Vec::from_iter((0..8).map(|index| format!("copy{index}")));
+    for name in &names {
+        let client = cluster
+            .create_branch(&main, name)
+            .await
+            .connect_client()
+            .await;
+        let sql = "CREATE TABLE orders AS SELECT generate_series(1, 50000) id";
+        client.batch_execute(sql).await.unwrap();
+    }
+    let verify_until = async |end| {
+        while std::time::Instant::now() < end {
+            cluster.run_command(&["verify", "shop"]).await;
+        }
+    };
+    let mut end = std::time::Instant::now() + Duration::from_secs(8);
+    for name in &names {
+        verify_until(end).await;
+        cluster
+            .run_command(&["branch", "delete", "shop", name])
+            .await;
+        end += Duration::from_secs(2);
+    }
+    verify_until(end + Duration::from_secs(10)).await;
+    assert_eq!(
+        cluster
+            .read_metric("page-1", "bunting_page_layer_damage_total")
+            .await,
+        0.0
+    );
+}

@@ -32,6 +32,19 @@ async fn bad_names_and_times_change_nothing() {
         ("restore|shop|--at|teatime", 2, "invalid_value", "teatime"),
         ("restore|shop|--at|", 2, "invalid_value", "expected a date"),
         ("restore|shop|--at|10 minutes", 2, "invalid_value", "ago"),
+        (
+            "branch|expire|shop|copy|--at|1M",
+            2,
+            "invalid_value",
+            "unit M",
+        ),
+        (
+            "branch|expire|shop|copy|--at|18:00:00",
+            2,
+            "invalid_value",
+            "no date",
+        ),
+        ("retention|set|1Y 6M", 2, "invalid_value", "unit M"),
         ("restore|shop", 2, "invalid_value", "--at"),
         (
             "restore|shop|--at|now|--expires-at|1 hour ago",
@@ -183,6 +196,47 @@ async fn psql_takes_its_own_options_with_or_without_a_branch() {
             output.stdout,
             expected.as_bytes(),
             "{arguments}: {output:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn token_with_a_carriage_return_is_accepted() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.get_data_directory().join("cluster.json");
+    let mut configuration: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    configuration["api_token"] = "0123456789abcdef0123\r".into();
+    std::fs::write(path, configuration.to_string()).unwrap();
+    cluster.restart_node("controller-1").await;
+    let list = cluster.run_command(&["tenant", "list"]).await;
+    assert_eq!(list["tenants"], serde_json::json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_directory_need_not_be_utf_8() {
+    use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+    let cluster = TestCluster::start().await;
+    let directory = cluster
+        .get_data_directory()
+        .join(OsStr::from_bytes(b"caf\xe9"));
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::copy(
+        cluster.get_data_directory().join("cluster.json"),
+        directory.join("cluster.json"),
+    )
+    .unwrap();
+    for name in ["status", "down"] {
+        let mut command = cluster.build_command();
+        let output = command
+            .args(["--json", name, "--data-dir"])
+            .arg(&directory)
+            .output()
+            .await
+            .unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains("/caf\u{fffd}/"),
+            "{output:?}"
         );
     }
 }

@@ -185,7 +185,7 @@ pub fn check_scope(caller: &Caller, request: &Request) -> Result<()> {
 /// A tenant's token is `NAME.SECRET`. Only hashes are compared, so timing reveals no token.
 async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) -> Result<Caller> {
     let hash = hash_token(token);
-    if hash == hash_token(controller.options.api_token.expose_value()) {
+    if hash == hash_token(controller.options.api_token.expose_value().trim()) {
         return Ok(Caller::Operator);
     }
     let refusal = || Error::new(ErrorCode::Unauthorized, "the API token is not valid");

@@ -78,7 +78,6 @@ pub(crate) struct RunReader {
 
 impl RunReader {
     pub fn report_damage(&self, reason: impl ToString) -> Error {
-        metrics::counter!("bunting_page_layer_damage_total").increment(1);
         Error::Damaged {
             branch: self.branch,
             run: self.run.id,
