@@ -113,6 +113,7 @@
 #endif
 #include "utils/guc_tables.h"
 #include "utils/builtins.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/relmapper.h"

@@ -28,6 +28,7 @@ mod confined_transactions;
 mod executor;
 mod extensions;
 mod files;
+mod invalidations;
 mod owner_login;
 mod prefetch;
 mod privileges;
@@ -66,6 +67,7 @@ extern "C" fn _PG_init() {
     files::install_hooks();
     commit::install_hooks();
     executor::install_hooks();
+    invalidations::install_hooks();
     prefetch::install_hooks();
     privileges::install_hooks();
     utility::install_hooks();

@@ -11,6 +11,7 @@ mod failures;
 mod hint_bits;
 mod hooks;
 mod host_resources;
+mod invalidations;
 mod last_stop;
 mod pins;
 mod saved_state;

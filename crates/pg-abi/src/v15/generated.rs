@@ -7223,6 +7223,7 @@ unsafe extern "C" {
     pub fn AbortBufferIO();
     pub fn table_open(relationId: Oid, lockmode: LOCKMODE) -> Relation;
     pub fn table_close(relation: Relation, lockmode: LOCKMODE);
+    pub static mut SharedInvalidMessageCounter: uint64;
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
         RelcacheInitFileInval: *mut bool,
@@ -7505,6 +7506,7 @@ unsafe extern "C" {
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn get_guc_variables() -> *mut *mut config_generic;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
+    pub fn InvalidateSystemCaches();
     pub fn get_attnum(relid: Oid, attname: *const ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;

@@ -7676,6 +7676,7 @@ unsafe extern "C" {
     pub fn FlushOneBuffer(buffer: Buffer);
     pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
+    pub static mut SharedInvalidMessageCounter: uint64;
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
         RelcacheInitFileInval: *mut bool,
@@ -7957,6 +7958,7 @@ unsafe extern "C" {
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub fn get_guc_variables(num_vars: *mut ffi::c_int) -> *mut *mut config_generic;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
+    pub fn InvalidateSystemCaches();
     pub fn get_attnum(relid: Oid, attname: *const ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;

@@ -66,6 +66,7 @@ unsafe extern "C" fn sem_wait(semaphore: *mut libc::sem_t) -> c_int {
             };
             let result = libc::sem_timedwait(semaphore, &deadline);
             if result == 0 || !matches!(*libc::__errno_location(), libc::ETIMEDOUT | libc::EINTR) {
+                crate::invalidations::record_pending_cancel();
                 return result;
             }
             check_uninterruptible_wait(start);

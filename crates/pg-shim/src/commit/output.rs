@@ -42,6 +42,7 @@ pub enum SessionEnd {
 
 /// Waits until the input that has just arrived may be processed.
 pub fn hold_input(socket: c_int) -> Result<(), SessionEnd> {
+    crate::invalidations::record_current_caches();
     UNVERIFIED_INPUT_TIME.set(Some(commit_channel::get_boot_time_nanoseconds()));
     // SAFETY: only this process and its signal handlers use the variable.
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
@@ -95,6 +96,7 @@ pub fn record_durable_commit() {
 pub fn record_message(message: &ErrorData) {
     if message.sqlerrcode == pack_sqlstate(*b"57014") {
         HAS_CANCELLATION_ERROR.set(true);
+        crate::invalidations::record_interruption();
     }
 }
 

@@ -117,10 +117,12 @@ unsafe extern "C" fn epoll_wait(
             timeout: c_int
         ) -> c_int)
     };
-    match get_channel().and_then(|_| get_awaited_row_lock()) {
+    let result = match get_channel().and_then(|_| get_awaited_row_lock()) {
         Some(lock) => early_release::wait_for_row_lock(lock, sleep),
         None => sleep(),
-    }
+    };
+    crate::invalidations::record_pending_cancel();
+    result
 }
 
 /// PostgreSQL calls this for warnings because `log_min_messages` is fixed at `warning`.

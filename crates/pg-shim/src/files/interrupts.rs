@@ -70,6 +70,9 @@ impl Transfer {
     /// Converts `result` to libc's convention. PostgreSQL reports `ECANCELED` as an I/O error, which
     /// [`raise_cancellation`] then replaces.
     pub fn report_result(self, result: Result<usize, Errno>) -> ssize_t {
+        if result.is_err() || is_cancel_pending() {
+            crate::invalidations::record_interruption();
+        }
         // PostgreSQL 15 tracks one buffer with I/O in progress. The error handler of CREATE DATABASE
         // reads another before the abort, which would leave this one in that state.
         #[cfg(not(feature = "v18"))]
