@@ -43,7 +43,7 @@ impl Catalog {
     }
 
     /// Like `update_tenant`, but also while the tenant's deletion is unfinished, because its fences
-    /// need working logs. `change` may only affect log configurations and writer generations.
+    /// need working logs. `change` may only affect log configurations, writer generations and shard owners.
     pub async fn update_logs(
         self: &Arc<Self>,
         tenant: &TenantRecord,

@@ -11,7 +11,7 @@ use crate::{
 use rpc::{
     ErrorKind,
     compute::StopMode,
-    controller::{BranchSelector, GetComputeSpec},
+    controller::{BranchSelector, GetComputeSpec, GetStoppingSpec},
 };
 use std::{
     convert::Infallible,
@@ -404,6 +404,7 @@ impl Run<'_> {
                 }
                 if self.refresh_spec().await == Err(ErrorKind::NotFound) {
                     self.compute.request_lossless_stop();
+                    self.refresh_stopping_spec().await;
                 }
                 sleep(SPEC_REFRESH_INTERVAL).await;
             }
@@ -411,6 +412,18 @@ impl Run<'_> {
         tokio::select! {
             never = apply => never,
             never = refresh => never,
+        }
+    }
+
+    async fn refresh_stopping_spec(&self) {
+        let spec = self.compute.get_spec();
+        let request = GetStoppingSpec {
+            tenant_name: spec.tenant_name.clone(),
+            key: spec.branch.log.key,
+        };
+        match self.host.node.directory.call_controller(&request).await {
+            Ok(spec) => self.host.record_spec(&spec),
+            Err(error) => tracing::debug!(%error, "cannot refresh the spec of a deleted branch"),
         }
     }
 

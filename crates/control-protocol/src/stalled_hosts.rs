@@ -9,14 +9,14 @@ use crate::{
     logs,
     placement::NodeView,
 };
-use catalog::{BranchRecord, BranchState, TenantRecord};
+use catalog::{BranchRecord, TenantRecord};
 use futures::{
     StreamExt,
     future::{Either, ready, select},
     stream::FuturesUnordered,
 };
 use rpc::{compute::UNLOGGED_STALL_TIMEOUT, page::GetBootState};
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, time::Duration};
 use types::NodeAddress;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -31,9 +31,6 @@ pub(crate) async fn wait_for_stalled_host(
 ) -> bool {
     fn may_return(view: &NodeView) -> bool {
         view.down_time < UNLOGGED_STALL_TIMEOUT
-    }
-    if branch.state != BranchState::Live {
-        return false;
     }
     let waits = FuturesUnordered::new();
     for host in hosts {
@@ -72,7 +69,7 @@ async fn may_lose_unlogged_rows(
     if lsn == tenant.build_log_spec(branch).start.lsn {
         return Ok(false);
     }
-    let tenant = assignments::fail_over(environment, Arc::new(tenant.clone()), None).await?;
+    let tenant = assignments::fail_over_stored_shards(environment, tenant).await?;
     let spec = tenant.build_branch_spec(tenant.get_branch(branch.id)?);
     let (shard, request) = (&tenant.page_shards[0], GetBootState { spec, lsn });
     let state = call_replicas(environment, shard, &request, UNLOGGED_STALL_TIMEOUT).await?;

@@ -155,6 +155,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         .add_route(controller.clone(), routes::reread_tenant)
         .add_route(controller.clone(), routes::revoke_other_hosts)
         .add_route(controller.clone(), routes::is_node_down)
+        .add_route(controller.clone(), routes::get_stopping_spec)
         .add_route(controller.clone(), dns::resolve_host_name)
         .add_route(controller.clone(), dns::find_tenant_name)
         .add_route(controller.clone(), routes::designate_successor)

@@ -14,7 +14,8 @@ use futures::stream::FuturesUnordered;
 use rpc::{
     compute::StartCompute,
     controller::{
-        BranchSelector, GetComputeSpec, IsNodeDown, ReadCurrentLog, RereadTenant, RevokeOtherHosts,
+        BranchSelector, GetComputeSpec, GetStoppingSpec, IsNodeDown, ReadCurrentLog, RereadTenant,
+        RevokeOtherHosts,
     },
     succession::{DesignateSuccessor, ResolveSuccessors},
 };
@@ -30,6 +31,23 @@ pub async fn get_compute_spec(
     request: GetComputeSpec,
 ) -> rpc::Result<ComputeSpec> {
     Ok(resolve_spec(&controller, &request).await?)
+}
+
+pub async fn get_stopping_spec(
+    controller: Arc<Controller>,
+    request: GetStoppingSpec,
+) -> rpc::Result<ComputeSpec> {
+    let GetStoppingSpec { tenant_name, key } = request;
+    let resolve = async {
+        let tenant = controller.catalog.read_stored_tenant(&tenant_name).await?;
+        if tenant.id != key.tenant || !fences::needs_fence(tenant.get_branch(key.branch)?) {
+            let message = format!("branch {key} has no pending fence");
+            return Err(Error::new(api::ErrorCode::NotFound, message));
+        }
+        let tenant = assignments::fail_over_stored_shards(controller.as_ref(), &tenant).await?;
+        Ok(tenant.build_compute_spec(tenant.get_branch(key.branch)?))
+    };
+    Ok(resolve.await?)
 }
 
 pub async fn reread_tenant(controller: Arc<Controller>, request: RereadTenant) -> rpc::Result<()> {

@@ -8,6 +8,7 @@ crate::define_requests! {
     GetComputeSpec => ComputeSpec,
     RereadTenant => (),
     RevokeOtherHosts => (),
+    GetStoppingSpec => ComputeSpec,
     IsNodeDown => bool,
     ResolveHostName => (String, String),
     FindTenantName => Option<String>,
@@ -29,6 +30,14 @@ pub struct GetComputeSpec {
     pub branch: BranchSelector,
     /// The catalog version of a spec that did not work. The controller then rereads the catalog.
     pub failed_version: Option<u64>,
+}
+
+/// Like [`GetComputeSpec`], for the compute of a deleted branch or tenant whose fence is pending.
+/// Its clean stop needs working page nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStoppingSpec {
+    pub tenant_name: String,
+    pub key: BranchKey,
 }
 
 /// Returns a live branch's log, writer generation and successors from the object store, never from

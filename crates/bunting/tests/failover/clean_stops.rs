@@ -258,3 +258,35 @@ async fn fence_waits_for_as_long_as_the_shutdown_makes_progress() {
         .await;
     assert_eq!(count_rows(&main).await, 1000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletions_keep_unlogged_tables_after_the_failure_of_a_page_node() {
+    let cluster = crate::workload::configure_cluster("--page-nodes 2")
+        .start()
+        .await;
+    let main = create_unlogged_table(&cluster, "shop").await;
+    for (subject, names) in [("tenant", &["shop"][..]), ("branch", &["shop", "main"])] {
+        // The session's exit drops this table, for which it reads catalog pages.
+        let session = main.connect_client().await;
+        session
+            .batch_execute("CREATE TEMPORARY TABLE scratch (id integer)")
+            .await
+            .unwrap();
+        let page_node = get_main_spec(&cluster, "shop")
+            .await
+            .branch
+            .page_shards
+            .remove(0)
+            .node
+            .name;
+        cluster.kill_node(&page_node);
+        for verb in ["delete", "undelete"] {
+            cluster
+                .run_command(&[&[subject, verb], names].concat())
+                .await;
+        }
+        assert_eq!(count_rows(&main).await, 1000, "{subject}");
+        cluster.start_node(&page_node).await;
+        crate::workload::wait_for_node_state(&cluster, &page_node, "up").await;
+    }
+}
