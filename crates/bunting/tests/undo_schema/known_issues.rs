@@ -1,6 +1,6 @@
 //! Expected failures. The README describes each.
 
-use crate::exactness::{KEYLESS, ORDERS, USERS};
+use crate::exactness::USERS;
 use crate::scenario::{Action::*, list_failures};
 use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
@@ -51,48 +51,20 @@ async fn the_sequence_of_a_computed_key_passes_the_restored_rows_after_an_earlie
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = r#"known issue: ["keyless-repetition", "later-default", "reversed-replacement"]"#
-)]
-async fn a_reversed_undo_and_a_later_default_give_the_exact_result() {
+#[should_panic(expected = r#"known issue: ["later-default"]"#)]
+async fn a_later_default_gives_the_exact_result() {
     let mut failures = list_failures(
         &TestCluster::start().await,
-        &[
-            (
-                "keyless-repetition",
-                &[
-                    USERS,
-                    KEYLESS,
-                    Mistake("UPDATE t SET name = ''"),
-                    Mistake(""),
-                    Undo("0"),
-                    Undo("1.."),
-                    Undo("0"),
-                ],
-            ),
-            (
-                "later-default",
-                &[
-                    USERS,
-                    Mistake("DELETE FROM t WHERE id = 1"),
-                    Commit("ALTER TABLE t ADD days int\nALTER TABLE t ALTER days SET DEFAULT 7"),
-                    Undo("0"),
-                    Expect("SELECT DISTINCT days FROM t", "NULL"),
-                ],
-            ),
-            (
-                "reversed-replacement",
-                &[
-                    USERS,
-                    Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')"),
-                    Mistake(""),
-                    Undo("0"),
-                    Mistake(""),
-                    ORDERS,
-                    Conflict("1..2"),
-                ],
-            ),
-        ],
+        &[(
+            "later-default",
+            &[
+                USERS,
+                Mistake("DELETE FROM t WHERE id = 1"),
+                Commit("ALTER TABLE t ADD days int\nALTER TABLE t ALTER days SET DEFAULT 7"),
+                Undo("0"),
+                Expect("SELECT DISTINCT days FROM t", "NULL"),
+            ],
+        )],
     )
     .await;
     failures.sort_unstable();

@@ -4,6 +4,7 @@ mod crashes;
 mod definitions;
 mod exactness;
 mod expressions;
+mod false_conflicts;
 mod identities;
 mod known_issues;
 mod limits;

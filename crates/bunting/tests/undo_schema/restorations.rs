@@ -1,9 +1,14 @@
 //! Equal values and earlier undos do not make one row continue another.
 
-use crate::exactness::{DROP_IBAN, ORDERS, OWNERS, PARTITIONS, USERS};
+use crate::exactness::{DROP_IBAN, KEYLESS, ORDERS, ORIGINAL_USERS, OWNERS, PARTITIONS, USERS};
 use crate::scenario::{Action, Action::*, check_scenarios};
+use crate::{run_mistake, run_transactions, run_undo};
+use test_cluster::{TestCluster, query_text};
 
 const REPLACE_USER: &str = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'N')";
+/// Leaves the entries that the earlier release writes.
+const REMOVE_LISTS: Action =
+    Mistake("DELETE FROM information_schema.bunting_undo WHERE kind IS NOT NULL");
 
 #[tokio::test]
 async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
@@ -142,6 +147,293 @@ async fn a_repetition_after_a_merge_and_its_reversal_detects_the_later_write() {
                 WRITE_AGAIN,
                 Undo("1..2 --merge-columns"),
                 Conflict("0"),
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() {
+    const REPLACE: Action = Mistake(REPLACE_USER);
+    const MARK: Action = Mistake("");
+    const UNDO: Action = Undo("0");
+    check_scenarios(&[
+        (
+            "reversed-replacement",
+            &[USERS, REPLACE, MARK, UNDO, MARK, ORDERS, Conflict("1..2")],
+        ),
+        (
+            "merged-undo",
+            &[
+                USERS,
+                REPLACE,
+                MARK,
+                Undo("0 --merge-columns"),
+                MARK,
+                ORDERS,
+                Conflict("1..2"),
+            ],
+        ),
+        (
+            "rewritten",
+            &[
+                USERS,
+                REPLACE,
+                MARK,
+                UNDO,
+                Mistake("VACUUM FULL t"),
+                ORDERS,
+                Conflict("1..2"),
+            ],
+        ),
+        (
+            "merged-reversal",
+            &[
+                USERS,
+                Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'A')"),
+                MARK,
+                UNDO,
+                MARK,
+                Commit("UPDATE t SET iban = 'N'"),
+                Conflict("1..2 --merge-columns"),
+            ],
+        ),
+        (
+            "restored-child",
+            &[
+                USERS,
+                REPLACE,
+                MARK,
+                UNDO,
+                MARK,
+                ORDERS,
+                Mistake("DELETE FROM orders"),
+                Undo("1..2"),
+                Conflict("3"),
+            ],
+        ),
+        (
+            "skipped-reversal",
+            &[
+                USERS,
+                Mistake("DELETE FROM t WHERE id < 3; INSERT INTO t VALUES (1, 'new', 'N')"),
+                DROP_IBAN,
+                MARK,
+                UNDO,
+                MARK,
+                ORDERS,
+                Undo("2..3 --skip-conflicts"),
+                Refuse("1", "irreversible", "cannot be followed"),
+            ],
+        ),
+        (
+            "unlisted-reload",
+            &[
+                USERS,
+                Mistake("TRUNCATE t; INSERT INTO t VALUES (1)"),
+                MARK,
+                UNDO,
+                REMOVE_LISTS,
+                ORDERS,
+                Conflict("1..2"),
+            ],
+        ),
+        (
+            "unlisted-update",
+            &[
+                USERS,
+                Mistake("UPDATE t SET name = ''\nVACUUM FULL t"),
+                MARK,
+                UNDO,
+                REMOVE_LISTS,
+                ORDERS,
+                Undo("1..2"),
+            ],
+        ),
+        (
+            "no-child",
+            &[
+                USERS,
+                REPLACE,
+                MARK,
+                UNDO,
+                MARK,
+                Undo("1..2"),
+                Expect("SELECT name FROM t", "bob cy new"),
+                UNDO,
+                ORIGINAL_USERS,
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn the_log_shows_which_rows_an_undo_of_the_earlier_release_has_replaced() {
+    let mut cluster = TestCluster::builder().start_earlier_release().await;
+    let main = cluster.create_tenant("shop").await;
+    let tables = "CREATE TABLE t (id int PRIMARY KEY, name text); CREATE TABLE orders (user_id int REFERENCES t)
+        INSERT INTO t VALUES (1, 'ann'), (2, 'bob')";
+    run_transactions(&main, tables).await;
+    let writes = "DELETE FROM t WHERE id = 1\nINSERT INTO t VALUES (1)\nUPDATE t SET name = 'new'";
+    let undo = run_mistake(&main, writes).await;
+    let mut reversal = run_mistake(&main, "").await;
+    run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+    *reversal.last_mut().unwrap() = test_cluster::get_current_time().to_string();
+    cluster.upgrade_all_nodes().await;
+
+    run_transactions(&main, "INSERT INTO orders VALUES (1), (2)").await;
+    let result = run_undo(&cluster, &reversal, &["--apply", "--skip-conflicts"]).await;
+    assert_eq!(result.unwrap()["conflict_count"], 1);
+    let query = "SELECT string_agg(name, ' ' ORDER BY id) FROM t";
+    assert_eq!(
+        query_text(&main.connect_client().await, query).await,
+        "ann new"
+    );
+}
+
+#[tokio::test]
+async fn an_undo_can_be_repeated_after_its_reversal() {
+    const WRITE: Action = Mistake(
+        "DELETE FROM t WHERE id = 3; UPDATE t SET name = ''; INSERT INTO t VALUES (4), (4)",
+    );
+    const MARK: Action = Mistake("");
+    check_scenarios(&[
+        (
+            "keyless-repetition",
+            &[
+                USERS,
+                KEYLESS,
+                WRITE,
+                MARK,
+                Undo("0"),
+                Undo("1.."),
+                Undo("0"),
+                ORIGINAL_USERS,
+            ],
+        ),
+        (
+            "keyless-later-write",
+            &[
+                USERS,
+                KEYLESS,
+                WRITE,
+                MARK,
+                Undo("0"),
+                Undo("1.."),
+                Commit("UPDATE t SET id = 1 WHERE id = 1"),
+                Conflict("0"),
+            ],
+        ),
+        (
+            "skipped-row",
+            &[
+                USERS,
+                Mistake("UPDATE t SET name = ''"),
+                Commit("UPDATE t SET iban = 'N' WHERE id = 1"),
+                MARK,
+                Undo("0 --skip-conflicts"),
+                Commit("UPDATE t SET iban = 'O' WHERE id = 1"),
+                Undo("1.."),
+                Undo("0 --skip-conflicts"),
+                Expect("TABLE t", "1||N 2|bob|B 3|cy|C"),
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_row_that_moved_to_another_partition_is_one_row() {
+    const MOVE: Action = Mistake("UPDATE t SET id = 11 WHERE id = 1");
+    const DROP: Action = Mistake("ALTER TABLE t DROP n");
+    const MARK: Action = Mistake("");
+    const UNDO: Action = Undo("0");
+    check_scenarios(&[
+        ("dropped-value", &[PARTITIONS, MOVE, DROP, UNDO, Conflict("1")]),
+        ("unlisted-move", &[PARTITIONS, MOVE, DROP, UNDO, REMOVE_LISTS, Conflict("1")]),
+        ("no-move", &[
+            PARTITIONS, Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (11, 9)"), DROP, UNDO, Undo("1"),
+            Expect("SELECT * FROM t WHERE id > 1", "13|3 2|2"),
+        ]),
+        ("reversed-move", &[
+            PARTITIONS, MOVE, MARK, UNDO, MARK, Refuse("1..2 --only insert", "irreversible", "rows moved"),
+            Undo("1..2 --skip-conflicts"), Expect("TABLE t", "11|1 13|3 2|2"),
+        ]),
+        ("skipped-half", &[PARTITIONS, MOVE, MARK, UNDO, MARK, Commit("UPDATE t SET n = 0"), Refuse("1..2", "irreversible", "rows moved")]),
+        ("moved-copy", &[
+            PARTITIONS, Mistake("ALTER TABLE t ADD spare float8 DEFAULT random(); ALTER TABLE t DROP spare"), MOVE,
+            Commit("UPDATE t SET n = 0 WHERE id = 11"), Refuse("0..1", "irreversible", "rows moved"),
+        ]),
+        ("kept-parent", &[
+            PARTITIONS,
+            Commit("CREATE TABLE kinds (id int PRIMARY KEY, name text); INSERT INTO kinds SELECT n FROM t
+                ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES kinds INITIALLY DEFERRED"),
+            MOVE, Commit("DELETE FROM kinds WHERE id = 1; INSERT INTO kinds VALUES (1, 'new')"), UNDO,
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_later_cluster_of_a_created_table_is_no_conflict() {
+    let actions = &[
+        Mistake("CREATE TABLE t (id int PRIMARY KEY)"),
+        Commit("CLUSTER t USING t_pkey"),
+        Undo("0"),
+    ];
+    check_scenarios(&[("clustered", actions)]).await;
+}
+
+#[tokio::test]
+async fn a_write_between_named_commits_conflicts_with_each_earlier_change() {
+    const CLEAR_NAME: Action = Mistake("UPDATE t SET name = '' WHERE id = 1");
+    const SEPARATE: Action = Commit("INSERT INTO t VALUES (4)");
+    const WRITE_NAME: Action = Commit("UPDATE t SET name = 'new' WHERE id = 1");
+    const ADD_COUNT: Action = Commit("ALTER TABLE t ADD n int DEFAULT 0");
+    const INCREMENT: Action = Mistake("UPDATE t SET n = n + 1 WHERE id = 1");
+    const KEPT_NAME: Action = Expect("SELECT name FROM t WHERE id = 1", "new");
+    check_scenarios(&[
+        (
+            "merged",
+            &[
+                USERS,
+                ADD_COUNT,
+                CLEAR_NAME,
+                SEPARATE,
+                INCREMENT,
+                WRITE_NAME,
+                INCREMENT,
+                Undo("0,1,2 --merge-columns --skip-conflicts"),
+                KEPT_NAME,
+            ],
+        ),
+        (
+            "refilled",
+            &[
+                USERS,
+                ADD_COUNT,
+                CLEAR_NAME,
+                SEPARATE,
+                Mistake("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"),
+                WRITE_NAME,
+                INCREMENT,
+                Undo("0,1,2 --skip-conflicts"),
+                KEPT_NAME,
+            ],
+        ),
+        (
+            "other-column",
+            &[
+                USERS,
+                ADD_COUNT,
+                INCREMENT,
+                SEPARATE,
+                INCREMENT,
+                WRITE_NAME,
+                INCREMENT,
+                Undo("0,1,2 --merge-columns"),
+                Expect("SELECT name, n FROM t WHERE id = 1", "new|0"),
             ],
         ),
     ])

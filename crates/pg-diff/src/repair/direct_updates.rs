@@ -5,7 +5,7 @@
 
 use super::catalog::ForeignKey;
 use super::constraints::{format_violation, may_add_entries};
-use super::foreign_keys::select_replaced_references;
+use super::foreign_keys::{select_current_parents, select_replaced_references};
 use super::plan::{self, KEEPS};
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
@@ -17,14 +17,20 @@ fn iter_assigned_columns<'a>(target: &'a Target) -> impl Iterator<Item = &'a Tar
     updated.filter(|column| column.definition.generation_expression.is_none())
 }
 
-/// Sets `directly_updated`, except for children whose `xmin` from before the undo `replacements.rs` needs.
-pub(super) fn mark_targets(targets: &mut [Target], keys: &[ForeignKey]) {
-    let checked = keys
-        .iter()
-        .filter(|key| select_replaced_references(key, targets).is_some());
-    let child_oids = Vec::from_iter(checked.flat_map(|key| key.child.table_oids.clone()));
+/// Sets `directly_updated`, except where a later check needs the rows from before the undo: `replacements.rs` the
+/// `xmin` of children, and in a script `later_parents.rs` the values of parents.
+pub(super) fn mark_targets(targets: &mut [Target], keys: &[ForeignKey], writes_script: bool) {
+    let mut checked_oids = Vec::<u32>::new();
+    for key in keys {
+        if select_replaced_references(key, targets).is_some() {
+            checked_oids.extend(&key.child.table_oids);
+        }
+        if writes_script && select_current_parents(key, targets, "", false).is_some() {
+            checked_oids.extend(&key.parent.table_oids);
+        }
+    }
     for target in targets {
-        if !child_oids.contains(&target.table.oid) && has_independent_updates(target, keys) {
+        if !checked_oids.contains(&target.table.oid) && has_independent_updates(target, keys) {
             target.directly_updated = Some(format!("{}_updated", target.staging));
         }
     }

@@ -8,6 +8,7 @@ use super::constraints::{CONFLICTS, format_is_reversed};
 use super::input::STEP_SHIFT;
 use super::plan::{CONFLICT, ID, KEEPS, TID};
 use super::replacements::{REPLACEMENTS, format_is_replacement};
+use super::stage::MOVES;
 use super::target::Target;
 use super::transaction::Transaction;
 use crate::Result;
@@ -354,6 +355,16 @@ pub(super) fn select_current_parents(
         "SELECT child.id, parent.* FROM {children} child
 JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {is_reference}"
     );
+    // A child that returns to another partition may keep the parent that it has.
+    if let Some(removed) = child
+        .select_removed()
+        .filter(|_| !is_written && child.targets.len() > 1)
+    {
+        let has_parent = format_match(key, "parent", "moved", |part| &part.child_operator);
+        query += &format!(
+            "\n  AND NOT EXISTS (SELECT FROM {removed} moved JOIN {MOVES} USING (id) WHERE moved.id = child.id AND {has_parent})"
+        );
+    }
     if let Some(restored) = restored {
         query +=
             &format!("\nWHERE NOT EXISTS (SELECT FROM {restored} parent WHERE {is_reference})");

@@ -8,7 +8,9 @@ use super::plan::{ID, KEEPS, TID, format_is_same_row};
 use super::replacements::{ORPHAN_REASON, format_is_replacement};
 use super::report::{format_kind, format_kind_literal};
 use super::selection::StagedSet;
+use super::stage::MOVES;
 use super::target::{Target, TargetColumn};
+use super::tracing::format_is_traced_row;
 use super::transaction::Transaction;
 use crate::sql::{format_literal, join_list, join_with};
 use crate::undo::Options;
@@ -25,11 +27,12 @@ pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
 /// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
 pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
 /// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`,
-/// followed by 1 if that undo had reversed all changes of the table in one range of commits, and neither undo merged columns.
+/// then 1 if that undo had one range of commits and no `--only` and neither undo merged columns, and then the IDs that it skipped.
 const REVERSED_UNDO_KIND: &str = "'reversed undo'";
 /// Marks an undo without `--merge-columns`, so that no later commit had written a row that it reversed.
 const UNMERGED_KIND: &str = "'unmerged'";
-/// `skipped_ids` are the block and item of each version that an undo updated to another row with its key.
+/// `skipped_ids` are the block and item of each version that an undo updated to another row with its key, or
+/// deleted to move its row to another partition.
 const REPLACED_ROWS_KIND: &str = "'replaced rows'";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
 const ATTEMPT_PREFIX: &str = "'attempted '";
@@ -111,7 +114,8 @@ pub(crate) struct EarlierUndo {
     end_lsn: u64,
     /// Empty for an undo that was reversed.
     entry_id: String,
-    pub replaced_positions: HashSet<Position>,
+    /// `None` if this entry does not tell which rows the undo has replaced.
+    pub replaced_positions: Option<HashSet<Position>>,
 }
 
 impl EarlierUndo {
@@ -119,8 +123,12 @@ impl EarlierUndo {
         commit.full_xid as u32 == self.xid || commit.subtransactions.contains(&self.xid)
     }
 
+    pub fn get_lsns(&self) -> Range<Lsn> {
+        Lsn(self.start_lsn)..Lsn(self.end_lsn)
+    }
+
     pub fn covers_lsn(&self, lsn: Lsn) -> bool {
-        (self.start_lsn..self.end_lsn).contains(&lsn.0)
+        self.get_lsns().contains(&lsn)
     }
 
     pub fn covers_commit(&self, commit: &Commit) -> bool {
@@ -128,15 +136,15 @@ impl EarlierUndo {
     }
 }
 
-pub(super) async fn list_earlier_undos(
+pub(crate) async fn list_earlier_undos(
     session: &Session,
     table_oid: u32,
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
         "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn, id::text AS entry_id,
-  CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids ELSE '{{}}' END AS replaced_positions
+  CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids WHEN {UNMERGED_KIND} THEN '{{}}' END AS replaced_positions
 FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1
-UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '', '{{}}' FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
+UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '', NULL FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -297,29 +305,50 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
         Ok(is_new)
     }
 
-    /// The reversal of a complete undo of the same commits has returned each row to the state that those left.
+    /// Returns a `FROM` and a `WHERE` clause for the entries that `adopt_reapplied_versions` uses for `table_oid`, if it has any.
+    pub(super) async fn find_reversed_entries(
+        &self,
+        session: &Session,
+        table_oid: u32,
+    ) -> Result<Option<String>> {
+        let [Range { start, end }] = &self.commits[..] else {
+            return Ok(None);
+        };
+        let entries = format!(
+            "FROM {LEDGER} entry WHERE entry.kind = {REVERSED_UNDO_KIND} AND entry.table_oid = {table_oid} \
+             AND entry.skipped_ids[2:4] = '{{{},{},1}}'",
+            start.0, end.0
+        );
+        let query = format!("SELECT EXISTS (SELECT {entries})");
+        Ok(session.query_values::<bool>(&query, &[]).await?[0].then_some(entries))
+    }
+
+    /// The reversal of an undo of the same commits has returned each row of that undo to the state that those left.
     /// This makes the versions that it wrote the new versions of the changes.
     pub(super) async fn adopt_reapplied_versions(
         &self,
         transaction: &mut Transaction<'_>,
         targets: &[Target<'_>],
     ) -> Result<()> {
-        let [Range { start, end }] = &self.commits[..] else {
-            return Ok(());
-        };
-        let entries = format!(
-            "FROM {LEDGER} entry WHERE kind = {REVERSED_UNDO_KIND} AND skipped_ids[2:] = '{{{},{},1}}'",
-            start.0, end.0
-        );
-        let query = format!("SELECT table_oid {entries}");
-        let oids: Vec<u32> = transaction.session.query_values(&query, &[]).await?;
-        for target in targets.iter().filter(|it| oids.contains(&it.table.oid)) {
+        for target in targets {
             let Target { staging, table, .. } = target;
+            let Some(entries) = self
+                .find_reversed_entries(transaction.session, table.oid)
+                .await?
+            else {
+                continue;
+            };
             let is_mergeable = target.format_is_mergeable("s", TargetColumn::format_current_value);
+            let is_same_row = match target.find_key() {
+                None if target.is_traced => format_is_traced_row(),
+                _ => format_is_same_row(target),
+            };
             let update = format!(
-                "UPDATE {staging} s SET new_version = t.xmin FROM ONLY {} t WHERE s.new_version IS NOT NULL AND {}
-  AND t.xmin IN (SELECT entry.xmin {entries} AND entry.table_oid = {}) AND {is_mergeable}",
-                table.name, format_is_same_row(target), table.oid
+                "UPDATE {staging} s SET new_version = t.xmin FROM ONLY {} t WHERE s.new_version IS NOT NULL AND {is_same_row}
+  AND t.xmin IN (SELECT entry.xmin {entries}) AND {is_mergeable}
+  AND NOT EXISTS (SELECT FROM (SELECT entry.xmin, unnest(entry.skipped_ids[5:]) {entries}) skipped (version, id)
+    WHERE skipped.id = s.id AND skipped.version = t.xmin)",
+                table.name
             );
             transaction.run_statement(update).await?;
         }
@@ -364,12 +393,13 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         )
     }
 
-    /// Records the updates that reverse a replacement, which the log does not tell from those of one row.
+    /// Records the updates that reverse a replacement, and the deletes that reverse a move. The log does not tell them from others.
     pub(super) fn record_replaced_rows(&self, target: &Target) -> String {
         format!(
             "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, {}, {REPLACED_ROWS_KIND}, false,
   array_agg(translate({TID}::text, '()', '{{}}')::int8[])
-FROM {} p WHERE {KEEPS} AND {TID} IS NOT NULL AND {} AND {} HAVING count(*) > 0",
+FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE EXISTS (SELECT FROM {MOVES} m WHERE m.id = p.{ID}) END
+  AND {} HAVING count(*) > 0",
             self.format_commits(),
             target.format_oid(),
             target.plan,
@@ -394,14 +424,21 @@ FROM {} p WHERE {KEEPS} AND {TID} IS NOT NULL AND {} AND {} HAVING count(*) > 0"
             format_is_reversed("s.id")
         );
         let has_effect = format!("EXISTS ({reversed})");
+        // Either entry shows that the ledger lists the rows which this undo has replaced.
+        let marker_kind = if merges_columns {
+            REPLACED_ROWS_KIND
+        } else {
+            UNMERGED_KIND
+        };
         format!(
             "WITH deleted AS (DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
   AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *)
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range),
-  (kind IS NULL AND skipped_ids = '{{}}' AND commits <@ range
+  (kind IS NULL AND commits <@ range
     AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE kind = {UNMERGED_KIND}))::int]
+  || CASE WHEN kind IS NULL THEN skipped_ids END
 FROM deleted, unnest(commits) range;
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {UNMERGED_KIND}, false, '{{}}' WHERE NOT {merges_columns} AND {has_effect};
+INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {marker_kind}, false, '{{}}' WHERE {has_effect};
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
   EXISTS ({reversed} AND new_version IS NULL),
   ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) || {left_out_ids} WHERE {has_effect}"

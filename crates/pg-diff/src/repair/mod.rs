@@ -239,7 +239,7 @@ impl Repair {
         let plans_all_rows = self.large_objects.is_some()
             || reversals.iter().any(SchemaReversal::recreates_foreign_keys);
         if !plans_all_rows {
-            direct_updates::mark_targets(&mut targets, &keys);
+            direct_updates::mark_targets(&mut targets, &keys, transaction.writes_script);
         }
         let change_count = targets.iter().map(Target::count_changes).sum();
         report_progress("loading changes", change_count);
@@ -424,6 +424,11 @@ impl Repair {
                 let mut target =
                     Target::load(session, table, &changes.batches, history, targets.len()).await?;
                 target.is_traced = target.needs_tracing(self.options.merges_columns);
+                if let Some(ledger) = self.ledger.as_ref().filter(|_| target.find_key().is_none()) {
+                    let entries = ledger.find_reversed_entries(session, target.table.oid);
+                    target.is_traced |=
+                        (target.has_inserts() || target.has_updates()) && entries.await?.is_some();
+                }
                 let converted = match snapshots {
                     Some(snapshots) => {
                         let added =
@@ -572,8 +577,10 @@ impl Repair {
                     .map(|set| ledger.write_entry(set, self.options.merges_columns)),
             );
             for (target, set) in targets.iter().zip(sets) {
-                if target.has_replacements() {
+                if target.has_replacements() || target.table.is_partition && target.has_inserts() {
                     statements.push(ledger.record_replaced_rows(target));
+                }
+                if target.has_replacements() {
                     statements.extend(
                         set.only
                             .and_then(|it| replacement_halves::write_entry(ledger, target, it)),

@@ -12,10 +12,10 @@ use crate::Result;
 use crate::sql::{format_literal, join_conditions, join_list};
 use crate::undo::Cut;
 use crate::undo::definitions::report_conflict;
-use crate::undo::lineage::CommitPages;
+use crate::undo::lineage::{CommitPages, read_write_counts};
 use crate::undo::sessions::open_session;
 use types::RelationId;
-use types::changes::{ChangeQuery, Commit, CommitSelection, Operation};
+use types::changes::{Commit, Operation};
 
 const REFERENCES: &str = "pg_temp.undo_reassigned_references";
 const LIST_FILENODES: &str = "SELECT relfilenode FROM pg_class WHERE oid = ANY ($1)";
@@ -88,11 +88,7 @@ impl ParentCheck<'_, '_> {
     /// Whether `commit` may have added row versions to each of the two groups of tables.
     async fn writes_tables(&self, commit: &Commit, table_oids: [&[u32]; 2]) -> Result<bool> {
         let snapshots = self.tracing.snapshots;
-        let query = ChangeQuery {
-            selection: CommitSelection::Commits(vec![commit.after]),
-            relations: Some(Vec::new()),
-        };
-        let mut counts = snapshots.resolve_changes(query).await?.counts;
+        let mut counts = read_write_counts(snapshots, commit).await?;
         counts.retain(|(_, it)| it.inserted_row_count + it.updated_row_count > 0);
         let session = open_session(snapshots, commit.before).await?;
         for (oids, is_parent) in table_oids.into_iter().zip([true, false]) {

@@ -49,15 +49,29 @@ pub(super) async fn stage_changes(
             .create_table(LINKS, "earlier_id int8, later_id int8")
             .await?;
     }
-    for step_index in earlier_steps.into_iter().rev() {
+    // A change is compared with another commit's write only once it includes all changes since the previous such write.
+    let may_pass_writes = |target: &Target| {
+        target
+            .get_traced_history()
+            .is_some_and(|it| merges_columns || it.is_refilled())
+    };
+    let mut joins = Vec::from_iter(earlier_steps.iter().rev().map(|index| (*index, false)));
+    if targets.iter().any(may_pass_writes) {
+        joins.extend(earlier_steps.iter().rev().map(|index| (*index, true)));
+    }
+    for (step_index, passes_writes) in joins {
         for target in targets {
-            if target.batches[1..]
-                .iter()
-                .any(|batch| batch.step_index == step_index)
-            {
-                transaction
-                    .run_statement(join_steps(target, step_index, merges_columns))
-                    .await?;
+            // After the first pass, the insert of a move may have the ID of a step that has no batch here.
+            let has_joins = if passes_writes {
+                target.batches.len() > 1 && may_pass_writes(target)
+            } else {
+                target.batches[1..]
+                    .iter()
+                    .any(|batch| batch.step_index == step_index)
+            };
+            if has_joins {
+                let statement = join_steps(target, step_index, passes_writes, merges_columns);
+                transaction.run_statement(statement).await?;
             }
         }
         for Target { staging, .. } in &partitions {
@@ -253,8 +267,14 @@ pub(super) fn copy_added_values(targets: &[Target]) -> Vec<String> {
 }
 
 /// Joins each change `e` of one step to the same row's next change `l`, which includes all later steps.
-/// If another commit wrote the row between them, `e` stays, and is later found to be a conflict.
-fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String {
+/// If another commit wrote the row between them, `e` stays, and is later found to be a conflict. With
+/// `passes_writes`, a refill or a change that can be merged is joined all the same.
+fn join_steps(
+    target: &Target,
+    step_index: u64,
+    passes_writes: bool,
+    merges_columns: bool,
+) -> String {
     let staging = &target.staging;
     let key_match = target
         .format_key_match(|column| [column.old.format_value("l"), column.new.format_value("e")]);
@@ -264,7 +284,10 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
         .unwrap_or(format!("l.old_tid = e.new_tid AND {is_joined}"));
     if target.is_traced {
         is_same_row = format!("l.id | {REFILL_BIT} = e.successor_id | {REFILL_BIT}");
-        is_joined += &format!(" OR NOT e.is_written OR e.id & {REFILL_BIT} <> 0");
+        is_joined += " OR NOT e.is_written";
+    }
+    if passes_writes {
+        is_joined = format!("e.id & {REFILL_BIT} <> 0");
         if let Some(has_same_key) = key_match.filter(|_| merges_columns) {
             let is_mergeable =
                 target.format_is_mergeable("e", |column| column.old.format_value("l"));
@@ -292,7 +315,7 @@ fn join_steps(target: &Target, step_index: u64, merges_columns: bool) -> String 
   ORDER BY e.ctid, l.id
 ), updated AS (
   UPDATE {staging} l SET id = e.id & (l.id | ~{REFILL_BIT}), old_tid = e.old_tid, old_version = e.old_version,
-    key_step = CASE WHEN {keeps_key} THEN coalesce(l.key_step, l.id >> {STEP_SHIFT}) END{assignments}
+    key_step = CASE WHEN {keeps_key} THEN coalesce(l.key_step, l.id >> {STEP_SHIFT}) ELSE e.key_step END{assignments}
   FROM pairs e WHERE l.ctid = later_tid AND is_joined
 ), deleted AS (DELETE FROM {staging} e USING pairs WHERE e.ctid = earlier_tid AND is_joined)
 INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_joined"

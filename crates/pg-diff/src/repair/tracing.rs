@@ -26,7 +26,7 @@ use crate::undo::step::refuse_moves;
 use crate::undo::{Snapshots, refuse_reversal};
 use crate::{Result, Session};
 use futures::{StreamExt, TryStreamExt};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use types::RelationId;
@@ -105,14 +105,15 @@ impl<'a> Tracing<'a> {
         table_oid: u32,
         cut: Cut,
         file: Option<RelationId>,
+        is_step: bool,
     ) -> Result<RowTracer<'a>> {
         let mut earlier_undos = ledger::list_earlier_undos(session, table_oid).await?;
-        for undo in &mut earlier_undos {
+        for undo in earlier_undos.iter_mut().filter(|_| !is_step) {
             if self
                 .ledger
                 .is_some_and(|it| it.restores_replaced_rows(undo, table_oid, self.selects_kind))
             {
-                undo.replaced_positions.clear();
+                undo.replaced_positions = Some(HashSet::new());
             }
         }
         Ok(RowTracer {
@@ -122,7 +123,8 @@ impl<'a> Tracing<'a> {
             cut,
             file,
             earlier_undos,
-            detects_reinsertion: self.refilled_oids.contains(&table_oid),
+            detects_reinsertion: !is_step && self.refilled_oids.contains(&table_oid),
+            follows_restorations: !is_step,
             deleted_rows: Default::default(),
             maps: Vec::new(),
         })
@@ -135,10 +137,8 @@ impl<'a> Tracing<'a> {
         step: &StepHistory,
     ) -> Result<Vec<PositionMap>> {
         let mut tracer = self
-            .start_tracer(session, table_oid, step.cuts.start, step.files[0])
+            .start_tracer(session, table_oid, step.cuts.start, step.files[0], true)
             .await?;
-        tracer.earlier_undos.clear();
-        tracer.detects_reinsertion = false;
         let filenode = step.files[1].map_or(0, |file| file.file_number);
         tracer.advance_to(step.cuts.end, filenode).await?;
         Ok(tracer.maps)
@@ -154,7 +154,7 @@ impl<'a> Tracing<'a> {
         let mut tracer = match tracer {
             Some(tracer) => tracer,
             None => {
-                self.start_tracer(session, oid, step.cuts.end, step.files[1])
+                self.start_tracer(session, oid, step.cuts.end, step.files[1], false)
                     .await?
             }
         };
@@ -183,7 +183,7 @@ impl<'a> Tracing<'a> {
         let script_length = transaction.get_script_length();
         let (session, filenode) = (transaction.session, files[1].file_number);
         let mut tracer = self
-            .start_tracer(session, table_oid, cuts.start, Some(files[0]))
+            .start_tracer(session, table_oid, cuts.start, Some(files[0]), false)
             .await?;
         tracer.advance_to(cuts.end, filenode).await?;
         tracer.finish_maps(filenode).await?;
@@ -229,7 +229,9 @@ impl<'a> Tracing<'a> {
         for (batch, step) in target.batches.iter().zip(&history.steps).rev() {
             let index = batch.step_index;
             if let Some((cut, file)) = previous.replace((step.cuts.end, step.files[1])) {
-                let mut tracer = self.start_tracer(session, history.oid, cut, file).await?;
+                let mut tracer = self
+                    .start_tracer(session, history.oid, cut, file, false)
+                    .await?;
                 let filenode = step.files[0].map_or(0, |file| file.file_number);
                 tracer.advance_to(step.cuts.start, filenode).await?;
                 let is_earlier = format!("s.id >> {STEP_SHIFT} < {index} AND {IS_FOLLOWED}");
@@ -408,9 +410,9 @@ FROM copies i WHERE d.ctid = delete_tid"
         let values = join_list(columns.iter().map(|it| it.format_current_value()));
         let insert = format!(
             "INSERT INTO {versions} SELECT s.id, s.traced_tid, s.is_written, t.xmin, ROW({values})::{key_type} FROM {staging} s
-LEFT JOIN LATERAL (SELECT t.xmin, t.* FROM ONLY {table} t WHERE t.ctid = s.traced_tid AND s.traced_tid < '{}' OFFSET 0) t ON true
+LEFT JOIN LATERAL (SELECT t.xmin, t.* FROM ONLY {table} t WHERE {} OFFSET 0) t ON true
 WHERE {IS_FOLLOWED} AND s.traced_tid IS NOT NULL",
-            Absence::Untraceable.format_tid()
+            format_is_traced_row()
         );
         transaction.run_statement(insert).await?;
         transaction
@@ -494,6 +496,12 @@ fn select_untraceable(staging: &str, condition: &str) -> String {
         "SELECT FROM {staging} s WHERE {condition} AND {}",
         format_is_untraceable()
     )
+}
+
+/// The condition that `t` is the version to which the change `s` was followed.
+pub(super) fn format_is_traced_row() -> String {
+    let first_absence = Absence::Untraceable.format_tid();
+    format!("t.ctid = s.traced_tid AND s.traced_tid < '{first_absence}'")
 }
 
 fn format_is_untraceable() -> String {

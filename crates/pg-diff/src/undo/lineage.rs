@@ -4,6 +4,7 @@
 //! other that `rewrites.rs` or `restored_rows.rs` finds.
 
 use super::Snapshots;
+use super::earlier_undos::classify_writes;
 use super::net::list_net_changes;
 use super::restored_rows::{DeletedRows, UndoCommit, read_digests};
 use super::rewrites::list_rewrites;
@@ -13,10 +14,12 @@ use crate::Result;
 use crate::repair::ledger::EarlierUndo;
 use crate::spool::{Extent, LineWriter, Spool};
 use api::ErrorCode;
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use types::changes::{ChangeQuery, Commit, CommitSelection, Operation, Position};
+use types::history::WriteCounts;
 use types::{Lsn, RelationId, Timestamp};
 
 /// A commit can be stamped earlier than one that precedes it in the log.
@@ -79,6 +82,17 @@ pub(super) async fn write_successor(
         writer.write_field(field);
     }
     writer.end_line().await
+}
+
+pub(crate) async fn read_write_counts(
+    snapshots: &dyn Snapshots,
+    commit: &Commit,
+) -> Result<Vec<(RelationId, WriteCounts)>> {
+    let query = ChangeQuery {
+        selection: CommitSelection::Commits(vec![commit.after]),
+        relations: Some(Vec::new()),
+    };
+    Ok(snapshots.resolve_changes(query).await?.counts)
 }
 
 /// Lists the commits between two cuts in pages that each fit in a `ChangeSet`.
@@ -158,6 +172,8 @@ pub(crate) struct RowTracer<'a> {
     pub file: Option<RelationId>,
     /// A truncation whose commit inserts only rows that the table had makes the rows untraceable, not deleted.
     pub detects_reinsertion: bool,
+    /// If false, a row that an earlier undo restored or replaced counts as deleted.
+    pub follows_restorations: bool,
     /// Those that wrote the table.
     pub earlier_undos: Vec<EarlierUndo>,
     pub deleted_rows: DeletedRows,
@@ -215,7 +231,9 @@ impl RowTracer<'_> {
     /// Whether an earlier undo may have restored a row that `commit` deleted. An undo itself deletes and
     /// inserts the rows that it cannot update.
     fn may_be_restored(&self, commit: &Commit) -> bool {
-        self.is_undo(commit) || self.earlier_undos.iter().any(|it| it.covers_commit(commit))
+        let mut undos = self.earlier_undos.iter();
+        self.follows_restorations
+            && undos.any(|it| it.is_commit(commit) || it.covers_commit(commit))
     }
 
     fn is_undo(&self, commit: &Commit) -> bool {
@@ -240,25 +258,35 @@ impl RowTracer<'_> {
                 }) {
                     run.push(commit);
                 }
-                self.add_commits(run).await?;
+                self.add_commits(file, run).await?;
             }
         }
         Ok(())
     }
 
     /// `commits` are one earlier undo, or consecutive commits that the same earlier undos cover.
-    async fn add_commits(&mut self, mut commits: Vec<Commit>) -> Result<()> {
+    async fn add_commits(&mut self, file: RelationId, mut commits: Vec<Commit>) -> Result<()> {
         let first = &commits[0];
         let (is_undo, may_be_restored) = (self.is_undo(first), self.may_be_restored(first));
         let (before, after) = (first.before, first.after);
         let undos = Vec::from_iter(self.earlier_undos.iter().filter(|it| it.is_commit(first)));
+        let writes = classify_writes(
+            self.snapshots,
+            self.table_oid,
+            file,
+            &self.earlier_undos,
+            first,
+        )
+        .await?;
         for change in commits.iter_mut().flat_map(|commit| &mut commit.changes) {
             if change.operation == Operation::MoveOut {
                 change.operation = Operation::Update(Absence::Moved.get_position());
             }
         }
-        let files =
-            tokio::task::spawn_blocking(|| list_net_changes(commits, Some, |_| false)).await;
+        let files = tokio::task::spawn_blocking(|| {
+            list_net_changes(commits, Some, |_| false, &HashSet::new())
+        })
+        .await;
         let files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;
         let (mut pairs, mut inserted) = (Vec::new(), Vec::new());
         for change in files.into_values().flatten() {
@@ -273,12 +301,11 @@ impl RowTracer<'_> {
             let Some(old) = change.old else { continue };
             let new = match change.new {
                 Some(_) if is_move => Absence::Moved.get_position(),
-                Some(_) if undos.iter().any(|it| it.replaced_positions.contains(&old)) => {
-                    Absence::Untraceable.get_position()
-                }
-                Some(new) => new,
+                Some(new) if !writes.replaced.contains(&old) => new,
+                Some(_) if self.follows_restorations => Absence::Untraceable.get_position(),
+                None if writes.moved.contains(&old) => Absence::Moved.get_position(),
                 None if may_be_restored => self.deleted_rows.add_row(before, old),
-                None => Absence::Deleted.get_position(),
+                _ => Absence::Deleted.get_position(),
             };
             pairs.push((old, new));
         }

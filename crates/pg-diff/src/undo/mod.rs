@@ -6,6 +6,7 @@
 mod cascades;
 mod copy_order;
 pub mod definitions;
+mod earlier_undos;
 mod large_objects;
 pub(crate) mod lineage;
 mod net;

@@ -1,7 +1,14 @@
 //! The net effect of consecutive commits, as pairs of row versions.
 
-use std::collections::{BTreeMap, HashMap};
-use types::changes::{Commit, Position, RowChange};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use types::Lsn;
+use types::changes::{Commit, Position, RowChange, RowVersion};
+
+/// The inserts of `Replacements` have IDs from here, so every other change has the same ID as without them.
+const FIRST_SUCCESSOR_ID: u64 = 1 << 31;
+
+/// The `before` of an earlier undo's commit, and a version that it updated to another row.
+pub(super) type Replacements = HashSet<(Lsn, RowVersion)>;
 
 /// `old` is visible before the first commit, and `new` after the last.
 #[derive(Clone, Copy)]
@@ -45,23 +52,37 @@ impl Writers {
 }
 
 /// Returns the changes of each file that `find_root` knows the partition root of, in block order.
+/// The updates `replacements` count as a delete and an insert.
 pub(super) fn list_net_changes(
     commits: Vec<Commit>,
     find_root: impl Fn(u32) -> Option<u32>,
     has_cascades: impl Fn(&Commit) -> bool,
+    replacements: &Replacements,
 ) -> BTreeMap<u32, Vec<NetChange>> {
     let (mut rows, mut row_indexes) = (Vec::<RowChange>::new(), HashMap::new());
     let mut commits = commits.into_iter().peekable();
+    let mut successor_indexes = HashSet::new();
     let mut row_writers = Vec::<Writers>::new();
     while let Some(commit) = commits.next() {
         let has_cascades = has_cascades(&commit);
         for row in commit.list_row_changes(|file| find_root(file.file_number)) {
             let earlier_index = row.old.and_then(|old| row_indexes.remove(&old));
-            let index = earlier_index.unwrap_or_else(|| {
+            let mut index = earlier_index.unwrap_or_else(|| {
                 rows.push(row);
                 row_writers.push(Writers::default());
                 rows.len() - 1
             });
+            if rows[index].old.is_some()
+                && row
+                    .old
+                    .is_some_and(|old| replacements.contains(&(commit.before, old)))
+            {
+                rows[index].new = None;
+                index = rows.len();
+                rows.push(RowChange { old: None, ..row });
+                row_writers.push(Writers::default());
+                successor_indexes.insert(index);
+            }
             rows[index].new = row.new;
             let writers = &mut row_writers[index];
             writers.is_last_cascade = has_cascades && row.old.is_some();
@@ -74,15 +95,19 @@ pub(super) fn list_net_changes(
     }
     let mut files = BTreeMap::<u32, Vec<NetChange>>::new();
     let mut row_counts = HashMap::new();
-    for (row, writers) in rows.into_iter().zip(row_writers) {
+    for (index, (row, writers)) in rows.into_iter().zip(row_writers).enumerate() {
         let [(old_filenode, old), (new_filenode, new)] = [row.old, row.new].map(|version| {
             version
                 .map(|(file, position)| (file.file_number, position))
                 .unzip()
         });
-        let row_count = row_counts
-            .entry(old_filenode.or(new_filenode).and_then(&find_root))
-            .or_insert(0);
+        let first_id = if successor_indexes.contains(&index) {
+            FIRST_SUCCESSOR_ID
+        } else {
+            0
+        };
+        let root = old_filenode.or(new_filenode).and_then(&find_root);
+        let row_count = row_counts.entry((root, first_id)).or_insert(first_id);
         let id = std::mem::replace(row_count, *row_count + 1);
         let mut add_change = |filenode, old, new, other_filenode| {
             files.entry(filenode).or_default().push(NetChange {

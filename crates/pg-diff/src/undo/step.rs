@@ -2,8 +2,9 @@
 
 use super::cascades::{CascadeSelection, check_trigger_writes, list_dependent_tables};
 use super::definitions::{self, SchemaReversal};
+use super::earlier_undos::classify_writes;
 use super::large_objects::{self, CATALOGS};
-use super::net::{NetChange, list_net_changes};
+use super::net::{NetChange, Replacements, list_net_changes};
 use super::rewrites::find_relation;
 use super::sessions::SessionPool;
 use super::versions::{Source, VersionReader, format_tid, select_by_position};
@@ -13,7 +14,7 @@ use crate::repair::catalog::{Column, list_columns};
 use crate::repair::input::{
     Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
 };
-use crate::repair::ledger::LEDGER;
+use crate::repair::ledger::{LEDGER, list_earlier_undos};
 use crate::repair::report::add_counts;
 use crate::repair::{invalid_checks, roles, sequences};
 use crate::{Output, Result};
@@ -46,6 +47,15 @@ pub(super) struct Table {
     root_oid: u32,
     root_name: String,
     database_oid: u32,
+}
+
+impl Table {
+    fn get_file(&self) -> RelationId {
+        RelationId {
+            database: self.database_oid,
+            file_number: self.filenode,
+        }
+    }
 }
 
 /// Reads steps from the newest to the oldest.
@@ -91,12 +101,9 @@ impl<S: Snapshots> TableVersions<'_, S> {
     }
 
     fn list_files(&self) -> [Option<RelationId>; 2] {
-        self.tables.each_ref().map(|table| {
-            table.as_ref().map(|table| RelationId {
-                database: table.database_oid,
-                file_number: table.filenode,
-            })
-        })
+        self.tables
+            .each_ref()
+            .map(|table| table.as_ref().map(Table::get_file))
     }
 
     async fn list_columns(&self, side: usize) -> Result<Vec<Column>> {
@@ -126,6 +133,43 @@ async fn list_tables(pool: &SessionPool<'_, impl Snapshots>) -> Result<Vec<Table
         .await
 }
 
+/// Returns the replacements of the undos among the commits of `step`, and the partitioned tables in which they
+/// moved rows. `pool` is at the end of `step`.
+async fn list_replacements(
+    pool: &SessionPool<'_, impl Snapshots>,
+    step: &Step,
+    [before_tables, after_tables]: [&[Table]; 2],
+) -> Result<(Replacements, HashSet<u32>)> {
+    let ledgers = before_tables
+        .iter()
+        .chain(after_tables)
+        .filter(|it| it.name == LEDGER);
+    let ledger_files = Vec::from_iter(ledgers.map(Table::get_file));
+    let writes_file = |commit: &Commit, file| commit.changes.iter().any(|it| it.relation == file);
+    let (mut replacements, mut root_oids) = (Replacements::new(), HashSet::new());
+    for commit in &step.commits {
+        if !ledger_files.iter().any(|file| writes_file(commit, *file)) {
+            continue;
+        }
+        for table in before_tables {
+            let file = table.get_file();
+            if table.name != LEDGER && writes_file(commit, file) {
+                let undos = list_earlier_undos(&*pool.acquire_session().await?, table.oid).await?;
+                let writes =
+                    classify_writes(pool.snapshots, table.oid, file, &undos, commit).await?;
+                replacements.extend(
+                    writes
+                        .replaced
+                        .iter()
+                        .map(|it| (commit.before, (file, *it))),
+                );
+                root_oids.extend((!writes.moved.is_empty()).then_some(table.root_oid));
+            }
+        }
+    }
+    Ok((replacements, root_oids))
+}
+
 /// Whether a commit moved a row and also wrote a file that neither end of the step has, as after two
 /// rewrites of a partition. The halves of such a move are not paired.
 fn has_unpaired_moves(commits: &[Commit]) -> bool {
@@ -143,8 +187,8 @@ fn has_unpaired_moves(commits: &[Commit]) -> bool {
 
 pub(crate) fn refuse_moves(table: &str) -> api::ApiError {
     refuse_reversal(format!(
-        "a part of the changes of {table}, because rows moved to or from a partition that the commits also \
-         rewrote or dropped; select the whole table, without --only and --skip-conflicts"
+        "a part of the changes of {table}, because rows moved in an undo, or to or from a partition that the commits \
+         also rewrote or dropped; select the whole table, without --only and --skip-conflicts"
     ))
 }
 
@@ -190,6 +234,8 @@ impl StepReader<'_> {
     ) -> Result<()> {
         let (before_tables, after_tables) =
             tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
+        let (replacements, moved_root_oids) =
+            list_replacements(&pools[1], &step, [&before_tables, &after_tables]).await?;
         let times = || step.commits.iter().map(|commit| commit.time);
         let [start, end] =
             [(step.before, times().min()), (step.after, times().max())].map(|(lsn, time)| Cut {
@@ -271,7 +317,23 @@ impl StepReader<'_> {
         }
         let selected_roots: HashSet<u32> = selected_files.iter().map(|file| roots[file]).collect();
         partly_selected_roots.retain(|oid| selected_roots.contains(oid));
+        for versions in all_versions.values() {
+            let Table {
+                root_oid,
+                root_name,
+                ..
+            } = versions.get_first();
+            if moved_root_oids.contains(root_oid) {
+                if partly_selected_roots.contains(root_oid) {
+                    return Err(refuse_moves(root_name));
+                }
+                self.repair.unpaired_moves.insert((*root_oid, step_index));
+            }
+        }
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
+        let changes = step.commits.iter().flat_map(|it| &it.changes);
+        let moves = changes.filter(|it| it.operation == Operation::MoveOut);
+        let move_sources: HashSet<_> = moves.map(|it| it.relation).collect();
         let deleting_files = selected_files.clone();
         let has_cascades = move |commit: &Commit| {
             includes_cascades
@@ -285,6 +347,7 @@ impl StepReader<'_> {
                 step.commits,
                 |filenode| roots.get(&filenode).copied(),
                 has_cascades,
+                &replacements,
             )
         };
         let files = tokio::task::spawn_blocking(list_changes).await;
@@ -310,7 +373,10 @@ impl StepReader<'_> {
                 let mut all_changes = changes.iter().chain(new_changes.into_iter().flatten());
                 // `read_table` pairs only the moves to a new partition.
                 let pairs_moves = versions.tables[0].is_none() && self.is_selected(*oid);
+                // `ALTER TABLE` logs its copies as inserts, so the net change of a copy that moved is an insert.
+                let moves_copies = matches!(versions.list_files(), [Some(_), Some(file)] if move_sources.contains(&file));
                 if has_unpaired_moves
+                    || moves_copies
                     || !pairs_moves && all_changes.any(|it| it.other_filenode.is_some())
                 {
                     if partly_selected_roots.contains(&table.root_oid) {

@@ -133,6 +133,7 @@ impl Case<'_> {
             self.statements.extend(table_ids.map(|table_id| Statement {
                 table_id,
                 sql: sql.clone(),
+                commit_index: self.past.len(),
             }));
         } else {
             query_rows(&self.client, "ROLLBACK TO trial").await;
@@ -232,6 +233,7 @@ impl Case<'_> {
                 selects_table: name.is_some(),
                 selects_operation: operation.is_some(),
                 cascades,
+                merges_columns: options.iter().any(|it| it == "--merge-columns"),
             };
             let cause = circumstances.find_cause(failure.get_code(), failure.get_message());
             return cause.unwrap_or_else(|| {
@@ -260,6 +262,7 @@ impl Case<'_> {
         self.statements.extend(changed_ids.map(|id| Statement {
             table_id: id.clone(),
             sql: UNDO_SQL.to_owned(),
+            commit_index: self.past.len(),
         }));
         let is_unchanged = actual == current;
         self.past.push(actual);

@@ -49,7 +49,7 @@ pub fn separate_overwritten_changes(schema: &Schema, record: &mut Record, merges
             }
         }
         for change in &mut changes[..end] {
-            change.is_mistake = false;
+            change.is_separated = std::mem::take(&mut change.is_mistake);
         }
     }
 }
@@ -107,7 +107,7 @@ fn list_replacements(schema: &Schema, record: &Record) -> Vec<[RowId; 2]> {
         let get_table_key = |row: &Row| (id.table_index, get_key(Some(row), &table.key_columns));
         let mistakes = changes
             .iter()
-            .filter(|change| change.is_mistake && table.has_key);
+            .filter(|change| (change.is_mistake || change.is_separated) && table.has_key);
         let keys = mistakes
             .clone()
             .flat_map(|change| [&change.old, &change.new])
@@ -194,7 +194,9 @@ pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -
                 verdict.required_skips.clone_from(&skips);
             } else {
                 for pair in replacements {
-                    if pair.iter().any(|id| skips.contains(id)) {
+                    if record.changes[&pair[1]][0].is_separated {
+                        skips.insert(pair[0]);
+                    } else if pair.iter().any(|id| skips.contains(id)) {
                         skips.extend(pair);
                     }
                 }

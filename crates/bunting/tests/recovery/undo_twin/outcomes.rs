@@ -83,33 +83,38 @@ impl Outcomes<'_> {
         })
     }
 
+    /// Returns the rows from which the mistake has removed `key`.
+    fn list_former_parents(&self, table_index: usize, key: &Key) -> Vec<&RowId> {
+        let columns = &self.schema.tables[table_index].key_columns;
+        let get_literals =
+            |row: &Row| Vec::from_iter(columns.iter().map(|column| row[column].clone()));
+        let removes_key = |change: &RowChange| {
+            change.is_mistake
+                && get_key(change.old.as_ref(), columns).as_ref() == Some(key)
+                && change.old.as_ref().map(get_literals) != change.new.as_ref().map(get_literals)
+        };
+        let rows = self.record.changes.iter();
+        let rows = rows.filter(|(id, changes)| {
+            id.table_index == table_index && changes.iter().any(removes_key)
+        });
+        rows.map(|(id, _)| id).collect()
+    }
+
     /// Whether `child_id` would refer to another row than it did, because its parent does not get `key` back.
     fn has_wrong_parent(&self, child_id: RowId, parent_index: usize, key: &Key) -> bool {
         let columns = &self.schema.tables[parent_index].key_columns;
         let lacks_key = |row: &Option<&Row>| get_key(*row, columns).as_ref() != Some(key);
-        let list_mistakes = |id: &RowId| {
-            self.record.changes[id]
-                .iter()
-                .filter(|change| change.is_mistake)
-        };
-        let mut former_parents = self.record.changes.keys().filter(|id| {
-            id.table_index == parent_index
-                && list_mistakes(id).any(|change| {
-                    let get_literals = |row: &Row| {
-                        Vec::from_iter(columns.iter().map(|column| row[column].clone()))
-                    };
-                    !lacks_key(&change.old.as_ref())
-                        && change.old.as_ref().map(get_literals)
-                            != change.new.as_ref().map(get_literals)
-                })
-        });
+        let mut former_parents = self.list_former_parents(parent_index, key).into_iter();
         former_parents.any(|id| {
             let values = self.rows.get(id).map_or(&[None][..], Vec::as_slice);
             if !self.is_certain {
                 return values.iter().any(lacks_key)
                     || values.contains(&self.record.current.rows.get(id));
             }
-            let first_change = list_mistakes(&child_id).next().unwrap();
+            let first_change = self.record.changes[&child_id]
+                .iter()
+                .find(|it| it.is_mistake)
+                .unwrap();
             values.iter().all(lacks_key) && first_change.old_parents.contains(&(*id, key.clone()))
         })
     }
@@ -135,18 +140,21 @@ impl Outcomes<'_> {
         })
     }
 
-    /// Whether the row that has `key` got other values after the script was printed.
+    /// Whether the row that has `key` has other values than when the script was printed. That is certain to be a
+    /// conflict unless the undo may give the key back to a row.
     fn is_changed_after_script(&self, table_index: usize, key: &Key) -> bool {
         let columns = &self.schema.tables[table_index].key_columns;
-        let rows = self.record.changes.iter();
-        let mut changes = rows
-            .filter(|(id, _)| id.table_index == table_index)
-            .flat_map(|(_, changes)| changes);
-        changes.any(|it| {
-            it.is_after_script
-                && it.old != it.new
-                && get_key(it.new.as_ref(), columns).as_ref() == Some(key)
-        })
+        let mut rows = self.record.changes.iter();
+        let is_changed = rows.any(|(id, changes)| {
+            let (current, first) = (
+                self.record.current.rows.get(id),
+                changes.iter().find(|it| it.is_after_script),
+            );
+            id.table_index == table_index
+                && get_key(current, columns).as_ref() == Some(key)
+                && first.is_some_and(|it| it.old.as_ref() != current)
+        });
+        is_changed && (!self.is_certain || self.list_former_parents(table_index, key).is_empty())
     }
 
     pub fn violates_constraint(

@@ -106,6 +106,8 @@ fn format_row(row: Option<&Row>) -> String {
 #[derive(Clone)]
 pub struct RowChange {
     pub is_mistake: bool,
+    /// A change of the mistake that `separate_overwritten_changes` has left in place.
+    pub is_separated: bool,
     pub old: Option<Row>,
     pub new: Option<Row>,
     /// The rows to which `old` refers, with their keys.
@@ -148,6 +150,7 @@ impl Record {
                     [&self.current, &snapshot].map(|it| it.partition_oids.get(&id).cloned());
                 self.changes.entry(id).or_default().push(RowChange {
                     is_mistake,
+                    is_separated: false,
                     old: self.current.rows.get(&id).cloned(),
                     new: snapshot.rows.get(&id).cloned(),
                     old_parents: self.current.list_parents(schema, id),

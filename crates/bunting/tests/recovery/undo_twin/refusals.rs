@@ -19,6 +19,7 @@ const WRITES: &[&str] = &["INSERT", "UPDATE", "DELETE", "TRUNCATE"];
 pub struct Statement {
     pub table_id: String,
     pub sql: String,
+    pub commit_index: usize,
 }
 
 /// The statements around one undo.
@@ -28,6 +29,7 @@ pub struct Circumstances<'a> {
     pub selects_table: bool,
     pub selects_operation: bool,
     pub cascades: bool,
+    pub merges_columns: bool,
 }
 
 impl Statement {
@@ -63,6 +65,53 @@ impl Circumstances<'_> {
         self.has_pair(keywords, self.later, later_keywords)
     }
 
+    /// Whether a later statement has added a column with a value to a table that a named one created, or dropped one of its columns.
+    fn changes_values_of_created_table(&self) -> bool {
+        const CHANGES: &[&str] = &[
+            " ADD c int DEFAULT ",
+            " DROP a",
+            " DROP b",
+            " DROP c",
+            " DROP IF EXISTS ",
+        ];
+        let mut created = self
+            .named
+            .iter()
+            .filter(|it| it.has_keyword(&["CREATE TABLE"]));
+        created.any(|it| {
+            self.later
+                .iter()
+                .any(|later| later.table_id == it.table_id && later.has_keyword(CHANGES))
+        })
+    }
+
+    /// Whether one commit among `statements` rewrote a named table, and its statements on that table satisfy `is_match`.
+    fn has_rewriting_commit(
+        &self,
+        statements: &[Statement],
+        rewrites: &[&str],
+        is_match: impl Fn(&str) -> bool,
+    ) -> bool {
+        statements
+            .iter()
+            .filter(|it| it.has_keyword(rewrites))
+            .any(|rewrite| {
+                let is_same_table = |it: &Statement| it.table_id == rewrite.table_id;
+                let commit = statements
+                    .iter()
+                    .filter(|it| is_same_table(it) && it.commit_index == rewrite.commit_index);
+                self.named.iter().any(is_same_table)
+                    && is_match(&String::from_iter(commit.map(|it| &*it.sql)))
+            })
+    }
+
+    /// The log does not tell a column's second rename in a commit that rewrites its table from an `ALTER TYPE`.
+    fn has_apparent_conversion(&self, statements: &[Statement]) -> bool {
+        self.has_rewriting_commit(statements, &["random()"], |sql| {
+            sql.matches(" RENAME ").count() - sql.matches(" RENAME TO ").count() > 1
+        })
+    }
+
     /// Returns the name of the documented cause of an error, or `None` if none applies.
     pub fn find_cause(&self, code: &str, message: &str) -> Option<&'static str> {
         let is_partial = self.selects_table || self.selects_operation;
@@ -93,6 +142,12 @@ impl Circumstances<'_> {
                 self.has_later(ANY, CONVERSIONS) || self.has_later(ANY, TABLE_DROPS),
             ),
             (
+                "conflict: renames in a rewrite",
+                "conflicts with later commits",
+                self.has_apparent_conversion(self.later)
+                    || self.selects_operation && self.has_apparent_conversion(self.named),
+            ),
+            (
                 "conflict: unselected reference",
                 "conflicts with later commits",
                 splits_references,
@@ -107,7 +162,7 @@ impl Circumstances<'_> {
                 "conflict: later write of a new object",
                 "a later commit has written",
                 self.has_later(&["CREATE ", " ADD "], WRITES)
-                    || self.has_later(&["CREATE "], &[" DEFAULT "]),
+                    || self.changes_values_of_created_table(),
             ),
             (
                 "conflict: later change of an object",
@@ -163,6 +218,15 @@ impl Circumstances<'_> {
                 "irreversible: rewrite with --only",
                 "both rewrote the table",
                 self.selects_operation && self.has_pair(WRITES, self.named, REWRITES),
+            ),
+            (
+                "irreversible: rewrite with --merge-columns",
+                "while later values of its rows are kept",
+                self.merges_columns
+                    && self.has_later(REWRITES, &["UPDATE"])
+                    && self.has_rewriting_commit(self.named, REWRITES, |sql| {
+                        WRITES.iter().any(|it| sql.contains(it))
+                    }),
             ),
             (
                 "irreversible: rewrite with --cascade",

@@ -16,6 +16,7 @@ pub(super) const NAMESPACE_FIELDS: [&str; 4] = [
     "typnamespace",
 ];
 pub(super) const NOT_NULL_FIELD: &str = "attnotnull";
+pub(super) const CLUSTER_FIELD: &str = "indisclustered";
 /// A row of these catalogs comes and goes with its relation.
 const RELATION_PART_CATALOGS: [&str; 4] = [
     "pg_index",
@@ -60,7 +61,7 @@ impl Change {
 
     /// True for `REFRESH MATERIALIZED VIEW` and `CLUSTER`, which need no reversal.
     pub fn is_maintenance(&self) -> bool {
-        matches!(self, Self::Alter { fields, .. } if fields == &["contents"] || fields == &["indisclustered"])
+        matches!(self, Self::Alter { fields, .. } if fields == &["contents"] || fields == &[CLUSTER_FIELD])
     }
 
     pub fn is_rename(&self) -> bool {

@@ -3,7 +3,7 @@
 //! A definition names other objects as they were called before its step. Those that were renamed since
 //! get that name again until the end of the transaction, so each name resolves to the original object.
 
-use super::changes::{Change, NAME_FIELDS, NAMESPACE_FIELDS};
+use super::changes::{CLUSTER_FIELD, Change, NAME_FIELDS, NAMESPACE_FIELDS};
 use super::creation::{Statement, StatementKind};
 use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
@@ -261,7 +261,7 @@ impl SchemaReversal {
             let differs = |now: &Entry| {
                 fields
                     .iter()
-                    .any(|name| now.fields[*name] != entry.fields[*name])
+                    .any(|name| *name != CLUSTER_FIELD && now.fields[*name] != entry.fields[*name])
             };
             let action = match current.get(&entry.id) {
                 None => "dropped",

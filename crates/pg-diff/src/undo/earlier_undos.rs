@@ -1,0 +1,178 @@
+//! Finds the updates by which an earlier undo exchanged a row for another with its key, and the deletes by which
+//! it moved a row to another partition.
+//!
+//! The ledger lists them, unless an earlier release wrote the entry or the undo was reversed. Then the log does:
+//! an undo updates a row that its commits inserted only if another row gets that key back.
+
+use super::Snapshots;
+use super::lineage::{CommitPages, Cut, read_write_counts};
+use super::rewrites::{find_relation, list_rewrites};
+use super::sessions::open_session;
+use crate::Result;
+use crate::repair::ledger::EarlierUndo;
+use api::ErrorCode;
+use std::collections::HashSet;
+use std::ops::Range;
+use std::time::Duration;
+use types::changes::{ChangeQuery, Commit, CommitSelection, Operation, Position};
+use types::{Lsn, RelationId};
+
+const FIRST_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the cut at the start of `lsns`, which are those of consecutive commits.
+async fn find_start(snapshots: &dyn Snapshots, lsns: Range<Lsn>) -> Result<Cut> {
+    let mut selection = CommitSelection::Commits(vec![lsns.end]);
+    let (mut searched_from, mut interval) = (None, FIRST_SEARCH_INTERVAL);
+    loop {
+        let query = ChangeQuery {
+            selection,
+            relations: None,
+        };
+        let until = match (snapshots.resolve_changes(query).await, searched_from) {
+            (Err(error), Some(until))
+                if matches!(
+                    error.code,
+                    ErrorCode::TimeOutOfRange | ErrorCode::LimitExceeded
+                ) && interval.as_micros() > 1 =>
+            {
+                interval /= 2;
+                until
+            }
+            (result, _) => {
+                let commits = result?.commits;
+                if let Some(commit) = commits.iter().rfind(|it| it.before <= lsns.start) {
+                    return Ok(Cut {
+                        lsn: lsns.start,
+                        time: commit.time,
+                    });
+                }
+                let since = searched_from.map_or_else(|| commits[0].time, |until| until - interval);
+                interval *= 2;
+                since
+            }
+        };
+        searched_from = Some(until);
+        selection = CommitSelection::Period {
+            since: until - interval,
+            until,
+        };
+    }
+}
+
+/// Returns the positions at `end` of the rows that the commits of `ranges` inserted, or `None` if any row may be one.
+/// Those commits have replaced no row unless they also deleted one.
+async fn list_inserted_rows(
+    snapshots: &dyn Snapshots,
+    table_oid: u32,
+    ranges: &[&EarlierUndo],
+    cuts: Range<Cut>,
+) -> Result<Option<HashSet<Position>>> {
+    let before = open_session(snapshots, cuts.start.lsn).await?;
+    let Some(table) = find_relation(&before, table_oid).await? else {
+        return Ok(None);
+    };
+    let rewrites = list_rewrites(snapshots, table_oid, table.file, cuts.clone()).await?;
+    let mut files = vec![table.file];
+    files.extend(rewrites.iter().filter_map(|it| it.new_file));
+    let (mut positions, mut has_inserts, mut has_deletes) = (HashSet::new(), false, false);
+    for file in files {
+        let mut pages = CommitPages::new(snapshots, cuts.clone(), Some(file));
+        while let Some(commits) = pages.read_page().await? {
+            for mut commit in commits {
+                let is_reversed = ranges.iter().any(|it| it.covers_commit(&commit));
+                has_deletes |= is_reversed && commit.dropped_relations.contains(&file);
+                for change in &mut commit.changes {
+                    if change.operation == Operation::MoveOut {
+                        change.operation = Operation::Delete;
+                    }
+                }
+                for row in commit.list_row_changes(|_| Some(0)) {
+                    has_inserts |= is_reversed && row.old.is_none();
+                    has_deletes |= is_reversed && row.new.is_none();
+                    if row.old.map_or(is_reversed, |old| positions.remove(&old.1)) {
+                        positions.extend(row.new.map(|new| new.1));
+                    }
+                }
+            }
+        }
+    }
+    if !has_inserts || !has_deletes {
+        return Ok(Some(HashSet::new()));
+    }
+    Ok(rewrites.is_empty().then_some(positions))
+}
+
+/// Whether `commit` inserted a row into another partition of the table that `table_oid` is a partition of.
+async fn inserts_into_sibling(
+    snapshots: &dyn Snapshots,
+    table_oid: u32,
+    commit: &Commit,
+) -> Result<bool> {
+    let query = "SELECT relfilenode FROM pg_partition_tree(pg_partition_root($1::oid)) JOIN pg_class ON oid = relid WHERE oid <> $1";
+    let session = open_session(snapshots, commit.after).await?;
+    let filenodes: Vec<u32> = session.query_values(query, &[&table_oid]).await?;
+    let mut counts = read_write_counts(snapshots, commit).await?.into_iter();
+    Ok(counts.any(|(file, it)| it.inserted_row_count > 0 && filenodes.contains(&file.file_number)))
+}
+
+/// The versions in one file that a commit removed, if that commit is an undo.
+#[derive(Default)]
+pub(super) struct UndoWrites {
+    /// It may have updated these to another row.
+    pub replaced: HashSet<Position>,
+    /// It deleted these, and may have inserted their rows into another partition.
+    pub moved: HashSet<Position>,
+}
+
+/// `undos` are all entries of the table.
+pub(super) async fn classify_writes(
+    snapshots: &dyn Snapshots,
+    table_oid: u32,
+    file: RelationId,
+    undos: &[EarlierUndo],
+    commit: &Commit,
+) -> Result<UndoWrites> {
+    let ranges = Vec::from_iter(undos.iter().filter(|it| it.is_commit(commit)));
+    let Some(first) = ranges.iter().min_by_key(|it| it.get_lsns().start) else {
+        return Ok(UndoWrites::default());
+    };
+    let lists = Vec::from_iter(
+        ranges
+            .iter()
+            .filter_map(|it| it.replaced_positions.as_ref()),
+    );
+    let is_candidate =
+        |position: &Position| lists.is_empty() || lists.iter().any(|it| it.contains(position));
+    let UndoWrites {
+        mut replaced,
+        mut moved,
+    } = UndoWrites::default();
+    let changes = commit.changes.iter().filter(|it| it.relation == file);
+    for row in changes.flat_map(|it| it.iter_rows()) {
+        let positions = if row.new.is_some() {
+            &mut replaced
+        } else {
+            &mut moved
+        };
+        positions.extend(row.old.map(|old| old.1).filter(is_candidate));
+    }
+    if !lists.is_empty() {
+        return Ok(UndoWrites { replaced, moved });
+    }
+    if !moved.is_empty() && !inserts_into_sibling(snapshots, table_oid, commit).await? {
+        moved.clear();
+    }
+    if !replaced.is_empty() {
+        let list_rows = async {
+            let cuts =
+                find_start(snapshots, first.get_lsns()).await?..Cut::enclose_commit(commit).start;
+            list_inserted_rows(snapshots, table_oid, &ranges, cuts).await
+        };
+        match list_rows.await {
+            Ok(Some(inserted)) => replaced.retain(|it| inserted.contains(it)),
+            Err(error) if error.code != ErrorCode::TimeOutOfRange => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(UndoWrites { replaced, moved })
+}

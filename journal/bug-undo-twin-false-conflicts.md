@@ -1,0 +1,24 @@
+# False conflicts that the twin-branch test found
+
+## How they showed
+
+Each undo failed with a conflict, and changed nothing. The first two had been taken for gaps of the oracle. The others were known issues.
+
+| Case | Cause | Fix | Scenario in `undo_schema::restorations` |
+|---|---|---|---|
+| A child returns to its partition, and its parent has changed (seed 1530089) | The insert of the move counted as a restored reference | A move that keeps its reference is not checked | `kept-parent` |
+| A created table was clustered since (seed 1820138) | `indisclustered` counted as a change of the index | It is ignored, as in the named commits | `clustered` |
+| An undo in a table without a key is reversed and repeated | The reversal's versions were sought at the old `ctid` | The rows are traced | `keyless-repetition` |
+| An undo that skipped rows is reversed and repeated | The reversal discarded the skipped IDs | It keeps them | `skipped-row` |
+
+## Changes of the oracle
+
+| Seed | Change | Reason |
+|---|---|---|
+| 1830097 | Accepts a conflict if a created table has lost a column since | Dropping the table would discard that commit |
+| 1840097 | Accepts the refusal of a merge after a commit that rewrote and wrote the table | Documented |
+| 1840091 | Accepts a conflict after one commit renamed a column twice and rewrote the table | The change index has only the number of updates of `pg_attribute`, so the second may be an `ALTER TYPE` |
+
+An independent model had called two rules too loose. A later ` DEFAULT ` in any related statement explained a conflict: now only a column
+that is added to the created table does. A changed parent permitted a script's conflict: now it requires one, and only a net change counts.
+A change outside the key must count, because a script cannot tell an update from a replacement.
