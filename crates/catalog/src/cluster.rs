@@ -5,6 +5,7 @@ use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
     time::Instant,
 };
 use types::{DiskId, Incarnation, MajorVersion, TemplateInfo, Timestamp, envelope::Format};
@@ -63,19 +64,38 @@ impl Catalog {
                 return Ok(record);
             }
             record.version += 1;
+            if version.is_none() && current.retention == RetentionRecord::LOST {
+                // Nodes keep the highest version, so this must exceed the lost record's request count.
+                let seconds = Timestamp::now().duration_since(Timestamp::ZERO).as_secs();
+                record.version = record.version.max(seconds << u32::BITS);
+            }
             let bytes = FORMAT.encode(&record).into();
             let outcome = self
                 .objects
                 .compare_and_swap(KEY, version.as_ref(), bytes)
                 .await?;
             if let CasOutcome::Written(_) = outcome {
+                self.cluster_version
+                    .fetch_max(record.version, Ordering::SeqCst);
                 return Ok(record);
             }
         }
         Err(Error::unconfirmed_write())
     }
 
+    /// A record from a backup may have a shorter window than the one that it has replaced.
     async fn read_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {
+        let observed_version = self.cluster_version.load(Ordering::SeqCst);
+        let (mut record, version) = self.read_stored_cluster().await?;
+        if record.version < observed_version {
+            (record.version, record.retention) = (observed_version, RetentionRecord::LOST);
+        }
+        self.cluster_version
+            .fetch_max(record.version, Ordering::SeqCst);
+        Ok((record, version))
+    }
+
+    async fn read_stored_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {
         let Some(object) = self.objects.get_object(KEY).await? else {
             let mut record = ClusterRecord::default();
             if !self.list_stored_tenants().await?.is_empty() {

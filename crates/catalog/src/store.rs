@@ -13,7 +13,7 @@ use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::HashSet,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 use types::{TenantId, Timestamp, envelope::Format};
@@ -112,6 +112,8 @@ pub struct Catalog {
     pub(crate) suggested_heads: SuggestedHeads,
     pub(crate) objects: ObjectClient,
     pub(crate) update_queues: UpdateQueues,
+    /// The highest version of the cluster record that this process has read or written.
+    pub(crate) cluster_version: AtomicU64,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
     /// Makes the version comparison and the insertion into `cache` atomic.
     cache_update_lock: parking_lot::Mutex<()>,
@@ -123,6 +125,7 @@ impl Catalog {
             objects: objects.with_slow_writes(STORE_TIMEOUT),
             update_queues: UpdateQueues::default(),
             suggested_heads: SuggestedHeads::default(),
+            cluster_version: AtomicU64::default(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })
@@ -369,7 +372,7 @@ impl Catalog {
 
     pub(crate) async fn read_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
         let key = stored::get_tenant_key(name);
-        let observed_at = Instant::now();
+        let (earlier, observed_at) = (self.get_cached_snapshot(name), Instant::now());
         let stored = match self.objects.get_object(&key).await? {
             Some(object) => Some((Entry::decode(&key, &object.bytes)?, object.version)),
             None => None,
@@ -378,6 +381,18 @@ impl Catalog {
             stored,
             observed_at,
         };
+        // Its writer generations would fence nothing, and hosts would ignore its changes.
+        if let Some(earlier) = earlier.as_ref().and_then(Snapshot::get_record)
+            && let Some(record) = snapshot.get_record()
+            && record.id == earlier.id
+            && record.version < earlier.version
+        {
+            let reason = format!(
+                "it has version {}, but had version {}; put back its newest version",
+                record.version, earlier.version
+            );
+            return Err(Error::new_corrupt_record(&key, reason));
+        }
         self.cache_snapshot(name, &snapshot);
         Ok(snapshot)
     }

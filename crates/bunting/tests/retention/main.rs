@@ -12,6 +12,7 @@ mod deletion;
 mod depth;
 mod log_memory;
 mod outage;
+mod outdated_records;
 mod page_memory;
 mod promotion;
 mod purge;

@@ -1,0 +1,104 @@
+//! A catalog record is lost, or replaced by an earlier version.
+
+use std::time::Duration;
+
+use test_cluster::TestCluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_controller_applies_the_window_that_is_set_after_a_loss() {
+    const KEY: &str = "catalog/cluster";
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    let objects = cluster.connect_object_store();
+    let read_record = async || catalog::Catalog::new(&objects).get_cluster().await.unwrap();
+    let backup = objects.get_object(KEY).await.unwrap().unwrap().bytes;
+    let mut days = 7;
+    for (backup, restarts) in [(Some(backup), false), (None, false), (None, true)] {
+        for _ in 0..3 {
+            days += 1;
+            cluster
+                .run_command(&["retention", "set", &format!("{days}d")])
+                .await;
+        }
+        let version = read_record().await.version;
+        if restarts {
+            cluster.kill_node("controller-1");
+            // A new record counts one request for each second.
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+        match backup {
+            Some(bytes) => objects.put_object(KEY, bytes).await.unwrap(),
+            None => objects.delete_object(KEY).await.unwrap(),
+        }
+        cluster.start_all_nodes().await;
+        days += 1;
+        let window = format!("{days}d");
+        // A request that precedes the controller's own new record fails its precondition.
+        test_cluster::wait_until("the window is set", async || {
+            cluster
+                .try_run(&["retention", "set", &window])
+                .await
+                .is_ok()
+        })
+        .await;
+        assert_eq!(
+            cluster.run_command(&["retention", "show"]).await["retention"],
+            *window
+        );
+        assert!(read_record().await.version > version);
+    }
+}
+
+/// Returns whether a rotation succeeds on an outdated record, and the previous password still works.
+async fn is_rotation_ignored(restarts_controller: bool) -> bool {
+    const KEY: &str = "catalog/tenants/shop";
+    let cluster = TestCluster::start().await;
+    let (main, objects) = (
+        cluster.create_tenant("shop").await,
+        cluster.connect_object_store(),
+    );
+    let backup = objects.get_object(KEY).await.unwrap().unwrap().bytes;
+    for count in 100..112 {
+        let option = format!("--max-connections={count}");
+        cluster
+            .run_command(&["tenant", "set", "shop", &option])
+            .await;
+    }
+    main.connect_client().await;
+    cluster
+        .run_command(&["compute", "restart", "shop", "main"])
+        .await;
+    objects.put_object(KEY, backup).await.unwrap();
+    if restarts_controller {
+        cluster.restart_node("controller-1").await;
+    }
+    match cluster
+        .try_run(&["tenant", "rotate-password", "shop"])
+        .await
+    {
+        Ok(_) => tokio_postgres::connect(&main.url, tokio_postgres::NoTls)
+            .await
+            .is_ok(),
+        Err(failure) => {
+            assert!(
+                failure.get_message().contains("its newest version"),
+                "{failure:?}"
+            );
+            false
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_controller_refuses_an_outdated_tenant_record() {
+    assert!(!is_rotation_ignored(false).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a restarted controller accepts an outdated record")]
+async fn restarted_controller_refuses_an_outdated_tenant_record() {
+    assert!(
+        !is_rotation_ignored(true).await,
+        "known issue: a restarted controller accepts an outdated record"
+    );
+}

@@ -1,0 +1,21 @@
+# A lost or outdated catalog record made later commands ineffective
+
+**Found by** an independent model that tested the operator's tools.
+
+**Symptom.** After the loss of `catalog/cluster`, `retention set 7d` succeeded, but a running controller kept its
+window of 16 s and deleted history. After a tenant's record was put back from a backup, as the manual advised, a rotation
+and a promotion reported success, but the old password and the old branch stayed in use.
+
+**Cause.** Every node keeps the highest version that it has seen, and the versions had gone back.
+
+**Fix.** A controller treats a cluster record below a version that it has seen as lost, and continues from that version.
+A record that replaces a missing one starts at a request count of the Unix time in seconds, which log nodes need too.
+An outdated tenant record is refused: its branches, log members and generations cannot be known. The manual asks for the
+newest version.
+
+**Still open.** A controller that has not read the newer tenant record accepts the outdated one. A higher term in the
+log proves nothing, because a successor or a concurrent move also causes one. Proof needs a second stored copy of each version.
+
+**Cost.** None in normal operation.
+
+**Tests.** `retention/outdated_records.rs`, with an expected failure for the open case.
