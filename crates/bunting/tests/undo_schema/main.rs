@@ -1,5 +1,6 @@
 //! `bunting undo` apart from its row engine: DDL, the service role, and failures during an apply.
 
+mod added_columns;
 mod crashes;
 mod definitions;
 mod exactness;

@@ -164,18 +164,19 @@ async fn a_restored_row_gets_the_value_of_an_added_column_after_a_rewrite() {
     const QUERY: &str = "SELECT days FROM t WHERE id = 1";
     check_scenarios(&[
         ("retyped", &[
-            USERS, DELETE, Commit("ALTER TABLE t ADD time timestamp DEFAULT '2026-01-01'\nVACUUM FULL t\nSET TimeZone = 'UTC'; ALTER TABLE t ALTER time TYPE timestamptz"),
-            Conflict("0"),
+            USERS, DELETE, Commit("ALTER ROLE owner SET TimeZone = 'Asia/Tokyo'"),
+            Commit("ALTER TABLE t ADD time timestamp DEFAULT '2026-01-01'\nVACUUM FULL t\nSET TimeZone = 'UTC'; ALTER TABLE t ALTER time TYPE timestamptz"),
+            Undo("0"), Expect("SELECT count(*) FROM t WHERE time = '2026-01-01Z'", "3"),
         ]),
         ("backfill", &[USERS, DELETE, Commit("ALTER TABLE t ADD days int DEFAULT 30, ADD a serial; UPDATE t SET days = 1"), Undo("0"), Expect(QUERY, "30")]),
         ("reused-label", &[
             USERS, DELETE, Commit("CREATE TYPE size AS ENUM ('a'); ALTER TABLE t ADD size size DEFAULT 'a'\nVACUUM FULL t"),
-            Commit("ALTER TYPE size RENAME VALUE 'a' TO 'b'; ALTER TYPE size ADD VALUE 'a'"), Conflict("0"),
+            Commit("ALTER TYPE size RENAME VALUE 'a' TO 'b'; ALTER TYPE size ADD VALUE 'a'"), Undo("0"), Expect("SELECT size FROM t", "b b b"),
         ]),
         ("vacuum", &[USERS, DELETE, ADD_COLUMN, Commit("UPDATE t SET days = 1\nVACUUM FULL t\nVACUUM FULL t"), Undo("0"), Expect(QUERY, "30")]),
-        ("conversion", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER days TYPE int USING days * 2"), Conflict("0")]),
+        ("conversion", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER days TYPE int USING days * 2"), Undo("0"), Expect(QUERY, "60")]),
         ("same-commit", &[
-            USERS, DELETE, Commit("ALTER TABLE t ADD days int DEFAULT 30, ADD a serial; ALTER TABLE t ALTER days DROP DEFAULT"), Conflict("0"),
+            USERS, DELETE, Commit("ALTER TABLE t ADD days int DEFAULT 30, ADD a serial; ALTER TABLE t ALTER days DROP DEFAULT"), Undo("0"), Expect(QUERY, "30"),
         ]),
     ]).await;
 }

@@ -201,7 +201,7 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
     // The default of a column that was added since reaches only the sequences of the table's owner.
     query_rows(&client, "INSERT INTO copies VALUES (1)").await;
     let undo = run_mistake(&main, "DELETE FROM copies").await;
-    let add_column = "ALTER TABLE copies ADD number int,
+    let add_column = "ALTER TABLE copies ADD number int NOT NULL,
         ALTER number SET DEFAULT run_command('SELECT')::int * nextval('secrets_id_seq'); RESET ROLE";
     query_rows(&client, add_column).await;
     let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();

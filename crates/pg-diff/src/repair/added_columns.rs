@@ -1,91 +1,200 @@
-//! Finds the value that a table's rows got when a column was added. A rewrite removes it from the catalog.
+//! Chooses the value of a restored row in each column that was added since its deletion.
 
-use super::catalog::{Column, list_columns};
+use super::catalog::{Column, Table, list_columns};
+use super::input::{Identity, TableHistory};
+use super::recreated_columns::list_new_numbers;
 use super::target::Target;
-use crate::undo::Snapshots;
-use crate::undo::rewrites::{find_relation, list_rewrites};
+use super::transaction::Transaction;
+use crate::Result;
+use crate::undo::{Cut, Snapshots, refuse_reversal};
+use std::collections::BTreeMap;
+use crate::undo::initial_values::{AddedColumn, InitialValue, format_nullable, read_added_columns};
+use crate::undo::rewrites::find_relation;
 use crate::undo::sessions::open_session;
-use crate::{Result, Session};
 
-/// Whether the table has rows, none of which has the constant default of `column`.
-async fn lacks_default_value(session: &Session, table_oid: u32, column: &Column) -> Result<bool> {
-    let Some(table) = find_relation(session, table_oid).await? else {
-        return Ok(false);
-    };
-    let query = format!(
-        "SELECT bool_and(quote_nullable({}) <> quote_nullable(({})::{})) IS TRUE FROM ONLY {}",
-        column.quoted_name, column.initial_value, column.base_type, table.name
-    );
-    Ok(session.query_values(&query, &[]).await?[0])
-}
-
-/// Sets the `initial_value` of each column that is newer than a deleted row of `target` and older than a rewrite.
-/// Returns a column whose value is unknown, because it was converted or its type gives the text another meaning.
+/// Sets the `initial_value` of each column that is newer than a deleted row of `target`.
+/// If one is unknown, returns the reason of the conflict.
 pub(super) async fn read_initial_values(
+    transaction: &Transaction<'_>,
     snapshots: &dyn Snapshots,
     target: &mut Target<'_>,
-) -> Result<Option<Column>> {
-    let oid = target.table.oid;
-    let history = target
+) -> Result<Option<String>> {
+    let added = target.columns.iter().filter(|it| !it.is_in_every_batch);
+    let stored = added.filter(|it| it.definition.generation_expression.is_none());
+    let mut added = Vec::from_iter(stored.map(|it| it.definition.clone()));
+    let Some(history) = target
         .history
-        .filter(|it| it.oid == oid && target.has_deletes());
-    let Some(step) = history.and_then(|it| it.steps.last()) else {
+        .filter(|_| target.has_deletes() && !added.is_empty())
+    else {
         return Ok(None);
     };
-    let added = target.columns.iter_mut().filter(|it| !it.is_in_every_batch);
-    let mut added = Vec::from_iter(added.map(|it| (&mut it.definition, None)));
-    added.retain(|(it, _)| !it.has_missing_value && it.generation_expression.is_none());
-    let file = step.files[1].filter(|it| it.file_number != target.table.filenode);
-    let Some(file) = file.filter(|_| !added.is_empty()) else {
-        return Ok(None);
-    };
-    let cuts = step.cuts.end..snapshots.resolve_head().await?;
-    for rewrite in list_rewrites(snapshots, oid, file, cuts).await? {
-        let (before, after) = tokio::try_join!(
-            open_session(snapshots, rewrite.commit.before),
-            open_session(snapshots, rewrite.commit.after)
-        )?;
-        let (old_columns, new_columns, converted) = tokio::try_join!(
-            list_columns(&before, oid),
-            list_columns(&after, oid),
-            rewrite.list_converted_columns(snapshots)
-        )?;
-        for (column, value) in &mut added {
-            let versions = [&old_columns, &new_columns];
-            match versions.map(|columns| columns.iter().find(|it| it.number == column.number)) {
-                [_, Some(new)] if new.has_missing_value => {}
-                [Some(old), _] => {
-                    if old.has_missing_value {
-                        *value = Some(old.clone());
-                    }
-                    if value.is_some() && converted.contains(&old.number) {
-                        return Ok(Some(column.clone()));
-                    }
-                }
-                [None, Some(new)] if !new.initial_value.contains('(') => {
-                    if !rewrite.has_updates(snapshots).await?
-                        && lacks_default_value(&after, oid, new).await?
-                    {
-                        return Ok(Some(column.clone()));
-                    }
-                    *value = Some(new.clone()).filter(|it| it.initial_value != "NULL");
-                }
-                _ => {}
-            }
+    let table = &target.table;
+    let mut recreated_numbers = list_new_numbers(transaction.session, table.oid).await?;
+    if history.oid == table.oid {
+        for (batch, numbers) in target.batches.iter().zip(&target.column_numbers) {
+            let sources = batch.columns.iter().zip(numbers);
+            let recreated = sources.filter(|(it, _)| matches!(it.identity, Identity::Name(_)));
+            recreated_numbers.extend(recreated.filter_map(|(_, number)| *number));
         }
     }
-    for (column, value) in added {
-        if let Some(old) = value {
-            // The text of a `regclass` or similar value is a name, which may have passed to another object.
-            if old.type_oid != column.type_oid
-                || !old.type_parts.is_subset(&column.type_parts)
-                || old.base_type.starts_with("reg")
-                    && !column.initial_value.starts_with(&old.initial_value)
-            {
-                return Ok(Some(column.clone()));
-            }
-            column.initial_value = old.initial_value;
+    // An undo adds a column without its first default.
+    added.retain(|it| !recreated_numbers.contains(&it.number));
+    let values = if history.oid == table.oid {
+        added.retain(|it| !it.has_missing_value);
+        read_own_values(transaction, snapshots, target, history, &added).await?
+    } else {
+        read_recreated_values(transaction, snapshots, target, history, &added).await?
+    };
+    for (column, value) in added.into_iter().zip(values) {
+        let expression = match value {
+            InitialValue::Unknown => return Ok(Some(describe_unknown_value(&column))),
+            InitialValue::Default => continue,
+            InitialValue::Constant(None) if rejects_null(&target.table, &column) => continue,
+            InitialValue::Constant(text) => format_nullable(&text),
+        };
+        let mut definitions = target.columns.iter_mut().map(|it| &mut it.definition);
+        if let Some(definition) = definitions.find(|it| it.number == column.number) {
+            definition.initial_value = expression;
         }
     }
     Ok(None)
+}
+
+/// Returns one value for each of `columns`, none of which has a missing value.
+async fn read_own_values(
+    transaction: &Transaction<'_>,
+    snapshots: &dyn Snapshots,
+    target: &Target<'_>,
+    history: &TableHistory,
+    columns: &[Column],
+) -> Result<Vec<InitialValue>> {
+    let is_selected = |number| columns.iter().any(|it| it.number == number);
+    let mut added = Vec::new();
+    if let Some(step) = history.steps.last().filter(|_| !columns.is_empty()) {
+        let (mut cut, mut file) = (step.cuts.end, step.files[1]);
+        if step.files[0].is_some() && step.files[0] != file {
+            let session = open_session(snapshots, cut.lsn).await?;
+            let step_columns = list_columns(&session, history.oid).await?;
+            if step_columns.iter().any(|it| is_selected(it.number)) {
+                (cut, file) = (step.cuts.start, step.files[0]);
+            }
+        }
+        if let Some(file) = file.filter(|it| it.file_number != target.table.filenode) {
+            let spool = transaction.spool;
+            added =
+                read_added_columns(snapshots, spool, history.oid, file, cut, &is_selected).await?;
+        }
+    }
+    let find_value = |column: &Column| {
+        let source = added.iter().find(|it| it.column.number == column.number);
+        source.map_or(InitialValue::Constant(None), |it| it.value.clone())
+    };
+    Ok(columns.iter().map(find_value).collect())
+}
+
+/// Returns one value for each of `columns` of a table that an undo has recreated. They are matched by name
+/// with those of the dropped table, or else of a partition that has existed throughout.
+async fn read_recreated_values(
+    transaction: &Transaction<'_>,
+    snapshots: &dyn Snapshots,
+    target: &Target<'_>,
+    history: &TableHistory,
+    columns: &[Column],
+) -> Result<Vec<InitialValue>> {
+    let mut added = Vec::new();
+    if let Some(step) = history.steps.last().filter(|_| !columns.is_empty()) {
+        let cut = step.cuts.start;
+        added = read_columns_since(transaction, snapshots, &[history.oid], cut).await?;
+        if target.table.is_partition {
+            added.extend(read_sibling_columns(transaction, snapshots, history, cut).await?);
+        }
+    }
+    let has_first_file = target.table.filenode == target.table.oid;
+    let find_value = |column: &Column| {
+        let mut sources = added.iter();
+        match sources.find(|it| it.column.name == column.name) {
+            Some(source) if source.column.base_type == column.base_type => source.value.clone(),
+            None if has_first_file && !column.has_missing_value && added.is_empty() => {
+                InitialValue::Constant(None)
+            }
+            _ => InitialValue::Default,
+        }
+    };
+    Ok(columns.iter().map(find_value).collect())
+}
+
+/// Returns parameter $2 of `alignment.sql`, for the columns that the recreated partitions among `targets` still lack.
+pub(super) async fn read_partition_values(
+    transaction: &Transaction<'_>,
+    snapshots: Option<&dyn Snapshots>,
+    targets: &[Target<'_>],
+) -> Result<String> {
+    let mut values = BTreeMap::<u32, BTreeMap<String, String>>::new();
+    for target in targets.iter().filter(|it| !it.table.is_partition) {
+        let was_partition = |it: &&TableHistory| it.oid != target.table.oid && it.oid != it.root_oid;
+        let Some((snapshots, history)) = snapshots.zip(target.history.filter(was_partition)) else {
+            continue;
+        };
+        let root_columns = list_columns(transaction.session, history.root_oid).await?;
+        if root_columns.iter().all(|it| target.find_column(&it.quoted_name).is_some()) {
+            continue;
+        }
+        let cut = history.steps[0].cuts.start;
+        for added in read_sibling_columns(transaction, snapshots, history, cut).await? {
+            let expression = match added.value {
+                _ if target.find_column(&added.column.quoted_name).is_some() => continue,
+                InitialValue::Default => continue,
+                InitialValue::Constant(text) => format_nullable(&text),
+                InitialValue::Unknown => {
+                    let (name, reason) = (&target.table.name, describe_unknown_value(&added.column));
+                    return Err(refuse_reversal(format!("the rows of {name}, because {reason}")));
+                }
+            };
+            let columns = values.entry(target.table.oid).or_default();
+            columns.insert(added.column.name, expression);
+        }
+    }
+    Ok(serde_json::json!(values).to_string())
+}
+
+async fn read_sibling_columns(
+    transaction: &Transaction<'_>,
+    snapshots: &dyn Snapshots,
+    history: &TableHistory,
+    cut: Cut,
+) -> Result<Vec<AddedColumn>> {
+    let query = "SELECT relid::oid FROM pg_partition_tree($1::oid) WHERE isleaf";
+    let oids = transaction.session.query_values(query, &[&history.root_oid]).await?;
+    if oids.is_empty() {
+        return Ok(Vec::new());
+    }
+    read_columns_since(transaction, snapshots, &oids, cut).await
+}
+
+/// Returns the columns that are newer than `cut` in the table of `table_oids` that was the largest then.
+async fn read_columns_since(
+    transaction: &Transaction<'_>,
+    snapshots: &dyn Snapshots,
+    table_oids: &[u32],
+    cut: Cut,
+) -> Result<Vec<AddedColumn>> {
+    let session = open_session(snapshots, cut.lsn).await?;
+    let query = "SELECT oid FROM unnest($1::oid[]) oid ORDER BY pg_relation_size(oid) DESC NULLS LAST, oid LIMIT 1";
+    let oid = session.query_values(query, &[&table_oids]).await?[0];
+    let Some(table) = find_relation(&session, oid).await? else {
+        return Ok(Vec::new());
+    };
+    let old_columns = list_columns(&session, oid).await?;
+    let is_added = |number| old_columns.iter().all(|it| it.number != number);
+    read_added_columns(snapshots, transaction.spool, oid, table.file, cut, &is_added).await
+}
+
+fn rejects_null(table: &Table, column: &Column) -> bool {
+    let check = format!("({} IS NOT NULL)", column.quoted_name);
+    column.is_required || table.checks.iter().any(|it| it.expression == check)
+}
+
+fn describe_unknown_value(column: &Column) -> String {
+    let name = &column.quoted_name;
+    format!("no row shows the value that column {name} gave to older rows")
 }

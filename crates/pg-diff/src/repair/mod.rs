@@ -354,7 +354,8 @@ impl Repair {
         }
         transaction.add_to_script(bypass.end);
         transaction.run_statements(lifted_checks).await?;
-        schema.run_after_rows(transaction).await?;
+        let values = added_columns::read_partition_values(transaction, snapshots, &targets).await?;
+        schema.run_after_rows(transaction, &values).await?;
         if result.tables.iter().any(|it| it.inserted + it.updated > 0) {
             sequences::advance_restarted(transaction, &self.restarted_sequences).await?;
         }
@@ -429,26 +430,24 @@ impl Repair {
                     target.is_traced |=
                         (target.has_inserts() || target.has_updates()) && entries.await?.is_some();
                 }
-                let converted = match snapshots {
-                    Some(snapshots) => {
-                        let added =
-                            added_columns::read_initial_values(snapshots, &mut target).await?;
-                        let selects_kind = self.options.only.is_some();
-                        added.or(target
-                            .find_converted_column(snapshots, selects_kind)
-                            .await?
-                            .cloned())
-                    }
-                    None => None,
-                };
-                let Some(column) = converted else {
+                let mut reason = None;
+                if let Some(snapshots) = snapshots {
+                    let selects_kind = self.options.only.is_some();
+                    let converted = target.find_converted_column(snapshots, selects_kind);
+                    reason = match converted.await? {
+                        Some(it) => Some(format!("the type of column {} has changed", it.quoted_name)),
+                        None => added_columns::read_initial_values(transaction, snapshots, &mut target)
+                            .await?,
+                    };
+                }
+                let Some(reason) = reason else {
                     transaction
                         .run_statements(constraints::exclude_writers(&target))
                         .await?;
                     targets.push(target);
                     continue;
                 };
-                rejection = format!("the type of column {} has changed", column.quoted_name);
+                rejection = reason;
                 // Skipping the rows would leave a recreated table or column empty.
                 if is_recreated || is_refilled {
                     return Err(refuse_reversal(format!(

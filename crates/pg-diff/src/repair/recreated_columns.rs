@@ -53,6 +53,14 @@ fn select_numbers() -> String {
     )
 }
 
+/// Returns the numbers that undos have given to recreated columns of the table.
+pub(super) async fn list_new_numbers(session: &Session, table_oid: u32) -> Result<Vec<i16>> {
+    let query = format!(
+        "SELECT skipped_ids[2]::int2 FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1"
+    );
+    session.query_values(&query, &[&table_oid]).await
+}
+
 /// Returns the number among the table's current `columns` of the column that had `number`.
 pub(crate) async fn find_current_number(
     session: &Session,

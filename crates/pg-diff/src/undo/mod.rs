@@ -7,6 +7,7 @@ mod cascades;
 mod copy_order;
 pub mod definitions;
 mod earlier_undos;
+pub(crate) mod initial_values;
 mod large_objects;
 pub(crate) mod lineage;
 mod net;

@@ -23,7 +23,9 @@ use types::changes::{
     Change, ChangeQuery, ChangeSet, Commit, CommitSelection, Operation, Position,
 };
 
+const PG_ATTRIBUTE_OID: u32 = 1249;
 const PG_CLASS_OID: u32 = 1259;
+const PG_ATTRDEF_OID: u32 = 2604;
 pub(super) const SELECT_POSITION: &str = "translate(ctid::text, '()', '{}')::int8[] AS position";
 
 pub(crate) struct Rewrite {
@@ -98,7 +100,6 @@ impl Rewrite {
     /// That can leave the definition equal, but always updates the column's row of `pg_attribute`.
     /// Every rewrite also updates that row once if the column has a missing value, and so does a rename.
     pub async fn list_converted_columns(&self, snapshots: &dyn Snapshots) -> Result<Vec<i16>> {
-        const PG_ATTRIBUTE_OID: u32 = 1249;
         #[derive(Deserialize)]
         struct Attribute {
             number: i16,
@@ -175,13 +176,41 @@ impl Rewrite {
         Ok((changes, inserts))
     }
 
-    /// Whether the commit may have updated rows of the relation.
-    pub async fn has_updates(&self, snapshots: &dyn Snapshots) -> Result<bool> {
-        let counts = self.resolve_commit(snapshots, None).await?.counts;
-        Ok(counts.iter().any(|(file, counts)| {
-            counts.updated_row_count > 0
-                && (Some(*file) == self.new_file || self.commit.dropped_relations.contains(file))
-        }))
+    /// Whether the commit dropped or replaced a default of the column `number`. It then deleted a row of
+    /// `pg_attrdef`, and next updated the column's row of `pg_attribute`.
+    pub(super) async fn has_dropped_default(
+        &self,
+        snapshots: &dyn Snapshots,
+        after: &Session,
+        number: i16,
+    ) -> Result<bool> {
+        #[derive(Deserialize)]
+        struct Attribute {
+            position: Position,
+        }
+        let query =
+            format!("SELECT {SELECT_POSITION} FROM pg_attribute WHERE attrelid = $1 AND attnum = $2");
+        let rows: Vec<Attribute> = after
+            .query_records(&query, &[&self.relation_oid, &number])
+            .await?;
+        let mut files = Vec::new();
+        for oid in [PG_ATTRIBUTE_OID, PG_ATTRDEF_OID] {
+            files.extend(find_relation(after, oid).await?.map(|it| it.file));
+        }
+        let mut version = Some((files[0], rows[0].position));
+        let commit = self.resolve_commit(snapshots, files.clone()).await?.commits.pop();
+        let changes = commit.unwrap_or_default().changes;
+        let rows = Vec::from_iter(changes.iter().flat_map(|it| it.iter_rows()));
+        for [previous, row] in rows.array_windows().rev() {
+            if version.is_some() && row.new == version {
+                version = row.old;
+                let is_default = previous.old.is_some_and(|(file, _)| file == files[1]);
+                if version.is_some() && is_default && previous.new.is_none() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// False if each row that moved out of a replaced file went to a file that the commit truncated or dropped too.

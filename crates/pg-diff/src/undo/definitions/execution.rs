@@ -85,7 +85,7 @@ impl<'a> SchemaExecution<'a> {
             execution.reverse_final_names(reversal);
             reversal.check_later_properties(transaction).await?;
             let creation = &reversal.creation;
-            run_creation(transaction, &creation.statements[..creation.early_count]).await?;
+            run_creation(transaction, &creation.statements[..creation.early_count], "{}").await?;
             transaction
                 .run_statements(Vec::from_iter(reversal.column_entries.clone()))
                 .await?;
@@ -100,7 +100,8 @@ impl<'a> SchemaExecution<'a> {
     }
 
     /// Recreates everything else, and fails unless the definitions equal those before the steps.
-    pub async fn run_after_rows(&mut self, transaction: &mut Transaction<'_>) -> Result<()> {
+    /// `initial_values` is parameter $2 of `alignment.sql`.
+    pub async fn run_after_rows(&mut self, transaction: &mut Transaction<'_>, initial_values: &str) -> Result<()> {
         for reversal in self.reversals {
             transaction.run_statement(DEFINITION_SETTINGS).await?;
             self.set_names(transaction, &reversal.names).await?;
@@ -114,7 +115,7 @@ impl<'a> SchemaExecution<'a> {
                 if statements[0].evaluates_rows() {
                     transaction.run_statement(&self.restore_path).await?;
                 }
-                run_creation(transaction, statements).await?;
+                run_creation(transaction, statements, initial_values).await?;
                 transaction.run_statement(DEFINITION_SETTINGS).await?;
             }
             reversal.verify_definitions(transaction).await?;
@@ -371,7 +372,7 @@ fn format_temporary_name(address: Address) -> String {
     format!("bunting_undo_{}_{}", address.oid, address.sub)
 }
 
-async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement]) -> Result<()> {
+async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement], initial_values: &str) -> Result<()> {
     let default_grantees: Vec<String> = transaction
         .session
         .query_values(LIST_DEFAULT_GRANTEES, &[])
@@ -382,7 +383,7 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
             if statement.kind == StatementKind::Revocation {
                 command += &default_grantees.concat();
             }
-            for command in list_commands(transaction.session, statement.kind, command).await? {
+            for command in list_commands(transaction.session, statement.kind, command, initial_values).await? {
                 run_command(transaction, &command).await?;
             }
             continue;
@@ -410,11 +411,12 @@ async fn list_commands(
     session: &Session,
     kind: StatementKind,
     text: String,
+    initial_values: &str,
 ) -> Result<Vec<String>> {
     match kind {
         StatementKind::Alignment => {
             session
-                .query_values(include_str!("alignment.sql"), &[&text])
+                .query_values(include_str!("alignment.sql"), &[&text, &initial_values])
                 .await
         }
         StatementKind::Default | StatementKind::Update => {

@@ -1,0 +1,180 @@
+//! In a column that was added since, a restored row gets the value of the older rows that no statement wrote.
+
+use crate::exactness::{KEYLESS, PARTITIONS, USERS};
+use crate::scenario::{Action, Action::*, check_scenarios};
+
+const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
+const DELETE_ALL: Action = Mistake("DELETE FROM t");
+const KEEP_ONE_ROW: Action = Mistake("DELETE FROM t WHERE id < 3");
+const ADD_COLUMN: Action =
+    Commit("ALTER TABLE t ADD added int DEFAULT 30; ALTER TABLE t ALTER added SET DEFAULT 7");
+const WIDEN: Action = Commit("ALTER TABLE t ALTER added TYPE bigint");
+const UNDO: Action = Undo("0");
+const QUERY: &str = "SELECT added FROM t WHERE id = 1";
+const HAS_ONE_VALUE: Action = Expect("SELECT count(DISTINCT added), count(added) FROM t", "1|3");
+
+#[tokio::test]
+async fn a_restored_row_gets_no_default_that_was_set_later() {
+    const LATER_DEFAULT: Action =
+        Commit("ALTER TABLE t ADD added int\nALTER TABLE t ALTER added SET DEFAULT 7");
+    check_scenarios(&[
+        (
+            "later-default",
+            &[
+                USERS,
+                DELETE,
+                LATER_DEFAULT,
+                UNDO,
+                Expect("SELECT DISTINCT added FROM t", "NULL"),
+            ],
+        ),
+        (
+            "vacuum",
+            &[
+                USERS,
+                DELETE,
+                LATER_DEFAULT,
+                Commit("VACUUM FULL t"),
+                WIDEN,
+                UNDO,
+                Expect(QUERY, "NULL"),
+            ],
+        ),
+        (
+            "truncated",
+            &[
+                USERS,
+                Mistake("TRUNCATE t"),
+                LATER_DEFAULT,
+                UNDO,
+                Expect(QUERY, "NULL"),
+            ],
+        ),
+        (
+            "required",
+            &[
+                USERS,
+                DELETE,
+                LATER_DEFAULT,
+                Commit("UPDATE t SET added = 7; ALTER TABLE t ALTER added SET NOT NULL"),
+                UNDO,
+                Expect(QUERY, "7"),
+            ],
+        ),
+        (
+            "checked",
+            &[
+                USERS,
+                DELETE,
+                LATER_DEFAULT,
+                Commit("UPDATE t SET added = 7; ALTER TABLE t ADD CHECK (added IS NOT NULL)"),
+                UNDO,
+                Expect(QUERY, "7"),
+            ],
+        ),
+        (
+            "recreated-partition",
+            &[
+                PARTITIONS,
+                Mistake("DROP TABLE low"),
+                LATER_DEFAULT,
+                UNDO,
+                Expect(QUERY, "NULL"),
+            ],
+        ),
+        (
+            "rewritten-sibling",
+            &[
+                PARTITIONS,
+                Mistake("DROP TABLE low"),
+                ADD_COLUMN,
+                Commit("VACUUM FULL t"),
+                UNDO,
+                Expect(QUERY, "30"),
+            ],
+        ),
+        (
+            "recreated-table",
+            &[
+                USERS,
+                DELETE,
+                ADD_COLUMN,
+                Commit("CREATE TABLE u AS SELECT"),
+                Mistake("DELETE FROM u; DROP TABLE t"),
+                Undo("0,1"),
+                Expect(QUERY, "30"),
+            ],
+        ),
+        (
+            "recreated-column",
+            &[
+                USERS,
+                DELETE,
+                Commit("ALTER TABLE t ADD added int DEFAULT 30"),
+                Mistake("ALTER TABLE t DROP added"),
+                Undo("1"),
+                UNDO,
+                HAS_ONE_VALUE,
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_restored_row_gets_the_value_of_a_column_that_was_added_in_a_rewrite() {
+    const ADD_TIME: Action =
+        Commit("ALTER TABLE t ADD added timestamptz DEFAULT now(), ADD number serial");
+    const ADD_TEXT: Action = Commit(
+        "ALTER TABLE t ADD added text DEFAULT 'a (b)', ADD number serial\nALTER TABLE t ALTER added SET DEFAULT 'c'",
+    );
+    check_scenarios(&[
+        ("stable", &[USERS, DELETE, ADD_TIME, UNDO, HAS_ONE_VALUE, Expect("SELECT number FROM t", "1 2 3")]),
+        ("one-row", &[USERS, KEYLESS, KEEP_ONE_ROW, ADD_TIME, UNDO, HAS_ONE_VALUE, Expect("SELECT number FROM t", "1 2 3")]),
+        ("parenthesis", &[USERS, DELETE, ADD_TEXT, UNDO, HAS_ONE_VALUE]),
+        ("empty", &[USERS, DELETE_ALL, ADD_TEXT, UNDO, Expect(QUERY, "a (b)")]),
+        ("later-default", &[
+            USERS, DELETE, Commit("ALTER TABLE t ADD added float, ADD number serial; ALTER TABLE t ALTER added SET DEFAULT random()"), UNDO, Expect(QUERY, "NULL"),
+        ]),
+        ("replaced-default", &[
+            USERS, DELETE,
+            Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; ALTER TABLE t ALTER added SET DEFAULT 7; UPDATE t SET name = '' WHERE id = 3"),
+            UNDO, HAS_ONE_VALUE,
+        ]),
+        ("overwritten", &[
+            USERS, DELETE,
+            Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; ALTER TABLE t ALTER added SET DEFAULT 7; UPDATE t SET added = 1"), Conflict("0"),
+        ]),
+        ("dropped-volatile-default", &[
+            USERS, KEEP_ONE_ROW, Commit("ALTER TABLE t ADD added float DEFAULT random(); ALTER TABLE t ALTER added DROP DEFAULT"), Conflict("0"),
+        ]),
+        ("in-period", &[
+            USERS, Mistake("DELETE FROM t\nALTER TABLE t ADD added int DEFAULT 30\nVACUUM FULL t\nALTER TABLE t ALTER added SET DEFAULT 7"),
+            Undo("0 --only delete"), Expect(QUERY, "30"),
+        ]),
+    ]).await;
+}
+
+#[tokio::test]
+async fn a_restored_row_gets_the_converted_value_of_an_added_column() {
+    const BACKFILL: Action = Commit("UPDATE t SET added = 9");
+    check_scenarios(&[
+        ("widened", &[USERS, DELETE, ADD_COLUMN, Commit("INSERT INTO t VALUES (4)"), WIDEN, UNDO, Expect(QUERY, "30")]),
+        ("empty", &[USERS, DELETE_ALL, ADD_COLUMN, WIDEN, UNDO, Expect(QUERY, "30")]),
+        ("cast", &[USERS, DELETE, ADD_COLUMN, BACKFILL, Commit("ALTER TABLE t ALTER added TYPE numeric(4, 1)"), UNDO, Expect(QUERY, "30.0")]),
+        ("no-equal-row", &[USERS, DELETE, ADD_COLUMN, BACKFILL, Commit("ALTER TABLE t ALTER added TYPE int USING added * 2"), Conflict("0")]),
+        ("other-column", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE int USING added * id"), Conflict("0")]),
+        ("one-row", &[USERS, KEEP_ONE_ROW, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE int USING id"), Conflict("0")]),
+        ("exchanged", &[
+            USERS, KEYLESS, DELETE, ADD_COLUMN, Commit("INSERT INTO t VALUES (4), (5)\nALTER TABLE t ALTER added TYPE int USING 37 - added"), Conflict("0"),
+        ]),
+        ("enum", &[
+            USERS, KEEP_ONE_ROW, Commit("ALTER TABLE t ADD added text DEFAULT 'a'; ALTER TABLE t ALTER added DROP DEFAULT"),
+            Commit("CREATE TYPE size AS ENUM ('a'); ALTER TABLE t ALTER added TYPE size USING added::size"), UNDO, HAS_ONE_VALUE,
+        ]),
+        ("renamed-reference", &[
+            USERS, DELETE, Commit("CREATE TABLE a (); ALTER TABLE t ADD added regclass DEFAULT 'a'\nVACUUM FULL t\nALTER TABLE a RENAME TO b; CREATE TABLE a ()"),
+            UNDO, HAS_ONE_VALUE,
+        ]),
+    ]).await;
+}

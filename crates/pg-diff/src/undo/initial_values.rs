@@ -1,0 +1,379 @@
+//! Reads the value that a table's older rows got in an added column, and follows it through the table's rewrites.
+//!
+//! **Rule:** it is the value of a row that is older than the column and that no statement has written. Up to the
+//! first rewrite, that is the catalog's missing value, or else NULL. A rewrite that adds or converts the column
+//! gives it the value of the copies of such rows.
+
+use super::lineage::{Cut, PositionMap};
+use super::references::{ColumnTypes, LOSSY_VALUE_PREFIX};
+use super::rewrites::{Rewrite, find_relation, list_rewrites};
+use super::{Snapshots, sessions::open_session};
+use crate::repair::catalog::{Column, list_columns};
+use crate::repair::transaction::{Transaction, spool_query};
+use crate::spool::Spool;
+use crate::sql::{continue_list, format_literal};
+use crate::{Result, Session};
+use api::ErrorCode;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use types::{Lsn, RelationId};
+
+/// The default of column $2 of table $1, and its `provolatile`, or `n` if it has none.
+const GET_DEFAULT: &str = r"
+SELECT unnest(ARRAY[coalesce(pg_get_expr(tree, attrelid), 'NULL'),
+  CASE WHEN attidentity <> '' THEN 'v' WHEN tree IS NULL THEN 'n'
+  ELSE greatest('i', CASE WHEN tree::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' THEN 's' END,
+    (SELECT max(provolatile::text) FROM regexp_matches(tree::text, 'funcid (\d+)', 'g') ids JOIN pg_proc p ON p.oid = ids[1]::oid)) END])
+FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+  coalesce(adbin, typdefaultbin) tree
+WHERE attrelid = $1 AND attnum = $2";
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum InitialValue {
+    /// The text of the value, or `None` for NULL.
+    Constant(Option<String>),
+    /// Each row got a value of its own, or the table had no row.
+    Default,
+    Unknown,
+}
+
+use InitialValue::{Constant, Unknown};
+
+pub(crate) struct AddedColumn {
+    /// The definition that gives `value` its meaning.
+    pub column: Column,
+    pub value: InitialValue,
+}
+
+/// Returns the columns whose number satisfies `is_selected`, as of the head or the table's `DROP`.
+/// None of them may exist at `start`, where the table has `file`.
+pub(crate) async fn read_added_columns(
+    snapshots: &dyn Snapshots,
+    spool: &Arc<Spool>,
+    table_oid: u32,
+    file: RelationId,
+    start: Cut,
+    is_selected: &(dyn Fn(i16) -> bool + Sync),
+) -> Result<Vec<AddedColumn>> {
+    let head = snapshots.resolve_head().await?;
+    let (mut added, mut end_lsn) = (BTreeMap::new(), head.lsn);
+    for rewrite in list_rewrites(snapshots, table_oid, file, start..head).await? {
+        if rewrite.new_file.is_none() {
+            end_lsn = rewrite.commit.before;
+            break;
+        }
+        let copy = TableCopy::open_snapshots(snapshots, spool, &rewrite, table_oid).await?;
+        let mut old_values = copy.before.read_values(added, is_selected).await?;
+        let converted_numbers = rewrite.list_converted_columns(snapshots).await?;
+        added = BTreeMap::new();
+        for column in &copy.after.columns {
+            if !is_selected(column.number) || column.has_missing_value {
+                continue;
+            }
+            let value = match old_values.remove(&column.number) {
+                _ if column.generation_expression.is_some() => InitialValue::Default,
+                None => copy.read_added_value(column).await?,
+                Some(old) if converted_numbers.contains(&column.number) => {
+                    copy.read_converted_value(old, column).await?
+                }
+                Some(old) => copy.after.translate_value(old, column).await?,
+            };
+            let column = column.clone();
+            added.insert(column.number, AddedColumn { column, value });
+        }
+    }
+    let table = TableSnapshot::open_table(snapshots, end_lsn, table_oid).await?;
+    let added = table.read_values(added, is_selected).await?;
+    Ok(added.into_values().collect())
+}
+
+struct TableSnapshot {
+    session: Session,
+    oid: u32,
+    name: String,
+    columns: Vec<Column>,
+    types: ColumnTypes,
+}
+
+impl TableSnapshot {
+    async fn open_table(snapshots: &dyn Snapshots, lsn: Lsn, oid: u32) -> Result<Self> {
+        let session = open_session(snapshots, lsn).await?;
+        let (relation, columns) =
+            tokio::try_join!(find_relation(&session, oid), list_columns(&session, oid))?;
+        Ok(Self {
+            types: ColumnTypes::load_types(&session, &columns).await?,
+            name: relation.map(|it| it.name).unwrap_or_default(),
+            session,
+            oid,
+            columns,
+        })
+    }
+
+    /// Returns the expression for the text of `column` in the row `t`.
+    fn format_text(&self, column: &Column) -> Result<String> {
+        let value = self.types.format_checked_column(column, false)?;
+        Ok(format!(
+            "(CASE WHEN num_nulls({value}) = 0 THEN concat({value}) END COLLATE \"C\")"
+        ))
+    }
+
+    /// The condition that `column` has the value with `text` in the row `t`.
+    fn format_has_value(&self, column: &Column, text: &Option<String>) -> Result<String> {
+        let (actual, expected) = (self.format_text(column)?, format_nullable(text));
+        Ok(format!("{actual} IS NOT DISTINCT FROM {expected}"))
+    }
+
+    async fn has_row(&self, condition: &str) -> Result<bool> {
+        let name = &self.name;
+        let query = format!("SELECT EXISTS (SELECT FROM ONLY {name} t WHERE {condition})");
+        Ok(self.session.query_values(&query, &[]).await?[0])
+    }
+
+    /// Returns `Unknown` if `expression` has no value of the type of `column`.
+    async fn evaluate_expression(&self, expression: &str, column: &Column) -> Result<InitialValue> {
+        let query = format!(
+            "SELECT {} FROM (SELECT ({expression})::{} AS {}) t",
+            self.format_text(column)?,
+            column.base_type,
+            column.quoted_name
+        );
+        let texts = ignore_invalid_value(self.session.query_values(&query, &[]).await)?;
+        Ok(texts.map_or(Unknown, |mut texts| parse_value(texts.remove(0))))
+    }
+
+    /// Returns the volatility of the default of `column`, and its value unless that depends on the session.
+    async fn read_default(&self, column: &Column) -> Result<(String, InitialValue)> {
+        let session = &self.session;
+        let mut texts: Vec<String> = session
+            .query_values(GET_DEFAULT, &[&self.oid, &column.number])
+            .await?;
+        let (volatility, mut value) = (texts.remove(1), InitialValue::Default);
+        if matches!(&*volatility, "n" | "i") {
+            value = self.evaluate_expression(&texts[0], column).await?;
+        }
+        Ok((volatility, value))
+    }
+
+    /// `earlier` has the columns whose value the catalog has lost. No rewrite lies between them and this snapshot.
+    async fn read_values(
+        &self,
+        mut earlier: BTreeMap<i16, AddedColumn>,
+        is_selected: &(dyn Fn(i16) -> bool + Sync),
+    ) -> Result<BTreeMap<i16, AddedColumn>> {
+        let mut added = BTreeMap::new();
+        for column in self.columns.clone() {
+            let value = match earlier.remove(&column.number) {
+                _ if !is_selected(column.number) => continue,
+                Some(old) => self.translate_value(old, &column).await?,
+                None if column.has_missing_value => {
+                    self.evaluate_expression(&column.initial_value, &column)
+                        .await?
+                }
+                None => Constant(None),
+            };
+            added.insert(column.number, AddedColumn { column, value });
+        }
+        Ok(added)
+    }
+
+    /// Returns the text that the stored bytes of `old` have under the definition `new`.
+    async fn translate_value(&self, old: AddedColumn, new: &Column) -> Result<InitialValue> {
+        let Constant(Some(text)) = &old.value else {
+            return Ok(old.value);
+        };
+        if old.column.type_parts.is_subset(&new.type_parts) || text == "{}" {
+            return self.evaluate_expression(&format_literal(text), new).await;
+        }
+        // An enum value is the OID of its label.
+        let [mut old_labels, mut new_labels] = [&old.column, new]
+            .map(|column| column.type_parts.iter().filter_map(|it| it.split_once(':')));
+        let label = old_labels.find(|(_, label)| label == text);
+        let label = label.and_then(|(oid, _)| new_labels.find(|it| it.0 == oid));
+        Ok(label.map_or(Unknown, |(_, label)| Constant(Some(label.to_owned()))))
+    }
+
+    /// Returns a digest of `value` and the columns `key_numbers` in all rows, or `None` if `value` fails for a row.
+    async fn compute_digest(&self, value: &str, key_numbers: &[i16]) -> Result<Option<String>> {
+        let columns = self.columns.iter();
+        let key = columns.filter(|it| key_numbers.contains(&it.number));
+        let query = format!(
+            "SELECT concat(sum(hashtextextended(ROW({value}{})::text COLLATE \"C\", 0))) FROM ONLY {} t",
+            continue_list(key.map(|it| it.quoted_name.clone())),
+            self.name
+        );
+        let digests = ignore_invalid_value(self.session.query_values(&query, &[]).await)?;
+        Ok(digests.and_then(|mut it| it.pop()))
+    }
+}
+
+/// A table directly before and after a rewrite.
+struct TableCopy<'a> {
+    snapshots: &'a dyn Snapshots,
+    spool: &'a Arc<Spool>,
+    rewrite: &'a Rewrite,
+    before: TableSnapshot,
+    after: TableSnapshot,
+}
+
+impl<'a> TableCopy<'a> {
+    async fn open_snapshots(
+        snapshots: &'a dyn Snapshots,
+        spool: &'a Arc<Spool>,
+        rewrite: &'a Rewrite,
+        table_oid: u32,
+    ) -> Result<Self> {
+        let (before, after) = tokio::try_join!(
+            TableSnapshot::open_table(snapshots, rewrite.commit.before, table_oid),
+            TableSnapshot::open_table(snapshots, rewrite.commit.after, table_oid)
+        )?;
+        Ok(Self {
+            snapshots,
+            spool,
+            rewrite,
+            before,
+            after,
+        })
+    }
+
+    /// Reads `column` in the copies of the rows `t` that satisfy `condition`, except those that the commit also wrote.
+    /// Returns no value without such a copy, one for a single copy, and otherwise the least and the greatest.
+    async fn read_copies(&self, condition: &str, column: &Column) -> Result<Vec<InitialValue>> {
+        let (before, after) = (&self.before, &self.after);
+        let query = format!("SELECT ctid FROM ONLY {} t WHERE {condition}", before.name);
+        let originals = spool_query(&before.session, &query, self.spool).await?;
+        if originals.is_empty() {
+            return Ok(Vec::new());
+        }
+        let map = self.rewrite.match_rows(self.snapshots, self.spool, false);
+        let PositionMap::Rows(positions) = map.await? else {
+            return Ok(Vec::new());
+        };
+        let mut transaction = Transaction::new(&after.session, self.spool, false);
+        transaction.run_statement("BEGIN READ WRITE").await?;
+        for (name, columns, extents) in [
+            ("originals", "tid tid", originals),
+            ("copies", "tid tid, next_tid tid, is_written bool", positions),
+        ] {
+            transaction.create_table(name, columns).await?;
+            transaction.load_rows(name.to_owned(), &extents).await?;
+        }
+        let query = format!(
+            "SELECT unnest((ARRAY[CASE WHEN count(value) = count(*) THEN min(value) END, max(value)])[:least(count(*), 2)])
+FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t ON t.ctid = c.next_tid WHERE NOT c.is_written) texts",
+            after.format_text(column)?,
+            after.name
+        );
+        let texts = after.session.query_values(&query, &[]).await?;
+        transaction.run_statement("ROLLBACK").await?;
+        Ok(texts.into_iter().map(parse_value).collect())
+    }
+
+    /// The commit has added `column`.
+    async fn read_added_value(&self, column: &Column) -> Result<InitialValue> {
+        let after = &self.after;
+        let (volatility, default) = after.read_default(column).await?;
+        if !self.before.has_row("true").await? || !after.has_row("true").await? {
+            return Ok(default);
+        }
+        if let Constant(text) = &default {
+            let has_default = after.format_has_value(column, text)?;
+            if !after.has_row(&format!("NOT {has_default}")).await? {
+                return Ok(default);
+            }
+        }
+        let is_null = after.format_has_value(column, &None)?;
+        let has_first_default = !self
+            .rewrite
+            .has_dropped_default(self.snapshots, &after.session, column.number)
+            .await?;
+        if has_first_default && volatility == "v" && !after.has_row(&is_null).await? {
+            return Ok(InitialValue::Default);
+        }
+        Ok(match &self.read_copies("true", column).await?[..] {
+            [least, greatest] if least == greatest => least.clone(),
+            [_, _] => InitialValue::Default,
+            // A single value may be the row's own, from a volatile default or a `USING` expression.
+            [value] if *value == Constant(None) || *value == default => value.clone(),
+            [value] if has_first_default && volatility == "s" => value.clone(),
+            [Constant(text)] if after.has_row(&(after.format_has_value(column, text)? + " OFFSET 1")).await? => {
+                Constant(text.clone())
+            }
+            // The column was added with this default or with none.
+            [] if has_first_default && volatility != "s" => match &default {
+                Constant(text) if after.has_row(&after.format_has_value(column, text)?).await? => {
+                    default
+                }
+                _ if after.has_row(&is_null).await? => Constant(None),
+                _ => default,
+            },
+            _ => Unknown,
+        })
+    }
+
+    /// The commit may have applied any `USING` expression to the column.
+    async fn read_converted_value(&self, old: AddedColumn, new: &Column) -> Result<InitialValue> {
+        let (before, after) = (&self.before, &self.after);
+        let Constant(text) = &old.value else {
+            return Ok(old.value);
+        };
+        let has_value = before.format_has_value(&old.column, text)?;
+        if let [least, greatest] = &self.read_copies(&has_value, new).await?[..] {
+            match least == greatest {
+                true => return Ok(least.clone()),
+                false if text.is_some() => return Ok(Unknown),
+                false => {}
+            }
+        }
+        // An expression that fills a NULL from other columns is a backfill, which a restored row does not get.
+        if text.is_none() {
+            return Ok(old.value);
+        }
+        if !after.has_row("true").await? {
+            if before.read_default(&old.column).await?.1 == old.value {
+                return Ok(after.read_default(new).await?.1);
+            }
+        } else if !self.is_cast(&old.column, new).await? {
+            return Ok(Unknown);
+        }
+        let literal = format_nullable(text);
+        let cast = format!("{literal}::{}", old.column.base_type);
+        match after.evaluate_expression(&cast, new).await? {
+            Unknown => after.evaluate_expression(&literal, new).await,
+            value => Ok(value),
+        }
+    }
+
+    /// Whether each row has kept its text in the column, or has got its old value cast to the new type.
+    async fn is_cast(&self, old: &Column, new: &Column) -> Result<bool> {
+        let (before, after) = (&self.before, &self.after);
+        let has_key = before.columns.iter().any(|it| it.is_in_primary_key);
+        let others = before.columns.iter().filter(|it| it.number != old.number);
+        let key = others.filter(|it| it.is_in_primary_key || !has_key);
+        let mut key = Vec::from_iter(key.map(|it| it.number));
+        key.retain(|number| after.columns.iter().any(|it| it.number == *number));
+        let expected = after.compute_digest(&new.quoted_name, &key).await?;
+        let cast = format!("{}::{}", old.quoted_name, new.base_type);
+        Ok(expected.is_some()
+            && (before.compute_digest(&old.quoted_name, &key).await? == expected
+                || before.compute_digest(&cast, &key).await? == expected))
+    }
+}
+
+pub(crate) fn format_nullable(text: &Option<String>) -> String {
+    text.as_deref().map_or("NULL".to_owned(), format_literal)
+}
+
+fn parse_value(text: Option<String>) -> InitialValue {
+    match text {
+        Some(text) if text.starts_with(LOSSY_VALUE_PREFIX) => Unknown,
+        text => Constant(text),
+    }
+}
+
+/// A cast may not exist in a snapshot, or fail for a value.
+fn ignore_invalid_value<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.code == ErrorCode::InvalidValue => Ok(None),
+        result => result.map(Some),
+    }
+}
