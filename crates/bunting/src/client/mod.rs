@@ -11,6 +11,7 @@ mod reports;
 mod retention;
 mod tenants;
 mod undo;
+mod undo_attempts;
 
 pub use api_client::Service;
 pub use local_cluster::ServiceOptions;

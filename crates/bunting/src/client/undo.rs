@@ -9,6 +9,7 @@ use reqwest::Method;
 
 use super::Service;
 use super::diff::{format_conflict, read_lines};
+use super::undo_attempts::FirstAttempt;
 use crate::output::{Output, PrintedError, escape_controls, format_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -99,8 +100,32 @@ pub async fn undo_commits(
         conflict_count_max: None,
         mode,
     };
-    let path = ["tenants", &options.tenant, "undo"];
-    let mut response = service.open_stream(Method::POST, &path, &request).await?;
+    let attempt = FirstAttempt::record_attempt(&options.tenant, &request).unwrap_or_else(|error| {
+        eprintln!(
+            "warning: cannot record this attempt, so pass --until if you repeat it: {error:#}"
+        );
+        None
+    });
+    let age = attempt.as_ref().and_then(|it| it.age).unwrap_or_default();
+    let result = send_request(service, &options.tenant, &request, age, output).await;
+    if let Some(attempt) = attempt {
+        attempt.finish_attempt(&result);
+    }
+    result
+}
+
+/// `age` is the time since the first attempt of `request`.
+async fn send_request(
+    service: &Service,
+    tenant: &str,
+    request: &api::Undo,
+    age: Duration,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (path, mode) = (["tenants", tenant, "undo"], request.mode);
+    let mut response = service
+        .open_repeated_stream(Method::POST, &path, request, age)
+        .await?;
     let (mut pending, mut sql, mut last_progress) = (Vec::new(), String::new(), None);
     while let Some(lines) = read_lines(&mut response, &mut pending).await {
         for entry in serde_json::Deserializer::from_slice(&lines).into_iter() {

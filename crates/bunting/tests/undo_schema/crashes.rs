@@ -117,3 +117,21 @@ async fn interrupted_apply_is_atomic_and_repeatable() {
     let listing = cluster.run_command(&["branch", "list", "shop"]).await;
     assert_eq!(listing["branches"].as_array().unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn a_period_without_until_ends_at_an_attempt_that_could_not_write() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id").await;
+    let undo = &run_mistake(&main, "DELETE FROM t").await[..6];
+    cluster.kill_node("controller-1");
+    let failure = run_undo(&cluster, undo, &["--apply"]).await.unwrap_err();
+    assert_eq!(failure.get_code(), "unavailable", "{failure:?}");
+    cluster.start_node("controller-1").await;
+    run_transactions(&main, "INSERT INTO t VALUES (2)").await;
+    let client = main.connect_client().await;
+    for _ in 0..2 {
+        run_undo(&cluster, undo, &["--apply"]).await.unwrap();
+        assert_eq!(query_i64(&client, "SELECT sum(id) FROM t").await, 3);
+    }
+}

@@ -6,11 +6,11 @@ use super::recreated_columns::list_new_numbers;
 use super::target::Target;
 use super::transaction::Transaction;
 use crate::Result;
-use crate::undo::{Cut, Snapshots, refuse_reversal};
-use std::collections::BTreeMap;
 use crate::undo::initial_values::{AddedColumn, InitialValue, format_nullable, read_added_columns};
 use crate::undo::rewrites::find_relation;
 use crate::undo::sessions::open_session;
+use crate::undo::{Cut, Snapshots, refuse_reversal};
+use std::collections::BTreeMap;
 
 /// Sets the `initial_value` of each column that is newer than a deleted row of `target`.
 /// If one is unknown, returns the reason of the conflict.
@@ -131,12 +131,16 @@ pub(super) async fn read_partition_values(
 ) -> Result<String> {
     let mut values = BTreeMap::<u32, BTreeMap<String, String>>::new();
     for target in targets.iter().filter(|it| !it.table.is_partition) {
-        let was_partition = |it: &&TableHistory| it.oid != target.table.oid && it.oid != it.root_oid;
+        let was_partition =
+            |it: &&TableHistory| it.oid != target.table.oid && it.oid != it.root_oid;
         let Some((snapshots, history)) = snapshots.zip(target.history.filter(was_partition)) else {
             continue;
         };
         let root_columns = list_columns(transaction.session, history.root_oid).await?;
-        if root_columns.iter().all(|it| target.find_column(&it.quoted_name).is_some()) {
+        if root_columns
+            .iter()
+            .all(|it| target.find_column(&it.quoted_name).is_some())
+        {
             continue;
         }
         let cut = history.steps[0].cuts.start;
@@ -146,8 +150,11 @@ pub(super) async fn read_partition_values(
                 InitialValue::Default => continue,
                 InitialValue::Constant(text) => format_nullable(&text),
                 InitialValue::Unknown => {
-                    let (name, reason) = (&target.table.name, describe_unknown_value(&added.column));
-                    return Err(refuse_reversal(format!("the rows of {name}, because {reason}")));
+                    let (name, reason) =
+                        (&target.table.name, describe_unknown_value(&added.column));
+                    return Err(refuse_reversal(format!(
+                        "the rows of {name}, because {reason}"
+                    )));
                 }
             };
             let columns = values.entry(target.table.oid).or_default();
@@ -164,7 +171,10 @@ async fn read_sibling_columns(
     cut: Cut,
 ) -> Result<Vec<AddedColumn>> {
     let query = "SELECT relid::oid FROM pg_partition_tree($1::oid) WHERE isleaf";
-    let oids = transaction.session.query_values(query, &[&history.root_oid]).await?;
+    let oids = transaction
+        .session
+        .query_values(query, &[&history.root_oid])
+        .await?;
     if oids.is_empty() {
         return Ok(Vec::new());
     }
@@ -186,7 +196,15 @@ async fn read_columns_since(
     };
     let old_columns = list_columns(&session, oid).await?;
     let is_added = |number| old_columns.iter().all(|it| it.number != number);
-    read_added_columns(snapshots, transaction.spool, oid, table.file, cut, &is_added).await
+    read_added_columns(
+        snapshots,
+        transaction.spool,
+        oid,
+        table.file,
+        cut,
+        &is_added,
+    )
+    .await
 }
 
 fn rejects_null(table: &Table, column: &Column) -> bool {

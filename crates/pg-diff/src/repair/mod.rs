@@ -435,9 +435,13 @@ impl Repair {
                     let selects_kind = self.options.only.is_some();
                     let converted = target.find_converted_column(snapshots, selects_kind);
                     reason = match converted.await? {
-                        Some(it) => Some(format!("the type of column {} has changed", it.quoted_name)),
-                        None => added_columns::read_initial_values(transaction, snapshots, &mut target)
-                            .await?,
+                        Some(it) => {
+                            Some(format!("the type of column {} has changed", it.quoted_name))
+                        }
+                        None => {
+                            added_columns::read_initial_values(transaction, snapshots, &mut target)
+                                .await?
+                        }
                     };
                 }
                 let Some(reason) = reason else {

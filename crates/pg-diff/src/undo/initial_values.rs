@@ -252,7 +252,11 @@ impl<'a> TableCopy<'a> {
         transaction.run_statement("BEGIN READ WRITE").await?;
         for (name, columns, extents) in [
             ("originals", "tid tid", originals),
-            ("copies", "tid tid, next_tid tid, is_written bool", positions),
+            (
+                "copies",
+                "tid tid, next_tid tid, is_written bool",
+                positions,
+            ),
         ] {
             transaction.create_table(name, columns).await?;
             transaction.load_rows(name.to_owned(), &extents).await?;
@@ -295,12 +299,20 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
             // A single value may be the row's own, from a volatile default or a `USING` expression.
             [value] if *value == Constant(None) || *value == default => value.clone(),
             [value] if has_first_default && volatility == "s" => value.clone(),
-            [Constant(text)] if after.has_row(&(after.format_has_value(column, text)? + " OFFSET 1")).await? => {
+            [Constant(text)]
+                if after
+                    .has_row(&(after.format_has_value(column, text)? + " OFFSET 1"))
+                    .await? =>
+            {
                 Constant(text.clone())
             }
             // The column was added with this default or with none.
             [] if has_first_default && volatility != "s" => match &default {
-                Constant(text) if after.has_row(&after.format_has_value(column, text)?).await? => {
+                Constant(text)
+                    if after
+                        .has_row(&after.format_has_value(column, text)?)
+                        .await? =>
+                {
                     default
                 }
                 _ if after.has_row(&is_null).await? => Constant(None),

@@ -188,8 +188,9 @@ impl Rewrite {
         struct Attribute {
             position: Position,
         }
-        let query =
-            format!("SELECT {SELECT_POSITION} FROM pg_attribute WHERE attrelid = $1 AND attnum = $2");
+        let query = format!(
+            "SELECT {SELECT_POSITION} FROM pg_attribute WHERE attrelid = $1 AND attnum = $2"
+        );
         let rows: Vec<Attribute> = after
             .query_records(&query, &[&self.relation_oid, &number])
             .await?;
@@ -198,7 +199,11 @@ impl Rewrite {
             files.extend(find_relation(after, oid).await?.map(|it| it.file));
         }
         let mut version = Some((files[0], rows[0].position));
-        let commit = self.resolve_commit(snapshots, files.clone()).await?.commits.pop();
+        let commit = self
+            .resolve_commit(snapshots, files.clone())
+            .await?
+            .commits
+            .pop();
         let changes = commit.unwrap_or_default().changes;
         let rows = Vec::from_iter(changes.iter().flat_map(|it| it.iter_rows()));
         for [previous, row] in rows.array_windows().rev() {

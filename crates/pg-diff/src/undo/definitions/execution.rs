@@ -85,7 +85,12 @@ impl<'a> SchemaExecution<'a> {
             execution.reverse_final_names(reversal);
             reversal.check_later_properties(transaction).await?;
             let creation = &reversal.creation;
-            run_creation(transaction, &creation.statements[..creation.early_count], "{}").await?;
+            run_creation(
+                transaction,
+                &creation.statements[..creation.early_count],
+                "{}",
+            )
+            .await?;
             transaction
                 .run_statements(Vec::from_iter(reversal.column_entries.clone()))
                 .await?;
@@ -101,7 +106,11 @@ impl<'a> SchemaExecution<'a> {
 
     /// Recreates everything else, and fails unless the definitions equal those before the steps.
     /// `initial_values` is parameter $2 of `alignment.sql`.
-    pub async fn run_after_rows(&mut self, transaction: &mut Transaction<'_>, initial_values: &str) -> Result<()> {
+    pub async fn run_after_rows(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        initial_values: &str,
+    ) -> Result<()> {
         for reversal in self.reversals {
             transaction.run_statement(DEFINITION_SETTINGS).await?;
             self.set_names(transaction, &reversal.names).await?;
@@ -372,7 +381,11 @@ fn format_temporary_name(address: Address) -> String {
     format!("bunting_undo_{}_{}", address.oid, address.sub)
 }
 
-async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement], initial_values: &str) -> Result<()> {
+async fn run_creation(
+    transaction: &mut Transaction<'_>,
+    statements: &[Statement],
+    initial_values: &str,
+) -> Result<()> {
     let default_grantees: Vec<String> = transaction
         .session
         .query_values(LIST_DEFAULT_GRANTEES, &[])
@@ -383,7 +396,9 @@ async fn run_creation(transaction: &mut Transaction<'_>, statements: &[Statement
             if statement.kind == StatementKind::Revocation {
                 command += &default_grantees.concat();
             }
-            for command in list_commands(transaction.session, statement.kind, command, initial_values).await? {
+            for command in
+                list_commands(transaction.session, statement.kind, command, initial_values).await?
+            {
                 run_command(transaction, &command).await?;
             }
             continue;
