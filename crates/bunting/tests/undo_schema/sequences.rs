@@ -73,3 +73,30 @@ async fn a_sequence_is_advanced_only_if_it_was_set_back() {
         ]),
     ]).await;
 }
+
+#[tokio::test]
+async fn the_sequence_of_a_computed_key_passes_the_restored_rows_after_an_earlier_reset() {
+    const TABLE: Action = Commit(
+        "CREATE SEQUENCE ids; CREATE TABLE t (id text PRIMARY KEY DEFAULT 'n' || nextval('ids'))",
+    );
+    const SET_BACK: Action = Commit("SELECT setval('ids', 1)");
+    const IS_ADVANCED: Action = Expect("SELECT nextval('ids')", "201");
+    const IS_KEPT: Action = Expect("SELECT nextval('ids')", "2");
+    check_scenarios(&[
+        ("setval", &[TABLE, FILL, SET_BACK, DELETE_ALL, Undo("0"), IS_ADVANCED]),
+        ("restart", &[TABLE, FILL, Commit("ALTER SEQUENCE ids RESTART"), DELETE_ALL, Undo("0"), IS_ADVANCED]),
+        ("digest", &[TABLE, Commit("ALTER TABLE t ALTER id SET DEFAULT md5(nextval('ids')::text)"), FILL, SET_BACK, DELETE_ALL, Undo("0"), IS_ADVANCED]),
+        ("distant", &[TABLE, Commit("SELECT setval('ids', 5000000)"), FILL, SET_BACK, DELETE_ALL, Undo("0"), Expect("SELECT nextval('ids')", "5000201")]),
+        ("descending", &[
+            Commit("CREATE SEQUENCE ids INCREMENT -2; CREATE TABLE t (id int DEFAULT nextval('ids') * 7)"), FILL, Commit("SELECT setval('ids', -1)"),
+            DELETE_ALL, Undo("0"), Expect("SELECT nextval('ids')", "-401"),
+        ]),
+        ("padded", &[
+            TABLE, Commit("ALTER SEQUENCE ids AS int; ALTER TABLE t ALTER id SET DEFAULT lpad(nextval('ids')::text, 3, '0')"), FILL, DELETE_ALL, Undo("0"), IS_ADVANCED,
+        ]),
+        ("other-prefix", &[TABLE, FILL, Commit("ALTER TABLE t ALTER id SET DEFAULT 'm' || nextval('ids')"), SET_BACK, DELETE_ALL, Undo("0"), IS_KEPT]),
+        ("failing-default", &[
+            TABLE, FILL, Commit("ALTER TABLE t ALTER id SET DEFAULT current_setting('app.prefix') || nextval('ids')"), SET_BACK, DELETE_ALL, Undo("0"), IS_KEPT,
+        ]),
+    ]).await;
+}

@@ -6,6 +6,7 @@
 mod added_columns;
 mod apply;
 pub(crate) mod catalog;
+mod computed_keys;
 mod constraints;
 mod direct_updates;
 mod evaluation;

@@ -1,6 +1,7 @@
 //! Advances the sequences that would issue a restored value again.
 
 use super::catalog::Sequence;
+use super::computed_keys::skip_restored_keys;
 use super::recreated_objects::find_new_oid;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
@@ -14,7 +15,7 @@ use types::sequences::SequenceExtrema;
 use types::{Lsn, RelationId};
 
 /// In values of a sequence.
-const COLLISION_DISTANCE_MAX: u32 = 1000;
+pub(super) const COLLISION_DISTANCE_MAX: u32 = 1000;
 
 /// The logged sequences that belong to no column, so that only an application or a routine calls them.
 const LIST_UNATTACHED: &str = "
@@ -33,7 +34,7 @@ impl Sequence {
     }
 
     /// Returns the furthest value from which the sequence went back.
-    fn get_bound(&self, extrema: SequenceExtrema) -> Option<i64> {
+    pub(super) fn get_bound(&self, extrema: SequenceExtrema) -> Option<i64> {
         if self.is_ascending {
             extrema.maximum
         } else {
@@ -169,7 +170,13 @@ pub(super) async fn advance_sequence(
                 .select_furthest(old, extrema[1]);
         }
         let statement = furthest.format_restoration(&sequence.name);
-        return transaction.run_statements(Vec::from_iter(statement)).await;
+        transaction
+            .run_statements(Vec::from_iter(statement))
+            .await?;
+        if let Some(snapshots) = snapshots {
+            skip_restored_keys(transaction, snapshots, target, definition, sequence).await?;
+        }
+        return Ok(());
     }
     let (aggregate, sign, after, before) = if sequence.is_ascending {
         ("max", '+', ">=", "<=")
