@@ -117,3 +117,26 @@ async fn a_recreated_generated_column_has_its_old_values() {
         ]),
     ]).await;
 }
+
+#[tokio::test]
+async fn a_check_that_an_undo_has_added_again_is_the_same_check() {
+    const TABLE: Action = Commit(
+        "CREATE TABLE t AS SELECT unnest('{a,b}'::varchar(9)[]) AS state; CREATE TABLE child () INHERITS (t)",
+    );
+    const ADD_CHECK: Action = Mistake(
+        "ALTER TABLE t ADD CONSTRAINT known CHECK (state IN ('c', 'd')) NOT VALID; COMMENT ON CONSTRAINT known ON t IS 'old'",
+    );
+    const DELETE: Action = Mistake("DELETE FROM t");
+    const QUERY: &str = "SELECT conname, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = 't'::regclass";
+    check_scenarios(&[
+        ("added", &[TABLE, ADD_CHECK, DELETE, Undo("1"), DELETE, Undo("2"), Undo("0"), Undo("0"), Expect(QUERY, "")]),
+        ("renamed", &[
+            TABLE, ADD_CHECK, Mistake("ALTER TABLE t RENAME CONSTRAINT known TO listed; COMMENT ON CONSTRAINT listed ON t IS 'new'"),
+            DELETE, Undo("2"), Undo("1"), Expect(QUERY, "known|old"),
+        ]),
+        ("reversed-undo", &[TABLE, ADD_CHECK, DELETE, Mistake(""), Undo("1"), Undo("2.."), Expect("TABLE t", ""), Expect(QUERY, "known|old")]),
+        ("replaced", &[
+            TABLE, ADD_CHECK, DELETE, Undo("1"), Commit("ALTER TABLE t DROP CONSTRAINT known, ADD CONSTRAINT known CHECK (state IN ('c', 'd')) NOT VALID"), Conflict("0"),
+        ]),
+    ]).await;
+}

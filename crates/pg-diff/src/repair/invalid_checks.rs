@@ -5,18 +5,26 @@
 use super::catalog::Check;
 use super::constraints::format_is_reversed;
 use super::plan::{ID, KEEPS};
+use super::recreated_objects::format_entries;
 use super::target::Target;
 use super::transaction::Transaction;
 use crate::{Result, Session};
 use serde::Deserialize;
 
-/// The statement that drops the check $2 of the table $1, followed by those that add it as it is.
-/// Only the table that defines an inherited check can drop it.
-const FORMAT_STATEMENTS: &str = "
+/// The `copies` of the check $2 of the table $1. Only the table of their `root` can drop them.
+const WITH_COPIES: &str = "
 WITH RECURSIVE ancestors (oid) AS (SELECT $1::oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid
 ), root AS (SELECT * FROM pg_constraint WHERE conrelid IN (TABLE ancestors) AND conname = $2 AND coninhcount = 0 LIMIT 1
 ), tables (oid) AS (SELECT conrelid FROM root UNION SELECT inhrelid FROM tables JOIN pg_inherits ON inhparent = oid
-), copies AS (SELECT * FROM pg_constraint WHERE conrelid IN (TABLE tables) AND conname = $2)
+), copies AS (SELECT * FROM pg_constraint WHERE conrelid IN (TABLE tables) AND conname = $2)";
+
+/// The rows for `format_entries`.
+const FORMAT_LOOKUPS: &str = "
+SELECT format('(%s, (SELECT oid FROM pg_constraint WHERE conrelid = %L::regclass AND conname = %L))', oid, conrelid::regclass, conname)
+FROM copies";
+
+/// The statement that drops the check, followed by those that add it as it is.
+const FORMAT_STATEMENTS: &str = "
 SELECT statement FROM (
   SELECT 1, format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) FROM root
   UNION ALL SELECT 2, format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM root
@@ -73,9 +81,14 @@ pub(super) async fn drop_violated_checks(
                 check.expression
             );
             if session.query_values(&query, &[]).await?[0] {
-                let mut statements: Vec<String> = session
-                    .query_values(FORMAT_STATEMENTS, &[&target.table.oid, &check.invalid_name])
-                    .await?;
+                let list_texts = async |select: &str| {
+                    let query = [WITH_COPIES, select].concat();
+                    session
+                        .query_values(&query, &[&target.table.oid, &check.invalid_name])
+                        .await
+                };
+                let mut statements: Vec<String> = list_texts(FORMAT_STATEMENTS).await?;
+                statements.extend(format_entries(list_texts(FORMAT_LOOKUPS).await?));
                 // Another partition may have caused the drop.
                 additions.extend(statements.split_off(statements.len().min(1)));
                 transaction.run_statements(statements).await?;

@@ -47,9 +47,14 @@ ORDER BY 1";
 /// run while they have the names that they have there.
 pub(crate) async fn plan_entries(before: &Session, oids: &[u32]) -> Result<Option<String>> {
     let rows: Vec<String> = before.query_values(FORMAT_LOOKUPS, &[&oids]).await?;
+    Ok(format_entries(rows))
+}
+
+/// Each of `rows` has an old OID and the expression for the new one.
+pub(super) fn format_entries(rows: Vec<String>) -> Option<String> {
     // `table_oid` is the old OID, and `skipped_ids` holds the new one. An object can be recreated twice,
     // and the rows that an undo has restored in a table are then in its successor.
-    Ok((!rows.is_empty()).then(|| {
+    (!rows.is_empty()).then(|| {
         format!(
             "WITH objects AS (SELECT * FROM (VALUES {}) objects (old_oid, new_oid) WHERE new_oid IS NOT NULL), earlier AS (
   DELETE FROM {LEDGER} USING objects WHERE kind = {ENTRY_KIND} AND skipped_ids[1] = old_oid RETURNING table_oid, new_oid
@@ -59,7 +64,7 @@ INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {ENTRY_KIND}, 
 FROM (TABLE earlier UNION SELECT old_oid::oid, new_oid FROM objects) entries",
             join_list(rows)
         )
-    }))
+    })
 }
 
 /// Returns `old_oid` if no undo has recreated the object.

@@ -130,6 +130,9 @@ impl Plan {
             reader.read_step(&pools, step, step_index as u64).await?;
         }
         reader.record_left_out_changes()?;
+        for reversal in &mut reader.repair.schema_reversals {
+            reversal.follow_recreated_checks(now).await?;
+        }
         let ledger = reader.repair.ledger.get_or_insert_default();
         ledger.selected_oids = reader.selection;
         Ok(Self(reader.repair))

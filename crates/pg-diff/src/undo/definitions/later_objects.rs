@@ -4,14 +4,15 @@ use super::changes::Change;
 use super::entries::{Address, list_entries};
 use super::objects::list_objects;
 use super::{SchemaReversal, report_conflict};
-use crate::Result;
 use crate::repair::catalog::list_columns;
 use crate::repair::recreated_columns::find_current_number;
 use crate::repair::recreated_objects::find_new_oid;
 use crate::repair::transaction::Transaction;
+use crate::{Result, Session};
 use std::collections::HashSet;
 
 const PG_CLASS_OID: u32 = 1259;
+const PG_CONSTRAINT_OID: u32 = 2606;
 
 /// The table with the name $1 in the schema with the name $2.
 const FIND_TABLE: &str = "
@@ -19,6 +20,42 @@ SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE (relname, nspname) = ($1, $2) AND relkind IN ('r', 'p')";
 
 impl SchemaReversal {
+    /// Gives the current OID to each `NOT VALID` check of the step that a later undo has dropped and added again.
+    pub(crate) async fn follow_recreated_checks(&mut self, now: &Session) -> Result<()> {
+        let is_dropped = |change: &&Change| matches!(change, Change::Drop(it) if it.id.catalog == "pg_constraint");
+        let surviving = self.changes.iter().filter(|it| !is_dropped(it));
+        let mut addresses = HashSet::<_>::from_iter(surviving.map(Change::get_address));
+        addresses.retain(|it| it.class == PG_CONSTRAINT_OID);
+        for old in addresses {
+            let new = Address {
+                oid: find_new_oid(now, old.oid).await?,
+                ..old
+            };
+            if new == old {
+                continue;
+            }
+            let entries = self.changes.iter_mut().flat_map(|change| match change {
+                Change::Drop(entry) | Change::Create(entry) => vec![entry],
+                Change::Alter { old, new, .. } => vec![old, new],
+            });
+            for entry in entries.filter(|it| it.id.address == old) {
+                entry.id.address = new;
+                // The expression was parsed again, and no command changes it.
+                entry
+                    .fields
+                    .retain(|name, _| !matches!(&**name, "oid" | "conbin"));
+            }
+            let statements = self.removal.statements.iter_mut();
+            statements
+                .filter(|it| it.address == old)
+                .for_each(|it| it.address = new);
+            if let Some(name) = self.names.remove(&old) {
+                self.names.insert(new, name);
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if a later commit has set a default or a comment where the step dropped one. No command fails on that.
     /// The objects must have their `names`.
     pub(super) async fn check_later_properties(
