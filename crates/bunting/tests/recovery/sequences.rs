@@ -522,3 +522,55 @@ async fn promotion_lists_a_sequence_that_was_unlogged_temporarily() {
         ["dropped", "restarted", "dropped"]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_back() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE UNLOGGED TABLE jobs (id serial PRIMARY KEY); CREATE TABLE converted (id serial PRIMARY KEY);
+        CREATE UNLOGGED TABLE descending (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE)";
+    run_sql(&main, sql).await;
+    cluster.create_branch(&main, "copy").await;
+    run_sql(
+        &main,
+        "ALTER TABLE converted SET UNLOGGED; INSERT INTO jobs VALUES (2147483647)",
+    )
+    .await;
+    let tables = ["jobs", "converted", "descending"];
+    for table in tables {
+        run_sql(
+            &main,
+            &format!("INSERT INTO {table} SELECT FROM generate_series(1, 100)"),
+        )
+        .await;
+    }
+    run_sql(
+        &main,
+        "SELECT setval(seqrelid, seqstart) FROM pg_sequence; ALTER TABLE converted SET LOGGED",
+    )
+    .await;
+    cluster.run_command(&PROMOTE_COPY).await;
+    for table in tables {
+        let sql = format!("INSERT INTO {table} DEFAULT VALUES RETURNING abs(id)");
+        assert_eq!(query_value(&main, &sql).await, 101, "{table}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: nothing records the values of an unlogged sequence")]
+async fn promotion_skips_the_unstored_values_of_an_unlogged_sequence_that_was_set_back() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE UNLOGGED SEQUENCE ids").await;
+    cluster.create_branch(&main, "copy").await;
+    run_sql(
+        &main,
+        "SELECT nextval('ids') FROM generate_series(1, 100); SELECT setval('ids', 1)",
+    )
+    .await;
+    cluster.run_command(&PROMOTE_COPY).await;
+    assert!(
+        query_value(&main, "SELECT nextval('ids')").await > 100,
+        "known issue: nothing records the values of an unlogged sequence"
+    );
+}

@@ -148,6 +148,12 @@ impl History {
         Ok(())
     }
 
+    pub fn was_unlogged(&self, database: u32, sequence_oid: u32) -> bool {
+        self.catalog
+            .unlogged_sequences
+            .contains(&(database, sequence_oid))
+    }
+
     /// Returns the OID of each database, and whether it has ever had `name`.
     pub fn list_databases(&self, name: &str) -> BTreeMap<u32, bool> {
         let mut databases = BTreeMap::new();
@@ -179,10 +185,7 @@ impl History {
                 .entry(version.oid)
                 .or_insert_with(|| PastSequence {
                     names: BTreeSet::new(),
-                    was_unlogged: self
-                        .catalog
-                        .unlogged_sequences
-                        .contains(&(database, version.oid)),
+                    was_unlogged: self.was_unlogged(database, version.oid),
                     extrema,
                 });
             sequence.names.extend(self.names.list_names(version));

@@ -14,6 +14,7 @@ mod past_names;
 pub mod resets;
 mod sequence;
 mod server;
+mod stored_keys;
 
 pub use merge::build_setup;
 
