@@ -2,36 +2,7 @@
 
 use crate::exactness::USERS;
 use crate::scenario::{Action::*, list_failures};
-use crate::{run_mistake, run_transactions, run_undo};
-use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an undo locks all large objects")]
-async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_transactions(
-        &main,
-        "SELECT lo_from_bytea(101, 'a'), lo_from_bytea(102, 'b')",
-    )
-    .await;
-    let undo = run_mistake(&main, "SELECT lo_put(101, 0, 'c')").await;
-    let reader = main.connect_client().await;
-    query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
-    let query =
-        "SELECT count(*) FROM pg_locks WHERE relation = 'pg_largeobject'::regclass AND NOT granted";
-    let wait = wait_until("the undo ends or waits", async || {
-        query_i64(&reader, query).await > 0
-    });
-    let result = tokio::select! {
-        result = run_undo(&cluster, &undo, &["--apply"]) => Some(result.unwrap()),
-        () = wait => None,
-    };
-    assert!(
-        result.is_some(),
-        "known issue: an undo locks all large objects"
-    );
-}
+use test_cluster::TestCluster;
 
 #[tokio::test]
 #[should_panic(expected = "known issue: an earlier setval repeats a computed key")]

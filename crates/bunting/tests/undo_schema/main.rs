@@ -8,6 +8,7 @@ mod expressions;
 mod false_conflicts;
 mod identities;
 mod known_issues;
+mod large_objects;
 mod limits;
 mod reassigned_keys;
 mod restorations;
