@@ -108,3 +108,53 @@ async fn promotion_does_not_guess_the_sequence_values_of_a_lost_log() {
     let client = main.wait_for_connection().await;
     assert!(query_i64(&client, "SELECT nextval('ids')").await > 100);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a log that is lost during a promotion repeats values")]
+async fn promotion_repeats_no_value_of_a_log_that_is_lost_after_the_exchange() {
+    let cluster = configure_cluster("--log-nodes 6").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    client.batch_execute("CREATE SEQUENCE ids").await.unwrap();
+    let list_log_nodes = async |branch: &Branch| -> Vec<String> {
+        serde_json::from_value(cluster.show_branch(branch).await["log_nodes"].take()).unwrap()
+    };
+    let (mut copy_name, mut lost_nodes) = (String::new(), Vec::new());
+    for index in 0..100 {
+        copy_name = format!("copy-{index}");
+        let kept_nodes = list_log_nodes(&cluster.create_branch(&main, &copy_name).await).await;
+        lost_nodes = list_log_nodes(&main).await;
+        if !lost_nodes.iter().any(|name| kept_nodes.contains(name)) {
+            break;
+        }
+    }
+    cluster
+        .inject_faults(&["--outage", "--method", "PUT", "--prefix", "log/"])
+        .await;
+    query_i64(
+        &client,
+        "SELECT max(nextval('ids')) FROM generate_series(1, 100)",
+    )
+    .await;
+    let objects = cluster.connect_object_store();
+    let read_record = async || objects.get_object("catalog/tenants/shop").await.unwrap();
+    let initial_record = read_record().await;
+    let arguments = ["branch", "promote", "shop", &copy_name];
+    tokio::select! {
+        result = cluster.try_run(&arguments) => panic!("the promotion has ended with {result:?}"),
+        () = wait_until("the names are exchanged", async || read_record().await != initial_record) => {}
+    }
+    cluster.kill_node("controller-1");
+    for name in &lost_nodes {
+        cluster.kill_node(name);
+        cluster.wipe_node(name);
+    }
+    cluster.clear_faults().await;
+    cluster.start_all_nodes().await;
+    cluster.restart_node("proxy-1").await;
+    let value = query_i64(&main.wait_for_connection().await, "SELECT nextval('ids')").await;
+    assert!(
+        value > 100,
+        "known issue: a log that is lost during a promotion repeats values"
+    );
+}
