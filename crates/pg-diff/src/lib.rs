@@ -7,6 +7,7 @@
 mod candidates;
 mod changed_parents;
 mod conversion;
+mod deparsed_sql;
 mod large_objects;
 mod merge;
 mod names;

@@ -62,6 +62,17 @@ async fn a_restored_row_gets_no_default_that_was_set_later() {
             ],
         ),
         (
+            "checked",
+            &[
+                USERS,
+                DELETE,
+                LATER_DEFAULT,
+                Commit("UPDATE t SET added = 7; ALTER TABLE t ADD CHECK (added IS NOT NULL)"),
+                UNDO,
+                Expect(QUERY, "7"),
+            ],
+        ),
+        (
             "recreated-partition",
             &[
                 PARTITIONS,

@@ -140,3 +140,45 @@ async fn a_check_that_an_undo_has_added_again_is_the_same_check() {
         ]),
     ]).await;
 }
+
+#[tokio::test]
+async fn an_expression_whose_text_parses_to_another_tree_is_recreated() {
+    const TABLE: Action = Commit(
+        "CREATE TABLE t (id int, state varchar(9) CHECK (state IN ('a', 'b'' AND c) AND (')), CHECK (id BETWEEN 1 AND 5 AND id <> 3)) PARTITION BY LIST (id)
+         CREATE TABLE part PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 'a')
+         CREATE INDEX ON t (id) WHERE id NOT BETWEEN 1 AND 2 OR state NOT IN ('a', 'b')",
+    );
+    const DEPENDENTS: Action = Commit(
+        "CREATE VIEW v AS SELECT bool_or(state IN ('a', 'b')) FILTER (WHERE id > 0 AND id < 9) AND true AS a FROM t WHERE EXISTS (SELECT 'x' FROM t a JOIN t b ON true WHERE a.id BETWEEN 1 AND 2 AND true) AND true
+         CREATE FUNCTION is_known(state varchar) RETURNS bool RETURN state IN ('a', 'b')
+         CREATE FUNCTION is_true() RETURNS bool LANGUAGE sql AS 'SELECT (true AND true) AND true'",
+    );
+    const HAS_ROW: Action = Expect("TABLE t", "1|a");
+    check_scenarios(&[
+        (
+            "table",
+            &[
+                TABLE,
+                DEPENDENTS,
+                Mistake("DROP TABLE t CASCADE; DROP FUNCTION is_known, is_true"),
+                Undo("0"),
+                HAS_ROW,
+                Expect("TABLE v", "t"),
+            ],
+        ),
+        (
+            "partition",
+            &[
+                TABLE,
+                Mistake("DROP TABLE part"),
+                Undo("0"),
+                HAS_ROW,
+                Expect(
+                    "SELECT count(*) FROM pg_indexes WHERE tablename = 'part'",
+                    "1",
+                ),
+            ],
+        ),
+    ])
+    .await;
+}

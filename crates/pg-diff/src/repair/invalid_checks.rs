@@ -8,6 +8,7 @@ use super::plan::{ID, KEEPS};
 use super::recreated_objects::format_entries;
 use super::target::Target;
 use super::transaction::Transaction;
+use crate::deparsed_sql::preserve_expressions;
 use crate::{Result, Session};
 use serde::Deserialize;
 
@@ -33,7 +34,7 @@ SELECT statement FROM (
     || quote_literal(obj_description(oid, 'pg_constraint')) FROM copies
 ) statements (number, statement) WHERE statement IS NOT NULL ORDER BY number";
 
-/// A `NOT VALID` check. `expression_tree` omits the column names, and the binary casts that `drop_violated_checks` moves.
+/// A `NOT VALID` check. `expression_tree` omits the column names, and the binary casts that parsing its text can move.
 #[derive(Deserialize, PartialEq)]
 pub(crate) struct InvalidCheck {
     name: String,
@@ -95,5 +96,8 @@ pub(super) async fn drop_violated_checks(
             }
         }
     }
-    Ok(additions)
+    Ok(additions
+        .iter()
+        .map(|it| preserve_expressions(it))
+        .collect())
 }

@@ -8,6 +8,7 @@ use super::creation::{Statement, StatementKind};
 use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
 use super::{SchemaReversal, refuse_changes};
+use crate::deparsed_sql::preserve_expressions;
 use crate::repair::suppress_triggers;
 use crate::repair::transaction::Transaction;
 use crate::sql::format_literal;
@@ -346,8 +347,11 @@ impl SchemaReversal {
             &[&self.list_surviving_oids()],
         )
         .await?;
-        let get_identity =
-            |it: &Entry| [&it.id.catalog, &it.description, &it.definition].map(String::clone);
+        let get_identity = |it: &Entry| {
+            // A subquery's unnamed literal is printed with a cast, whose type then names it.
+            let definition = it.definition.replace("::text AS text", "::text");
+            [it.id.catalog.clone(), it.description.clone(), definition]
+        };
         let identities: HashSet<_> = current.values().map(get_identity).collect();
         let is_reversed = |change: &Change| match change {
             Change::Drop(entry) => {
@@ -399,7 +403,7 @@ async fn run_creation(
             for command in
                 list_commands(transaction.session, statement.kind, command, initial_values).await?
             {
-                run_command(transaction, &command).await?;
+                run_command(transaction, &preserve_expressions(&command)).await?;
             }
             continue;
         }
