@@ -1,22 +1,26 @@
 //! Expected failures. The README describes each.
 
-use crate::exactness::USERS;
-use crate::scenario::{Action::*, list_failures};
-use test_cluster::TestCluster;
+use crate::{run_mistake, run_transactions, run_undo};
+use test_cluster::{TestCluster, query_i64};
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an earlier setval repeats a computed key")]
-async fn the_sequence_of_a_computed_key_passes_the_restored_rows_after_an_earlier_setval() {
-    let actions = &[
-        Commit("CREATE SEQUENCE ids; CREATE TABLE t (id text DEFAULT 'n' || nextval('ids'))"),
-        Commit("INSERT INTO t SELECT FROM generate_series(1, 9)\nSELECT setval('ids', 1)"),
-        Mistake("DELETE FROM t"),
-        Undo("0"),
-        Expect("SELECT nextval('ids') > 9", "t"),
-    ];
-    let failures = list_failures(&TestCluster::start().await, &[("setval", actions)]).await;
-    assert!(
-        failures.is_empty(),
-        "known issue: an earlier setval repeats a computed key"
+#[should_panic(
+    expected = "known issue: another machine does not know an attempt that never arrived"
+)]
+async fn a_repetition_on_another_machine_keeps_the_end_of_an_attempt_that_could_not_write() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id").await;
+    let undo = &run_mistake(&main, "DELETE FROM t").await[..6];
+    cluster.kill_node("controller-1");
+    run_undo(&cluster, undo, &["--apply"]).await.unwrap_err();
+    cluster.start_node("controller-1").await;
+    run_transactions(&main, "INSERT INTO t VALUES (2)").await;
+    std::fs::remove_dir_all(cluster.get_scratch_directory().join("state")).unwrap();
+    run_undo(&cluster, undo, &["--apply"]).await.unwrap();
+    assert_eq!(
+        query_i64(&main.connect_client().await, "SELECT sum(id) FROM t").await,
+        3,
+        "known issue: another machine does not know an attempt that never arrived"
     );
 }
