@@ -1,7 +1,7 @@
 # The log does not show what an undo's own writes mean
 
 The model that fixed the tracing of rows found the first case by reading, and left it as a known issue. Seed 1540073 of the twin-branch
-test found the second, and we derived the third from it.
+test found the second, and we derived the others from it.
 
 ## How it showed
 
@@ -12,12 +12,15 @@ Each undo reported success.
 | Reversed a delete and an insert of one key | An update | Its own undo gave the children that were added since to the other row |
 | Moved a row back to its partition | A delete and an insert | The undo of an earlier `DROP COLUMN` left the row without its value |
 | The same | | Its own undo could reverse one half, with `--skip-conflicts` or `--only`, and so duplicate or lose the row |
+| Exchanged unique values, or changed a `GENERATED ALWAYS` identity | A delete and an insert | The same, if the key changed. Otherwise the row's later children were false conflicts |
 
 ## Fix
 
 The ledger already listed the updates of the first kind, but only the tracing of later commits read that list. `earlier_undos.rs` now
 classifies an undo's writes for the named commits too, where such an update becomes a delete and an insert. The list also has the
 deletes of moves. A moved row is a conflict for a dropped column, as after any move, and a partial reversal of such moves is refused.
+The rows that an undo deletes and inserts in one table are its first inserts there, in the order of a second list, so each pair is read as an
+update. A dropped column now follows those rows, which was refused before.
 
 The earlier release wrote no list, and the reversal of an undo removes it. Then the log decides: an undo updates a row that its commits
 inserted only to replace it. Where that cannot be followed, all its updates count.
@@ -33,4 +36,5 @@ Nothing identifies the replacements of an undo that the earlier release has both
 ## Tests
 
 In `undo_schema::restorations`: `the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children`,
-`a_row_that_moved_to_another_partition_is_one_row`, and one that starts with the earlier release.
+`a_row_that_moved_to_another_partition_is_one_row`, `a_row_that_an_undo_deleted_and_inserted_is_one_row`,
+and one that starts with the earlier release.

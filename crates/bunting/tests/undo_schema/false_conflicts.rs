@@ -1,20 +1,14 @@
 //! Expected failures: conflicts that an exact undo would not report. The README describes each.
 
-use crate::exactness::{ORDERS, USERS};
+use crate::exactness::USERS;
 use crate::scenario::{Action, Action::*, list_failures};
 use test_cluster::TestCluster;
 
 #[tokio::test]
-#[should_panic(
-    expected = r#"known issue: ["exchanged-values", "merged-reversal", "renamed-twice"]"#
-)]
+#[should_panic(expected = r#"known issue: ["merged-reversal", "renamed-twice"]"#)]
 async fn an_undo_without_a_later_write_has_no_conflict() {
     const MARK: Action = Mistake("");
     let mut failures = list_failures(&TestCluster::start().await, &[
-        ("exchanged-values", &[
-            USERS, Commit("ALTER TABLE t ADD UNIQUE (iban) DEFERRABLE"), Mistake("UPDATE t SET iban = translate(iban, 'AB', 'BA')"),
-            MARK, Undo("0"), MARK, ORDERS, Undo("1..2"),
-        ]),
         ("merged-reversal", &[USERS, Mistake("UPDATE t SET name = ''"), MARK, Undo("0"), Undo("1.. --merge-columns"), Undo("0")]),
         ("renamed-twice", &[
             USERS, Mistake("DELETE FROM t WHERE id = 1"),

@@ -33,6 +33,7 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
                 DROP_IBAN,
                 Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4"),
                 Undo("1"),
+                REMOVE_LISTS,
                 REFUSE,
             ],
         ),
@@ -434,6 +435,69 @@ async fn a_write_between_named_commits_conflicts_with_each_earlier_change() {
                 INCREMENT,
                 Undo("0,1,2 --merge-columns"),
                 Expect("SELECT name, n FROM t WHERE id = 1", "new|0"),
+            ],
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_row_that_an_undo_deleted_and_inserted_is_one_row() {
+    const MARK: Action = Mistake("");
+    const UNDO: Action = Undo("0");
+    check_scenarios(&[
+        (
+            "dropped-values",
+            &[
+                USERS,
+                Commit("UPDATE t SET name = ''"),
+                DROP_IBAN,
+                Mistake(
+                    "UPDATE t SET id = -id; UPDATE t SET id = id + 4; DELETE FROM t WHERE id = 2",
+                ),
+                Undo("1"),
+                UNDO,
+                Expect("TABLE t", "1||A 2||B 3||C"),
+            ],
+        ),
+        (
+            "exchanged-values",
+            &[
+                USERS,
+                Commit("ALTER TABLE t ADD UNIQUE (iban) DEFERRABLE"),
+                Mistake("UPDATE t SET iban = translate(iban, 'AB', 'BA')"),
+                MARK,
+                UNDO,
+                MARK,
+                ORDERS,
+                Undo("1..2"),
+                Expect("TABLE t", "1|ann|B 2|bob|A 3|cy|C"),
+            ],
+        ),
+        (
+            "exchanged-keys",
+            &[
+                USERS,
+                Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4"),
+                MARK,
+                UNDO,
+                MARK,
+                ORDERS,
+                Conflict("1..2"),
+            ],
+        ),
+        (
+            "skipped-half",
+            &[
+                USERS,
+                Commit("ALTER TABLE t ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 9)"),
+                Mistake("UPDATE t SET id = DEFAULT WHERE id = 1"),
+                MARK,
+                UNDO,
+                MARK,
+                Commit("UPDATE t SET name = name"),
+                Undo("1..2 --skip-conflicts"),
+                ORIGINAL_USERS,
             ],
         ),
     ])

@@ -3,8 +3,13 @@
 use super::catalog::{ReplicaTrigger, Table};
 use super::constraints::{CONFLICTS, format_is_reversed};
 use super::plan::{ID, KEEPS, TID};
+use super::replacements::format_is_replacement;
 use super::target::Target;
 use crate::sql::join_list;
+
+/// `(id, table_oid, tid)`: the updates of one row that became a delete of `tid` and an insert.
+/// These are a table's first inserts, in the order of their IDs.
+pub(super) const REINSERTIONS: &str = "pg_temp.undo_reinsertions";
 
 /// PostgreSQL checks a unique index at each row, so a value must be released before it is taken:
 /// deletes come first, then the updates that others wait for, the other updates, and the inserts.
@@ -14,6 +19,7 @@ use crate::sql::join_list;
 pub(super) fn apply_actions(target: &Target) -> Vec<String> {
     let (plan, table) = (&target.plan, &target.table.name);
     let is_reversed = format_is_reversed(&format!("p.{ID}"));
+    let table_oid = target.format_oid();
     let columns = target.columns.iter();
     let writable = columns.filter(|column| column.definition.generation_expression.is_none());
     let is_awaited = format!("p.{ID} IN (SELECT required_id FROM {CONFLICTS} WHERE is_ordered)");
@@ -27,8 +33,11 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
     if target.has_updates() {
         let convert_to_inserts = |condition: String| {
             format!(
-                "WITH deleted AS ({delete} AND {condition} RETURNING p.ctid AS tid)\n\
-                 UPDATE {} p SET {TID} = NULL FROM deleted WHERE p.ctid = deleted.tid",
+                "WITH deleted AS ({delete} AND {condition} RETURNING p.ctid AS tid, p.{ID} AS id, p.{TID} AS old_tid,
+  {} AS is_replacement
+), recorded AS (INSERT INTO {REINSERTIONS} SELECT id, {table_oid}, old_tid FROM deleted WHERE NOT is_replacement)
+UPDATE {} p SET {TID} = NULL FROM deleted WHERE p.ctid = deleted.tid",
+                format_is_replacement(target),
                 target.plan_table
             )
         };
@@ -59,10 +68,18 @@ pub(super) fn apply_actions(target: &Target) -> Vec<String> {
         } else {
             format!(" ({names})")
         };
-        statements.push(format!(
+        let mut insert = format!(
             "INSERT INTO {table}{column_list} OVERRIDING SYSTEM VALUE\n\
              SELECT {names} FROM {plan} p WHERE {KEEPS} AND {TID} IS NULL AND {is_reversed}"
-        ));
+        );
+        if target.has_updates() {
+            let is_reinserted = format!(
+                "EXISTS (SELECT FROM {REINSERTIONS} r WHERE (r.id, r.table_oid) = (p.{ID}, {table_oid}))"
+            );
+            statements.push(format!("{insert} AND {is_reinserted} ORDER BY p.{ID}"));
+            insert += &format!(" AND NOT {is_reinserted}");
+        }
+        statements.push(insert);
     }
     disable_replica_triggers(&target.table, statements)
 }

@@ -3,6 +3,7 @@
 //! **Invariant:** an undo writes its entries in its own transaction, and reads the others' under a lock
 //! that it holds until it commits. So no change is reversed twice, whatever was killed when.
 
+use super::apply::REINSERTIONS;
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use super::plan::{ID, KEEPS, TID, format_is_same_row};
 use super::replacements::{ORPHAN_REASON, format_is_replacement};
@@ -34,6 +35,8 @@ const UNMERGED_KIND: &str = "'unmerged'";
 /// `skipped_ids` are the block and item of each version that an undo updated to another row with its key, or
 /// deleted to move its row to another partition.
 const REPLACED_ROWS_KIND: &str = "'replaced rows'";
+/// `skipped_ids` are the block and item of each version that an undo deleted to insert its row again, in the order of those inserts.
+const REINSERTED_ROWS_KIND: &str = "'reinserted rows'";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
 const ATTEMPT_PREFIX: &str = "'attempted '";
 /// In the `kind` of an entry for `pg_class`, precedes the `change_keys` that an undo has reversed.
@@ -116,6 +119,7 @@ pub(crate) struct EarlierUndo {
     entry_id: String,
     /// `None` if this entry does not tell which rows the undo has replaced.
     pub replaced_positions: Option<HashSet<Position>>,
+    pub reinserted_positions: Vec<Position>,
 }
 
 impl EarlierUndo {
@@ -142,9 +146,10 @@ pub(crate) async fn list_earlier_undos(
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
         "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn, id::text AS entry_id,
-  CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids WHEN {UNMERGED_KIND} THEN '{{}}' END AS replaced_positions
+  CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids WHEN {UNMERGED_KIND} THEN '{{}}' END AS replaced_positions,
+  CASE kind WHEN {REINSERTED_ROWS_KIND} THEN skipped_ids ELSE '{{}}' END AS reinserted_positions
 FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1
-UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '', NULL FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
+UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '', NULL, '{{}}' FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -405,6 +410,14 @@ FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE EXISTS (SEL
             target.plan,
             format_is_replacement(target),
             format_is_reversed(&format!("p.{ID}"))
+        )
+    }
+
+    pub(super) fn record_reinserted_rows(&self) -> String {
+        format!(
+            "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, table_oid, {REINSERTED_ROWS_KIND}, false,
+  array_agg(translate(tid::text, '()', '{{}}')::int8[] ORDER BY id) FROM {REINSERTIONS} GROUP BY table_oid",
+            self.format_commits()
         )
     }
 

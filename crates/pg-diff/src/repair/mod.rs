@@ -572,10 +572,17 @@ impl Repair {
         if self.large_objects.is_some() {
             large_objects::apply_actions(transaction).await?;
         }
+        transaction
+            .create_table(
+                apply::REINSERTIONS,
+                "id int8, table_oid oid, tid tid, PRIMARY KEY (id, table_oid)",
+            )
+            .await?;
         let mut statements: Vec<String> = targets.iter().flat_map(apply::apply_actions).collect();
         if let Some(ledger) = &self.ledger {
             let table_oids = crate::sql::join_list(sets.iter().map(|set| &set.table_oid));
             statements.push(ledger.delete_other_entries(&table_oids));
+            statements.push(ledger.record_reinserted_rows());
             statements.extend(
                 sets.iter()
                     .map(|set| ledger.write_entry(set, self.options.merges_columns)),

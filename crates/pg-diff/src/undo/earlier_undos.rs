@@ -11,10 +11,10 @@ use super::sessions::open_session;
 use crate::Result;
 use crate::repair::ledger::EarlierUndo;
 use api::ErrorCode;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
-use types::changes::{ChangeQuery, Commit, CommitSelection, Operation, Position};
+use types::changes::{Change, ChangeQuery, Commit, CommitSelection, Operation, Position};
 use types::{Lsn, RelationId};
 
 const FIRST_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -124,18 +124,60 @@ pub(super) struct UndoWrites {
     pub moved: HashSet<Position>,
 }
 
-/// `undos` are all entries of the table.
+/// Makes one update of the delete of each of `positions` and the insert with the same index.
+fn join_reinserted_rows(commit: &mut Commit, file: RelationId, positions: &[Position]) {
+    let is_half = |it: &Change| {
+        it.relation == file && matches!(it.operation, Operation::Delete | Operation::Insert)
+    };
+    let rows = || {
+        commit
+            .changes
+            .iter()
+            .filter(|it| is_half(it))
+            .flat_map(|it| it.iter_rows())
+    };
+    let deleted = HashSet::<_>::from_iter(rows().filter_map(|row| Some(row.old?.1)));
+    let pairs = positions
+        .iter()
+        .copied()
+        .zip(rows().filter_map(|row| Some(row.new?.1)));
+    let successors = HashMap::<_, _>::from_iter(pairs.filter(|(old, _)| deleted.contains(old)));
+    let inserted = HashSet::<_>::from_iter(successors.values());
+    for change in std::mem::take(&mut commit.changes) {
+        if !is_half(&change) {
+            commit.changes.push(change);
+            continue;
+        }
+        let positions = (0..change.row_count).map(|index| change.first.add_items(index));
+        for first in positions.filter(|it| !inserted.contains(it)) {
+            let operation = successors
+                .get(&first)
+                .map_or(change.operation, |new| Operation::Update(*new));
+            commit.changes.push(Change {
+                operation,
+                first,
+                row_count: 1,
+                ..change
+            });
+        }
+    }
+}
+
+/// Also joins the halves of the rows that `commit` has deleted and inserted again. `undos` are all entries of the table.
 pub(super) async fn classify_writes(
     snapshots: &dyn Snapshots,
     table_oid: u32,
     file: RelationId,
     undos: &[EarlierUndo],
-    commit: &Commit,
+    commit: &mut Commit,
 ) -> Result<UndoWrites> {
     let ranges = Vec::from_iter(undos.iter().filter(|it| it.is_commit(commit)));
     let Some(first) = ranges.iter().min_by_key(|it| it.get_lsns().start) else {
         return Ok(UndoWrites::default());
     };
+    if let Some(undo) = ranges.iter().find(|it| !it.reinserted_positions.is_empty()) {
+        join_reinserted_rows(commit, file, &undo.reinserted_positions);
+    }
     let lists = Vec::from_iter(
         ranges
             .iter()

@@ -266,7 +266,7 @@ impl RowTracer<'_> {
 
     /// `commits` are one earlier undo, or consecutive commits that the same earlier undos cover.
     async fn add_commits(&mut self, file: RelationId, mut commits: Vec<Commit>) -> Result<()> {
-        let first = &commits[0];
+        let first = &mut commits[0];
         let (is_undo, may_be_restored) = (self.is_undo(first), self.may_be_restored(first));
         let (before, after) = (first.before, first.after);
         let undos = Vec::from_iter(self.earlier_undos.iter().filter(|it| it.is_commit(first)));

@@ -135,9 +135,9 @@ async fn list_tables(pool: &SessionPool<'_, impl Snapshots>) -> Result<Vec<Table
 
 /// Returns the replacements of the undos among the commits of `step`, and the partitioned tables in which they
 /// moved rows. `pool` is at the end of `step`.
-async fn list_replacements(
+async fn classify_undos(
     pool: &SessionPool<'_, impl Snapshots>,
-    step: &Step,
+    step: &mut Step,
     [before_tables, after_tables]: [&[Table]; 2],
 ) -> Result<(Replacements, HashSet<u32>)> {
     let ledgers = before_tables
@@ -147,7 +147,7 @@ async fn list_replacements(
     let ledger_files = Vec::from_iter(ledgers.map(Table::get_file));
     let writes_file = |commit: &Commit, file| commit.changes.iter().any(|it| it.relation == file);
     let (mut replacements, mut root_oids) = (Replacements::new(), HashSet::new());
-    for commit in &step.commits {
+    for commit in &mut step.commits {
         if !ledger_files.iter().any(|file| writes_file(commit, *file)) {
             continue;
         }
@@ -229,13 +229,13 @@ impl StepReader<'_> {
     pub async fn read_step<S: Snapshots>(
         &mut self,
         pools: &[SessionPool<'_, S>; 2],
-        step: Step,
+        mut step: Step,
         step_index: u64,
     ) -> Result<()> {
         let (before_tables, after_tables) =
             tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
         let (replacements, moved_root_oids) =
-            list_replacements(&pools[1], &step, [&before_tables, &after_tables]).await?;
+            classify_undos(&pools[1], &mut step, [&before_tables, &after_tables]).await?;
         let times = || step.commits.iter().map(|commit| commit.time);
         let [start, end] =
             [(step.before, times().min()), (step.after, times().max())].map(|(lsn, time)| Cut {
