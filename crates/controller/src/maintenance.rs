@@ -6,7 +6,7 @@ use catalog::{MaintenanceJob, Refusal};
 use control_protocol::{
     Clock, ClusterView, Storage, computes,
     error::{Error, Result},
-    fences::FENCE_MAINTENANCE_DELAY,
+    fences::{FENCE_MAINTENANCE_DELAY, needs_fence},
     placement::compute_hash,
 };
 use futures::StreamExt;
@@ -24,6 +24,8 @@ const ACTIVITY_POLL_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const CONCURRENT_JOBS_MAX: usize = 32;
 const CONCURRENT_URGENT_JOBS_MAX: usize = 128;
 const CHANGE_ATTEMPT_COUNT_MAX: u32 = 3;
+/// Until a failed fence is repeated, a revoked writer can commit.
+const FENCE_RETRY_DELAY: Duration = Duration::from_secs(3);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// Expiries, fences, promotions and deletions are urgent, and wait for no cleanup.
@@ -252,6 +254,15 @@ async fn complete_jobs(
             let now = due_times.chain(controller.get_trusted_time()).max();
             let now = now.expect("jobs must not be empty");
             let result = maintenance_job::complete_urgent_work(controller, tenant, now).await?;
+            if result.is_err() && has_pending_fence(controller, name) {
+                tracing::info!(
+                    tenant = name,
+                    "a fence has failed, and is repeated after {FENCE_RETRY_DELAY:?}"
+                );
+                controller
+                    .schedule_maintenance_after(name, FENCE_RETRY_DELAY)
+                    .await?;
+            }
             schedule_next_job(controller, name, result.map(|()| None)).await?;
             drop(permit);
             run_cleanup(controller, queue, name).await
@@ -272,6 +283,11 @@ async fn complete_jobs(
         controller.catalog.remove_job(job).await?;
     }
     Ok(())
+}
+
+fn has_pending_fence(controller: &Controller, name: &str) -> bool {
+    let tenant = controller.get_cached_tenant(name);
+    tenant.is_none_or(|tenant| tenant.iter_branches().any(needs_fence))
 }
 
 /// Returns the delay until the next job, if one is needed.

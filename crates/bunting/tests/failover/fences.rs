@@ -232,3 +232,28 @@ async fn unfinished_deletion_is_not_listed_and_its_logs_are_repaired() {
         .wait_for_connection()
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn job_whose_fence_has_failed_is_due_again_within_seconds() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.create_branch(&main, "copy").await;
+    for name in ["log-1", "log-2"] {
+        cluster.kill_node(name);
+    }
+    // Jobs fall due by the log nodes' clocks.
+    for _ in 0..2 {
+        cluster.add_node("log-node").await;
+    }
+    cluster
+        .expect_failure(&["branch", "delete", "shop", "copy"])
+        .await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    wait_until("two jobs have failed", async || {
+        let latest_time = types::Timestamp::now() + std::time::Duration::from_secs(25);
+        assert_ne!(catalog.list_due_jobs(latest_time).await.unwrap(), []);
+        let log = cluster.read_log("controller-1");
+        log.matches("a fence has failed").count() >= 2
+    })
+    .await;
+}
