@@ -183,7 +183,7 @@ pub async fn remove_node(
     check_remaining_nodes(&topology, node)?;
     if node.record.role == Role::LogNode && !controller.health.confirm_silence(name).await {
         return Err(Error::new_invalid_value(format!(
-            "node {name} is running, because it answers this controller or a compute host; drain and stop it first"
+            "node {name} is running, because it answers a controller or a compute host; drain and stop it first"
         )));
     }
     let update = controller.update_expected_cluster(cluster_version, false, |cluster| {

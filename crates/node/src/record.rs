@@ -88,7 +88,7 @@ pub struct Condition {
     pub successful_store_check_count: u32,
     /// The names of the storage nodes that do not answer this compute host or page node.
     pub unreachable_nodes: Vec<String>,
-    /// The log disks that answered the last ping of this compute host or page node, without a fault.
+    /// The log disks that answered the last ping of this compute host, page node or controller, without a fault.
     #[serde(default)]
     pub reachable_disks: Vec<DiskId>,
     /// Set by a controller: whether a partition may keep it from a log quorum.

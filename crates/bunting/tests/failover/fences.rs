@@ -257,3 +257,31 @@ async fn job_whose_fence_has_failed_is_due_again_within_seconds() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_that_reaches_only_controllers_loses_its_jobs() {
+    let cluster = configure_cluster("--controllers 2").start().await;
+    let targets = ["log-1", "log-2", "log-3", "page-1", "compute-1"];
+    crate::partial_failures::cut_off_node(&cluster, "controller-2", &targets).await;
+    let names = Vec::from_iter((0..8).map(|index| format!("shop-{index}")));
+    for name in &names {
+        cluster.create_tenant(name).await;
+        cluster
+            .run_command(&[
+                "branch",
+                "create",
+                name,
+                "copy",
+                "--expires-at",
+                "10 seconds",
+            ])
+            .await;
+    }
+    for name in &names {
+        wait_until("the copy has expired", async || {
+            let list = cluster.run_command(&["branch", "list", name]).await;
+            list["branches"].as_array().unwrap().len() == 1
+        })
+        .await;
+    }
+}

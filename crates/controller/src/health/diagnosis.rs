@@ -161,18 +161,31 @@ impl Observations {
             .find_map(|(is_present, fault)| is_present.then_some(fault))
     }
 
-    /// Returns whether a compute host uses the log node `node`, which this controller cannot reach.
+    /// Returns whether a compute host or another controller uses the log node `node`, which this controller cannot reach.
     /// Its replacement could leave the computes on its side of the partition without a quorum.
     pub fn is_reachable_for_others(&self, node: &Observation) -> bool {
-        let mut hosts = self.iter_responsive(Role::ComputeHost);
+        let mut peers = self
+            .iter_responsive(Role::ComputeHost)
+            .chain(self.iter_responsive(Role::Controller));
         node.unanswered_ping_count > 0
             && node.unstable_start_count < STARTS_UNTIL_CRASH_LOOP
             && node.record.disk.is_some_and(|disk| {
-                hosts.any(|(_, host)| host.condition.reachable_disks.contains(&disk))
+                peers.any(|(_, peer)| peer.condition.reachable_disks.contains(&disk))
             })
     }
 
-    /// Returns whether this controller lacks two log nodes, of which a compute host reaches at least one.
+    pub fn list_reachable_disks(&self) -> Vec<types::DiskId> {
+        let is_healthy =
+            |node: &&Observation| node.answered_ping_count > 0 && node.faulty_ping_count == 0;
+        Vec::from_iter(
+            self.0
+                .values()
+                .filter(is_healthy)
+                .filter_map(|node| node.record.disk),
+        )
+    }
+
+    /// Returns whether this controller lacks two log nodes, of which another node reaches at least one.
     pub fn is_cut_off_from_logs(&self) -> bool {
         let mut silent_nodes = self.0.values().filter(|node| {
             node.record.role == Role::LogNode

@@ -63,7 +63,7 @@ impl Health {
     }
 
     /// Waits until the log node `name` has missed `PINGS_UNTIL_REMOVAL` pings. Returns false if it
-    /// answers one, or if a compute host still reaches it then.
+    /// answers one, or if another node still reaches it then.
     pub async fn confirm_silence(&self, name: &str) -> bool {
         loop {
             {
@@ -187,9 +187,11 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
         lost_records::restore_lost_records(&controller).await;
         control_protocol::Clock::get_trusted_time(controller.as_ref());
         let is_cut_off = controller.health.nodes.lock().is_cut_off_from_logs();
-        controller
-            .node
-            .update_condition(|condition| condition.is_cut_off_from_logs = Some(is_cut_off));
+        let reachable_disks = controller.health.nodes.lock().list_reachable_disks();
+        controller.node.update_condition(|condition| {
+            condition.is_cut_off_from_logs = Some(is_cut_off);
+            condition.reachable_disks = reachable_disks;
+        });
         let metrics = controller.get_topology().format_metrics();
         controller.node.set_transient_metrics(metrics);
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
