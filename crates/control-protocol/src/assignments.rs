@@ -8,7 +8,7 @@ use crate::{
     error::{Error, Result},
     fences,
     placement::Topology,
-    records::{get_available_tenant, map_branches},
+    records::{get_available_tenant, map_branches, try_for_each_branch},
     reversed_failovers::{Failover, is_host_connected},
     shards::{self, ShardChange},
 };
@@ -322,6 +322,47 @@ pub async fn hand_over(
         .map_or(Ok(updated), Err)
 }
 
+/// Fails while a draining host has a compute or a pending upload of the recoverable, deleted `tenant`.
+/// Its branches move only at an undelete.
+pub async fn release_draining_hosts(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+) -> Result<()> {
+    let topology = environment.get_topology();
+    let mut branches = Vec::from_iter(tenant.iter_branches());
+    branches
+        .retain(|it| tenant.recoverable_since.is_some() && topology.is_draining(&it.compute_host));
+    try_for_each_branch(branches.into_iter(), async |branch| {
+        let request = HandOverCompute {
+            key: tenant.get_key(branch),
+            writer_generation: branch.writer_generation,
+            target: None,
+            may_end_sessions: false,
+            keeps_long_transactions: false,
+        };
+        match request_hand_over(environment, &branch.compute_host, &request).await? {
+            Some(HandOverOutcome::Declined) => Err(Error::new_unavailable(format!(
+                "the compute of branch {:?} has not stopped yet",
+                branch.name
+            ))),
+            _ => Ok(()),
+        }
+    })
+    .await
+}
+
+/// Returns `None` if `host` is down.
+async fn request_hand_over(
+    environment: &impl Environment,
+    host: &NodeAddress,
+    request: &HandOverCompute,
+) -> Result<Option<HandOverOutcome>> {
+    match call_across_pause(environment, host, request, STOP_TIMEOUT).await {
+        Err(error) if !environment.get_topology().is_down(host) => Err(error.into()),
+        result => Ok(result.ok()),
+    }
+}
+
 pub async fn move_to_host(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
@@ -372,11 +413,10 @@ async fn hand_over_compute(
         may_end_sessions,
         keeps_long_transactions: policy == SessionPolicy::KeepLongTransactions,
     };
-    let outcome = match call_across_pause(environment, host, &request, STOP_TIMEOUT).await {
-        Ok(HandOverOutcome::Declined) => return Ok(tenant.clone()),
-        Err(error) if !environment.get_topology().is_down(host) => return Err(error.into()),
-        result => result.ok(),
-    };
+    let outcome = request_hand_over(environment, host, &request).await?;
+    if outcome == Some(HandOverOutcome::Declined) {
+        return Ok(tenant.clone());
+    }
     let updated = if outcome.is_some() {
         apply_moves(
             environment,

@@ -270,7 +270,11 @@ pub async fn repair_tenant(
     };
     if tenant.is_deleted {
         // The deletion ends only once every log can be fenced.
-        return members::repair_logs(controller.as_ref(), tenant, false).await;
+        let (logs, hosts) = tokio::join!(
+            members::repair_logs(controller.as_ref(), tenant.clone(), false),
+            assignments::release_draining_hosts(controller.as_ref(), &tenant)
+        );
+        return hosts.and(logs);
     }
     let (logs, assignments) = tokio::join!(
         members::repair_logs(controller.as_ref(), tenant.clone(), rebalances),
