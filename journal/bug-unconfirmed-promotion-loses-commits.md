@@ -24,6 +24,7 @@ failed with "the catalog record changed". It now stores a later job and tries ag
 `late_write_is_fenced_although_the_write_of_its_job_has_failed` expected a session to survive a failed promotion. It now expects the URL to commit to the same branch.
 Four tests killed the controller at a promotion's first write, and expected exchanged names. One now waits for the exchange, and three write it as the previous release does.
 A lookup of a closed branch waited for the upload of its unlogged tables, which an existing test showed; it no longer does.
+If every write lost its response, a promotion ended after the first one. A catalog write now reads the record back every 1.5 s while it waits.
 
 **Tests.** In `failover/late_writes.rs`: `url_does_not_reach_the_replaced_branch_after_an_unconfirmed_exchange`,
 `url_opens_again_after_a_promotion_that_ends_with_its_first_write` and `promotion_and_deletion_succeed_behind_a_write_that_outlasts_their_job`. Simulation seeds from 90,000.

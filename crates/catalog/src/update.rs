@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use std::{
     collections::{HashMap, hash_map},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
 use types::TenantId;
 
+const READ_BACK_INTERVAL: Duration = Duration::from_millis(1500);
 const QUEUED_UPDATES_MAX: usize = 10_000;
 
 /// A tenant has an entry exactly while a task writes its updates.
@@ -127,6 +128,20 @@ impl Catalog {
         Some(updates)
     }
 
+    /// Confirms a write whose responses are all lost.
+    async fn wait_until_stored(&self, record: &TenantRecord) {
+        loop {
+            tokio::time::sleep(READ_BACK_INTERVAL).await;
+            if self
+                .read_stored_tenant(&record.name)
+                .await
+                .is_ok_and(|stored| *stored == *record)
+            {
+                return;
+            }
+        }
+    }
+
     async fn write_updates(
         &self,
         name: &str,
@@ -155,7 +170,12 @@ impl Catalog {
                         accepted.eq(latest.iter().map(Result::is_ok))
                     })
                 };
-                match self.swap_entry(name, &snapshot, entry, &is_current).await? {
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = self.swap_entry(name, &snapshot, entry, &is_current) => outcome?,
+                    () = self.wait_until_stored(&record) => return Ok((record.clone(), results)),
+                };
+                match outcome {
                     CasOutcome::Written(_) => return Ok((record, results)),
                     CasOutcome::Indeterminate => {
                         deletion_refusal = Refusal::DeletedDuringWrite;

@@ -125,6 +125,28 @@ async fn url_opens_again_after_a_promotion_that_ends_with_its_first_write() {
         .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_succeeds_although_no_catalog_write_gets_a_response() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    cluster
+        .inject_faults(&[
+            "--method=PUT",
+            "--prefix=catalog/tenants/",
+            "--lost-response-rate=1",
+        ])
+        .await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await;
+    assert_eq!(
+        cluster.show_branch(&main).await["branch_id"],
+        copy.json["branch_id"]
+    );
+    main.connect_client().await;
+}
+
 /// Kills the controller once the store has applied a write that `is_last_write` selects by the record
 /// of `main`. The promotion's first write gets no response.
 async fn interrupt_promotion(is_last_write: fn(&BranchRecord, &BranchRecord) -> bool) {

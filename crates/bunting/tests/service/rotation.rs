@@ -157,11 +157,28 @@ async fn rotation_that_takes_effect_after_its_failure_reaches_a_running_compute(
     cluster
         .inject_faults(&Vec::from_iter(faults.split(' ')))
         .await;
-    let failure = cluster
-        .expect_failure(&["tenant", "rotate-password", "shop"])
+    let read_key = async || {
+        catalog
+            .read_stored_tenant("shop")
+            .await
+            .unwrap()
+            .password_key
+            .clone()
+    };
+    let initial_key = read_key().await;
+    let kill_controller = async {
+        wait_until("the store applies the write", async || {
+            read_key().await != initial_key
+        })
         .await;
-    assert_eq!(failure.get_code(), "unavailable");
+        cluster.kill_node("controller-1");
+    };
+    let _ = tokio::join!(
+        cluster.try_run(&["tenant", "rotate-password", "shop"]),
+        kill_controller
+    );
     cluster.clear_faults().await;
+    cluster.start_node("controller-1").await;
     wait_until("a job ends the previous password", async || {
         let result = try_connect(&main.url).await;
         result.is_err_and(|error| error.code() == Some(&SqlState::INVALID_PASSWORD))
