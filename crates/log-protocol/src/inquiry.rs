@@ -8,7 +8,7 @@ use types::{DiskId, Incarnation, Term};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the log waits for {}, because {} restarted and may lack commits; \
-     if a node's disk is destroyed, run `bunting node remove` on it",
+     if a node's disk is destroyed, add a log node unless three others are up, and run `bunting node remove` on the lost one",
     unreachable_nodes.join(" and "),
     restarted_nodes.join(" and ")
 )]
