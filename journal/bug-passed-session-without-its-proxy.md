@@ -10,6 +10,9 @@
 **Fix.** The proxy sends another copy to the host, through a Unix socket in a directory that only the host's user can enter. The host ends the
 connection's output when the backend exits. A proxy that starts asks each host for its copies, and watches them like its own.
 
+An independent model that tested this found that a paused host's copy now hid a backend's crash. So the proxy ends the output too
+(`session_of_a_killed_backend_ends_while_its_host_is_paused`).
+
 **Rejected.** Taking the socket from the backend with `pidfd_getfd` only when it is needed. That requires the right to trace another user's process.
 
 **Limit.** A proxy that starts during the host's pause gets no copy until the host resumes, because only paused processes have the socket.

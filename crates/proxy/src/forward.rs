@@ -60,7 +60,11 @@ impl Session {
                     tracing::debug!(%error, "cannot leave a copy of the session with its host");
                 }
                 session.wait_for_exit().await;
-                Ok(())
+                // A paused host would keep its copy open.
+                match self.admitted.admission.session_socket_path {
+                    Some(_) => session.end_output(),
+                    None => Ok(()),
+                }
             };
             return tokio::select! {
                 result = wait_for_exit => result,

@@ -76,7 +76,7 @@ async fn watch_sessions(router: &Arc<Router>, socket_path: &Path) -> anyhow::Res
         tokio::spawn(async move {
             let route = Route { tenant, branch };
             tokio::select! {
-                () = session.wait_for_exit() => Ok(()),
+                () = session.wait_for_exit() => session.end_output(),
                 () = router.wait_for_long_pause(&route, &spec) => session.disconnect_client(),
             }
         });

@@ -110,6 +110,16 @@ async fn session_of_a_killed_backend_ends_while_its_proxy_is_paused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn session_of_a_killed_backend_ends_while_its_host_is_paused() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let backend = ProcessId::find(query_i64(&client, "SELECT pg_backend_pid()").await as i32);
+    cluster.pause_node("compute-1");
+    backend.unwrap().send_signal(Signal::KILL).unwrap();
+    wait_until("the session ends", async || client.is_closed()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn sessions_on_a_paused_host_end_after_a_restart_of_their_proxy() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
