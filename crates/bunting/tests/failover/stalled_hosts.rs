@@ -44,15 +44,14 @@ async fn failover_and_fence_wait_for_a_stalled_host_with_unlogged_tables() {
     run_during_stall(cluster, &host, cluster.suspend_compute(&workload.main)).await;
     assert_eq!(count_rows(&workload).await, 100);
 
-    let host = workload.get_compute_host().await;
-    run_during_stall(
-        cluster,
-        &host,
-        cluster.run_command(&["tenant", "delete", "ledger"]),
-    )
-    .await;
-    cluster.run_command(&["tenant", "undelete", "ledger"]).await;
-    assert_eq!(count_rows(&workload).await, 100);
+    for (subject, names) in [("tenant", &["ledger"][..]), ("branch", &["ledger", "main"])] {
+        let host = workload.get_compute_host().await;
+        let [delete, undelete] =
+            ["delete", "undelete"].map(|verb| [&[subject, verb], names].concat());
+        run_during_stall(cluster, &host, cluster.run_command(&delete)).await;
+        cluster.run_command(&undelete).await;
+        assert_eq!(count_rows(&workload).await, 100, "{subject}");
+    }
 
     // A host that stays silent has crashed.
     cluster.pause_node(&workload.get_compute_host().await);
