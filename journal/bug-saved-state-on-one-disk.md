@@ -21,3 +21,16 @@ the replica's upload, where it continued with empty tables after 30 s. Two new i
 **Tests.** `unlogged_tables_survive_a_host_that_is_down_for_long_before_its_upload` was an expected failure.
 `host_loss_before_the_upload_is_a_crash_and_serves_no_outdated_rows` required empty tables after the same faults, so its second host's disk now refuses the replica.
 `unlogged_tables_without_a_replica_survive_a_host_that_is_down_for_long` is the expected failure for the rest.
+
+## Faults of the first version
+
+An independent model that tested the replicas found these.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A failure of the source's disk dropped the replica | Missing files counted as an upload's end | Only a completed upload or a discard drops it. Missing files no longer cause a marker either |
+| A damaged replica took the key of an intact page object | Pages were uploaded unchecked | A replica checks them. An upload that fails ends once another host has stored the state |
+| A start waited for a damaged replica with no explanation | Its host reported a pending upload | The start fails, and names the file |
+| A drain and an exit ignored the last copy | They knew only the host's own states | Both wait |
+
+Their tests are `replica_outlasts_the_disk_of_its_source_and_delays_a_drain_and_an_exit` and `damaged_replica_is_not_uploaded_and_is_named_by_a_start`.

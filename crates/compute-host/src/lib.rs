@@ -52,6 +52,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         "the reachability monitor",
         node::watch_reachability(node.clone(), &[Role::LogNode, Role::PageNode]),
     );
+    tasks::spawn_critical_loop("the report of replicas", host.clone().report_replicas());
     node.serve_requests(router, None).await?;
     tokio::join!(host.suspend_all(), host.succession.wait_for_retirements());
     if let Some(path) = &host.session_socket_path {

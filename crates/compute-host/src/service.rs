@@ -85,7 +85,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.release_compute(&request))
         })
         .add_route(host.clone(), |host, request: HasUnsavedState| async move {
-            Ok(host.has_unsaved_state(request.key))
+            host.has_unsaved_state(request.key)
         })
         .add_route(host.clone(), |host, request: GetCompute| async move {
             Ok(host

@@ -13,6 +13,7 @@ use types::BranchKey;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 /// A stop that has made no progress for this long no longer delays a fence.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+const REPLICA_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Host {
     pub async fn stop_compute(&self, request: StopCompute) -> rpc::Result<()> {
@@ -60,12 +61,18 @@ impl Host {
         })
     }
 
-    pub fn has_unsaved_state(&self, key: BranchKey) -> bool {
+    pub fn has_unsaved_state(&self, key: BranchKey) -> rpc::Result<bool> {
         // The upload starts before the compute ends.
         let compute = self.get_compute(key);
-        compute.is_some_and(|it| it.is_suspension_requested() && it.has_unlogged_relations())
-            || self.storage.list_uploads().contains(&key)
-            || self.storage.has_replica(key)
+        let describe_damage = |error| {
+            let name = &self.node.address.name;
+            ErrorKind::Corrupt.with_message(format!("the replica on {name} is unreadable: {error}"))
+        };
+        Ok(
+            compute.is_some_and(|it| it.is_suspension_requested() && it.has_unlogged_relations())
+                || self.storage.list_uploads().contains(&key)
+                || self.storage.check_replica(key).map_err(describe_damage)?,
+        )
     }
 
     pub async fn hand_over_compute(
@@ -107,6 +114,17 @@ impl Host {
             while let Err(error) = self.storage.wait_for_upload(key).await {
                 tracing::warn!(branch = %key, %error, "the exit waits for an upload of unlogged tables");
             }
+        }
+        self.storage.wait_for_last_copies().await;
+    }
+
+    /// Keeps this host from counting as drained while it has a replica.
+    pub async fn report_replicas(self: Arc<Self>) {
+        loop {
+            let has_replicas = self.storage.has_replicas();
+            self.node
+                .update_condition(|condition| condition.has_state_replicas = has_replicas);
+            tokio::time::sleep(REPLICA_REPORT_INTERVAL).await;
         }
     }
 

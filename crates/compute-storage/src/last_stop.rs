@@ -158,7 +158,7 @@ pub async fn load_last_state(
             uploaded_lsn = uploaded_lsn.or(marker.map(|_| lsn));
         }
         let listing = objects.list_objects(&format_prefix(branch)).await?;
-        if listing.len() > object_count || is_upload_pending(host, branch).await {
+        if listing.len() > object_count || is_upload_pending(host, branch).await? {
             (deadline, object_count) = (Instant::now() + UPLOAD_TIMEOUT, listing.len());
         }
         if uploaded_lsn.is_none() && poll_time >= deadline {
@@ -171,8 +171,9 @@ pub async fn load_last_state(
 }
 
 /// Returns whether a host reports that it still saves or uploads a state of `key`. One that a
-/// controller counts as down is ignored, because it may never finish.
-async fn is_upload_pending(host: &HostState, key: BranchKey) -> bool {
+/// controller counts as down is ignored, because it may never finish. Fails if the only
+/// report is of a damaged replica.
+async fn is_upload_pending(host: &HostState, key: BranchKey) -> anyhow::Result<bool> {
     let peers = host.nodes.get_recent_nodes(node::Role::ComputeHost).await;
     let request = HasUnsavedState { key };
     let calls = peers.iter().map(|peer| {
@@ -180,16 +181,20 @@ async fn is_upload_pending(host: &HostState, key: BranchKey) -> bool {
             .call_with_timeout(&peer.node.address, &request, UPLOAD_POLL_INTERVAL)
     });
     let responses = join_all(calls).await;
-    for (peer, response) in peers.into_iter().zip(responses) {
-        if response == Ok(true) {
+    for (peer, response) in peers.into_iter().zip(&responses) {
+        if *response == Ok(true) {
             let request = IsNodeDown { node: peer.node };
             let call = host.nodes.call_controller(&request);
             if tokio::time::timeout(DIAGNOSIS_TIMEOUT, call).await != Ok(Ok(true)) {
-                return true;
+                return Ok(true);
             }
         }
     }
-    false
+    let mut errors = responses.into_iter().filter_map(Result::err);
+    match errors.find(|error| error.kind == ErrorKind::Corrupt) {
+        Some(error) => bail!("{error}"),
+        None => Ok(false),
+    }
 }
 
 #[cfg(test)]

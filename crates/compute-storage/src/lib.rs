@@ -233,9 +233,22 @@ impl StorageHost {
         self.shared.handle.spawn(read).await?
     }
 
-    /// Returns whether this host uploads a state of `branch` that another host has saved.
-    pub fn has_replica(&self, branch: BranchKey) -> bool {
-        self.shared.replicas.staging.has_upload(branch)
+    /// Returns whether this host uploads a state of `branch` that another host has saved. Fails if
+    /// that replica is damaged.
+    pub fn check_replica(&self, branch: BranchKey) -> Result<bool, String> {
+        let staging = &self.shared.replicas.staging;
+        staging
+            .get_local_error(branch)
+            .map_or(Ok(staging.has_upload(branch)), Err)
+    }
+
+    pub fn has_replicas(&self) -> bool {
+        !self.shared.replicas.staging.list_uploads().is_empty()
+    }
+
+    /// Returns once no replica on this host is the last copy of its state.
+    pub async fn wait_for_last_copies(&self) {
+        self.shared.replicas.wait_for_last_copies().await;
     }
 
     /// Lists the branches whose state this host has saved, and not uploaded yet.

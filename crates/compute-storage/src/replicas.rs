@@ -4,11 +4,17 @@
 use crate::{
     saved_store::decode_state,
     staging::{Staging, StagingRole},
+    state_verification::list_page_checksums,
 };
 use anyhow::{Context, ensure};
 use node::{NodeDirectory, NodeRecord, Role};
 use rpc::compute::{ReadStagedObject, ReplicateState};
-use std::{collections::HashMap, hash::BuildHasher, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    hash::BuildHasher,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::{Duration, Instant},
+};
 use tokio::{
     sync::{Mutex, Semaphore},
     time::sleep,
@@ -20,6 +26,8 @@ use types::{BranchKey, NodeAddress};
 const REPLICATION_DELAY: Duration = Duration::from_millis(200);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A source that has sent no request for this long may have lost its copy.
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const CONCURRENT_DOWNLOADS_MAX: usize = 8;
 
@@ -51,7 +59,9 @@ impl ReplicaSource {
     /// Returns once `branch` has no staged state. A peer that fails is replaced.
     async fn maintain_replica(self, branch: BranchKey) {
         let (mut peers, mut requests) = (self.list_peers(), HashMap::new());
+        let mut is_obsolete = None;
         while let Ok(Some(state_key)) = self.staging.find_state_key(branch) {
+            is_obsolete = self.staging.get_obsolescence_flag(branch).or(is_obsolete);
             let Some(peer) = peers.last().cloned() else {
                 self.nodes.refresh_records().await;
                 sleep(REQUEST_INTERVAL).await;
@@ -74,6 +84,8 @@ impl ReplicaSource {
                 }
             }
         }
+        // After a failure of this host's disk, the replica is the only copy.
+        requests.retain(|_, _| is_obsolete.as_ref().is_some_and(|flag| flag.load(SeqCst)));
         for (peer, mut request) in requests {
             request.is_obsolete = true;
             let source = self.clone();
@@ -121,6 +133,7 @@ pub struct Replicas {
     client: rpc::Client,
     permits: Semaphore,
     downloads: Mutex<HashMap<BranchKey, Download>>,
+    request_times: parking_lot::Mutex<HashMap<BranchKey, Instant>>,
 }
 
 impl Replicas {
@@ -137,7 +150,29 @@ impl Replicas {
             client: client.create_separate_pool(None),
             permits: Semaphore::new(CONCURRENT_DOWNLOADS_MAX),
             downloads: Mutex::default(),
+            request_times: Default::default(),
         }))
+    }
+
+    /// Returns whether a replica's source has sent no request in the last `SOURCE_TIMEOUT`.
+    fn has_last_copy(&self) -> bool {
+        let request_times = self.request_times.lock();
+        self.staging.list_uploads().iter().any(|branch| {
+            request_times
+                .get(branch)
+                .is_none_or(|time| time.elapsed() >= SOURCE_TIMEOUT)
+        })
+    }
+
+    /// Returns once each replica is uploaded, or its source has sent a request during this call.
+    pub async fn wait_for_last_copies(&self) {
+        while !self.staging.list_uploads().is_empty() {
+            sleep(SOURCE_TIMEOUT).await;
+            if !self.has_last_copy() {
+                return;
+            }
+            tracing::warn!("the exit waits for an upload of another host's unlogged tables");
+        }
     }
 
     /// State keys are ordered by their LSN, so a late request does not affect a newer replica.
@@ -145,6 +180,7 @@ impl Replicas {
         let (branch, state_key) = (request.key, request.state_key.clone());
         let is_retained =
             |key: &String| *key > state_key || (*key == state_key && !request.is_obsolete);
+        self.request_times.lock().insert(branch, Instant::now());
         let mut downloads = self.downloads.lock().await;
         if let Some(download) = downloads.remove(&branch) {
             if !is_retained(&download.state_key) {
@@ -161,10 +197,12 @@ impl Replicas {
             .find_state_key(branch)?
             .as_ref()
             .is_some_and(is_retained)
+            && (request.is_obsolete || self.staging.get_local_error(branch).is_none())
         {
             return Ok(());
         }
         if request.is_obsolete {
+            self.request_times.lock().remove(&branch);
             self.staging.discard_state(branch).await;
             return Ok(());
         }
@@ -204,11 +242,13 @@ impl Replicas {
         };
         let state = decode_state(&read_state().await?)?;
         let writer = self.staging.begin_state(request.key).await;
+        let checksums = list_page_checksums(&state);
         for key in &state.object_keys {
-            if !writer.has_pages(key)
-                && let Some(pages) = read_object(key.clone()).await?
-            {
-                writer.write_pages(key, pages).await;
+            if !writer.has_intact_pages(key, &checksums) {
+                writer.remove_pages(key)?;
+                if let Some(pages) = read_object(key.clone()).await? {
+                    writer.write_pages(key, pages).await;
+                }
             }
         }
         // Only while the state is staged does the absence of a page object prove its upload.

@@ -13,6 +13,7 @@ use crate::{
     overlay::format_prefix,
     saved_state::SavedState,
     saved_store::{decode_last_copy, decode_state, delete_obsolete_objects, format_state_key},
+    state_verification::{PageChecksums, find_damaged_page, list_page_checksums},
 };
 use anyhow::Context;
 use bytes::Bytes;
@@ -26,7 +27,10 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 use tokio::{
@@ -48,7 +52,14 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 const ERROR_REPORT_DELAY: Duration = Duration::from_secs(3);
 
 /// The last error of a branch's upload, until an attempt succeeds. Closed when the upload ends.
-type ErrorSender = watch::Sender<Option<String>>;
+type ErrorSender = watch::Sender<Option<UploadError>>;
+
+#[derive(Clone)]
+struct UploadError {
+    message: String,
+    /// Whether a staged file is unreadable or damaged.
+    is_local: bool,
+}
 
 pub enum StagingRole {
     /// The states of this host's stops. `copy_directory` holds their local copies.
@@ -69,7 +80,8 @@ pub struct Staging {
 
 struct Upload {
     task: JoinHandle<()>,
-    last_error: watch::Receiver<Option<String>>,
+    last_error: watch::Receiver<Option<UploadError>>,
+    is_obsolete: Arc<AtomicBool>,
 }
 
 impl Staging {
@@ -111,7 +123,8 @@ impl Staging {
 
     /// Drops a staged state that a crash or a purge has made obsolete.
     pub async fn discard_state(&self, branch: BranchKey) {
-        if self.has_upload(branch) {
+        if let Some(is_obsolete) = self.get_obsolescence_flag(branch) {
+            is_obsolete.store(true, SeqCst);
             self.cancel_upload(branch).await;
             block_in_place(|| self.remove_files(branch));
         }
@@ -127,6 +140,23 @@ impl Staging {
 
     pub fn is_disk_low(&self) -> bool {
         *self.is_disk_low.borrow()
+    }
+
+    /// The flag is set before the files of the pending upload are removed, but not if they are lost.
+    pub fn get_obsolescence_flag(&self, branch: BranchKey) -> Option<Arc<AtomicBool>> {
+        Some(self.uploads.lock().get(&branch)?.is_obsolete.clone())
+    }
+
+    /// Returns the upload's last error, if a staged file has caused it.
+    pub fn get_local_error(&self, branch: BranchKey) -> Option<String> {
+        let error = self
+            .uploads
+            .lock()
+            .get(&branch)?
+            .last_error
+            .borrow()
+            .clone()?;
+        error.is_local.then_some(error.message)
     }
 
     pub fn has_upload(&self, branch: BranchKey) -> bool {
@@ -148,7 +178,7 @@ impl Staging {
             if tokio::time::timeout(ERROR_REPORT_DELAY, recovery).await != Ok(true)
                 && let Some(error) = errors.borrow().clone()
             {
-                anyhow::bail!(error);
+                anyhow::bail!(error.message);
             }
         }
         Ok(())
@@ -304,40 +334,105 @@ impl Staging {
 
     fn start_upload(self: &Arc<Self>, branch: BranchKey) {
         let (staging, (errors, last_error)) = (self.clone(), watch::channel(None));
+        let is_obsolete = Arc::<AtomicBool>::default();
+        let is_uploaded = is_obsolete.clone();
         let upload = async move {
-            let state = staging.wait_for_state(branch, &errors).await;
-            if let Some((stop_lsn, object_keys)) =
-                state.map(|state| (state.stop_lsn, state.object_keys))
-            {
-                // After a failure, they are removed with their directory.
-                let _ = block_in_place(|| {
-                    staging.remove_obsolete_files(branch, stop_lsn, &object_keys)
-                });
-                let read_state = || Ok(staging.read_state(branch)?.map(|(_, bytes)| bytes));
-                staging
-                    .upload_state(branch, stop_lsn, object_keys, read_state, &errors)
-                    .await;
-            }
+            let is_stored = tokio::select! {
+                is_stored = staging.upload_staged_state(branch, &errors) => is_stored,
+                Some(()) = staging.wait_for_other_upload(branch, &errors) => true,
+            };
+            is_uploaded.store(is_stored, SeqCst);
             block_in_place(|| staging.remove_files(branch));
             staging.update_uploads(|uploads| uploads.remove(&branch));
         };
         self.update_uploads(|uploads| {
             let task = tasks::spawn_critical_task("an upload of saved state", upload);
-            uploads.insert(branch, Upload { task, last_error })
+            uploads.insert(
+                branch,
+                Upload {
+                    task,
+                    last_error,
+                    is_obsolete,
+                },
+            )
         });
     }
 
+    /// Returns once another host has uploaded the state whose upload fails on this one.
+    async fn wait_for_other_upload(&self, branch: BranchKey, errors: &ErrorSender) -> Option<()> {
+        let key = self.find_state_key(branch).ok()??;
+        loop {
+            sleep(ERROR_REPORT_DELAY).await;
+            if errors.borrow().is_some()
+                && let Ok(Some(object)) = self.objects.get_object(&key).await
+                && let Ok(state) = decode_state(&object.bytes)
+                && let marker_key = format_marker_key(branch, state.stop_lsn)
+                && let Ok(Some(_)) = self.objects.get_object(&marker_key).await
+            {
+                return Some(());
+            }
+        }
+    }
+
+    /// Returns false if the files are incomplete, or have vanished.
+    async fn upload_staged_state(&self, branch: BranchKey, errors: &ErrorSender) -> bool {
+        // A damaged replica must not take the key of an object that its source has intact.
+        let summarize = |state: SavedState| {
+            let checksums = match self.role {
+                StagingRole::Source { .. } => PageChecksums::new(),
+                StagingRole::Replica => list_page_checksums(&state),
+            };
+            (state.stop_lsn, state.object_keys, checksums)
+        };
+        let Some((stop_lsn, object_keys, checksums)) =
+            self.wait_for_state(branch, errors).await.map(summarize)
+        else {
+            return false;
+        };
+        // After a failure, they are removed with their directory.
+        let _ = block_in_place(|| self.remove_obsolete_files(branch, stop_lsn, &object_keys));
+        let read_state = || Ok(self.read_state(branch)?.map(|(_, bytes)| bytes));
+        self.upload_state(
+            branch,
+            stop_lsn,
+            object_keys,
+            &checksums,
+            read_state,
+            errors,
+        )
+        .await
+    }
+
+    /// Fails if a page of object `key` differs from its entry in `checksums`.
+    fn read_pages(
+        &self,
+        branch: BranchKey,
+        key: &str,
+        checksums: &PageChecksums,
+    ) -> anyhow::Result<Option<Bytes>> {
+        let path = self.get_object_path(branch, key);
+        let bytes = read_file(&path)?;
+        if let (Some(bytes), Some(pages)) = (&bytes, checksums.get(key))
+            && let Some(index) = find_damaged_page(bytes, pages)
+        {
+            anyhow::bail!("{} is damaged at page {index}", path.display());
+        }
+        Ok(bytes)
+    }
+
+    /// Returns false if `read_state` finds no state.
     async fn upload_state(
         &self,
         branch: BranchKey,
         stop_lsn: Lsn,
         object_keys: Vec<String>,
+        checksums: &PageChecksums,
         read_state: impl Fn() -> anyhow::Result<Option<Bytes>>,
         errors: &ErrorSender,
-    ) {
+    ) -> bool {
         let upload_pages = |key: String| async move {
             let path = self.get_object_path(branch, &key);
-            self.upload_object(&key, || Ok(read_file(&path)?), errors)
+            self.upload_object(&key, || self.read_pages(branch, &key, checksums), errors)
                 .await;
             // A file that remains is removed with its directory.
             let _ = fs::remove_file(path);
@@ -346,7 +441,9 @@ impl Staging {
             .for_each_concurrent(CONCURRENT_UPLOADS_MAX, upload_pages)
             .await;
         let key = format_state_key(branch, stop_lsn);
-        self.upload_object(&key, read_state, errors).await;
+        if !self.upload_object(&key, read_state, errors).await {
+            return false;
+        }
         let marker_key = format_marker_key(branch, stop_lsn);
         self.upload_object(&marker_key, || Ok(Some(Bytes::new())), errors)
             .await;
@@ -357,15 +454,16 @@ impl Staging {
             stop_lsn,
             object_keys,
         ));
+        true
     }
 
-    /// Returns once `key` is stored. `read_content` returns `None` for an object that already is.
+    /// Returns true once `key` is stored, and false if `read_content` returns `None`.
     async fn upload_object(
         &self,
         key: &str,
         read_content: impl Fn() -> anyhow::Result<Option<Bytes>>,
         errors: &ErrorSender,
-    ) {
+    ) -> bool {
         let mut timeout = UPLOAD_TIMEOUT_MIN;
         loop {
             let attempt = async {
@@ -376,10 +474,14 @@ impl Staging {
                     let objects = self.objects.with_bulk_timeout(timeout + allowance);
                     objects.put_immutable(key, bytes).await?;
                     errors.send_replace(None);
+                    return Ok(true);
                 }
-                anyhow::Ok(())
+                anyhow::Ok(false)
             };
-            let Err(error) = attempt.await else { return };
+            let error = match attempt.await {
+                Ok(is_stored) => return is_stored,
+                Err(error) => error,
+            };
             if let Some(object_client::Error::Unavailable { .. }) = error.downcast_ref() {
                 timeout = UPLOAD_TIMEOUT_MAX.min(2 * timeout);
             }
@@ -399,8 +501,18 @@ pub struct StateWriter {
 }
 
 impl StateWriter {
-    pub fn has_pages(&self, key: &str) -> bool {
-        self.staging.get_object_path(self.branch, key).exists()
+    pub fn has_intact_pages(&self, key: &str, checksums: &PageChecksums) -> bool {
+        matches!(
+            self.staging.read_pages(self.branch, key, checksums),
+            Ok(Some(_))
+        )
+    }
+
+    pub fn remove_pages(&self, key: &str) -> io::Result<()> {
+        map_absence(fs::remove_file(
+            self.staging.get_object_path(self.branch, key),
+        ))
+        .map(drop)
     }
 
     pub async fn write_pages(&self, key: &str, pages: Bytes) {
@@ -427,6 +539,7 @@ impl StateWriter {
                 branch,
                 state.stop_lsn,
                 state.object_keys,
+                &PageChecksums::new(),
                 read_state,
                 &self.errors,
             )
@@ -458,7 +571,11 @@ impl Drop for StateWriter {
 }
 
 fn report_error(errors: &ErrorSender, key: &str, error: &anyhow::Error) {
-    if errors.send_replace(Some(error.to_string())).is_none() {
+    let (message, is_local) = (error.to_string(), !error.is::<object_client::Error>());
+    if errors
+        .send_replace(Some(UploadError { message, is_local }))
+        .is_none()
+    {
         tracing::warn!(key, %error, "cannot upload saved state yet");
     }
 }

@@ -76,6 +76,23 @@ async fn verify_pages(
     state: &SavedState,
     report: &mut VerifyReport,
 ) -> Result<()> {
+    for (key, pages) in list_page_checksums(state) {
+        let Some(bytes) = read_object(objects, &key, report).await? else {
+            continue;
+        };
+        if let Some(index) = find_damaged_page(&bytes, &pages) {
+            report
+                .problems
+                .push(format!("object {key} is damaged at page {index}"));
+        }
+    }
+    Ok(())
+}
+
+/// The index and checksum of each page that a state uses, by object key.
+pub type PageChecksums = BTreeMap<String, Vec<(usize, u32)>>;
+
+pub fn list_page_checksums(state: &SavedState) -> PageChecksums {
     let mut pages_by_key = BTreeMap::<&str, Vec<_>>::new();
     for page in state
         .segments
@@ -92,24 +109,21 @@ async fn verify_pages(
             pages.or_default().push((page_index as usize, checksum));
         }
     }
-    for (key, pages) in pages_by_key {
-        let Some(bytes) = read_object(objects, key, report).await? else {
-            continue;
-        };
-        let compute_checksum = |index| {
-            bytes
-                .chunks(PAGE_BYTES)
-                .nth(index)
-                .map(crc_fast::crc32_iscsi)
-        };
-        let damaged = pages
-            .iter()
-            .find(|(index, checksum)| compute_checksum(*index) != Some(*checksum));
-        if let Some((index, _)) = damaged {
-            report
-                .problems
-                .push(format!("object {key} is damaged at page {index}"));
-        }
-    }
-    Ok(())
+    pages_by_key
+        .into_iter()
+        .map(|(key, pages)| (key.to_owned(), pages))
+        .collect()
+}
+
+pub fn find_damaged_page(bytes: &[u8], pages: &[(usize, u32)]) -> Option<usize> {
+    let compute_checksum = |index| {
+        bytes
+            .chunks(PAGE_BYTES)
+            .nth(index)
+            .map(crc_fast::crc32_iscsi)
+    };
+    let damaged = pages
+        .iter()
+        .find(|(index, checksum)| compute_checksum(*index) != Some(*checksum));
+    damaged.map(|(index, _)| *index)
 }

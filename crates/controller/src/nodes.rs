@@ -58,7 +58,10 @@ pub fn list_nodes(controller: &Controller) -> Vec<api::Node> {
 }
 
 fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) -> api::Node {
+    let status = controller.health.get_status(&node.record.node.name);
+    let has_replicas = !node.is_down && status.is_some_and(|it| it.condition.has_state_replicas);
     let is_drained = node.is_draining
+        && !has_replicas
         && repair_status::is_pass_complete(controller, topology.compute_repair_hash());
     api::Node {
         name: node.record.node.name.clone(),

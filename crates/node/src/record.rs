@@ -80,6 +80,9 @@ pub struct Condition {
     /// Set by a compute host on whose disk no compute can start.
     #[serde(default)]
     pub is_disk_unusable: bool,
+    /// Whether a compute host has another's saved state, which is not uploaded yet.
+    #[serde(default)]
+    pub has_state_replicas: bool,
     /// How many checks of the object store in a row, up to the latest, have failed on this node.
     #[serde(default)]
     pub failed_store_check_count: u32,

@@ -341,14 +341,7 @@ async fn host_loss_before_the_upload_is_a_crash_and_serves_no_outdated_rows() {
 
 #[tokio::test]
 async fn unlogged_tables_survive_a_host_that_is_down_for_long_before_its_upload() {
-    let builder = TestCluster::builder().with_arguments(["--compute-hosts=2"]);
-    let cluster = builder.start().await;
-    let main = create_unlogged_table(&cluster).await;
-    let host = get_compute_host(&cluster, &main).await;
-    let peer = get_other_host(&host);
-    cluster.inject_faults(DENY_UPLOADS).await;
-    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
-    wait_for_replica(&cluster, &host, peer).await;
+    let (cluster, main, host, peer) = suspend_with_replica().await;
     // The second state replaces the first, and refers to its page objects.
     let sql = "CREATE UNLOGGED TABLE later AS TABLE items";
     execute_sql(&main.connect_client().await, sql).await;
@@ -378,6 +371,80 @@ async fn unlogged_tables_survive_a_host_that_is_down_for_long_before_its_upload(
         .await;
     wait_until("the purge has removed the replica", async || {
         list_state_names(&cluster, &host, "replicas").is_empty()
+    })
+    .await;
+}
+
+/// Leaves uploads denied. Returns the branch's host, and the one with the replica.
+async fn suspend_with_replica() -> (TestCluster, Branch, String, &'static str) {
+    let builder = TestCluster::builder().with_arguments(["--compute-hosts=2"]);
+    let cluster = builder.start().await;
+    let main = create_unlogged_table(&cluster).await;
+    let host = get_compute_host(&cluster, &main).await;
+    let peer = get_other_host(&host);
+    cluster.inject_faults(DENY_UPLOADS).await;
+    expect_failed_stop(&cluster, "suspend", "AccessDenied").await;
+    wait_for_replica(&cluster, &host, peer).await;
+    (cluster, main, host, peer)
+}
+
+#[tokio::test]
+async fn replica_outlasts_the_disk_of_its_source_and_delays_a_drain_and_an_exit() {
+    let (cluster, main, host, peer) = suspend_with_replica().await;
+    let directory = cluster.get_data_directory().join(&host);
+    std::fs::rename(directory.join("staging"), directory.join("lost")).unwrap();
+    wait_for_upload_count(&cluster, &host, 0.0).await;
+    cluster.run_command(&["node", "drain", peer]).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let listing = cluster.run_command(&["node", "list"]).await;
+    let mut nodes = listing["nodes"].as_array().unwrap().iter();
+    assert_eq!(
+        nodes.find(|node| node["name"] == peer).unwrap()["is_drained"],
+        false
+    );
+    let process = cluster.get_process(peer);
+    process.send_signal(Signal::TERM).unwrap();
+    wait_until("the host reports the delay", async || {
+        cluster
+            .read_log(peer)
+            .contains("the exit waits for an upload")
+    })
+    .await;
+    cluster.clear_faults().await;
+    wait_until("the host exits", async || !process.is_alive()).await;
+    check_rows(&main).await;
+}
+
+#[tokio::test]
+async fn damaged_replica_is_not_uploaded_and_is_named_by_a_start() {
+    let (cluster, main, host, peer) = suspend_with_replica().await;
+    cluster.kill_node(&host);
+    let list_paths = |path| {
+        std::fs::read_dir(path)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+    };
+    let mut paths =
+        list_paths(cluster.get_data_directory().join(peer).join("replicas")).flat_map(list_paths);
+    let path = paths
+        .find(|path| path.extension().is_some_and(|it| it == "pages"))
+        .unwrap();
+    let content = Vec::from_iter(std::fs::read(&path).unwrap().iter().map(|byte| !byte));
+    std::fs::write(&path, content).unwrap();
+    // An attempt that is in flight has the intact content.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.clear_faults().await;
+    let failure = cluster
+        .expect_failure(&["compute", "restart", "shop", "main"])
+        .await;
+    assert!(
+        failure.get_message().contains(".pages is damaged"),
+        "{failure:?}"
+    );
+    cluster.start_node(&host).await;
+    check_rows(&main).await;
+    wait_until("the replica is removed", async || {
+        list_state_names(&cluster, peer, "replicas").is_empty()
     })
     .await;
 }
