@@ -2,12 +2,13 @@
 
 ## How they showed
 
-Each undo failed with a conflict, and changed nothing. The first two had been taken for gaps of the oracle. The others were known issues.
+Each undo failed with a conflict or skipped rows. The first two had been taken for gaps of the oracle. The last two were known issues.
 
 | Case | Cause | Fix | Scenario in `undo_schema::restorations` |
 |---|---|---|---|
 | A child returns to its partition, and its parent has changed (seed 1530089) | The insert of the move counted as a restored reference | A move that keeps its reference is not checked | `kept-parent` |
 | A created table was clustered since (seed 1820138) | `indisclustered` counted as a change of the index | It is ignored, as in the named commits | `clustered` |
+| A row returns to its key with its children, and the row that had its new key is a conflict (seed 1540337) | It depended on that row, and was skipped with it | It depends on the reversal of its children | `skipped-predecessor` |
 | An undo in a table without a key is reversed and repeated | The reversal's versions were sought at the old `ctid` | The rows are traced | `keyless-repetition` |
 | An undo that skipped rows is reversed and repeated | The reversal discarded the skipped IDs | It keeps them | `skipped-row` |
 

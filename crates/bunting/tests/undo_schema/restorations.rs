@@ -92,6 +92,10 @@ async fn a_child_passes_to_no_other_parent() {
             USERS, DEFERRED_ORDERS, Commit("ALTER TABLE orders ADD note text"), REPLACE, Mistake("UPDATE orders SET note = ''"),
             Undo("0..1"), Expect(OWNERS, "7|ann"),
         ]),
+        ("skipped-predecessor", &[
+            USERS, DEFERRED_ORDERS, Mistake("DELETE FROM t WHERE id = 2; UPDATE t SET id = 2 WHERE id = 1; UPDATE orders SET user_id = 2"),
+            Commit("ALTER TABLE t ADD CHECK (name <> 'bob')"), Undo("0 --skip-conflicts"), Expect("TABLE orders", "7|1"),
+        ]),
         ("other-columns", &[
             USERS, ORDERS, DELETE_ORDERS, Commit("DROP TABLE t CASCADE; CREATE TABLE t (id int PRIMARY KEY, login text); INSERT INTO t VALUES (1, 'new')
                 ALTER TABLE orders ADD FOREIGN KEY (user_id) REFERENCES t"), Conflict("0"),

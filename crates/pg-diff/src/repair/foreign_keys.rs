@@ -485,7 +485,7 @@ WHERE num_nulls({keys}) < 1
         let check_children = |children: &str, removed_id: &str, removed_join: &str| {
             format!(
                 "INSERT INTO {CONFLICTS} SELECT id, CASE WHEN required_id IS NULL THEN {reason} END, required_id FROM (
-SELECT parent.id, coalesce({added_id}, {removed_id}) AS required_id
+SELECT parent.id, CASE WHEN {added_id} = parent.id THEN parent.id ELSE coalesce({removed_id}, {added_id}) END AS required_id
 FROM {removed_parents} parent{join}
 JOIN {children} child ON {is_reference}{removed_join}) referenced"
             )
