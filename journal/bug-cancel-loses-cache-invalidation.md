@@ -10,10 +10,14 @@ Here it lasted for as long as the page service stalled.
 
 **Fix.** The abort of a transaction or subtransaction resets all catalog caches if the current request has consumed an invalidation, and has had a cancellation or a failed read.
 
+**Wrong guess.** That an abort repairs the transaction's own invalidations. It repeats only those of completed commands, so a session kept a cancelled `ATTACH PARTITION`, as an independent
+model that tested the fix showed. The reset now also follows in any transaction that has an ID (`session_forgets_its_own_cancelled_schema_change`).
+
 **Rejected.** Never failing a catalog read: PostgreSQL would raise the pending cancellation at its next check, still inside the invalidation. Resetting after
 every cancellation: the session would then need catalog pages again, often in the same stall.
 
 **Limit.** Stock PostgreSQL's race remains for other errors, such as a `lock_timeout` on a catalog, and for a cancellation that an exception handler catches and that overlapped no wait.
+By reading, a reset skips tables that the open transaction has created or rewritten. After a rollback to a savepoint, their entries can be outdated until the transaction ends.
 
 **Cost.** After such an abort, the session rebuilds its caches and plans.
 

@@ -48,7 +48,8 @@ extern "C" fn handle_resource_release(
         if phase == RESOURCE_RELEASE_AFTER_LOCKS
             && !is_commit
             && WAS_INTERRUPTED.get()
-            && SharedInvalidMessageCounter != APPLIED_MESSAGE_COUNT.get()
+            // The counter omits a transaction's own messages, and only one with an ID has any.
+            && (SharedInvalidMessageCounter != APPLIED_MESSAGE_COUNT.get() || GetTopTransactionIdIfAny() != 0)
             && !IsTransactionState()
         {
             record_current_caches();

@@ -14,8 +14,7 @@ const EVICT_CATALOG_PAGES: &str = "
     SELECT sum((SELECT length(body) FROM documents WHERE id = 1 + abs(hashint4(n)) % 8000))
     FROM generate_series(1, 40000) n";
 
-#[tokio::test]
-async fn session_maintains_a_new_index_after_a_cancelled_cache_reset() {
+async fn start_with_small_cache() -> (TestCluster, Client, Client) {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     cluster
@@ -32,6 +31,12 @@ async fn session_maintains_a_new_index_after_a_cancelled_cache_reset() {
         .await;
     let (migration, application) = (main.connect_client().await, main.connect_client().await);
     execute_sql(&migration, SCHEMA).await;
+    (cluster, migration, application)
+}
+
+#[tokio::test]
+async fn session_maintains_a_new_index_after_a_cancelled_cache_reset() {
+    let (cluster, migration, application) = start_with_small_cache().await;
     for (round, handler) in ["", "EXCEPTION WHEN query_canceled THEN"]
         .into_iter()
         .enumerate()
@@ -96,4 +101,35 @@ async fn session_maintains_a_new_index_after_a_cancelled_cache_reset() {
             assert_eq!(error.code(), Some(&SqlState::UNIQUE_VIOLATION));
         }
     }
+}
+
+#[tokio::test]
+async fn session_forgets_its_own_cancelled_schema_change() {
+    let (cluster, other, session) = start_with_small_cache().await;
+    for table in ["events", "orders"] {
+        let sql = format!(
+            "CREATE TABLE {table} (id integer) PARTITION BY RANGE (id); CREATE TABLE {table}_new (id integer)"
+        );
+        execute_sql(&other, &sql).await;
+    }
+    // Only the rebuild of this table's cache entry reads pg_policy.
+    let sql = "ALTER TABLE orders ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON orders USING (id > 0)";
+    execute_sql(&other, sql).await;
+    execute_sql(&session, "TABLE orders; TABLE orders_new").await;
+    execute_sql(&other, EVICT_CATALOG_PAGES).await;
+    let format_attachment = |table| {
+        format!("ALTER TABLE {table} ATTACH PARTITION {table}_new FOR VALUES FROM (0) TO (100)")
+    };
+    execute_sql(&session, &format_attachment("events")).await;
+    // This request consumes the messages of the previous commit.
+    execute_sql(&session, "BEGIN; SET LOCAL statement_timeout = '2s'").await;
+    cluster.pause_node("page-1");
+    let sql = format!("{}; SELECT pg_sleep(60)", format_attachment("orders"));
+    let (result, ()) = tokio::join!(session.batch_execute(&sql), async {
+        sleep(Duration::from_millis(3500)).await;
+        cluster.resume_node("page-1");
+    });
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    execute_sql(&session, "ROLLBACK").await;
+    execute_sql(&session, &format_attachment("orders")).await;
 }
