@@ -10,7 +10,9 @@ reading also bounded it for days. A tenant's deletion scheduled its job by the w
 
 **Fix.** The cleanup clock is at least the time on which the log nodes and the store's first reading agree. A second clock
 for fences, without the monotonic limit, was rejected: after a step ahead and back, its retries would be days away.
+The first version included the store's tolerance of 2 s, and another independent model showed that branches could then
+expire that much early.
 
 **Cost.** If two log nodes and the store are all ahead, cleanup now follows them, by at most the 15 minutes that S3 accepts.
 
-**Test.** `controller_whose_clock_is_or_was_behind_runs_its_jobs`.
+**Tests.** `controller_whose_clock_is_or_was_behind_runs_its_jobs`, `log_clocks_that_are_ahead_expire_no_branch_early`.

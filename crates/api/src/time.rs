@@ -69,7 +69,7 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
             "it is ambiguous, because it has no UTC offset; append Z for UTC, or an offset like +01",
         ));
     }
-    if instant.contains(':') && instant.parse::<civil::Time>().is_ok() {
+    if words.contains(':') && words.bytes().all(|byte| b"0123456789:.".contains(&byte)) {
         return Err(refuse_text(text, "it is ambiguous, because it has no date"));
     }
     check_duration_units(&words).map_err(|reason| refuse_text(text, reason))?;
@@ -184,6 +184,8 @@ mod tests {
                 Ok(Timestamp(NOW.0 + 7_200_000_000))
             );
         }
-        assert!(parse_expiry("2 hours ago", NOW).is_err());
+        for text in ["2 hours ago", "9:00:00", "24:00:00"] {
+            assert!(parse_expiry(text, NOW).is_err(), "{text}");
+        }
     }
 }

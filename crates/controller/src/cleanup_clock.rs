@@ -10,7 +10,7 @@ const DRIFT_DIVISOR: u32 = 1000;
 pub struct CleanupClock {
     /// The latest plausible wall-clock time at some instant of the monotonic clock.
     anchor: Option<(Timestamp, Instant)>,
-    /// The first limit that the object store's clock gave. A later one may follow a step of every clock.
+    /// The first reading of the object store's clock. A later one may follow a step of every clock.
     store_anchor: Option<(Timestamp, Instant)>,
 }
 
@@ -20,10 +20,10 @@ impl CleanupClock {
     pub fn confirm_time(
         &mut self,
         log_time: Timestamp,
-        store_limit: Timestamp,
+        store_time: Timestamp,
         instant: Instant,
     ) -> Timestamp {
-        let (time, anchor_instant) = *self.store_anchor.get_or_insert((store_limit, instant));
+        let (time, anchor_instant) = *self.store_anchor.get_or_insert((store_time, instant));
         log_time.min(time + instant.duration_since(anchor_instant))
     }
 

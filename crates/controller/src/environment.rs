@@ -32,8 +32,7 @@ impl Clock for Controller {
     }
 
     fn get_trusted_time(&self) -> Option<Timestamp> {
-        self.health
-            .get_trusted_time(self.node.get_store_time_limit())
+        self.health.get_trusted_time(&self.node)
     }
 
     async fn sleep_for(&self, duration: Duration) {

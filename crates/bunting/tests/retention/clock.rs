@@ -163,3 +163,35 @@ async fn controller_whose_clock_is_or_was_behind_runs_its_jobs() {
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_clocks_that_are_ahead_expire_no_branch_early() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = cluster.create_tenant("shop").await;
+    let mut expiries = Vec::new();
+    for index in 0..8 {
+        let name = format!("copy{index}");
+        cluster.create_branch(&main, &name).await;
+        let time = get_current_time() + Duration::from_millis(20_000 + 700 * index);
+        let arguments = ["branch", "expire", "shop", &name, &format!("--at={time}")];
+        cluster.run_command(&arguments).await;
+        expiries.push(time);
+    }
+    clock.set_offset(SignedDuration::from_mins(10));
+    for name in LOG_NODES {
+        cluster.kill_node(name);
+        cluster
+            .start_node_with_environment(name, &clock.get_environment())
+            .await;
+    }
+    test_cluster::wait_until("every copy has expired", async || {
+        let list = cluster.run_command(&["branch", "list", "shop"]).await;
+        let (copy_count, now) = (
+            list["branches"].as_array().unwrap().len() - 1,
+            get_current_time(),
+        );
+        assert!(copy_count >= expiries.iter().filter(|time| **time > now).count());
+        copy_count == 0
+    })
+    .await;
+}

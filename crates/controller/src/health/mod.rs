@@ -84,16 +84,16 @@ impl Health {
     /// Returns the earliest of this controller's clock, the median of the log nodes' clocks, and
     /// what the monotonic clock allows. Cleanup uses it, so a clock that jumps ahead, even on every
     /// node at once, erases nothing early. It is never before the time that the store confirms.
-    pub fn get_trusted_time(&self, store_limit: Option<Timestamp>) -> Option<Timestamp> {
+    pub fn get_trusted_time(&self, node: &node::Node) -> Option<Timestamp> {
         let offset = self.nodes.lock().find_median_offset()?;
         let (mut clock, now) = (self.cleanup_clock.lock(), Timestamp::now());
         // The limit follows only the log nodes, so a correction of this clock leaves no lag.
         let (log_time, instant) = (Timestamp(now.0 + offset), Instant::now());
         let time = clock.limit_time(log_time, instant).min(now);
-        let time = time.max(clock.confirm_time(log_time, store_limit?, instant));
+        let time = time.max(clock.confirm_time(log_time, node.get_store_time()?, instant));
         metrics::gauge!("bunting_controller_cleanup_clock_lag_seconds")
             .set(now.duration_since(time));
-        store_limit.min(Some(time))
+        node.get_store_time_limit().min(Some(time))
     }
 
     /// Returns a time that the clock of each compute host that is up has reached.
