@@ -217,6 +217,39 @@ impl Service {
             .await
     }
 
+    /// Like [`Self::call_endpoint`], but repeats a call that a reachable controller fails as `unavailable`.
+    /// All attempts have one idempotency key, so the call must have no preconditions.
+    pub async fn call_repeatedly<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+        mut attempt_count: u32,
+    ) -> anyhow::Result<T> {
+        let mut first = CallState::new(method.clone(), path);
+        loop {
+            let call = CallState {
+                idempotency_key: first.idempotency_key.clone(),
+                ..CallState::new(method.clone(), path)
+            };
+            let error = match self.send_request(call, |request| request.json(body)).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error.downcast::<ApiError>()?,
+            };
+            attempt_count = attempt_count.saturating_sub(1);
+            if error.code != ErrorCode::Unavailable
+                || attempt_count == 0
+                || self
+                    .probe_controller(self.choose_controller().await)
+                    .await
+                    .is_err()
+            {
+                return Err(first.convert_refusal(error).into());
+            }
+            first.has_unanswered_attempt = true;
+        }
+    }
+
     pub async fn call_without_body<T: DeserializeOwned>(
         &self,
         method: Method,

@@ -19,6 +19,7 @@ use std::{
 use types::{TenantId, Timestamp, envelope::Format};
 
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
+const LAST_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// The cache's capacity, in branches.
 const CACHED_BRANCHES_MAX: u64 = 500_000;
 const DELETING_PREFIX: &str = "catalog/deleting/";
@@ -236,10 +237,13 @@ impl Catalog {
                     }
                 }
             }
-            if Instant::now() > deadline {
+            // This read may follow the deadline, because a repeated request has not read the record yet.
+            let timeout = deadline.saturating_duration_since(Instant::now()) + LAST_READ_TIMEOUT;
+            let read = tokio::time::timeout(timeout, self.read_snapshot(&name)).await;
+            snapshot = read.map_err(|_| Error::unconfirmed_write())??;
+            if Instant::now() > deadline && snapshot.get_record().is_none() {
                 return Err(Error::unconfirmed_write());
             }
-            snapshot = self.read_snapshot(&name).await?;
         }
     }
 

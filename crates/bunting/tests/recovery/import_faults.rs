@@ -6,7 +6,7 @@ use test_cluster::{
 };
 use tokio::process::{Child, Command};
 
-use crate::import::start_source;
+use crate::import::{run_import, start_source};
 
 /// The index's creation follows the rows, and waits for an advisory lock.
 const SOURCE: &str = "CREATE UNLOGGED TABLE visits AS SELECT generate_series(1, 10) id;
@@ -103,4 +103,54 @@ async fn hangup_deletes_the_new_tenant_unless_it_is_ignored() {
         query_rows(&source, "COMMIT").await;
         assert_eq!(import.wait().await.unwrap().code(), Some(exit_code));
     }
+}
+
+#[tokio::test]
+async fn import_succeeds_if_the_reply_to_its_last_commit_is_lost() {
+    let cluster = TestCluster::start().await;
+    let (server, url) = start_source("CREATE TABLE visits ()");
+    let main = cluster.create_tenant("shop").await;
+    let directory = tempfile::tempdir().unwrap();
+    let psql = std::path::PathBuf::from(server.build_command("psql").get_program());
+    // This psql reports a lost connection after the script that publishes the copy.
+    let wrapper = format!(
+        "#!/bin/sh\ntee \"$0.$$\" | {psql:?} \"$@\" || exit\n\
+         if grep -q 'RENAME TO :\"database\"' \"$0.$$\"; then touch \"$0.failed\"; exit 2; fi"
+    );
+    let path = directory.path().join("psql");
+    std::fs::write(&path, wrapper).unwrap();
+    std::fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let search_path = [
+        directory.path(),
+        psql.parent().unwrap(),
+        "/usr/bin".as_ref(),
+    ];
+    let mut command = cluster.build_command();
+    command
+        .env("BUNTING_PG_CONFIG", directory.path().join("missing"))
+        .env("PATH", std::env::join_paths(search_path).unwrap())
+        .args(["tenant", "import", "shop", "--database=app", "--from", &url]);
+    let output = command.output().await.unwrap();
+    assert!(
+        path.with_extension("failed").exists() && output.status.success(),
+        "{output:?}"
+    );
+    let client = main.connect_client().await;
+    assert_eq!(query_i64(&client, COUNT_TABLES).await, 1);
+    let sql = "SELECT count(*) FROM pg_database WHERE datname ^@ 'replaced_'";
+    assert_eq!(query_i64(&client, sql).await, 0);
+}
+
+#[tokio::test]
+async fn import_uses_the_tenant_that_a_late_write_has_created() {
+    let cluster = TestCluster::start().await;
+    let (_server, url) = start_source("CREATE TABLE visits ()");
+    cluster.create_tenant("other").await;
+    let faults =
+        "--method=PUT --prefix=catalog/tenants/ --delayed-write-rate=1 --write-delay-ms=24000";
+    cluster
+        .inject_faults(&Vec::from_iter(faults.split(' ')))
+        .await;
+    let client = run_import(&cluster, &["--from", &url], &[]).await;
+    assert_eq!(query_i64(&client, COUNT_TABLES).await, 1);
 }

@@ -46,6 +46,9 @@ use signals::Signals;
 use source::{Source, inspect_source, read_catalogs, read_object_versions};
 use target::TargetDatabase;
 
+/// Each attempt waits several seconds for a late write of the object store.
+const CREATION_ATTEMPT_COUNT: u32 = 5;
+
 /// Only the listed privilege names reach the statement, because the source supplies `privileges`.
 const COPY_DATABASE_PRIVILEGES: &str = "
 SELECT format('REVOKE ALL ON DATABASE %I FROM PUBLIC', current_database()) \\gexec
@@ -261,15 +264,25 @@ async fn open_branch(
             name: options.name.clone(),
             postgres_version: options.postgres_version.map(u32::from),
         };
-        let is_forbidden = |error: &api::ApiError| error.code == ErrorCode::Forbidden;
+        let has_code = |error: &anyhow::Error, code| {
+            error
+                .downcast_ref()
+                .is_some_and(|it: &api::ApiError| it.code == code)
+        };
         match service
-            .call_endpoint(Method::POST, &["tenants"], &request)
+            .call_repeatedly(Method::POST, &["tenants"], &request, CREATION_ATTEMPT_COUNT)
             .await
         {
             // The token is a tenant's.
             Err(error)
-                if error.downcast_ref().is_some_and(is_forbidden)
-                    && request.postgres_version.is_none() => {}
+                if has_code(&error, ErrorCode::Forbidden) && request.postgres_version.is_none() => {
+            }
+            Err(error) if has_code(&error, ErrorCode::Unavailable) => {
+                return Err(error.context(format!(
+                    "the empty tenant {} may still be created; if it exists later, repeat the import with --database {DEFAULT_DATABASE}",
+                    options.name
+                )));
+            }
             result => return Ok((result?, true)),
         }
     }

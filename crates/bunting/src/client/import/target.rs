@@ -1,13 +1,15 @@
 //! The database that an import fills. The copy is built in a staging database, which replaces the
 //! empty one in one transaction, so a failure changes nothing there.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, bail};
 use api::ErrorCode;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
 
 use super::locale::TargetLocale;
-use super::programs::{Session, run_psql};
+use super::programs::{Session, find_server_error, run_psql};
 use crate::client::psql::override_environment;
 use crate::output::escape_controls;
 
@@ -72,6 +74,12 @@ WHERE application_name = :'staging' AND usename = current_user AND pid <> pg_bac
 const READ_IDLE_TIME: &str = r#"SELECT to_char(statement_timestamp() AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"')
 WHERE NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'transactionid')"#;
 
+const READ_OID: &str = "SELECT oid FROM pg_database WHERE datname = :'database'";
+
+/// How long the import tries to learn whether an unanswered publication has committed.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 const DROP_DATABASE: &str = r#"DROP DATABASE IF EXISTS :"database" WITH (FORCE)"#;
 
 pub struct TargetDatabase {
@@ -79,6 +87,8 @@ pub struct TargetDatabase {
     name: String,
     staging_name: String,
     replaced_name: String,
+    /// The output of `READ_OID` for the staging database.
+    staging_oid: Vec<u8>,
     /// Prevents the compute's suspension. Its output is the server's start time.
     session: Option<Session>,
 }
@@ -93,6 +103,7 @@ impl TargetDatabase {
             name: name.to_owned(),
             staging_name,
             replaced_name: format!("replaced_{id:08x}"),
+            staging_oid: Vec::new(),
             session: None,
         })
     }
@@ -106,6 +117,7 @@ impl TargetDatabase {
         self.session = Some(Session::open(&url, READ_START_TIME, &[]).await?);
         self.check_emptiness(&self.name).await?;
         locale.create_database(&url, &self.staging_name).await?;
+        self.staging_oid = self.run_script(READ_OID, &self.staging_name).await?;
         Ok(self.format_url(&self.staging_name))
     }
 
@@ -139,7 +151,15 @@ impl TargetDatabase {
                 final_script,
                 "COMMIT",
             ];
-            self.run_rename_script(&script.concat(), variables).await
+            match self.run_rename_script(&script.concat(), variables).await {
+                Err(error)
+                    if find_server_error(&error.to_string()).is_none()
+                        && self.is_published().await? =>
+                {
+                    Ok(())
+                }
+                result => result,
+            }
         };
         swap.await.with_context(|| {
             format!(
@@ -159,6 +179,27 @@ impl TargetDatabase {
                 self.replaced_name
             )
         }))
+    }
+
+    /// First ends the import's sessions, one of which may still be committing.
+    async fn is_published(&self) -> anyhow::Result<bool> {
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        loop {
+            let read_oid = async {
+                self.run_script(TERMINATE_IMPORT_SESSIONS, &self.name)
+                    .await?;
+                self.run_script(READ_OID, &self.name).await
+            };
+            match read_oid.await {
+                Ok(oid) => return Ok(oid == self.staging_oid),
+                Err(_) if Instant::now() < deadline => {
+                    tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await
+                }
+                Err(error) => {
+                    return Err(error.context("the rename got no reply, and may have committed"));
+                }
+            }
+        }
     }
 
     /// Ends the target's sessions and renames it, so that no client of its URL commits any more.
