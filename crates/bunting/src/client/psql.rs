@@ -1,12 +1,12 @@
 //! `bunting psql`.
 
 use std::ffi::OsString;
-use std::os::unix::{ffi::OsStringExt, process::CommandExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
-use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use pg_installation::{MajorVersion, find_installation};
 use reqwest::Url;
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE, ROUTE_PARAMETER};
@@ -109,23 +109,4 @@ pub fn override_environment(url: &str) -> anyhow::Result<String> {
 pub fn find_psql(version: Option<MajorVersion>) -> PathBuf {
     let installation = find_installation(&[], version).or_else(|_| find_installation(&[], None));
     installation.map_or("psql".into(), |found| found.get_program("psql"))
-}
-
-/// Returns a command that runs one of PostgreSQL's client programs on the database at `url`.
-pub fn build_client_command(program: &Path, url: &str) -> Command {
-    let mut command = Command::new(program);
-    // Other users can read a command line, but not the environment.
-    let mut url = url.to_owned();
-    if let Ok(mut parsed) = Url::parse(&url)
-        && let Some(password) = parsed.password()
-    {
-        command.env(
-            "PGPASSWORD",
-            OsString::from_vec(percent_decode_str(password).collect()),
-        );
-        let _ = parsed.set_password(None);
-        url = parsed.into();
-    }
-    command.arg(format!("--dbname={url}"));
-    command
 }

@@ -154,3 +154,45 @@ async fn import_uses_the_tenant_that_a_late_write_has_created() {
     let client = run_import(&cluster, &["--from", &url], &[]).await;
     assert_eq!(query_i64(&client, COUNT_TABLES).await, 1);
 }
+
+#[tokio::test]
+async fn arguments_of_the_dump_have_a_keepalive_time_and_no_password() {
+    let cluster = TestCluster::start().await;
+    let (_server, url) = start_source("CREATE TABLE visits (); ALTER TABLE visits OWNER TO reader");
+    let source = connect_client(&url).await;
+    let (credentials, location) = url.split_once('@').unwrap();
+    let (host, password) = (location.strip_suffix("/source").unwrap(), "p%40ss%20w%2Frd");
+    for (name, url) in [
+        (
+            "parameter",
+            format!("postgres://reader@{location}?password={password}&application_name=import"),
+        ),
+        (
+            "hosts",
+            format!("{credentials}@{host}:1,{host}:5432/source"),
+        ),
+        (
+            "both",
+            format!("postgres://reader:wrong@{host}?dbname=source&password={password}"),
+        ),
+        (
+            "unescaped",
+            format!("postgres://reader:p@ss w%2Frd@{location}"),
+        ),
+    ] {
+        let mut command = cluster.build_command();
+        command.args(["tenant", "import", name]);
+        let mut import = start_blocked_import(&mut command, &source, &url).await;
+        let processes = std::fs::read_dir("/proc").unwrap().flatten();
+        let arguments = processes
+            .filter_map(|entry| std::fs::read_to_string(entry.path().join("cmdline")).ok())
+            .find(|arguments| arguments.contains("pg_dump") && arguments.contains(host))
+            .unwrap();
+        query_rows(&source, "COMMIT").await;
+        assert!(import.wait().await.unwrap().success(), "{name}");
+        assert!(
+            !arguments.contains("w%2Frd") && arguments.contains("keepalives_idle="),
+            "{arguments}"
+        );
+    }
+}

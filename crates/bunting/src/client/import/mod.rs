@@ -5,6 +5,7 @@
 
 mod archive;
 mod attempts;
+mod connection_url;
 mod definitions;
 mod encoding;
 mod extension_tables;

@@ -9,7 +9,8 @@ use anyhow::{Context, bail, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::client::psql::{build_client_command, find_psql};
+use super::connection_url::add_connection_url;
+use crate::client::psql::find_psql;
 use crate::output::escape_controls;
 
 /// A pooler can queue a connection beyond its limit indefinitely.
@@ -35,7 +36,8 @@ pub fn find_dump_directory(versions: RangeInclusive<u32>) -> anyhow::Result<Path
 }
 
 pub fn build_command(program: &Path, url: &str) -> Command {
-    let mut command = Command::from(build_client_command(program, url));
+    let mut command = Command::new(program);
+    add_connection_url(&mut command, url);
     if std::env::var_os("PGCONNECT_TIMEOUT").is_none() {
         command.env("PGCONNECT_TIMEOUT", "60");
     }
