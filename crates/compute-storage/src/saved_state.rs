@@ -140,6 +140,8 @@ enum Content {
     /// Only pages with a permanent pin: sequences, and free-space maps that are not yet logged.
     Logged,
     Unlogged,
+    /// No page: the visibility map of a logged relation, of which WAL omits the empty pages.
+    SizeOnly,
 }
 
 /// A page whose only copy ends with the compute.
@@ -166,7 +168,8 @@ impl<'a> StateBuilder<'a> {
                 fork,
                 retry_on_timeout(|| compute.cache.is_unlogged(name)).await,
             ) {
-                (Fork::Init, _) | (Fork::VisibilityMap, false) => continue,
+                (Fork::Init, _) => continue,
+                (Fork::VisibilityMap, false) => Content::SizeOnly,
                 (_, true) => Content::Unlogged,
                 (_, false) => Content::Logged,
             };
@@ -182,8 +185,11 @@ impl<'a> StateBuilder<'a> {
 
     fn is_page_saved(&self, key: BlockKey, pin: Pin) -> bool {
         let file = self.files.get(&key.get_file());
-        file.is_some_and(|(_, content)| *content != Content::Logged || pin == Pin::Permanent)
-            && !self.compute.cache.is_block_removed(key)
+        file.is_some_and(|(_, content)| match content {
+            Content::Logged => pin == Pin::Permanent,
+            Content::Unlogged => true,
+            Content::SizeOnly => false,
+        }) && !self.compute.cache.is_block_removed(key)
     }
 
     async fn collect_pages(&mut self, writer: Option<&StateWriter>) -> anyhow::Result<()> {

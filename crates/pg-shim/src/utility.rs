@@ -76,6 +76,7 @@ unsafe extern "C" fn process_utility(
         }
         if copies_database {
             crate::files::finish_database_copy((*statement).utilityStmt);
+            crate::extensions::copy_template_settings((*statement).utilityStmt);
         }
         if copies_sequence {
             sequences::force_sequence_logging();

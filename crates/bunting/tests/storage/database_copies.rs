@@ -66,6 +66,42 @@ async fn files_that_wal_omits_keep_their_sizes_and_can_be_copied() {
 }
 
 #[tokio::test]
+async fn empty_visibility_map_keeps_its_size_and_a_copy_tracks_statements() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    execute_sql(&client, "CREATE EXTENSION pg_stat_statements").await;
+    let reader = main.connect_client().await;
+    // This snapshot keeps VACUUM from setting a bit.
+    execute_sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    let sql = "CREATE TABLE orders (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
+        INSERT INTO orders SELECT generate_series(1, 100)";
+    execute_sql(&client, sql).await;
+    execute_sql(&client, "VACUUM orders").await;
+    execute_sql(&reader, "COMMIT").await;
+    cluster.suspend_compute(&main).await;
+    let client = main.connect_client().await;
+    assert_eq!(
+        query_i64(&client, "SELECT pg_relation_size('orders', 'vm')").await,
+        8192
+    );
+
+    execute_sql(&client, "CREATE DATABASE tracked TEMPLATE app").await;
+    execute_sql(&client, "CREATE DATABASE untracked").await;
+    let count_rows = "SET enable_seqscan = off; SELECT count(*) FROM orders";
+    let copy = test_cluster::connect_client(&main.url.replace("/app", "/tracked")).await;
+    assert_eq!(query_i64(&copy, count_rows).await, 100);
+    let sql = "SELECT count(*) FROM pg_stat_statements WHERE query ~ 'FROM orders$'";
+    assert_eq!(query_i64(&copy, sql).await, 1);
+    let sql = "SELECT count(*) FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase WHERE datname = 'untracked'";
+    assert_eq!(query_i64(&copy, sql).await, 0);
+
+    execute_sql(&client, "VACUUM orders").await;
+    execute_sql(&client, "DELETE FROM orders WHERE id = 1").await;
+    let client = crash_compute(&cluster, &main).await;
+    assert_eq!(query_i64(&client, count_rows).await, 99);
+}
+
+#[tokio::test]
 async fn copy_that_is_cancelled_in_its_checkpoint_leaves_no_files() {
     let cluster = TestCluster::start().await;
     let (main, client) = create_tenant(&cluster).await;

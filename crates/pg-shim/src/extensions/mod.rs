@@ -181,6 +181,26 @@ pub unsafe fn revoke_creator_grants(statement: *const Node) {
     }
 }
 
+/// Runs `template_settings.sql`.
+///
+/// # Safety
+///
+/// `statement` must be a `CREATE DATABASE` that has just run. May raise a PostgreSQL error.
+pub unsafe fn copy_template_settings(statement: *const Node) {
+    // SAFETY: as for this function. The transaction has a lock on the template.
+    unsafe {
+        let statement = statement.cast::<abi::CreatedbStmt>();
+        let mut template = c"template1".as_ptr();
+        for option in abi::iter_list::<abi::DefElem>((*statement).options) {
+            if CStr::from_ptr((*option).defname) == c"template" && !(*option).arg.is_null() {
+                template = abi::defGetString(option);
+            }
+        }
+        let oids = [template, (*statement).dbname].map(|name| abi::get_database_oid(name, false));
+        run_as_superuser(include_str!("template_settings.sql"), || oids.to_vec());
+    }
+}
+
 /// Runs `template` with the result of `list_oids` in place of `{oids}`.
 unsafe fn run_as_superuser(template: &str, list_oids: impl Fn() -> Vec<Oid>) {
     // SAFETY: as for this function.
