@@ -7,6 +7,7 @@
 | A refusal if another relation had the name of a dropped index | Definitions are written by name | That relation has a temporary name while the index is created, and the index then gets a numbered name |
 | An error if the parent of a dropped or detached child had a renamed column | The child was attached with the old name | The parent's column has its old name during the attachment, and the child follows its rename |
 | The same for a new type | The child was created with the old type | It gets the parent's type before its rows, unless that would change a value |
+| The same for a column that an inheritance parent had gained | Only partitions were aligned | Both are |
 
 **Cost.** The script locks the other relation for its rename. A detached table with another type still fails, because it may have newer values.
 

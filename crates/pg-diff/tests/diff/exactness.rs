@@ -358,6 +358,11 @@ async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
                 "label",
                 "a",
             ),
+            (
+                "ALTER TABLE t ADD days int NOT NULL DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7",
+                "*",
+                "1|2|a|30",
+            ),
             ("ALTER TABLE t DROP note", "*", "1|2|a"),
         ] {
             let databases = Databases::create(

@@ -123,7 +123,11 @@ impl SchemaReversal {
         Ok(())
     }
 
-    pub(super) fn adapt_children(&mut self, changes: ParentChanges) {
+    pub(super) async fn adapt_children(
+        &mut self,
+        old: &Session,
+        changes: ParentChanges,
+    ) -> Result<()> {
         let creation = &mut self.creation;
         creation
             .referenced
@@ -147,5 +151,21 @@ impl SchemaReversal {
                     .retain(|change| change.get_address() != address);
             }
         }
+        // `statements.sql` aligns only partitions.
+        let query = "SELECT json_build_array(inhrelid::regclass, inhparent::regclass)::text
+            FROM pg_inherits WHERE inhrelid = $1 AND pg_partition_root(inhrelid) IS NULL ORDER BY inhseqno";
+        for index in (creation.early_count..creation.statements.len()).rev() {
+            let attachment = creation.statements[index].clone();
+            if attachment.kind == StatementKind::Attachment {
+                let texts = old
+                    .query_values(query, &[&attachment.address.oid])
+                    .await?
+                    .into_iter();
+                let alignments = texts
+                    .map(|text| Statement::new(attachment.address, StatementKind::Alignment, text));
+                creation.statements.splice(index..index, alignments);
+            }
+        }
+        Ok(())
     }
 }

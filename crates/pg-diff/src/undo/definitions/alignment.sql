@@ -8,7 +8,7 @@ SELECT format('ALTER TABLE %s %s', child, action) FROM tables, LATERAL (
       CASE attgenerated
         WHEN '' THEN 'DEFAULT (' || coalesce(
             nullif($2::text::json -> child::oid::text ->> attname::text, CASE WHEN attnotnull THEN 'NULL' END),
-            (SELECT quote_literal((p.attmissingval::text::text[])[1]) FROM pg_partition_tree(parent)
+            (SELECT quote_literal((p.attmissingval::text::text[])[1]) FROM (SELECT relid FROM pg_partition_tree(parent) UNION ALL SELECT parent) tree
                JOIN pg_attribute p ON (p.attrelid, p.attname) = (relid, a.attname) WHERE p.atthasmissing LIMIT 1),
             expression) || format('), ALTER %I ', attname) || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT')
         ELSE format('GENERATED ALWAYS AS (%s) %s', expression, CASE attgenerated WHEN 's' THEN 'STORED' END) END) AS action

@@ -210,7 +210,7 @@ pub async fn plan_restoration(
         .creation
         .statements
         .retain(|it| it.kind != StatementKind::Inheritance);
-    reversal.adapt_children(parent_changes);
+    reversal.adapt_children(old, parent_changes).await?;
     let names = objects::list_names(old, &reversal.creation.referenced).await?;
     reversal.names = renames::select_temporary_names(names, &renamed, &new_entries);
     let mut following = SchemaReversal::default();
