@@ -66,22 +66,16 @@ impl TenantRecord {
         Password(hash.to_hex()[..PASSWORD_HEX_DIGIT_COUNT].to_owned())
     }
 
+    /// Also marks the log of each live branch, so that a writer can tell a spec from before this
+    /// write. A deleted branch needs no mark, because such a spec has a revoked writer generation.
     pub fn rotate_passwords(&mut self, password_key: &Password) {
         self.password_key = password_key.clone();
         for branch in self.branches.values_mut().map(Arc::make_mut) {
             // No client learns the new key, so this seed need not be secret.
             let seed = PasswordSeed(branch.id.0.into());
             branch.password_seed.get_or_insert(seed);
-        }
-        self.mark_logs();
-    }
-
-    /// Marks the log of each live branch, so that its quorum can tell credentials from before this
-    /// write. A deleted branch needs no mark, because such a record has a revoked writer generation.
-    fn mark_logs(&mut self) {
-        for branch in self.branches.values_mut() {
             if branch.state == BranchState::Live {
-                let configuration = &mut Arc::make_mut(branch).log_configuration;
+                let configuration = &mut branch.log_configuration;
                 configuration.raise_credentials_version(self.version + 1);
             }
         }
@@ -126,11 +120,16 @@ impl TenantRecord {
         Ok(())
     }
 
+    /// Also marks the log of each live branch, with a configuration that has the same members.
     pub fn revoke_tokens(&mut self) {
         if !self.tokens.is_empty() {
             self.token_generation += 1;
             self.tokens.clear();
-            self.mark_logs();
+            for branch in self.branches.values_mut() {
+                if branch.state == BranchState::Live {
+                    Arc::make_mut(branch).log_configuration.generation += 1;
+                }
+            }
         }
     }
 }

@@ -383,7 +383,7 @@ pub fn update_compute_in_background(
     environment.send_in_background(&branch.compute_host, request);
 }
 
-pub(crate) async fn update_compute(
+async fn update_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,

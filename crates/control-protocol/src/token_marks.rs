@@ -3,14 +3,7 @@
 //! A revocation succeeds only once the log quorum of each branch has its mark or a later fence. So the
 //! quorum of any branch that is live in an earlier record shows that the record is outdated.
 
-use crate::{
-    Environment,
-    clock::run_until_timeout,
-    computes,
-    error::Result,
-    fences, logs,
-    records::{map_branches, try_for_each_branch},
-};
+use crate::{Environment, computes, error::Result, fences, logs, records::try_for_each_branch};
 use catalog::{BranchRecord, BranchState, Refusal, TenantRecord};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rpc::succession::AttestDesignation;
@@ -23,16 +16,6 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Must precede the success of the revocation that `tenant` holds.
 pub async fn store_revocation(environment: &impl Environment, tenant: &TenantRecord) -> Result<()> {
-    let live = tenant
-        .iter_branches()
-        .filter(|branch| branch.state == BranchState::Live);
-    let live = Vec::from_iter(live);
-    // A host that misses this takes the mark for a rotation, and starts no compute from an older route.
-    map_branches(live.into_iter(), async |branch| {
-        let update = computes::update_compute(environment, tenant, branch, true);
-        Ok(run_until_timeout(environment, HOST_TIMEOUT, update).await)
-    })
-    .await;
     let fence = |branch| fences::stop_and_fence(environment, tenant, branch, true);
     try_for_each_branch(tenant.iter_branches(), fence).await?;
     computes::store_rotation_marks(environment, tenant).await
@@ -60,7 +43,7 @@ async fn check_log(
     branch: &BranchRecord,
 ) -> Result<()> {
     let head = logs::resolve_head(environment, tenant, branch).await?;
-    if head.credentials_version > tenant.version {
+    if head.configuration_generation > branch.log_configuration.generation {
         return Err(Refusal::Outdated.into());
     }
     let generation = head.term.get_writer_generation();

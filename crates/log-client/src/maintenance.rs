@@ -30,7 +30,7 @@ pub struct Head {
     /// The highest term that a quorum of the members reported.
     pub term: types::Term,
     /// That of the newest configuration which the quorum knows.
-    pub credentials_version: u64,
+    pub configuration_generation: u32,
     pub position: LogPosition,
     /// The archived position at the time.
     pub archived: LogPosition,
@@ -125,7 +125,7 @@ impl LogClient {
         members.sort_by_key(|member| !completion.holders.contains(&member.disk));
         Ok(Head {
             term: completion.term,
-            credentials_version: spec.configuration.get_credentials_version(),
+            configuration_generation: spec.configuration.generation,
             position: completion.commit,
             archived: completion.archived,
             key: spec.key,

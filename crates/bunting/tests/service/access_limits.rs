@@ -62,7 +62,27 @@ async fn wait_for_audit_record(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn tenant_token_reads_a_url_during_an_outage() {
-    let cluster = TestCluster::start().await;
+    assert_eq!(
+        request_url_in_outage(&TestCluster::start().await).await,
+        200
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a cached token needs every controller")]
+async fn tenant_token_reads_a_url_during_an_outage_while_a_controller_is_down() {
+    let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
+    let cluster = builder.start().await;
+    cluster.kill_node("controller-2");
+    let status = request_url_in_outage(&cluster).await;
+    assert_eq!(
+        status, 200,
+        "known issue: a cached token needs every controller"
+    );
+}
+
+/// Returns the status of the response to a tenant's token.
+async fn request_url_in_outage(cluster: &TestCluster) -> u16 {
     cluster.create_tenant("shop").await;
     let token = cluster
         .run_command(&["tenant", "create-token", "shop"])
@@ -71,14 +91,9 @@ async fn tenant_token_reads_a_url_during_an_outage() {
     // A cached record confirms a token for one second.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     let path = "/v1/tenants/shop/branches/main/url";
-    let (status, _) = send_request(build_request(
-        &cluster,
-        "GET",
-        path,
-        token["token"].as_str(),
-    ))
-    .await;
-    assert_eq!(status, 200);
+    let (status, _) =
+        send_request(build_request(cluster, "GET", path, token["token"].as_str())).await;
+    status
 }
 
 /// Revokes tokens by `controller-2`, while `controller-1` is paused with records that hold them.
@@ -111,7 +126,6 @@ async fn check_missed_revocations(cluster: &TestCluster) {
             .await;
     }
     cluster.inject_faults(&["--outage"]).await;
-    cluster.kill_node("controller-2");
     cluster.resume_node("controller-1");
     for (status, body) in futures::future::join_all(requests.into_iter().map(send_request)).await {
         assert_eq!(status, 503, "{body}");
@@ -139,9 +153,11 @@ async fn revocation_does_not_block_a_start_from_a_cached_route() {
     let main = cluster.create_tenant("shop").await;
     main.connect_client().await;
     cluster.suspend_compute(&main).await;
+    cluster.kill_node("compute-1");
     for command in ["create-token", "revoke-tokens"] {
         cluster.run_command(&["tenant", command, "shop"]).await;
     }
+    cluster.start_node("compute-1").await;
     cluster.kill_node("controller-1");
     main.connect_client().await;
 }

@@ -42,6 +42,14 @@ impl Health {
 
     /// Returns the length of the period up to now in which every revocation of tokens has marked the logs.
     pub fn get_marked_duration(&self) -> Duration {
+        // A silent controller may have restarted with the previous release.
+        let is_silent = |node: &Observation| {
+            node.record.role == node::Role::Controller
+                && node.unanswered_ping_count >= diagnosis::FAILED_PINGS_UNTIL_DOWN
+        };
+        if self.nodes.lock().0.values().any(is_silent) {
+            return Duration::ZERO;
+        }
         self.marks_since
             .lock()
             .map_or(Duration::ZERO, |time| time.elapsed())

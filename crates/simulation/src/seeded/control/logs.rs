@@ -91,7 +91,7 @@ impl LogNodes for Controller {
         let holder = LogNode::get_host(world.draw_choice(&head.holders));
         Ok(Head {
             term: head.term,
-            credentials_version: final_spec.configuration.get_credentials_version(),
+            configuration_generation: final_spec.configuration.generation,
             position: head.commit,
             archived: head.archived,
             key: spec.key,
