@@ -15,7 +15,11 @@ A closed branch lists its own name in `previous_names`, so the format is unchang
 Completing an interrupted promotion instead of cancelling it: the record would have to store the request.
 
 **Cost.** One more catalog write, during which clients wait. A promotion that fails can end both branches' sessions. If the store fails between the two
-writes, both URLs stay closed until it returns. A controller of the previous release still routes to a closed branch, so the exchange revokes the writers again.
+writes, both URLs stay closed until it returns.
+
+**That was incomplete** during an upgrade, as a further such model showed: the previous release routes to a closed branch. While a controller is silent or runs that release,
+the first write also gives both branches a pending promotion over no branch. That release finishes it with a write before any route, which fails the exchange.
+So until every controller is upgraded, clients that reconnect can make a promotion fail.
 
 **A second bug**, which another such model found. With 6 s for each write, a deletion or promotion that waited behind another write missed the deadline of its job, and
 failed with "the catalog record changed". It now stores a later job and tries again, up to three times, and the error names the delay.

@@ -13,6 +13,7 @@ use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 /// Bounds the size of a record. Deleted branches count until they are purged, so 500 new branches
 /// an hour leave 84,000 in a retention window of seven days.
 const BRANCH_COUNT_MAX: usize = 100_000;
+const NO_BRANCH: BranchId = BranchId(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -226,6 +227,24 @@ impl TenantRecord {
             branch.revoke_writers();
         }
         Ok(())
+    }
+
+    /// Gives the closed branch `id` a pending promotion over no branch. A controller of the previous
+    /// release ignores that a branch is closed, but finishes that promotion with a write before any route.
+    pub fn add_empty_promotion(&mut self, id: BranchId) -> Result<(), Refusal> {
+        let branch = self.get_branch_mut(id)?;
+        if !branch.is_promotion_pending {
+            branch.revoke_writers();
+            branch.promotion = Some((OperationId(branch.writer_generation.into()), NO_BRANCH));
+            branch.is_promotion_pending = true;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a promotion has yet to advance the sequences of branch `id`.
+    pub fn has_pending_sequences(&self, id: BranchId) -> bool {
+        self.find_pending_promotion(id)
+            .is_some_and(|(_, replaced)| replaced != NO_BRANCH)
     }
 
     /// Gives `promoted` the name and the password of `replaced`, gives `replaced` the name

@@ -233,3 +233,47 @@ async fn promotion_and_deletion_succeed_behind_a_write_that_outlasts_their_job()
     ];
     futures::future::join_all(commands.map(run_command)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closed_branch_admits_no_client_for_a_controller_of_the_earlier_release() {
+    let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
+    let mut cluster = builder.start_earlier_release().await;
+    cluster.set_binary(test_cluster::get_binary_path());
+    cluster.restart_node("controller-1").await;
+    let main = cluster.create_tenant("shop").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    cluster
+        .inject_faults(&[
+            "--method=PUT",
+            "--prefix=catalog/tenants/",
+            "--latency-ms=3000",
+        ])
+        .await;
+    main.connect_client().await;
+    let command = ["branch", "promote", "shop", "copy", "--skip-sequences"];
+    let read_closed = async || {
+        let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+        tenant
+            .find_live_branch("main")
+            .unwrap()
+            .is_closed()
+            .then_some(tenant)
+    };
+    let closure =
+        test_cluster::wait_for_value("main is closed", test_cluster::WAIT_TIMEOUT, read_closed);
+    let (closed, _) = tokio::join!(closure, cluster.run_command(&command));
+    cluster.clear_faults().await;
+    assert_eq!(
+        cluster.show_branch(&main).await["branch_id"],
+        copy.json["branch_id"]
+    );
+    main.connect_client().await;
+    // The previous release writes the record before it gives a route to such a branch.
+    assert!(
+        closed
+            .branches
+            .keys()
+            .all(|id| closed.find_pending_promotion(*id).is_some())
+    );
+}

@@ -26,6 +26,7 @@ impl Exchange {
         deadline: JobDeadline,
     ) -> Result<Arc<TenantRecord>, catalog::Error> {
         let (request, [promoted, replaced], exchange) = (self.request, self.ids, self.clone());
+        let may_have_earlier_peer = controller.health.get_marked_duration().is_zero();
         let closure = controller.catalog.update_tenant(tenant, move |record| {
             record.check_preconditions(request.operation, &request.expected)?;
             if record.is_applied(request.operation) {
@@ -33,8 +34,13 @@ impl Exchange {
             }
             exchange.check_branches(record)?;
             deadline.check_attempt()?;
-            record.close_branch(promoted)?;
-            record.close_branch(replaced)
+            for id in exchange.ids {
+                record.close_branch(id)?;
+                if may_have_earlier_peer {
+                    record.add_empty_promotion(id)?;
+                }
+            }
+            Ok(())
         });
         let tenant = closure.await?;
         let check_fences = fence_closed_branches(controller, &tenant, self.ids).await;
@@ -50,6 +56,9 @@ impl Exchange {
             check_fences(record)?;
             let name = record.choose_free_name(&base);
             record.promote_branch(request.operation, promoted, replaced, &name, seed)?;
+            if !record.has_pending_sequences(replaced) {
+                record.finish_promotion(replaced)?;
+            }
             if self.skips_sequences {
                 record.finish_promotion(promoted)?;
             }
@@ -62,7 +71,7 @@ impl Exchange {
         for (name, id) in self.names.iter().zip(self.ids) {
             record.find_expected_branch(name, Some(id), self.request.authority)?;
         }
-        let is_pending = |id| record.find_pending_promotion(id).is_some();
+        let is_pending = |id| record.has_pending_sequences(id);
         if !self.skips_sequences && self.ids.into_iter().any(is_pending) {
             return Err(Refusal::Outdated);
         }
