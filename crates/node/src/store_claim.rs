@@ -2,7 +2,7 @@
 
 use object_client::{ObjectClient, Result};
 
-const PREFIX: &str = "claims";
+pub const PREFIX: &str = "claims";
 
 /// An empty object whose key is derived from the cluster secret.
 pub struct StoreClaim {

@@ -3,7 +3,7 @@
 //! The controllers extend a history of heartbeats in the store, and each node with state keeps the last one on its
 //! disk. Histories are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
 
-use crate::{Role, heartbeat_history::History, store_identity::StoreId};
+use crate::{Role, heartbeat_history::History, store_claim, store_identity::StoreId};
 use anyhow::bail;
 use object_client::{CasOutcome, ObjectClient, Version};
 use std::{
@@ -72,7 +72,13 @@ pub async fn check_heartbeat(
         let outdated = OutdatedStore {
             count: history.map_or(0, |it| it.count),
             expected: expected.count,
-            is_proven: history.is_some_and(|it| it.lacks_heartbeat(expected)),
+            is_proven: match history {
+                Some(history) => history.lacks_heartbeat(expected),
+                // A backup of the previous release has neither.
+                None => {
+                    version.is_none() && objects.list_objects(store_claim::PREFIX).await?.is_empty()
+                }
+            },
         };
         if outdated.is_proven || outdated.count < outdated.expected {
             bail!(outdated);

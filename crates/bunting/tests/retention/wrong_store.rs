@@ -183,6 +183,21 @@ async fn node_refuses_a_backup_while_it_runs_and_after_the_backup_has_passed_its
     expect_exit(&mut command, "an outdated copy").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn running_node_tells_a_lost_heartbeat_from_a_backup_that_predates_heartbeats() {
+    let cluster = TestCluster::start().await;
+    for name in ["controller-1", "log-1"] {
+        wait_for_recorded_heartbeat(&cluster, name).await;
+    }
+    let (objects, process) = (cluster.connect_object_store(), cluster.get_process("log-1"));
+    objects.delete_object("heartbeat").await.unwrap();
+    // Covers the next read of log-1.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert!(process.is_alive());
+    objects.delete_prefix("claims").await.unwrap();
+    wait_until("log-1 exits", async || !process.is_alive()).await;
+}
+
 fn get_heartbeat_path(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.get_node(name).data_dir.join("store.heartbeat")
 }
