@@ -287,26 +287,35 @@ async fn removed_log_nodes_are_not_confirmed_by_a_member_that_restarts_in_an_out
 #[tokio::test(flavor = "multi_thread")]
 async fn running_log_node_without_the_catalog_learns_of_its_removal_from_a_peer() {
     let cluster = configure_cluster("--log-nodes 3").start().await;
-    let (_main, _client) = create_shop(&cluster).await;
-    let log = crate::clean_stops::get_main_spec(&cluster, "shop")
-        .await
-        .branch
-        .log;
+    let (main, _client) = create_shop(&cluster).await;
+    let spec = crate::clean_stops::get_main_spec(&cluster, "shop").await;
+    cluster.suspend_compute(&main).await;
+    let log = log_client::CatalogLog::new(spec.branch.log, spec.writer_generation);
     cut_off_lost_nodes(&cluster).await;
     let client = log_client::LogClient::new(crate::internal_api::create_client(&cluster));
-    let member = log
-        .configuration
-        .iter_members()
-        .find(|it| it.node.name == "log-1");
-    let is_silent = async || {
-        client.probe_member(&log, member.unwrap()).await == log_client::MemberState::Unreachable
+    let count_silent_members = async || {
+        let members = log.spec.configuration.iter_members();
+        let states =
+            futures::future::join_all(members.map(|it| client.probe_member(&log.spec, it))).await;
+        states
+            .iter()
+            .filter(|it| **it == log_client::MemberState::Unreachable)
+            .count()
     };
-    wait_until("log-1 serves", async || !is_silent().await).await;
-    for _ in LOST_NODES {
-        cluster.add_node("log-node").await;
+    wait_until("all members serve", async || {
+        count_silent_members().await == 0
+    })
+    .await;
+    remove_nodes_and_recover(&cluster, &main).await;
+    wait_until("both removed nodes stop serving", async || {
+        count_silent_members().await == 2
+    })
+    .await;
+    for name in ["controller-1", "log-3"] {
+        cluster.kill_node(name);
     }
-    remove_node(&cluster, "log-1").await;
-    wait_until("log-1 stops serving", is_silent).await;
+    let head = timeout(Duration::from_secs(5), client.resolve_head(&log)).await;
+    assert!(head.is_err(), "the removed nodes form a quorum: {head:?}");
 }
 
 /// The nodes keep running, and reach only the other log nodes.
