@@ -111,7 +111,9 @@ fn list_cache_files(pid: u64) -> Vec<std::path::PathBuf> {
     let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
     let paths = descriptors.map(|entry| entry.unwrap().path());
     let is_cache_file = |path: &std::path::PathBuf| {
-        std::fs::read_link(path).is_ok_and(|target| target.to_string_lossy().contains("/cache/"))
+        !path.is_dir()
+            && std::fs::read_link(path)
+                .is_ok_and(|target| target.to_string_lossy().contains("/cache/"))
     };
     let paths: Vec<_> = paths.filter(is_cache_file).collect();
     assert!(!paths.is_empty(), "a compute has cache files");
