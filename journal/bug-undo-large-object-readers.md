@@ -10,21 +10,16 @@ A transaction read one object and stayed open. The undo of a write to another fa
 
 An append locks no row, so the undo locked `pg_largeobject`. PostgreSQL gives a reader the same lock on it as a writer.
 
-## Fix
+## The attempt that failed
 
-A transaction without an ID has written nothing. If only such transactions hold the lock, the undo locks the rows of its own objects.
-An append can still start then. If it commits after `lo_unlink`, its pages stay or cause a unique violation. If it commits before,
-`lo_unlink` deletes more pages than were locked, and the undo fails with no change.
+A transaction without an ID has written nothing. If only such transactions held the lock, the undo locked just the rows of its own objects,
+and counted the pages that `lo_unlink` deleted to detect an append before it.
 
-## What stays open
+An independent model that tested the undo then appended after `lo_unlink`. The client took its offset from the old, longer object, and both
+committed. The object had 8,192 zero bytes that nobody wrote. No row lock excludes such an append, and no count can follow the undo's commit.
 
-SQL cannot see another transaction's uncommitted pages, so the undo still waits for one that has written anything and used any object.
-A removal also waits for readers: one that has the object open could append to it later, and that write would be lost.
+We reverted the change, because the failure that it replaced changes nothing. A fix needs a lock per object, for which PostgreSQL has no hook.
 
-## Cost
+## Test
 
-The undo waits a second before it gives up the table lock. Without that lock, a writer of the same object fails instead of waiting.
-
-## Tests
-
-`undo_schema::large_objects`.
+An expected failure in `undo_schema::known_issues`.

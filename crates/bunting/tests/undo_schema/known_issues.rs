@@ -1,7 +1,7 @@
 //! Expected failures. The README describes each.
 
 use crate::{run_mistake, run_transactions, run_undo};
-use test_cluster::{TestCluster, query_i64};
+use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 #[tokio::test]
 #[should_panic(
@@ -22,5 +22,33 @@ async fn a_repetition_on_another_machine_keeps_the_end_of_an_attempt_that_could_
         query_i64(&main.connect_client().await, "SELECT sum(id) FROM t").await,
         3,
         "known issue: another machine does not know an attempt that never arrived"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an undo locks all large objects")]
+async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(
+        &main,
+        "SELECT lo_from_bytea(101, 'a'), lo_from_bytea(102, 'b')",
+    )
+    .await;
+    let undo = run_mistake(&main, "SELECT lo_put(101, 0, 'c')").await;
+    let reader = main.connect_client().await;
+    query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
+    let query =
+        "SELECT count(*) FROM pg_locks WHERE relation = 'pg_largeobject'::regclass AND NOT granted";
+    let wait = wait_until("the undo ends or waits", async || {
+        query_i64(&reader, query).await > 0
+    });
+    let result = tokio::select! {
+        result = run_undo(&cluster, &undo, &["--apply"]) => Some(result.unwrap()),
+        () = wait => None,
+    };
+    assert!(
+        result.is_some(),
+        "known issue: an undo locks all large objects"
     );
 }

@@ -8,7 +8,6 @@ mod expressions;
 mod false_conflicts;
 mod identities;
 mod known_issues;
-mod large_objects;
 mod limits;
 mod reassigned_keys;
 mod restorations;

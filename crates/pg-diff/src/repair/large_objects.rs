@@ -6,17 +6,12 @@ use super::transaction::Transaction;
 use crate::Result;
 use crate::spool::Extent;
 use crate::sql::join_conditions;
-use api::ErrorCode;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
 pub(super) const TABLE_NAME: &str = "pg_catalog.pg_largeobject";
 pub(super) const STAGING: &str = "pg_temp.undo_objects";
 const STATES: &str = "pg_temp.undo_object_states";
 const CONTENTS: &str = "pg_temp.undo_object_contents";
-/// The number of each object's rows in `pg_largeobject` when they were locked.
-const PAGE_COUNTS: &str = "pg_temp.undo_object_pages";
-const EXPECTED_DELETIONS: &str = "pg_temp.undo_object_deletions";
-const DELETED_PAGE_COUNT: &str = "pg_stat_get_xact_tuples_deleted('pg_largeobject'::regclass)";
 
 /// Lines in the text format of `COPY`.
 #[derive(Default)]
@@ -46,9 +41,6 @@ FROM pg_largeobject_metadata m WHERE m.oid = object_oid)";
 
 impl LargeObjects {
     pub(super) async fn stage_changes(&self, transaction: &mut Transaction<'_>) -> Result<()> {
-        transaction
-            .create_table(PAGE_COUNTS, "object_oid oid, page_count int8")
-            .await?;
         let columns = "step_index int, is_after bool, object_oid oid, version text, statement text";
         transaction.create_table(STATES, columns).await?;
         transaction
@@ -108,7 +100,6 @@ pub(super) fn format_is_unreferenced(targets: &[Target]) -> String {
 
 /// Each object is compared under a lock that excludes its writers. One that is only recreated needs none,
 /// because the unique index on the OID detects a concurrent creation.
-/// A removal also waits for readers, because their later appends would outlast the object.
 /// An object stays as long as a row that refers to it does.
 pub(super) fn check_objects(targets: &[Target]) -> Vec<String> {
     let mut statements = Vec::new();
@@ -122,9 +113,7 @@ pub(super) fn check_objects(targets: &[Target]) -> Vec<String> {
         }));
     } else {
         statements.push(format!(
-            "{TRUSTED_STATEMENT_PREFIX}SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING} WHERE old_version IS NULL;
-INSERT INTO {PAGE_COUNTS} SELECT * FROM information_schema.bunting_lock_large_object_pages(
-  (SELECT array_agg(object_oid) FROM {STAGING} WHERE new_version IS NOT NULL))"
+            "SELECT information_schema.bunting_lock_large_objects(array_agg(object_oid)) FROM {STAGING} WHERE new_version IS NOT NULL"
         ));
     }
     statements.push(format!(
@@ -145,25 +134,9 @@ pub(super) async fn apply_actions(transaction: &mut Transaction<'_>) -> Result<(
         "(SELECT * FROM {STAGING} s WHERE {}) s",
         format_is_reversed("s.id")
     );
-    let query = format!(
-        "SELECT {DELETED_PAGE_COUNT} + coalesce(sum(page_count), 0) AS page_count FROM {PAGE_COUNTS} JOIN {reversed} USING (object_oid)"
-    );
-    transaction
-        .create_table_as(EXPECTED_DELETIONS, &query)
-        .await?;
-    let statement = format!(
-        "{TRUSTED_STATEMENT_PREFIX}SELECT count(lo_unlink(object_oid)) FROM {reversed} WHERE new_version IS NOT NULL"
-    );
-    transaction.run_statement(statement).await?;
-    // Row locks do not exclude an append, which may have committed after the comparison.
-    let query =
-        format!("SELECT FROM {EXPECTED_DELETIONS} WHERE page_count <> {DELETED_PAGE_COUNT}");
-    let message = "nothing was changed, because a large object was written during the undo";
-    transaction
-        .refuse_rows(&query, ErrorCode::Conflict.with_message(message))
-        .await?;
     let statements = format!(
-        "{TRUSTED_STATEMENT_PREFIX}SELECT count(lo_create(object_oid)) FROM {reversed} WHERE old_version IS NOT NULL;
+        "{TRUSTED_STATEMENT_PREFIX}SELECT count(lo_unlink(object_oid)) FROM {reversed} WHERE new_version IS NOT NULL;
+SELECT count(lo_create(object_oid)) FROM {reversed} WHERE old_version IS NOT NULL;
 SELECT count(lo_put(object_oid, start, data)) FROM {CONTENTS} JOIN {reversed} USING (object_oid, step_index)"
     );
     transaction.run_statement(statements).await?;

@@ -20,30 +20,6 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 REVOKE ALL ON FUNCTION information_schema.bunting_lock_large_objects FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION information_schema.bunting_lock_large_objects TO owner, pg_database_owner;
--- A reader of any object holds the same table lock as a writer. If only readers hold it, this locks just the rows of the objects.
-CREATE OR REPLACE FUNCTION information_schema.bunting_lock_large_object_pages(pg_catalog.oid[])
-RETURNS TABLE (object_oid pg_catalog.oid, page_count pg_catalog.int8)
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '60s' AS $$
-BEGIN
-    FOR attempt_index IN 0..5 LOOP
-        BEGIN
-            PERFORM set_config('lock_timeout', (1000 << attempt_index)::text, true);
-            LOCK pg_largeobject IN SHARE ROW EXCLUSIVE MODE;
-            PERFORM set_config('lock_timeout', '60s', true);
-            EXIT;
-        EXCEPTION WHEN lock_not_available THEN
-            EXIT WHEN NOT EXISTS (
-                SELECT FROM pg_locks WHERE granted AND pid <> pg_backend_pid() GROUP BY pid
-                HAVING bool_or(locktype = 'transactionid') AND bool_or(relation = 'pg_largeobject'::regclass
-                    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())));
-            IF attempt_index = 5 THEN RAISE; END IF;
-        END;
-    END LOOP;
-    PERFORM FROM pg_largeobject_metadata WHERE oid = ANY ($1) FOR UPDATE;
-    RETURN QUERY SELECT loid, count(*) FROM (SELECT loid FROM pg_largeobject WHERE loid = ANY ($1) FOR UPDATE) pages GROUP BY loid;
-END $$;
-REVOKE ALL ON FUNCTION information_schema.bunting_lock_large_object_pages FROM PUBLIC;
-GRANT EXECUTE ON FUNCTION information_schema.bunting_lock_large_object_pages TO owner, pg_database_owner;
 -- No command makes an existing column or constraint of a child table only inherited.
 CREATE OR REPLACE FUNCTION information_schema.bunting_mark_inherited(pg_catalog.regclass, pg_catalog.name[], pg_catalog.name[])
 RETURNS pg_catalog.void LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
