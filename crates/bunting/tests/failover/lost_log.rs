@@ -136,13 +136,25 @@ async fn promotion_repeats_no_value_of_a_log_that_is_lost_after_the_exchange() {
         "SELECT max(nextval('ids')) FROM generate_series(1, 100)",
     )
     .await;
-    let objects = cluster.connect_object_store();
-    let read_record = async || objects.get_object("catalog/tenants/shop").await.unwrap();
-    let initial_record = read_record().await;
+    // The clean stop of the replaced compute waits for this, after the catalog write.
+    cluster
+        .inject_faults(&["--outage", "--method", "PUT", "--prefix", "compute/"])
+        .await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let is_pending = async || {
+        let tenant = catalog
+            .get_tenant("shop", std::time::Duration::ZERO)
+            .await
+            .unwrap();
+        tenant
+            .branches
+            .keys()
+            .any(|id| tenant.find_pending_promotion(*id).is_some())
+    };
     let arguments = ["branch", "promote", "shop", &copy_name];
     tokio::select! {
         result = cluster.try_run(&arguments) => panic!("the promotion has ended with {result:?}"),
-        () = wait_until("the names are exchanged", async || read_record().await != initial_record) => {}
+        () = wait_until("the names are exchanged", is_pending) => {}
     }
     cluster.kill_node("controller-1");
     for name in &lost_nodes {
