@@ -15,7 +15,7 @@ The end of the period was recorded only on the branch, so the repetition took it
 
 The command writes the time of its first attempt to a local file before it sends anything, and removes it after a success.
 A repetition subtracts the elapsed time from the controller's request time, so the client's clock may have any offset. An end on the
-branch still takes precedence.
+branch still takes precedence. A preview and `--sql` read the file too, which an independent model found missing in the first version.
 
 We rejected a record in the object store, because that store or the controller is usually what has failed. Requiring `--until` would
 refuse the plain command of the previous release.

@@ -108,7 +108,7 @@ pub async fn undo_commits(
     });
     let age = attempt.as_ref().and_then(|it| it.age).unwrap_or_default();
     let result = send_request(service, &options.tenant, &request, age, output).await;
-    if let Some(attempt) = attempt {
+    if let Some(attempt) = attempt.filter(|_| mode == UndoMode::Apply) {
         attempt.finish_attempt(&result);
     }
     result

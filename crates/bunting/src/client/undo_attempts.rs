@@ -13,14 +13,13 @@ pub struct FirstAttempt {
 }
 
 impl FirstAttempt {
-    /// Returns `None` unless `request` applies a period that has an absolute start and no end.
+    /// Returns `None` unless `request` has an absolute `since` and no `until`. Only `UndoMode::Apply` writes a record.
     pub fn record_attempt(tenant: &str, request: &api::Undo) -> anyhow::Result<Option<Self>> {
         let now = Timestamp::now();
-        let since = request.since.as_deref().filter(|since| {
-            request.mode == UndoMode::Apply
-                && request.until.is_none()
-                && !api::time::is_relative_time(since)
-        });
+        let since = request
+            .since
+            .as_deref()
+            .filter(|since| request.until.is_none() && !api::time::is_relative_time(since));
         let Some(Ok(since)) = since.map(|since| api::time::parse_time(since, now)) else {
             return Ok(None);
         };
@@ -40,6 +39,9 @@ impl FirstAttempt {
             let time = Timestamp(text.parse()?);
             let age = Some(now.max(time).duration_since(time));
             return Ok(Some(Self { path, age }));
+        }
+        if request.mode != UndoMode::Apply {
+            return Ok(None);
         }
         std::fs::create_dir_all(&directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;

@@ -130,6 +130,10 @@ async fn a_period_without_until_ends_at_an_attempt_that_could_not_write() {
     cluster.start_node("controller-1").await;
     run_transactions(&main, "INSERT INTO t VALUES (2)").await;
     let client = main.connect_client().await;
+    for flags in [&[][..], &["--sql"]] {
+        let result = run_undo(&cluster, undo, flags).await.unwrap();
+        assert_eq!(result["tables"][0]["deleted"], 0);
+    }
     for _ in 0..2 {
         run_undo(&cluster, undo, &["--apply"]).await.unwrap();
         assert_eq!(query_i64(&client, "SELECT sum(id) FROM t").await, 3);
