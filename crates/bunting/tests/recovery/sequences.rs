@@ -528,7 +528,9 @@ async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_ba
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let sql = "CREATE UNLOGGED TABLE jobs (id serial PRIMARY KEY); CREATE TABLE converted (id serial PRIMARY KEY);
-        CREATE UNLOGGED TABLE descending (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE)";
+        CREATE UNLOGGED TABLE descending (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE);
+        CREATE TABLE sources (id int, key int GENERATED ALWAYS AS (id + 'jobs_id_seq'::regclass::int) STORED UNIQUE);
+        CREATE UNLOGGED TABLE shifted (id int GENERATED ALWAYS AS IDENTITY (MINVALUE 2001 MAXVALUE 2999) UNIQUE)";
     run_sql(&main, sql).await;
     cluster.create_branch(&main, "copy").await;
     run_sql(
@@ -536,7 +538,7 @@ async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_ba
         "ALTER TABLE converted SET UNLOGGED; INSERT INTO jobs VALUES (2147483647)",
     )
     .await;
-    let tables = ["jobs", "converted", "descending"];
+    let tables = ["jobs", "converted", "descending", "shifted"];
     for table in tables {
         run_sql(
             &main,
@@ -551,7 +553,7 @@ async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_ba
     .await;
     cluster.run_command(&PROMOTE_COPY).await;
     for table in tables {
-        let sql = format!("INSERT INTO {table} DEFAULT VALUES RETURNING abs(id)");
+        let sql = format!("INSERT INTO {table} DEFAULT VALUES RETURNING abs(id) % 2000");
         assert_eq!(query_value(&main, &sql).await, 101, "{table}");
     }
 }

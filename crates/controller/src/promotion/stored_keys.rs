@@ -13,7 +13,7 @@ FROM pg_depend d LEFT JOIN pg_attrdef f ON (f.tableoid, f.oid) = (classid, objid
   JOIN pg_attribute ON (attrelid, attnum) = (coalesce(adrelid, refobjid), coalesce(adnum, refobjsubid))
 WHERE refclassid = 'pg_class'::regclass AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
   AND (classid = refclassid AND objid = $1 AND deptype = 'i'
-    OR refobjid = $1 AND pg_get_expr(adbin, 0) = format('nextval(%L::regclass)', refobjid::regclass))
+    OR refobjid = $1 AND CASE attgenerated WHEN '' THEN pg_get_expr(adbin, 0) END = format('nextval(%L::regclass)', refobjid::regclass))
   AND EXISTS (SELECT FROM pg_index WHERE (indrelid, indkey[0]) = (attrelid, attnum) AND indisvalid AND indpred IS NULL
     AND pg_index_column_has_property(indexrelid, 1, 'orderable'))";
 
@@ -27,9 +27,23 @@ struct KeyColumn {
 /// stay clear of it. A table that is locked or unreadable is omitted.
 pub async fn skip_stored_keys(session: &Session, sequence: &mut Sequence) -> Result<()> {
     let (order, low, high) = if sequence.increment > 0 {
-        ("DESC", sequence.minimum, sequence.maximum / 2)
+        (
+            "DESC",
+            sequence.minimum,
+            sequence
+                .maximum
+                .midpoint(sequence.minimum.max(0))
+                .min(sequence.maximum),
+        )
     } else {
-        ("ASC", sequence.minimum / 2, sequence.maximum)
+        (
+            "ASC",
+            sequence
+                .minimum
+                .midpoint(sequence.maximum.min(0))
+                .max(sequence.minimum),
+            sequence.maximum,
+        )
     };
     for KeyColumn { table_name, name } in session
         .query_records(LIST_KEY_COLUMNS, &[&sequence.oid])

@@ -21,6 +21,7 @@ const EVALUATED_VALUE_COUNT_MAX: u32 = 100_000;
 /// The default of column $2 of table $1, if it calls no other sequence than $3, and that does not cycle.
 const FIND_DEFAULT: &str = "
 SELECT expression, seqincrement AS increment, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS end_value,
+  CASE WHEN seqincrement > 0 THEN greatest(seqmin, 0) ELSE least(seqmax, 0) END AS start_value,
   pg_relation_filenode(seqrelid) = seqrelid AS has_first_file
 FROM pg_attrdef, pg_sequence,
   replace(pg_get_expr(adbin, adrelid), format('nextval(%L::regclass)', seqrelid::regclass), 'candidate.number') expression
@@ -31,6 +32,7 @@ struct KeyDefault {
     /// Has `candidate.number` in place of `nextval`.
     expression: String,
     increment: i64,
+    start_value: i64,
     end_value: i64,
     has_first_file: bool,
 }
@@ -52,6 +54,7 @@ pub(super) async fn skip_restored_keys(
     let Some(KeyDefault {
         expression,
         increment,
+        start_value,
         end_value,
         has_first_file,
     }) = defaults.pop()
@@ -87,7 +90,7 @@ WHERE {condition} GROUP BY key ORDER BY min(number::numeric * {sign}) DESC LIMIT
             .await?
             .is_some()
     {
-        let bounds = bound.into_iter().chain([end_value / 2]);
+        let bounds = bound.into_iter().chain([end_value.midpoint(start_value)]);
         bound = bounds.max_by_key(|value| i128::from(*value) * i128::from(sign));
     }
     if let Some(bound) = bound
