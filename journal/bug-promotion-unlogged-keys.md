@@ -8,7 +8,7 @@ could not be merged.
 **Cause.** The merge used the sequence's page and its log, and [neither has those values](bug-promotion-unknown-values.md).
 
 **Fix.** The rows have them. For a sequence that is or was unlogged, the merge also reads the furthest key of each serial or identity column.
-It reads only the first column of an index, because clients wait for it. An independent model showed that the first version failed on a generated
+It reads only the first column of an index and those of unique ones, because clients wait for it. An independent model showed that the first version failed on a generated
 column that names the sequence, and read no key of a range that starts above half its maximum.
 
 **What stays open.** Values that no such column holds are recorded nowhere, so the sequence is still listed.

@@ -22,9 +22,13 @@ conversion was a cast of every row. Otherwise the rows are conflicts.
 Exactness alone would have broken a common migration: add, backfill, set a default, `SET NOT NULL`. The exact NULL is then no valid value, so
 the row gets the default. Our first digest of a table without a key covered only the column, and took an exchange of two values for a cast.
 
+An independent model found more guesses in the first version. An emptied partition now takes the value from another. The number of updates of
+the column's catalog row, and no longer the backfilled values, tells whether `ADD COLUMN` had the default. Compound checks and domains can forbid NULL too.
+
 ## What cannot be known
 
-A `USING` expression is stored nowhere, so on an empty table it leaves no trace, and counts as a cast.
+A `USING` expression is stored nowhere. On an empty table it leaves no trace, and counts as a cast. `USING id > 1` and `USING NOT added` leave the
+same log if all remaining rows have an `id` above 1, so a restored row gets those rows' result in both cases.
 
 ## Cost
 

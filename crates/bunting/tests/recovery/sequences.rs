@@ -530,7 +530,7 @@ async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_ba
     let sql = "CREATE UNLOGGED TABLE jobs (id serial PRIMARY KEY); CREATE TABLE converted (id serial PRIMARY KEY);
         CREATE UNLOGGED TABLE descending (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE);
         CREATE TABLE sources (id int, key int GENERATED ALWAYS AS (id + 'jobs_id_seq'::regclass::int) STORED UNIQUE);
-        CREATE UNLOGGED TABLE shifted (id int GENERATED ALWAYS AS IDENTITY (MINVALUE 2001 MAXVALUE 2999) UNIQUE)";
+        CREATE UNLOGGED TABLE shifted (id int GENERATED ALWAYS AS IDENTITY (MINVALUE 2001 MAXVALUE 2999), shop int, UNIQUE (shop, id))";
     run_sql(&main, sql).await;
     cluster.create_branch(&main, "copy").await;
     run_sql(

@@ -178,3 +178,26 @@ async fn a_restored_row_gets_the_converted_value_of_an_added_column() {
         ]),
     ]).await;
 }
+
+#[tokio::test]
+async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
+    const EMPTY_PARTITION: Action = Mistake("DELETE FROM low");
+    const SECOND_ROW: Action = Commit("INSERT INTO t VALUES (14)");
+    const REQUIRE_VALUE: Action = Commit(
+        "ALTER TABLE t ADD added int, ALTER added SET DEFAULT 7; UPDATE t SET added = 7; ALTER TABLE t ADD CHECK (added IS NOT NULL AND added > 0)",
+    );
+    check_scenarios(&[
+        ("converted-sibling", &[PARTITIONS, SECOND_ROW, EMPTY_PARTITION, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE bigint USING added * 100"), UNDO, Expect(QUERY, "3000")]),
+        ("added-in-sibling", &[
+            PARTITIONS, SECOND_ROW, EMPTY_PARTITION, Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; ALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "30"),
+        ]),
+        ("other-default", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30\nALTER TABLE t ALTER added TYPE bigint, ALTER added SET DEFAULT 7"), Conflict("0")]),
+        ("same-default", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30"), WIDEN, UNDO, Expect(QUERY, "30")]),
+        ("backfilled-null", &[USERS, DELETE, Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; UPDATE t SET added = nullif(id, 2)"), UNDO, Expect(QUERY, "30")]),
+        ("later-default", &[
+            USERS, DELETE, Commit("ALTER TABLE t ADD added int; UPDATE t SET added = 9; ALTER TABLE t ALTER added SET DEFAULT 7, ADD number serial"), UNDO, Expect(QUERY, "NULL"),
+        ]),
+        ("compound-check", &[USERS, DELETE, REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
+        ("checked-partition", &[PARTITIONS, Mistake("DROP TABLE low"), REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
+    ]).await;
+}

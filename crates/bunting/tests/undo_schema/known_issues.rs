@@ -1,5 +1,7 @@
 //! Expected failures. The README describes each.
 
+use crate::exactness::USERS;
+use crate::scenario::{Action::*, list_failures};
 use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
@@ -50,5 +52,23 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     assert!(
         result.is_some(),
         "known issue: an undo locks all large objects"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: nothing records a USING expression")]
+async fn a_restored_row_gets_its_own_result_of_a_conversion() {
+    let actions = &[
+        USERS,
+        Mistake("DELETE FROM t WHERE id = 1"),
+        Commit("ALTER TABLE t ADD added bool DEFAULT false"),
+        Commit("ALTER TABLE t ALTER added TYPE bool USING id > 1"),
+        Undo("0"),
+        Expect("SELECT added FROM t WHERE id = 1", "f"),
+    ];
+    let failures = list_failures(&TestCluster::start().await, &[("using", actions)]).await;
+    assert!(
+        failures.is_empty(),
+        "known issue: nothing records a USING expression"
     );
 }

@@ -6,7 +6,7 @@ use control_protocol::error::Result;
 use pg_diff::Session;
 use serde::Deserialize;
 
-/// The integer columns whose identity or default is sequence $1, and that are the first column of a B-tree index.
+/// The integer columns whose identity or default is sequence $1, and that are the first column of a B-tree index or part of a unique one.
 const LIST_KEY_COLUMNS: &str = "
 SELECT attrelid::regclass::text AS table_name, quote_ident(attname) AS name
 FROM pg_depend d LEFT JOIN pg_attrdef f ON (f.tableoid, f.oid) = (classid, objid)
@@ -14,7 +14,7 @@ FROM pg_depend d LEFT JOIN pg_attrdef f ON (f.tableoid, f.oid) = (classid, objid
 WHERE refclassid = 'pg_class'::regclass AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
   AND (classid = refclassid AND objid = $1 AND deptype = 'i'
     OR refobjid = $1 AND CASE attgenerated WHEN '' THEN pg_get_expr(adbin, 0) END = format('nextval(%L::regclass)', refobjid::regclass))
-  AND EXISTS (SELECT FROM pg_index WHERE (indrelid, indkey[0]) = (attrelid, attnum) AND indisvalid AND indpred IS NULL
+  AND EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (attnum = indkey[0] OR indisunique AND attnum = ANY (indkey)) AND indisvalid AND indpred IS NULL
     AND pg_index_column_has_property(indexrelid, 1, 'orderable'))";
 
 #[derive(Deserialize)]

@@ -1,15 +1,15 @@
 //! Chooses the value of a restored row in each column that was added since its deletion.
 
-use super::catalog::{Column, Table, list_columns};
+use super::catalog::{Column, list_columns};
 use super::input::{Identity, TableHistory};
 use super::recreated_columns::list_new_numbers;
 use super::target::Target;
 use super::transaction::Transaction;
-use crate::Result;
 use crate::undo::initial_values::{AddedColumn, InitialValue, format_nullable, read_added_columns};
 use crate::undo::rewrites::find_relation;
 use crate::undo::sessions::open_session;
 use crate::undo::{Cut, Snapshots, refuse_reversal};
+use crate::{Result, Session};
 use std::collections::BTreeMap;
 
 /// Sets the `initial_value` of each column that is newer than a deleted row of `target`.
@@ -49,7 +49,11 @@ pub(super) async fn read_initial_values(
         let expression = match value {
             InitialValue::Unknown => return Ok(Some(describe_unknown_value(&column))),
             InitialValue::Default => continue,
-            InitialValue::Constant(None) if rejects_null(&target.table, &column) => continue,
+            InitialValue::Constant(None)
+                if rejects_null(transaction.session, target.table.oid, &column).await? =>
+            {
+                continue;
+            }
             InitialValue::Constant(text) => format_nullable(&text),
         };
         let mut definitions = target.columns.iter_mut().map(|it| &mut it.definition);
@@ -147,6 +151,12 @@ pub(super) async fn read_partition_values(
         for added in read_sibling_columns(transaction, snapshots, history, cut).await? {
             let expression = match added.value {
                 _ if target.find_column(&added.column.quoted_name).is_some() => continue,
+                InitialValue::Constant(None)
+                    if rejects_null(transaction.session, history.root_oid, &added.column)
+                        .await? =>
+                {
+                    continue;
+                }
                 InitialValue::Default => continue,
                 InitialValue::Constant(text) => format_nullable(&text),
                 InitialValue::Unknown => {
@@ -207,9 +217,24 @@ async fn read_columns_since(
     .await
 }
 
-fn rejects_null(table: &Table, column: &Column) -> bool {
-    let check = format!("({} IS NOT NULL)", column.quoted_name);
-    column.is_required || table.checks.iter().any(|it| it.expression == check)
+/// Whether the column, its domain or a check of table `table_oid` forbids NULL in every row.
+async fn rejects_null(session: &Session, table_oid: u32, column: &Column) -> Result<bool> {
+    let query = "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = $1 AND contype = 'c'";
+    let checks: Vec<String> = session.query_values(query, &[&table_oid]).await?;
+    let requires_value = |check: &String, name: &str| {
+        (check.contains(&format!("({name} IS NOT NULL)")) || check == "num_nulls(VALUE) = 0")
+            && ![" OR ", "CASE", "NULL) = ", "NULL) <> "]
+                .iter()
+                .any(|it| check.contains(it))
+    };
+    Ok(column.is_required
+        || checks
+            .iter()
+            .any(|it| requires_value(it, &column.quoted_name))
+        || column
+            .domain_checks
+            .iter()
+            .any(|it| requires_value(it, "VALUE")))
 }
 
 fn describe_unknown_value(column: &Column) -> String {

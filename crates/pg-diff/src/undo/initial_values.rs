@@ -65,16 +65,30 @@ pub(crate) async fn read_added_columns(
         let copy = TableCopy::open_snapshots(snapshots, spool, &rewrite, table_oid).await?;
         let mut old_values = copy.before.read_values(added, is_selected).await?;
         let converted_numbers = rewrite.list_converted_columns(snapshots).await?;
+        // An empty partition shows nothing, but the same statements have rewritten the others.
+        let mut sibling_rewrite = None;
+        if !copy.after.has_row("true").await? {
+            sibling_rewrite = rewrite
+                .find_sibling([&copy.before.session, &copy.after.session])
+                .await?;
+        }
+        let mut sibling = None;
+        if let Some((oid, rewrite)) = &sibling_rewrite {
+            sibling = Some(TableCopy::open_snapshots(snapshots, spool, rewrite, *oid).await?);
+        }
+        let source = sibling.as_ref().unwrap_or(&copy);
         added = BTreeMap::new();
         for column in &copy.after.columns {
             if !is_selected(column.number) || column.has_missing_value {
                 continue;
             }
+            let source_column = source.after.find_column(column);
             let value = match old_values.remove(&column.number) {
                 _ if column.generation_expression.is_some() => InitialValue::Default,
-                None => copy.read_added_value(column).await?,
-                Some(old) if converted_numbers.contains(&column.number) => {
-                    copy.read_converted_value(old, column).await?
+                None => source.read_added_value(source_column).await?,
+                Some(mut old) if converted_numbers.contains(&column.number) => {
+                    old.column = source.before.find_column(&old.column).clone();
+                    source.read_converted_value(old, source_column).await?
                 }
                 Some(old) => copy.after.translate_value(old, column).await?,
             };
@@ -107,6 +121,14 @@ impl TableSnapshot {
             oid,
             columns,
         })
+    }
+
+    /// `column` belongs to this table or to another partition, which has the same names.
+    fn find_column<'a>(&'a self, column: &'a Column) -> &'a Column {
+        self.columns
+            .iter()
+            .find(|it| it.name == column.name)
+            .unwrap_or(column)
     }
 
     /// Returns the expression for the text of `column` in the row `t`.
@@ -276,6 +298,20 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
     async fn read_added_value(&self, column: &Column) -> Result<InitialValue> {
         let after = &self.after;
         let (volatility, default) = after.read_default(column).await?;
+        let update_count = self
+            .rewrite
+            .count_column_updates(self.snapshots, &after.session, column.number)
+            .await?;
+        let has_first_default = update_count.is_some();
+        // `ADD COLUMN` stores a constant default and a missing value, and the rewrite clears that. A domain can prevent it.
+        let is_later_default = volatility != "v"
+            && update_count.is_some_and(|it| it < 3)
+            && column.type_name == column.base_type;
+        let default = if is_later_default {
+            Constant(None)
+        } else {
+            default
+        };
         if !self.before.has_row("true").await? || !after.has_row("true").await? {
             return Ok(default);
         }
@@ -286,10 +322,6 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
             }
         }
         let is_null = after.format_has_value(column, &None)?;
-        let has_first_default = !self
-            .rewrite
-            .has_dropped_default(self.snapshots, &after.session, column.number)
-            .await?;
         if has_first_default && volatility == "v" && !after.has_row(&is_null).await? {
             return Ok(InitialValue::Default);
         }
@@ -306,18 +338,7 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
             {
                 Constant(text.clone())
             }
-            // The column was added with this default or with none.
-            [] if has_first_default && volatility != "s" => match &default {
-                Constant(text)
-                    if after
-                        .has_row(&after.format_has_value(column, text)?)
-                        .await? =>
-                {
-                    default
-                }
-                _ if after.has_row(&is_null).await? => Constant(None),
-                _ => default,
-            },
+            [] if has_first_default && default != InitialValue::Default => default,
             _ => Unknown,
         })
     }
@@ -340,19 +361,27 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
         if text.is_none() {
             return Ok(old.value);
         }
+        let literal = format_nullable(text);
+        let cast = format!("{literal}::{}", old.column.base_type);
+        let value = match after.evaluate_expression(&cast, new).await? {
+            Unknown => after.evaluate_expression(&literal, new).await?,
+            value => value,
+        };
         if !after.has_row("true").await? {
-            if before.read_default(&old.column).await?.1 == old.value {
-                return Ok(after.read_default(new).await?.1);
+            // Such a cast depends on the session. A default that no longer matches suggests a `USING` expression.
+            let has_zone = |column: &Column| column.base_type.contains("with time zone");
+            let new_default = after.read_default(new).await?.1;
+            if has_zone(&old.column) != has_zone(new)
+                || before.read_default(&old.column).await?.1 == old.value
+                    && new_default != value
+                    && new_default != Constant(None)
+            {
+                return Ok(Unknown);
             }
         } else if !self.is_cast(&old.column, new).await? {
             return Ok(Unknown);
         }
-        let literal = format_nullable(text);
-        let cast = format!("{literal}::{}", old.column.base_type);
-        match after.evaluate_expression(&cast, new).await? {
-            Unknown => after.evaluate_expression(&literal, new).await,
-            value => Ok(value),
-        }
+        Ok(value)
     }
 
     /// Whether each row has kept its text in the column, or has got its old value cast to the new type.

@@ -176,14 +176,14 @@ impl Rewrite {
         Ok((changes, inserts))
     }
 
-    /// Whether the commit dropped or replaced a default of the column `number`. It then deleted a row of
-    /// `pg_attrdef`, and next updated the column's row of `pg_attribute`.
-    pub(super) async fn has_dropped_default(
+    /// Returns how often the commit updated the `pg_attribute` row of the column `number` that it added, or `None` if it
+    /// dropped or replaced a default of that column. Such an update follows the delete of a row of `pg_attrdef`.
+    pub(super) async fn count_column_updates(
         &self,
         snapshots: &dyn Snapshots,
         after: &Session,
         number: i16,
-    ) -> Result<bool> {
+    ) -> Result<Option<usize>> {
         #[derive(Deserialize)]
         struct Attribute {
             position: Position,
@@ -206,16 +206,43 @@ impl Rewrite {
             .pop();
         let changes = commit.unwrap_or_default().changes;
         let rows = Vec::from_iter(changes.iter().flat_map(|it| it.iter_rows()));
+        let mut update_count = 0;
         for [previous, row] in rows.array_windows().rev() {
             if version.is_some() && row.new == version {
                 version = row.old;
                 let is_default = previous.old.is_some_and(|(file, _)| file == files[1]);
                 if version.is_some() && is_default && previous.new.is_none() {
-                    return Ok(true);
+                    return Ok(None);
                 }
+                update_count += usize::from(version.is_some());
             }
         }
-        Ok(false)
+        Ok(Some(update_count))
+    }
+
+    /// Returns the same commit's rewrite of the largest other partition of the table, and that partition's OID.
+    pub(super) async fn find_sibling(
+        &self,
+        [before, after]: [&Session; 2],
+    ) -> Result<Option<(u32, Self)>> {
+        let query = "SELECT relid::oid FROM pg_partition_tree(pg_partition_root($1::oid)), pg_relation_size(relid) size
+WHERE isleaf AND relid <> $1 AND size > 0 ORDER BY size DESC, 1";
+        for relation_oid in after.query_values(query, &[&self.relation_oid]).await? {
+            let (old, new) = tokio::try_join!(
+                find_relation(before, relation_oid),
+                find_relation(after, relation_oid)
+            )?;
+            if let Some((old, new)) = old.zip(new).filter(|(old, new)| old.file != new.file) {
+                let rewrite = Self {
+                    relation_oid,
+                    commit: self.commit.clone(),
+                    old_file: old.file,
+                    new_file: Some(new.file),
+                };
+                return Ok(Some((relation_oid, rewrite)));
+            }
+        }
+        Ok(None)
     }
 
     /// False if each row that moved out of a replaced file went to a file that the commit truncated or dropped too.

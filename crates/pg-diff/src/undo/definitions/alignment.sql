@@ -7,7 +7,7 @@ SELECT format('ALTER TABLE %s %s', child, action) FROM tables, LATERAL (
       'COLLATE ' || nullif(attcollation, 0)::regcollation, CASE WHEN attnotnull THEN 'NOT NULL' END,
       CASE attgenerated
         WHEN '' THEN 'DEFAULT (' || coalesce(
-            nullif($2::text::json -> child::oid::text ->> attname::text, CASE WHEN attnotnull THEN 'NULL' END),
+            $2::text::json -> child::oid::text ->> attname::text,
             (SELECT quote_literal((p.attmissingval::text::text[])[1]) FROM (SELECT relid FROM pg_partition_tree(parent) UNION ALL SELECT parent) tree
                JOIN pg_attribute p ON (p.attrelid, p.attname) = (relid, a.attname) WHERE p.atthasmissing LIMIT 1),
             expression) || format('), ALTER %I ', attname) || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT')
