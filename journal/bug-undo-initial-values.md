@@ -27,8 +27,9 @@ the column's catalog row, and no longer the backfilled values, tells whether `AD
 
 ## What cannot be known
 
-A `USING` expression is stored nowhere. On an empty table it leaves no trace, and counts as a cast. `USING id > 1` and `USING NOT added` leave the
-same log if all remaining rows have an `id` above 1, so a restored row gets those rows' result in both cases.
+A `USING` expression is stored nowhere. The first version gave a restored row what other rows with its value became, so `days * 2` gave 60.
+But `USING id > 1` and `USING NOT added` leave the same log if all remaining rows have an `id` above 1, and the row got a wrong value. Only a cast is
+accepted now. In the commit that adds the column, such a conversion still looks like a replaced default.
 
 ## Cost
 
@@ -36,5 +37,5 @@ A rewrite that added or converted such a column is read in full, on two snapshot
 
 ## Tests
 
-`undo_schema::added_columns`. In `undo_schema::rewrites`, four scenarios expect the exact value instead of a conflict.
+`undo_schema::added_columns`. In `undo_schema::rewrites`, three scenarios expect the exact value instead of a conflict.
 The privilege test in `undo_schema::service_role` relied on the later default. Its column is now `NOT NULL`, so the default still runs.

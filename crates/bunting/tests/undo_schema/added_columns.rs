@@ -160,7 +160,7 @@ async fn a_restored_row_gets_the_converted_value_of_an_added_column() {
     const BACKFILL: Action = Commit("UPDATE t SET added = 9");
     check_scenarios(&[
         ("widened", &[USERS, DELETE, ADD_COLUMN, Commit("INSERT INTO t VALUES (4)"), WIDEN, UNDO, Expect(QUERY, "30")]),
-        ("empty", &[USERS, DELETE_ALL, ADD_COLUMN, WIDEN, UNDO, Expect(QUERY, "30")]),
+        ("empty", &[USERS, DELETE_ALL, ADD_COLUMN, WIDEN, Conflict("0")]),
         ("cast", &[USERS, DELETE, ADD_COLUMN, BACKFILL, Commit("ALTER TABLE t ALTER added TYPE numeric(4, 1)"), UNDO, Expect(QUERY, "30.0")]),
         ("no-equal-row", &[USERS, DELETE, ADD_COLUMN, BACKFILL, Commit("ALTER TABLE t ALTER added TYPE int USING added * 2"), Conflict("0")]),
         ("other-column", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE int USING added * id"), Conflict("0")]),
@@ -187,7 +187,7 @@ async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
         "ALTER TABLE t ADD added int, ALTER added SET DEFAULT 7; UPDATE t SET added = 7; ALTER TABLE t ADD CHECK (added IS NOT NULL AND added > 0)",
     );
     check_scenarios(&[
-        ("converted-sibling", &[PARTITIONS, SECOND_ROW, EMPTY_PARTITION, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE bigint USING added * 100"), UNDO, Expect(QUERY, "3000")]),
+        ("converted-sibling", &[PARTITIONS, SECOND_ROW, EMPTY_PARTITION, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE bigint USING added * 100"), Conflict("0")]),
         ("added-in-sibling", &[
             PARTITIONS, SECOND_ROW, EMPTY_PARTITION, Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; ALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "30"),
         ]),

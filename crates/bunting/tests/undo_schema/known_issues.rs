@@ -61,8 +61,9 @@ async fn a_restored_row_gets_its_own_result_of_a_conversion() {
     let actions = &[
         USERS,
         Mistake("DELETE FROM t WHERE id = 1"),
-        Commit("ALTER TABLE t ADD added bool DEFAULT false"),
-        Commit("ALTER TABLE t ALTER added TYPE bool USING id > 1"),
+        Commit(
+            "ALTER TABLE t ADD added bool DEFAULT false; ALTER TABLE t ALTER added TYPE bool USING id > 1",
+        ),
         Undo("0"),
         Expect("SELECT added FROM t WHERE id = 1", "f"),
     ];

@@ -174,7 +174,7 @@ async fn a_restored_row_gets_the_value_of_an_added_column_after_a_rewrite() {
             Commit("ALTER TYPE size RENAME VALUE 'a' TO 'b'; ALTER TYPE size ADD VALUE 'a'"), Undo("0"), Expect("SELECT size FROM t", "b b b"),
         ]),
         ("vacuum", &[USERS, DELETE, ADD_COLUMN, Commit("UPDATE t SET days = 1\nVACUUM FULL t\nVACUUM FULL t"), Undo("0"), Expect(QUERY, "30")]),
-        ("conversion", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER days TYPE int USING days * 2"), Undo("0"), Expect(QUERY, "60")]),
+        ("conversion", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER days TYPE int USING days * 2"), Conflict("0")]),
         ("same-commit", &[
             USERS, DELETE, Commit("ALTER TABLE t ADD days int DEFAULT 30, ADD a serial; ALTER TABLE t ALTER days DROP DEFAULT"), Undo("0"), Expect(QUERY, "30"),
         ]),

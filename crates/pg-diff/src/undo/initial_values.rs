@@ -1,15 +1,15 @@
 //! Reads the value that a table's older rows got in an added column, and follows it through the table's rewrites.
 //!
 //! **Rule:** it is the value of a row that is older than the column and that no statement has written. Up to the
-//! first rewrite, that is the catalog's missing value, or else NULL. A rewrite that adds or converts the column
-//! gives it the value of the copies of such rows.
+//! first rewrite, that is the catalog's missing value, or else NULL. A rewrite that adds the column
+//! gives it the value of the copies of such rows. One that converts it must have been a cast of every row.
 
 use super::lineage::{Cut, PositionMap};
 use super::references::{ColumnTypes, LOSSY_VALUE_PREFIX};
 use super::rewrites::{Rewrite, find_relation, list_rewrites};
 use super::{Snapshots, sessions::open_session};
 use crate::repair::catalog::{Column, list_columns};
-use crate::repair::transaction::{Transaction, spool_query};
+use crate::repair::transaction::Transaction;
 use crate::spool::Spool;
 use crate::sql::{continue_list, format_literal};
 use crate::{Result, Session};
@@ -257,35 +257,25 @@ impl<'a> TableCopy<'a> {
         })
     }
 
-    /// Reads `column` in the copies of the rows `t` that satisfy `condition`, except those that the commit also wrote.
+    /// Reads `column` in the copies of the rows that the commit did not write.
     /// Returns no value without such a copy, one for a single copy, and otherwise the least and the greatest.
-    async fn read_copies(&self, condition: &str, column: &Column) -> Result<Vec<InitialValue>> {
-        let (before, after) = (&self.before, &self.after);
-        let query = format!("SELECT ctid FROM ONLY {} t WHERE {condition}", before.name);
-        let originals = spool_query(&before.session, &query, self.spool).await?;
-        if originals.is_empty() {
-            return Ok(Vec::new());
-        }
+    async fn read_copies(&self, column: &Column) -> Result<Vec<InitialValue>> {
+        let after = &self.after;
         let map = self.rewrite.match_rows(self.snapshots, self.spool, false);
         let PositionMap::Rows(positions) = map.await? else {
             return Ok(Vec::new());
         };
         let mut transaction = Transaction::new(&after.session, self.spool, false);
         transaction.run_statement("BEGIN READ WRITE").await?;
-        for (name, columns, extents) in [
-            ("originals", "tid tid", originals),
-            (
-                "copies",
-                "tid tid, next_tid tid, is_written bool",
-                positions,
-            ),
-        ] {
-            transaction.create_table(name, columns).await?;
-            transaction.load_rows(name.to_owned(), &extents).await?;
-        }
+        transaction
+            .create_table("copies", "tid tid, next_tid tid, is_written bool")
+            .await?;
+        transaction
+            .load_rows("copies".to_owned(), &positions)
+            .await?;
         let query = format!(
             "SELECT unnest((ARRAY[CASE WHEN count(value) = count(*) THEN min(value) END, max(value)])[:least(count(*), 2)])
-FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t ON t.ctid = c.next_tid WHERE NOT c.is_written) texts",
+FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHERE NOT c.is_written) texts",
             after.format_text(column)?,
             after.name
         );
@@ -312,7 +302,8 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
         } else {
             default
         };
-        if !self.before.has_row("true").await? || !after.has_row("true").await? {
+        if is_later_default || !self.before.has_row("true").await? || !after.has_row("true").await?
+        {
             return Ok(default);
         }
         if let Constant(text) = &default {
@@ -325,7 +316,7 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
         if has_first_default && volatility == "v" && !after.has_row(&is_null).await? {
             return Ok(InitialValue::Default);
         }
-        Ok(match &self.read_copies("true", column).await?[..] {
+        Ok(match &self.read_copies(column).await?[..] {
             [least, greatest] if least == greatest => least.clone(),
             [_, _] => InitialValue::Default,
             // A single value may be the row's own, from a volatile default or a `USING` expression.
@@ -343,45 +334,24 @@ FROM (SELECT {} AS value FROM originals JOIN copies c USING (tid) JOIN ONLY {} t
         })
     }
 
-    /// The commit may have applied any `USING` expression to the column.
+    /// The commit may have applied any `USING` expression, which can read other columns. So other rows show only a cast.
     async fn read_converted_value(&self, old: AddedColumn, new: &Column) -> Result<InitialValue> {
-        let (before, after) = (&self.before, &self.after);
-        let Constant(text) = &old.value else {
+        // An expression that fills a NULL is a backfill, which a restored row does not get.
+        let Constant(Some(text)) = &old.value else {
             return Ok(old.value);
         };
-        let has_value = before.format_has_value(&old.column, text)?;
-        if let [least, greatest] = &self.read_copies(&has_value, new).await?[..] {
-            match least == greatest {
-                true => return Ok(least.clone()),
-                false if text.is_some() => return Ok(Unknown),
-                false => {}
-            }
-        }
-        // An expression that fills a NULL from other columns is a backfill, which a restored row does not get.
-        if text.is_none() {
-            return Ok(old.value);
-        }
-        let literal = format_nullable(text);
+        let (after, literal) = (&self.after, format_literal(text));
         let cast = format!("{literal}::{}", old.column.base_type);
         let value = match after.evaluate_expression(&cast, new).await? {
             Unknown => after.evaluate_expression(&literal, new).await?,
             value => value,
         };
-        if !after.has_row("true").await? {
-            // Such a cast depends on the session. A default that no longer matches suggests a `USING` expression.
-            let has_zone = |column: &Column| column.base_type.contains("with time zone");
-            let new_default = after.read_default(new).await?.1;
-            if has_zone(&old.column) != has_zone(new)
-                || before.read_default(&old.column).await?.1 == old.value
-                    && new_default != value
-                    && new_default != Constant(None)
-            {
-                return Ok(Unknown);
-            }
-        } else if !self.is_cast(&old.column, new).await? {
-            return Ok(Unknown);
-        }
-        Ok(value)
+        let is_confirmed = if after.has_row("true").await? {
+            self.is_cast(&old.column, new).await?
+        } else {
+            after.read_default(new).await?.1 == value
+        };
+        Ok(if is_confirmed { value } else { Unknown })
     }
 
     /// Whether each row has kept its text in the column, or has got its old value cast to the new type.
