@@ -14,4 +14,6 @@ A suspended compute starts from a controller's spec anyway.
 **Cost.** One more write for a rotation. In a tenant that has rotated, two calls to the compute host for each job and each read of a URL, for at most 2 s.
 Until then the old password works, which a failed rotation permits.
 
-**Test.** `rotation_that_takes_effect_after_its_failure_reaches_a_running_compute`.
+**That was incomplete**, as another such model read: a job ignored a silent host. It now stores another job, 10 s or a quarter of the host's down time later.
+
+**Tests.** `failed_rotation_reaches_a_host_that_was_silent_during_its_job` and `url_that_is_printed_after_a_late_rotation_opens`.

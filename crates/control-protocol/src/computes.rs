@@ -247,12 +247,13 @@ pub async fn distribute_password(
 }
 
 /// Gives the running computes of `branches` the passwords of `tenant`, as far as their hosts answer. A
-/// rotation that has failed may have taken effect without that step.
+/// rotation that has failed may have taken effect without that step. Returns the hosts that have not
+/// confirmed them.
 pub async fn refresh_passwords(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branches: Vec<&BranchRecord>,
-) {
+) -> Vec<NodeAddress> {
     let mut by_host = BTreeMap::<_, BTreeMap<_, _>>::new();
     for branch in branches {
         if branch.state == BranchState::Live
@@ -264,10 +265,10 @@ pub async fn refresh_passwords(
     }
     let mut refreshes = Vec::new();
     for (host, rotated) in by_host {
-        refreshes.push(async move {
+        let refresh = async move {
             let running = call_while_up(environment, host, &ListComputes, STATUS_TIMEOUT).await;
             let mut updates = Vec::new();
-            for compute in running.unwrap_or_default() {
+            for compute in running.ok()? {
                 // The fence of an earlier generation has its own procedure.
                 if let Some(branch) = rotated.get(&compute.key)
                     && branch.writer_generation == compute.term.get_writer_generation()
@@ -275,10 +276,14 @@ pub async fn refresh_passwords(
                     updates.push(update_compute(environment, tenant, branch, false));
                 }
             }
-            join_all(updates).await;
+            join_all(updates).await.into_iter().try_for_each(Result::ok)
+        };
+        refreshes.push(async move {
+            let result = run_until_timeout(environment, STATUS_TIMEOUT, refresh).await;
+            result.flatten().is_none().then(|| host.clone())
         });
     }
-    run_until_timeout(environment, STATUS_TIMEOUT, join_all(refreshes)).await;
+    join_all(refreshes).await.into_iter().flatten().collect()
 }
 
 /// Returns once each compute of `tenant` that runs or starts has its settings, or is fenced.

@@ -3,7 +3,7 @@
 use crate::{Controller, history_leases, promotion, purge, trailing_log};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
-    ClusterView, computes,
+    ClusterView, Storage, computes,
     error::{Error, Result},
     fences,
     records::map_branches,
@@ -16,6 +16,7 @@ use std::{
 };
 use types::{BranchKey, Lsn, Timestamp};
 
+const PASSWORD_RETRY_DELAY_MIN: Duration = Duration::from_secs(10);
 const WINDOWS_PER_IDLE_COLLECTION: u32 = 4;
 const TRACKED_COLLECTIONS_MAX: usize = 200_000;
 
@@ -52,10 +53,30 @@ pub async fn complete_urgent_work(
         // The repeated job completes the deletion.
         return Err(catalog::Refusal::Outdated.into());
     }
+    refresh_passwords(controller, &tenant).await?;
     Ok(match result {
         Ok(()) => complete_recorded_work(controller, tenant, now).await,
         failure => failure,
     })
+}
+
+/// Stores another job if a registered host is silent. The delay grows with the time that it has been down.
+async fn refresh_passwords(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
+    let branches = Vec::from_iter(tenant.iter_branches());
+    let silent_hosts = computes::refresh_passwords(controller, tenant, branches).await;
+    let topology = controller.get_topology();
+    let down_time = silent_hosts
+        .iter()
+        .filter_map(|host| Some(topology.find_node(&host.name)?.down_time))
+        .min();
+    match down_time {
+        Some(time) => {
+            controller
+                .schedule_maintenance_after(&tenant.name, (time / 4).max(PASSWORD_RETRY_DELAY_MIN))
+                .await
+        }
+        None => Ok(()),
+    }
 }
 
 async fn complete_recorded_work(
@@ -63,7 +84,6 @@ async fn complete_recorded_work(
     tenant: Arc<TenantRecord>,
     now: Timestamp,
 ) -> Result<()> {
-    computes::refresh_passwords(controller, &tenant, Vec::from_iter(tenant.iter_branches())).await;
     let tenant = retention::expire_branches(controller, tenant, now).await?;
     let fenced = fences::complete_fences(controller, &tenant).await;
     promotion::complete_promotions(controller, &tenant)

@@ -285,3 +285,32 @@ async fn controller_that_reaches_only_controllers_loses_its_jobs() {
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_rotation_reaches_a_host_that_was_silent_during_its_job() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let _session = main.connect_client().await;
+    crate::partial_failures::cut_off_node(&cluster, "controller-1", &["compute-1"]).await;
+    let failure = cluster
+        .expect_failure(&["tenant", "rotate-password", "shop"])
+        .await;
+    assert!(failure.get_message().contains("is replaced"), "{failure:?}");
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let latest_time = types::Timestamp::now() + std::time::Duration::from_secs(60);
+    let list_jobs = async || catalog.list_due_jobs(latest_time).await.unwrap();
+    let job = list_jobs().await.remove(0);
+    wait_until("the rotation's job has run", async || {
+        !list_jobs().await.contains(&job)
+    })
+    .await;
+    let path = cluster
+        .get_scratch_directory()
+        .join(crate::partial_failures::CONNECTIVITY_FILE_NAME);
+    std::fs::write(path, "").unwrap();
+    wait_until("a job ends the previous password", async || {
+        let result = try_connect(&main.url).await;
+        result.is_err_and(|error| error.code() == Some(&SqlState::INVALID_PASSWORD))
+    })
+    .await;
+}
