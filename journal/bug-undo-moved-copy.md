@@ -14,8 +14,9 @@ changes. `ALTER TABLE`, unlike `VACUUM FULL`, logs each copy as an insert, so th
 
 ## Fix
 
-Any move out of the new file of a rewritten partition counts. That also refuses where the moved row was inserted after the rewrite or a
-`TRUNCATE`. An undo that skips nothing and has no `--only` is not affected.
+Any move out of a file counts if the commit that created the file also inserted into it. That also refuses where the moved row was inserted
+later. An independent model found that the first version refused after every `TRUNCATE`.
+An undo that skips nothing and has no `--only` is not affected.
 
 ## Test
 

@@ -22,11 +22,17 @@ commit wrote both tables, and the undo keeps changes of the children, every newe
 We rejected a check of the children alone. It would refuse the ordinary undo of `DROP TABLE ... CASCADE` on a branch that keeps
 adding children.
 
+An independent model tested the first version. A NULL in a referenced unique column made the undo fail, and it missed three cases: the
+other row was deleted after the foreign key's drop, was in a new table of the same name, or came from an undo among the commits. The
+comparison now also covers the last snapshot with the foreign key, and those of the table's successors. A key that passes to another row and
+leaves it again while no foreign key exists is still not seen.
+
 ## Cost
 
 Not measured. If the steps added versions to the parent or created a table, the undo searches their migrations for the drop by
-bisection, and scans the parent once per step. The children are read only if a key was reassigned.
+bisection, and scans the parent for each step and snapshot. The children are read only if a key was reassigned. A changed parent
+that cannot be followed through a rewrite makes its later children a conflict, which the earlier release did not report.
 
 ## Tests
 
-`undo_schema::reassigned_keys`. Its second test has seven cases that must stay without a conflict.
+`undo_schema::reassigned_keys`. Its second test has the cases that must stay without a conflict.

@@ -22,11 +22,14 @@ deletes of moves. A moved row is a conflict for a dropped column, as after any m
 The rows that an undo deletes and inserts in one table are its first inserts there, in the order of a second list, so each pair is read as an
 update. A dropped column now follows those rows, which was refused before.
 
-The earlier release wrote no list, and the reversal of an undo removes it. Then the log decides: an undo updates a row that its commits
+The earlier release wrote no list. Then the log decides: an undo updates a row that its commits
 inserted only to replace it. Where that cannot be followed, all its updates count.
 
 We rejected writing a replacement as a delete and an insert, which would make the log truthful. A concurrent `UPDATE` of that key would
 find no row, and earlier undos would remain. A move cannot be an `UPDATE` of the partitioned table if a foreign key refers to a partition.
+
+An independent model found that the first version listed no move whose halves were unpaired, and missed an undo that followed a rewrite in the
+same period. It also removed the lists when their undo was reversed, which caused false conflicts.
 
 ## Cost
 

@@ -18,6 +18,8 @@ Each undo failed with a conflict or skipped rows. The first two had been taken f
 |---|---|---|
 | 1830097 | Accepts a conflict if a created table has lost a column since | Dropping the table would discard that commit |
 | 1840097 | Accepts the refusal of a merge after a commit that rewrote and wrote the table | Documented |
+| 1540401 | Accepts the refusal of `--only` after one commit rewrote a table again after `CLUSTER` | `CLUSTER` logs no rows, so the first copy is unknown |
+| 1540230 | A replacement may be skipped whole also if another commit wrote between its insert and a later change | It already could otherwise |
 | 1840091 | Accepts a conflict after one commit renamed a column twice and rewrote the table | The change index has only the number of updates of `pg_attribute`, so the second may be an `ALTER TYPE` |
 
 An independent model had called two rules too loose. A later ` DEFAULT ` in any related statement explained a conflict: now only a column

@@ -17,6 +17,7 @@ async fn a_recreated_foreign_key_gives_no_child_to_another_row() {
     const EXCHANGE_KEYS: Action = Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4");
     const EXCHANGE_AND_DROP: Action =
         Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4; DROP TABLE t CASCADE");
+    const REPLACE_TABLE: Action = Mistake("DROP TABLE t CASCADE; CREATE TABLE t AS SELECT 2 AS id");
     const MESSAGE: &str = "may refer to another row";
     const REFUSE: Action = Refuse("0..1 --table t", "conflict", MESSAGE);
     const OWN_PARENT: Action = Expect(OWNERS, "7|ann");
@@ -36,6 +37,15 @@ async fn a_recreated_foreign_key_gives_no_child_to_another_row() {
         ("child-between", &[USERS, ORDERS, EXCHANGE_UNUSED_KEYS, ADD_ORDER, Mistake("DELETE FROM t WHERE id = 1; DROP TABLE t CASCADE"), Refuse("0,1", "conflict", MESSAGE)]),
         ("dropped-child", &[
             USERS, ORDERS, EXCHANGE_UNUSED_KEYS, ADD_ORDER, Mistake("DELETE FROM t WHERE id = 1; DROP TABLE t, orders"), Refuse("0,1", "conflict", MESSAGE),
+        ]),
+        ("deleted-holder", &[
+            USERS, ORDERS, EXCHANGE_KEYS, Mistake("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey\nDELETE FROM t\nDROP TABLE t"), REFUSE,
+        ]),
+        ("successor", &[USERS, ORDERS, REPLACE_TABLE, ADD_ORDER, Mistake(""), REFUSE]),
+        ("dropped-successor", &[USERS, ORDERS, REPLACE_TABLE, ADD_ORDER, DROP_USERS, REFUSE]),
+        ("replaced-by-undo", &[
+            USERS, ORDERS, Mistake("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2)"), Mistake(""), Undo("0"), ADD_ORDER, DROP_USERS,
+            Refuse("1..2 --table t", "conflict", MESSAGE),
         ]),
         ("script", &[USERS, ORDERS, EXCHANGE_UNUSED_KEYS, DROP_USERS, RefuseScript("0..1", "INSERT INTO orders VALUES (8, 2)", MESSAGE)]),
     ]).await;
@@ -61,6 +71,13 @@ async fn other_writes_before_the_drop_of_a_parent_are_no_conflict() {
         ]),
         ("converted", &[
             USERS, ORDERS, Mistake("ALTER TABLE t ALTER id TYPE bigint; INSERT INTO t VALUES (1e10)"), DROP_USERS, ADD_ORDER, UNDO, OWN_PARENTS,
+        ]),
+        ("null-key", &[
+            USERS, Commit("ALTER TABLE t ADD code int UNIQUE; CREATE TABLE cards (code int REFERENCES t (code))"),
+            Mistake("UPDATE t SET name = ''"), DROP_USERS, UNDO,
+        ]),
+        ("copied", &[
+            USERS, ORDERS, Mistake("CREATE TABLE copy AS TABLE t"), Mistake("DROP TABLE t CASCADE; ALTER TABLE copy RENAME TO t"), ADD_ORDER, UNDO, OWN_PARENTS,
         ]),
         ("both-dropped", &[USERS, ORDERS, ADD_ORDER, EXCHANGE_UNUSED_KEYS, Mistake("DROP TABLE t, orders"), Undo("0..1"), OWN_PARENTS]),
     ]).await;

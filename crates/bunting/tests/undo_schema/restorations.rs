@@ -77,6 +77,18 @@ async fn a_restored_row_gets_no_later_value_of_the_row_that_replaced_it() {
 }
 
 #[tokio::test]
+async fn a_merge_deletes_no_later_value_of_an_added_column() {
+    let actions = &[
+        USERS,
+        Mistake("INSERT INTO t VALUES (4), (5)"),
+        Commit("ALTER TABLE t ADD days int DEFAULT 4, ADD note text\nUPDATE t SET days = id"),
+        Undo("0 --merge-columns --skip-conflicts"),
+        Expect("SELECT id FROM t", "1 2 3 5"),
+    ];
+    check_scenarios(&[("added", actions)]).await;
+}
+
+#[tokio::test]
 async fn a_child_passes_to_no_other_parent() {
     const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
     const DEFERRED_ORDERS: Action = Commit(
@@ -370,6 +382,18 @@ async fn a_row_that_moved_to_another_partition_is_one_row() {
         ("moved-copy", &[
             PARTITIONS, Mistake("ALTER TABLE t ADD spare float8 DEFAULT random(); ALTER TABLE t DROP spare"), MOVE,
             Commit("UPDATE t SET n = 0 WHERE id = 11"), Refuse("0..1", "irreversible", "rows moved"),
+        ]),
+        ("rewrite-before-undo", &[PARTITIONS, MOVE, Mistake("VACUUM FULL t"), UNDO, MARK, Refuse("1..2 --only delete", "irreversible", "rows moved")]),
+        ("rewrite-in-mistake", &[
+            PARTITIONS, MOVE, Mistake("VACUUM FULL t"), MARK, Undo("0..1"), MARK, Refuse("2..3 --only delete", "irreversible", "rows moved"),
+        ]),
+        ("moved-by-reversal", &[PARTITIONS, MOVE, MARK, UNDO, MARK, DROP, Undo("1..2"), Conflict("3")]),
+        ("reversed-without-move", &[
+            PARTITIONS, DROP, Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (15)"), MARK, Undo("1"), MARK, Undo("2..3"), Undo("3.."), UNDO,
+            Expect("TABLE t", "13|3 1|1 2|2"),
+        ]),
+        ("moved-after-truncation", &[
+            PARTITIONS, Mistake("TRUNCATE t\nINSERT INTO t VALUES (5)\nUPDATE t SET id = 15"), Undo("0 --only delete"), Expect("SELECT id FROM t", "1 13 15 2"),
         ]),
         ("kept-parent", &[
             PARTITIONS,

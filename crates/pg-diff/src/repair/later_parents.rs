@@ -43,7 +43,7 @@ SELECT confrelid::int8 AS table_oid, confkey AS column_numbers FROM pg_constrain
 WHERE contype = 'f' AND conparentid = 0 AND conrelid = $1 AND conkey = $2";
 
 #[derive(Deserialize, PartialEq)]
-struct ReferencedKey {
+pub(super) struct ReferencedKey {
     table_oid: u32,
     column_numbers: Vec<i16>,
 }
@@ -126,7 +126,7 @@ impl<'a> ParentTable<'a> {
     /// With `accepts_predecessor`, a table or column that does not exist at `cut` is represented by the one
     /// with its name, and a foreign key by the one that it has replaced. That only selects the rows to compare,
     /// and identifies none. `current_keys` are the result of `list_referenced_keys` in the undo's transaction.
-    async fn open_snapshot(
+    pub async fn open_snapshot(
         tracing: &Tracing<'_>,
         cut: Cut,
         key: &'a ForeignKey,
@@ -335,12 +335,14 @@ impl ParentCheck<'_, '_> {
         [mut earlier, mut later]: [ParentTable<'_>; 2],
         first_xid: u64,
     ) -> Result<Vec<Vec<String>>> {
-        let query = format!(
+        let query =
+            format!(
             "SELECT row_number() OVER () AS id, {} AS key, t.tableoid::int8 AS table_oid FROM {} t
-WHERE age(t.xmin) <= age('{}'::xid)",
+WHERE age(t.xmin) <= age('{}'::xid) AND num_nulls({}) = 0",
             format_key_texts(&later.session, &later.key_columns).await?,
             later.table.source,
-            first_xid as u32
+            first_xid as u32,
+ join_list(later.key_columns.iter().map(|it| format!("t.{}", it.quoted_name)))
         );
         let mut parents: Vec<Parent> = later.session.query_records(&query, &[]).await?;
         // A converted key may be no value of its earlier type.

@@ -37,6 +37,8 @@ const UNMERGED_KIND: &str = "'unmerged'";
 const REPLACED_ROWS_KIND: &str = "'replaced rows'";
 /// `skipped_ids` are the block and item of each version that an undo deleted to insert its row again, in the order of those inserts.
 const REINSERTED_ROWS_KIND: &str = "'reinserted rows'";
+/// Precedes those three kinds once their undo is reversed. The first pair of `skipped_ids` is then its transaction ID and 0.
+const FORMER_PREFIX: &str = "'former '";
 /// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
 const ATTEMPT_PREFIX: &str = "'attempted '";
 /// In the `kind` of an entry for `pg_class`, precedes the `change_keys` that an undo has reversed.
@@ -110,13 +112,11 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind}); COMMIT"
 }
 
 /// One range of the commits that an undo has reversed.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(crate) struct EarlierUndo {
     xid: u32,
     start_lsn: u64,
     end_lsn: u64,
-    /// Empty for an undo that was reversed.
-    entry_id: String,
     /// `None` if this entry does not tell which rows the undo has replaced.
     pub replaced_positions: Option<HashSet<Position>>,
     pub reinserted_positions: Vec<Position>,
@@ -145,11 +145,14 @@ pub(crate) async fn list_earlier_undos(
     table_oid: u32,
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
-        "SELECT entry.xmin::text::int8 AS xid, lower(range) AS start_lsn, upper(range) AS end_lsn, id::text AS entry_id,
-  CASE kind WHEN {REPLACED_ROWS_KIND} THEN skipped_ids WHEN {UNMERGED_KIND} THEN '{{}}' END AS replaced_positions,
-  CASE kind WHEN {REINSERTED_ROWS_KIND} THEN skipped_ids ELSE '{{}}' END AS reinserted_positions
-FROM {LEDGER} entry, unnest(commits) range WHERE table_oid = $1
-UNION SELECT skipped_ids[1], skipped_ids[2], skipped_ids[3], '', NULL, '{{}}' FROM {LEDGER} WHERE table_oid = $1 AND kind = {REVERSED_UNDO_KIND}"
+        "WITH entries AS (SELECT xmin::text::int8 AS xid, * FROM {LEDGER} WHERE table_oid = $1)
+SELECT xid, start_lsn, end_lsn,
+  CASE kind WHEN {REPLACED_ROWS_KIND} THEN positions WHEN {UNMERGED_KIND} THEN '{{}}' END AS replaced_positions,
+  CASE kind WHEN {REINSERTED_ROWS_KIND} THEN positions ELSE '{{}}' END AS reinserted_positions
+FROM (SELECT xid, lower(range), upper(range), kind, skipped_ids FROM entries, unnest(commits) range
+  UNION SELECT undo.skipped_ids[1], undo.skipped_ids[2], undo.skipped_ids[3], substr(list.kind, length({FORMER_PREFIX}) + 1), list.skipped_ids[2:]
+  FROM entries undo LEFT JOIN entries list ON list.kind ^@ {FORMER_PREFIX} AND list.skipped_ids[1][1] = undo.skipped_ids[1]
+  WHERE undo.kind = {REVERSED_UNDO_KIND}) undos (xid, start_lsn, end_lsn, kind, positions)"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -202,19 +205,11 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
             .is_none_or(|it| it.contains(&table_oid))
     }
 
-    /// Whether the rows that `undo` has exchanged in the table `table_oid` end up as those from before the named
-    /// commits: it has reversed those commits, or is among them and is reversed whole.
-    pub(super) fn restores_replaced_rows(
-        &self,
-        undo: &EarlierUndo,
-        table_oid: u32,
-        selects_kind: bool,
-    ) -> bool {
-        let is_selected = !selects_kind && self.selects_table(table_oid);
+    /// Whether `undo` has reversed named commits, so that the rows which it has exchanged are those from before them.
+    pub(super) fn restores_replaced_rows(&self, undo: &EarlierUndo) -> bool {
         self.commits
             .iter()
             .any(|it| it.contains(&Lsn(undo.start_lsn)))
-            || is_selected && self.named_entry_ids.contains(&undo.entry_id)
     }
 
     pub(super) fn format_commits(&self) -> String {
@@ -399,11 +394,12 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
     }
 
     /// Records the updates that reverse a replacement, and the deletes that reverse a move. The log does not tell them from others.
-    pub(super) fn record_replaced_rows(&self, target: &Target) -> String {
+    /// With `has_unpaired_moves`, any delete may be one.
+    pub(super) fn record_replaced_rows(&self, target: &Target, has_unpaired_moves: bool) -> String {
         format!(
             "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, {}, {REPLACED_ROWS_KIND}, false,
   array_agg(translate({TID}::text, '()', '{{}}')::int8[])
-FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE EXISTS (SELECT FROM {MOVES} m WHERE m.id = p.{ID}) END
+FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpaired_moves} OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = p.{ID}) END
   AND {} HAVING count(*) > 0",
             self.format_commits(),
             target.format_oid(),
@@ -445,7 +441,9 @@ FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE EXISTS (SEL
         };
         format!(
             "WITH deleted AS (DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
-  AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *)
+  AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *
+), lists AS (INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {FORMER_PREFIX} || kind, false, ARRAY[[xid, 0]] || skipped_ids
+  FROM deleted WHERE kind IN ({UNMERGED_KIND}, {REPLACED_ROWS_KIND}, {REINSERTED_ROWS_KIND}))
 INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range),
   (kind IS NULL AND commits <@ range
     AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE kind = {UNMERGED_KIND}))::int]

@@ -589,7 +589,10 @@ impl Repair {
             );
             for (target, set) in targets.iter().zip(sets) {
                 if target.has_replacements() || target.table.is_partition && target.has_inserts() {
-                    statements.push(ledger.record_replaced_rows(target));
+                    let root_oid = target.history.map(|it| it.root_oid);
+                    let has_unpaired_moves =
+                        self.unpaired_moves.iter().any(|it| Some(it.0) == root_oid);
+                    statements.push(ledger.record_replaced_rows(target, has_unpaired_moves));
                 }
                 if target.has_replacements() {
                     statements.extend(

@@ -16,6 +16,7 @@ use super::constraints::CONFLICTS;
 use super::direct_updates::update_intact_rows;
 use super::input::REFILL_BIT;
 use super::replacements::REPLACEMENTS;
+use super::stage::MOVES;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use super::wide_tables::pack_plan;
@@ -73,6 +74,25 @@ pub(super) fn format_is_same_row(target: &Target) -> String {
     })
 }
 
+/// The condition that the row `t`, which the change `s` inserted, has no later value in a column that was added since.
+fn format_has_initial_values(target: &Target) -> String {
+    let added = target
+        .columns
+        .iter()
+        .filter(|it| !it.is_in_every_batch && it.definition.generation_expression.is_none());
+    join_conditions(added.map(|column| {
+        let definition = &column.definition;
+        let mut value = column.new.format_value("s");
+        if definition.has_missing_value {
+            value = format!(
+                "coalesce({value}, ({})::{})",
+                definition.initial_value, definition.base_type
+            );
+        }
+        column.format_is_identical(&value, &column.format_current_value())
+    }))
+}
+
 /// The condition that no later write of the row `t` conflicts with the change `s`.
 pub(super) fn format_is_intact(target: &Target, merges_columns: bool) -> String {
     let is_mergeable = target.format_is_mergeable("s", TargetColumn::format_current_value);
@@ -87,6 +107,12 @@ pub(super) fn format_is_intact(target: &Target, merges_columns: bool) -> String 
     }
     if merges_columns && target.is_traced {
         is_intact += &format!(" OR (t.xmin = s.traced_version) IS TRUE AND {is_mergeable}");
+        if target.has_inserts() {
+            is_intact += &format!(
+                " AND ({} OR s.old_version IS NOT NULL OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id))",
+                format_has_initial_values(target)
+            );
+        }
         if target.has_replacements() {
             // The insert has set every column, also one in which it equals the row that it replaced.
             let columns = target.columns.iter().filter(|it| it.is_in_every_batch);

@@ -10,15 +10,38 @@ use super::replacements::{remove_committed_children, remove_older_children};
 use super::target::Target;
 use crate::Result;
 use crate::sql::{format_literal, join_conditions, join_list};
-use crate::undo::Cut;
 use crate::undo::definitions::report_conflict;
 use crate::undo::lineage::{CommitPages, read_write_counts};
 use crate::undo::sessions::open_session;
+use crate::undo::{Cut, Snapshots};
+use std::collections::{BTreeMap, HashSet};
 use types::RelationId;
 use types::changes::{Commit, Operation};
 
 const REFERENCES: &str = "pg_temp.undo_reassigned_references";
+const KEYS_PER_QUERY: usize = 100_000;
+const FIND_KEY: &str =
+    "SELECT oid FROM pg_constraint WHERE confrelid = $1 AND quote_ident(conname) = $2";
 const LIST_FILENODES: &str = "SELECT relfilenode FROM pg_class WHERE oid = ANY ($1)";
+
+/// Returns the first of `migrations` after which `query` returns false.
+async fn find_removal<'a>(
+    snapshots: &dyn Snapshots,
+    migrations: &'a [Commit],
+    query: &str,
+) -> Result<Option<&'a Commit>> {
+    let (mut low, mut high) = (0, migrations.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        let session = open_session(snapshots, migrations[middle].after).await?;
+        if session.query_values(query, &[]).await?[0] {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    Ok(migrations.get(low))
+}
 
 /// Returns the `attnum` that each referenced column had in the first step of `parent`.
 fn list_old_numbers(key: &ForeignKey, parent: &Target) -> Option<Vec<i16>> {
@@ -74,7 +97,7 @@ impl ParentCheck<'_, '_> {
         remove_older_children(transaction, tracing, REFERENCES, key, start).await?;
         let error = report_conflict(format!(
             "by foreign key {}, a row of {} may refer to another row of {} than it did, because the commits \
-             changed which row has its key; reverse or remove that reference too",
+             may have given its key to another row; reverse or remove that reference too",
             key.name, key.child.name, key.parent.name
         ));
         transaction
@@ -133,32 +156,66 @@ impl ParentCheck<'_, '_> {
         if !has_new_versions {
             return Ok(());
         }
-        let open_table = |cut| ParentTable::open_relation(tracing, cut, key, history.oid, &numbers);
-        // A binary search for the commit that dropped the table or a referenced column.
-        let (mut low, mut high) = (0, migrations.len());
-        while low < high {
-            let middle = low.midpoint(high);
-            match open_table(Cut::enclose_commit(&migrations[middle]).end).await? {
-                None => high = middle,
-                Some(_) => low = middle + 1,
-            }
-        }
-        let dropping_commit = migrations.get(low);
+        let (snapshots, oid) = (tracing.snapshots, history.oid);
+        let has_columns = format!(
+            "SELECT count(*) = {} FROM pg_attribute WHERE attrelid = {oid} AND attnum IN ({}) AND NOT attisdropped",
+            numbers.len(),
+            join_list(&numbers)
+        );
+        let dropping_commit = find_removal(snapshots, &migrations, &has_columns).await?;
         let end = dropping_commit.map_or(cuts.end, |it| Cut::enclose_commit(it).start);
+        let before = open_session(snapshots, cuts.start.lsn).await?;
+        let key_oids: Vec<u32> = before
+            .query_values(FIND_KEY, &[&history.root_oid, &key.name])
+            .await?;
+        let has_key = format!(
+            "SELECT count(*) = {} FROM pg_constraint WHERE oid = ANY ('{{{}}}')",
+            key_oids.len(),
+            join_list(&key_oids)
+        );
+        let mut removals = Vec::from_iter(dropping_commit);
+        removals.extend(find_removal(snapshots, &migrations, &has_key).await?);
+        // These may have dropped a successor of the table.
+        let created =
+            HashSet::<_>::from_iter(migrations.iter().flat_map(|it| &it.created_relations));
+        removals.extend(migrations.iter().filter(|it| {
+            it.before > end.lsn
+                && it
+                    .dropped_relations
+                    .iter()
+                    .any(|file| created.contains(file))
+        }));
+        let ends = removals.into_iter().map(|it| Cut::enclose_commit(it).start);
+        let ends = BTreeMap::from_iter(ends.chain([cuts.end]).map(|it| (it.lsn, it)));
+        let open_table = |cut: Cut| {
+            let numbers = &numbers;
+            async move {
+                if cut.lsn > end.lsn {
+                    return ParentTable::open_snapshot(tracing, cut, key, &[], true).await;
+                }
+                ParentTable::open_relation(tracing, cut, key, oid, numbers).await
+            }
+        };
         let mut first_xid = u64::MAX;
         for step in &history.steps {
             first_xid = first_xid.min(step.first_xid);
             let start = step.cuts.start;
-            if start.lsn < end.lsn
-                && let (Some(earlier), Some(later)) =
-                    tokio::try_join!(open_table(start), open_table(end))?
-            {
-                let keys = self
-                    .list_reassigned_keys([earlier, later], first_xid)
-                    .await?;
-                if !keys.is_empty() {
-                    self.refuse_later_children(parent, &format_has_key(key, parent, &keys), start)
+            for cut in ends.values() {
+                if start.lsn < cut.lsn
+                    && let (Some(earlier), Some(later)) =
+                        tokio::try_join!(open_table(start), open_table(*cut))?
+                {
+                    let keys = self
+                        .list_reassigned_keys([earlier, later], first_xid)
                         .await?;
+                    for keys in keys.chunks(KEYS_PER_QUERY) {
+                        self.refuse_later_children(
+                            parent,
+                            &format_has_key(key, parent, keys),
+                            start,
+                        )
+                        .await?;
+                    }
                 }
             }
         }

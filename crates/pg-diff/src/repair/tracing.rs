@@ -11,7 +11,7 @@
 
 use super::catalog::find_table;
 use super::constraints::{SKIPPED, format_is_reversed};
-use super::input::{REFILL_BIT, STEP_SHIFT, StepHistory, TableHistory};
+use super::input::{Identity, REFILL_BIT, STEP_SHIFT, StepHistory, TableHistory};
 use super::plan::{CONFLICT, ID};
 use super::replacements::REPLACEMENTS;
 use super::target::Target;
@@ -47,6 +47,8 @@ pub(super) struct Tracing<'a> {
     /// By table OID and step index: the maps of a step that replaced the table's file.
     step_maps: HashMap<(u32, u64), Vec<PositionMap>>,
     refilled_oids: BTreeSet<u32>,
+    /// By the old OID of a recreated table: its entries, which the transaction may delete before its last check.
+    saved_undos: HashMap<u32, Vec<ledger::EarlierUndo>>,
     /// The OID of a table, and a step that truncated and filled it.
     truncations: BTreeSet<(u32, u64)>,
     /// The tables with a staged delete and a staged insert that may be one row, which a step's rewrite copied.
@@ -73,10 +75,17 @@ impl<'a> Tracing<'a> {
                 .filter(|it| it.is_refilled())
                 .map(|it| it.oid)
                 .collect(),
+            saved_undos: HashMap::new(),
             truncations: BTreeSet::new(),
             unlinked_oids: BTreeSet::new(),
         };
         let (mut steps, mut step_reads, mut head_reads) = (Vec::new(), Vec::new(), Vec::new());
+        for (identity, history) in &repair.histories {
+            if matches!(identity, Identity::Name(_)) {
+                let undos = ledger::list_earlier_undos(session, history.oid).await?;
+                tracing.saved_undos.insert(history.oid, undos);
+            }
+        }
         for (identity, history) in &repair.histories {
             for (batch, step) in repair.tables[identity].batches.iter().zip(&history.steps) {
                 if step.may_copy_rows(batch) {
@@ -107,11 +116,14 @@ impl<'a> Tracing<'a> {
         file: Option<RelationId>,
         is_step: bool,
     ) -> Result<RowTracer<'a>> {
-        let mut earlier_undos = ledger::list_earlier_undos(session, table_oid).await?;
+        let mut earlier_undos = match self.saved_undos.get(&table_oid) {
+            Some(undos) => undos.clone(),
+            None => ledger::list_earlier_undos(session, table_oid).await?,
+        };
         for undo in earlier_undos.iter_mut().filter(|_| !is_step) {
             if self
                 .ledger
-                .is_some_and(|it| it.restores_replaced_rows(undo, table_oid, self.selects_kind))
+                .is_some_and(|it| it.restores_replaced_rows(undo))
             {
                 undo.replaced_positions = Some(HashSet::new());
             }

@@ -1,7 +1,7 @@
 //! Finds the updates by which an earlier undo exchanged a row for another with its key, and the deletes by which
 //! it moved a row to another partition.
 //!
-//! The ledger lists them, unless an earlier release wrote the entry or the undo was reversed. Then the log does:
+//! The ledger lists them, unless an earlier release wrote the entry. Then the log does:
 //! an undo updates a row that its commits inserted only if another row gets that key back.
 
 use super::Snapshots;

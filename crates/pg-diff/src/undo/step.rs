@@ -147,12 +147,22 @@ async fn classify_undos(
     let ledger_files = Vec::from_iter(ledgers.map(Table::get_file));
     let writes_file = |commit: &Commit, file| commit.changes.iter().any(|it| it.relation == file);
     let (mut replacements, mut root_oids) = (Replacements::new(), HashSet::new());
+    let transient = list_transient_files(&step.commits);
     for commit in &mut step.commits {
         if !ledger_files.iter().any(|file| writes_file(commit, *file)) {
             continue;
         }
-        for table in before_tables {
-            let file = table.get_file();
+        let mut own_tables = Vec::new();
+        if commit
+            .changes
+            .iter()
+            .any(|it| transient.contains(&it.relation))
+        {
+            own_tables = list_tables(&SessionPool::new(pool.snapshots, commit.after)).await?;
+        }
+        let tables = before_tables.iter().chain(after_tables).chain(&own_tables);
+        let tables = BTreeMap::from_iter(tables.map(|it| (it.get_file(), it)));
+        for (file, table) in tables {
             if table.name != LEDGER && writes_file(commit, file) {
                 let undos = list_earlier_undos(&*pool.acquire_session().await?, table.oid).await?;
                 let writes =
@@ -170,15 +180,40 @@ async fn classify_undos(
     Ok((replacements, root_oids))
 }
 
-/// Whether a commit moved a row and also wrote a file that neither end of the step has, as after two
-/// rewrites of a partition. The halves of such a move are not paired.
-fn has_unpaired_moves(commits: &[Commit]) -> bool {
+/// Returns the files that `commits` both created and dropped.
+fn list_transient_files(commits: &[Commit]) -> HashSet<RelationId> {
     let created: HashSet<_> = commits
         .iter()
         .flat_map(|it| &it.created_relations)
         .collect();
     let dropped = commits.iter().flat_map(|it| &it.dropped_relations);
-    let transient: HashSet<_> = dropped.filter(|file| created.contains(file)).collect();
+    dropped
+        .filter(|file| created.contains(file))
+        .copied()
+        .collect()
+}
+
+/// Returns the files that a row moved out of, and that one commit both created and inserted into. `ALTER TABLE` logs
+/// its copies as such inserts, so the net change of a copy that moved is a plain insert.
+fn list_sources_of_moved_copies(commits: &[Commit]) -> HashSet<RelationId> {
+    let (mut filled, mut sources) = (HashSet::new(), HashSet::new());
+    for commit in commits {
+        for change in &commit.changes {
+            let file = change.relation;
+            if change.operation == Operation::Insert && commit.created_relations.contains(&file) {
+                filled.insert(file);
+            } else if change.operation == Operation::MoveOut && filled.contains(&file) {
+                sources.insert(file);
+            }
+        }
+    }
+    sources
+}
+
+/// Whether a commit moved a row and also wrote a file that neither end of the step has, as after two
+/// rewrites of a partition. The halves of such a move are not paired.
+fn has_unpaired_moves(commits: &[Commit]) -> bool {
+    let transient = list_transient_files(commits);
     commits.iter().any(|Commit { changes, .. }| {
         changes.iter().any(|it| it.operation == Operation::MoveOut)
             && changes.iter().any(|it| transient.contains(&it.relation))
@@ -331,9 +366,7 @@ impl StepReader<'_> {
             }
         }
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
-        let changes = step.commits.iter().flat_map(|it| &it.changes);
-        let moves = changes.filter(|it| it.operation == Operation::MoveOut);
-        let move_sources: HashSet<_> = moves.map(|it| it.relation).collect();
+        let move_sources = list_sources_of_moved_copies(&step.commits);
         let deleting_files = selected_files.clone();
         let has_cascades = move |commit: &Commit| {
             includes_cascades
@@ -373,7 +406,6 @@ impl StepReader<'_> {
                 let mut all_changes = changes.iter().chain(new_changes.into_iter().flatten());
                 // `read_table` pairs only the moves to a new partition.
                 let pairs_moves = versions.tables[0].is_none() && self.is_selected(*oid);
-                // `ALTER TABLE` logs its copies as inserts, so the net change of a copy that moved is an insert.
                 let moves_copies = matches!(versions.list_files(), [Some(_), Some(file)] if move_sources.contains(&file));
                 if has_unpaired_moves
                     || moves_copies

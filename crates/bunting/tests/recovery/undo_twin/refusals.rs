@@ -105,6 +105,13 @@ impl Circumstances<'_> {
             })
     }
 
+    fn has_rewrite_after_cluster(&self) -> bool {
+        self.has_rewriting_commit(self.named, &["CLUSTER"], |sql| {
+            let (_, later_sql) = sql.split_once("CLUSTER").unwrap_or_default();
+            REWRITES.iter().any(|it| later_sql.contains(it))
+        })
+    }
+
     /// The log does not tell a column's second rename in a commit that rewrites its table from an `ALTER TYPE`.
     fn has_apparent_conversion(&self, statements: &[Statement]) -> bool {
         self.has_rewriting_commit(statements, &["random()"], |sql| {
@@ -217,7 +224,9 @@ impl Circumstances<'_> {
             (
                 "irreversible: rewrite with --only",
                 "both rewrote the table",
-                self.selects_operation && self.has_pair(WRITES, self.named, REWRITES),
+                self.selects_operation
+                    && (self.has_pair(WRITES, self.named, REWRITES)
+                        || self.has_rewrite_after_cluster()),
             ),
             (
                 "irreversible: rewrite with --merge-columns",
