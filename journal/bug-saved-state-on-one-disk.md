@@ -30,6 +30,7 @@ An independent model that tested the replicas found these.
 |---|---|---|
 | A failure of the source's disk dropped the replica | Missing files counted as an upload's end | Only a completed upload or a discard drops it. Missing files no longer cause a marker either |
 | A damaged replica took the key of an intact page object | Pages were uploaded unchecked | A replica checks them. An upload that fails ends once another host has stored the state |
+| So did a damaged file of the source, after that fix | Only replicas checked their pages | Both check them (`damaged_pages_of_a_source_are_replaced_by_its_replica`). Without an intact copy, the upload stays pending and names the file |
 | A start waited for a damaged replica with no explanation | Its host reported a pending upload | The start fails, and names the file |
 | A drain and an exit ignored the last copy | They knew only the host's own states | Both wait |
 

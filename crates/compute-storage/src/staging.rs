@@ -376,12 +376,9 @@ impl Staging {
 
     /// Returns false if the files are incomplete, or have vanished.
     async fn upload_staged_state(&self, branch: BranchKey, errors: &ErrorSender) -> bool {
-        // A damaged replica must not take the key of an object that its source has intact.
+        // A damaged file must not take the key of an object that another host has intact.
         let summarize = |state: SavedState| {
-            let checksums = match self.role {
-                StagingRole::Source { .. } => PageChecksums::new(),
-                StagingRole::Replica => list_page_checksums(&state),
-            };
+            let checksums = list_page_checksums(&state);
             (state.stop_lsn, state.object_keys, checksums)
         };
         let Some((stop_lsn, object_keys, checksums)) =

@@ -415,17 +415,14 @@ async fn replica_outlasts_the_disk_of_its_source_and_delays_a_drain_and_an_exit(
     check_rows(&main).await;
 }
 
-#[tokio::test]
-async fn damaged_replica_is_not_uploaded_and_is_named_by_a_start() {
-    let (cluster, main, host, peer) = suspend_with_replica().await;
-    cluster.kill_node(&host);
+async fn damage_pages(cluster: &TestCluster, host: &str, directory: &str) {
     let list_paths = |path| {
         std::fs::read_dir(path)
             .unwrap()
             .map(|entry| entry.unwrap().path())
     };
     let mut paths =
-        list_paths(cluster.get_data_directory().join(peer).join("replicas")).flat_map(list_paths);
+        list_paths(cluster.get_data_directory().join(host).join(directory)).flat_map(list_paths);
     let path = paths
         .find(|path| path.extension().is_some_and(|it| it == "pages"))
         .unwrap();
@@ -433,6 +430,25 @@ async fn damaged_replica_is_not_uploaded_and_is_named_by_a_start() {
     std::fs::write(&path, content).unwrap();
     // An attempt that is in flight has the intact content.
     tokio::time::sleep(Duration::from_secs(2)).await;
+}
+
+#[tokio::test]
+async fn damaged_pages_of_a_source_are_replaced_by_its_replica() {
+    let (cluster, main, host, peer) = suspend_with_replica().await;
+    cluster.kill_node(peer);
+    damage_pages(&cluster, &host, "staging").await;
+    cluster.clear_faults().await;
+    expect_failed_stop(&cluster, "suspend", ".pages is damaged").await;
+    cluster.start_node(peer).await;
+    wait_for_upload_count(&cluster, &host, 0.0).await;
+    check_rows(&main).await;
+}
+
+#[tokio::test]
+async fn damaged_replica_is_not_uploaded_and_is_named_by_a_start() {
+    let (cluster, main, host, peer) = suspend_with_replica().await;
+    cluster.kill_node(&host);
+    damage_pages(&cluster, peer, "replicas").await;
     cluster.clear_faults().await;
     let failure = cluster
         .expect_failure(&["compute", "restart", "shop", "main"])
