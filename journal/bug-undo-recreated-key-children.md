@@ -27,10 +27,13 @@ other row was deleted after the foreign key's drop, was in a new table of the sa
 comparison now also covers the last snapshot with the foreign key, and those of the table's successors. A key that passes to another row and
 leaves it again while no foreign key exists is still not seen.
 
+It also loaded every written parent into the controller while the child was locked: 35 s and more for a million rows, on a loaded machine.
+From 10,000 written parents, only those with a newly written child are compared. A script still compares all, without a lock on the branch.
+
 ## Cost
 
 Not measured. If the steps added versions to the parent or created a table, the undo searches their migrations for the drop by
-bisection, and scans the parent for each step and snapshot. The children are read only if a key was reassigned. A changed parent
+bisection, and scans the parent for each step and snapshot. The children are read only if a key was reassigned or many parents were written. A changed parent
 that cannot be followed through a rewrite makes its later children a conflict, which the earlier release did not report.
 
 ## Tests

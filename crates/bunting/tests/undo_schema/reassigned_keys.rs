@@ -8,6 +8,7 @@ const ORDERS: Action = Commit(
      INSERT INTO orders VALUES (7, 1)",
 );
 const ADD_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 2)");
+const ADD_MANY_USERS: Action = Commit("INSERT INTO t SELECT generate_series(10, 110000, 10)");
 const DROP_USERS: Action = Mistake("DROP TABLE t CASCADE");
 const EXCHANGE_UNUSED_KEYS: Action =
     Mistake("UPDATE t SET id = -id WHERE id > 1; UPDATE t SET id = id + 5 WHERE id < 0");
@@ -47,6 +48,7 @@ async fn a_recreated_foreign_key_gives_no_child_to_another_row() {
             USERS, ORDERS, Mistake("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2)"), Mistake(""), Undo("0"), ADD_ORDER, DROP_USERS,
             Refuse("1..2 --table t", "conflict", MESSAGE),
         ]),
+        ("many-parents", &[USERS, ORDERS, ADD_MANY_USERS, EXCHANGE_KEYS, DROP_USERS, REFUSE]),
         ("script", &[USERS, ORDERS, EXCHANGE_UNUSED_KEYS, DROP_USERS, RefuseScript("0..1", "INSERT INTO orders VALUES (8, 2)", MESSAGE)]),
     ]).await;
 }
@@ -79,6 +81,7 @@ async fn other_writes_before_the_drop_of_a_parent_are_no_conflict() {
         ("copied", &[
             USERS, ORDERS, Mistake("CREATE TABLE copy AS TABLE t"), Mistake("DROP TABLE t CASCADE; ALTER TABLE copy RENAME TO t"), ADD_ORDER, UNDO, OWN_PARENTS,
         ]),
+        ("many-parents", &[USERS, ORDERS, ADD_MANY_USERS, Mistake("UPDATE t SET name = ''"), DROP_USERS, ADD_ORDER, UNDO, OWN_PARENTS]),
         ("both-dropped", &[USERS, ORDERS, ADD_ORDER, EXCHANGE_UNUSED_KEYS, Mistake("DROP TABLE t, orders"), Undo("0..1"), OWN_PARENTS]),
     ]).await;
 }

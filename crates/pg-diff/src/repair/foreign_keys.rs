@@ -412,7 +412,7 @@ FROM {staging} s JOIN {plan} p ON p.{ID} = s.id WHERE p.{KEEPS} AND {is_reversed
     }
     let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
     Some(format!(
-        "SELECT child.version, child.table_oid, child.tid FROM {parents} parent
+        "SELECT parent.*, child.version, child.table_oid, child.tid FROM {parents} parent
 JOIN ({children}) child ON {is_reference} WHERE {condition}"
     ))
 }

@@ -63,7 +63,7 @@ struct TableSource {
 }
 
 #[derive(Deserialize)]
-struct Parent {
+pub(super) struct Parent {
     id: i64,
     key: Vec<String>,
     table_oid: u32,
@@ -120,6 +120,21 @@ async fn format_key_texts(session: &Session, columns: &[Column]) -> Result<Strin
         values.push(format!("pg_catalog.concat({value}) COLLATE \"C\""));
     }
     Ok(format!("ARRAY[{}]", join_list(values)))
+}
+
+/// Returns those keys `columns` of the subquery `rows` that have no NULL.
+pub(super) async fn list_parents(
+    session: &Session,
+    columns: &[Column],
+    rows: &str,
+    limit: &str,
+) -> Result<Vec<Parent>> {
+    let query = format!(
+        "SELECT row_number() OVER () AS id, {} AS key, 0 AS table_oid FROM {rows} t WHERE num_nulls({}) = 0 LIMIT {limit}",
+        format_key_texts(session, columns).await?,
+        join_list(columns.iter().map(|it| format!("t.{}", it.quoted_name)))
+    );
+    session.query_records(&query, &[]).await
 }
 
 impl<'a> ParentTable<'a> {
@@ -196,6 +211,13 @@ impl<'a> ParentTable<'a> {
             columns,
             key_columns,
         }))
+    }
+
+    /// Returns the rows that `first_xid` or a later transaction wrote. `limit` is what follows `LIMIT`.
+    pub async fn list_written_parents(&self, first_xid: u64, limit: &str) -> Result<Vec<Parent>> {
+        let (table, xid) = (&self.table.source, first_xid as u32);
+        let rows = format!("(SELECT * FROM {table} WHERE age(xmin) <= age('{xid}'::xid))");
+        list_parents(&self.session, &self.key_columns, &rows, limit).await
     }
 
     /// Returns the versions by the ID of their parent and the OID of their partition. A digest covers the columns `names`.
@@ -328,29 +350,21 @@ impl ParentCheck<'_, '_> {
         Ok(is_same)
     }
 
-    /// Returns the keys that both snapshots have, but in different rows. Only rows that `first_xid` or a later
-    /// transaction wrote are compared.
+    /// Returns those keys of `parents` that both snapshots have, but in different rows.
     pub async fn list_reassigned_keys(
         &mut self,
         [mut earlier, mut later]: [ParentTable<'_>; 2],
-        first_xid: u64,
+        mut parents: Vec<Parent>,
     ) -> Result<Vec<Vec<String>>> {
-        let query =
-            format!(
-            "SELECT row_number() OVER () AS id, {} AS key, t.tableoid::int8 AS table_oid FROM {} t
-WHERE age(t.xmin) <= age('{}'::xid) AND num_nulls({}) = 0",
-            format_key_texts(&later.session, &later.key_columns).await?,
-            later.table.source,
-            first_xid as u32,
- join_list(later.key_columns.iter().map(|it| format!("t.{}", it.quoted_name)))
-        );
-        let mut parents: Vec<Parent> = later.session.query_records(&query, &[]).await?;
         // A converted key may be no value of its earlier type.
         for (old, new) in earlier.key_columns.iter_mut().zip(&mut later.key_columns) {
             if old.base_type != new.base_type {
                 (old.base_type, new.base_type) = ("text".to_owned(), "text".to_owned());
             }
         }
+        let versions = later.read_versions(&parents, &[]).await?;
+        parents.retain(|it| versions.contains_key(&it.id));
+        drop(versions);
         let is_same = self
             .compare_parents([Some(&earlier), Some(&later)], &parents)
             .await?;

@@ -5,7 +5,7 @@
 
 use super::catalog::ForeignKey;
 use super::foreign_keys::{format_parent_reason, select_children_of_restored};
-use super::later_parents::{ParentCheck, ParentTable};
+use super::later_parents::{Parent, ParentCheck, ParentTable, list_parents};
 use super::replacements::{remove_committed_children, remove_older_children};
 use super::target::Target;
 use crate::Result;
@@ -19,6 +19,8 @@ use types::RelationId;
 use types::changes::{Commit, Operation};
 
 const REFERENCES: &str = "pg_temp.undo_reassigned_references";
+/// If the steps wrote this many parents, only those with a newly written child are compared.
+const WRITTEN_PARENT_COUNT_MAX: usize = 10_000;
 const KEYS_PER_QUERY: usize = 100_000;
 const FIND_KEY: &str =
     "SELECT oid FROM pg_constraint WHERE confrelid = $1 AND quote_ident(conname) = $2";
@@ -76,16 +78,16 @@ fn format_has_key(key: &ForeignKey, parent: &Target, keys: &[Vec<String>]) -> St
 }
 
 impl ParentCheck<'_, '_> {
-    /// Fails if a child has got its reference to a restored parent that satisfies `condition` after `start`.
-    async fn refuse_later_children(
+    /// Creates `REFERENCES` with the children that were written after `start`, of restored parents that satisfy `condition`.
+    async fn stage_written_children(
         &mut self,
         parent: &Target<'_>,
         condition: &str,
         start: Cut,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (transaction, tracing, key) = (&mut *self.transaction, self.tracing, self.key);
         let Some(query) = select_children_of_restored(key, self.targets, parent, condition) else {
-            return Ok(());
+            return Ok(false);
         };
         let reason = format_parent_reason(key);
         let query = format!(
@@ -94,6 +96,63 @@ impl ParentCheck<'_, '_> {
         transaction.create_table_as(REFERENCES, &query).await?;
         let rows = format!("FROM {REFERENCES} WHERE true");
         remove_committed_children(transaction, tracing, &rows, start.lsn).await?;
+        Ok(true)
+    }
+
+    /// Returns the parents whose key may be in another row in `later` than at `start`. A script must also cover future children.
+    async fn list_candidates(
+        &mut self,
+        parent: &Target<'_>,
+        later: &ParentTable<'_>,
+        start: Cut,
+        first_xid: u64,
+    ) -> Result<Vec<Parent>> {
+        if self.transaction.writes_script {
+            return later.list_written_parents(first_xid, "ALL").await;
+        }
+        let written = later
+            .list_written_parents(first_xid, &WRITTEN_PARENT_COUNT_MAX.to_string())
+            .await?;
+        if written.len() < WRITTEN_PARENT_COUNT_MAX
+            || !self.stage_written_children(parent, "true", start).await?
+        {
+            return Ok(written);
+        }
+        let names =
+            &self.key.parent.columns[..self.key.parts.len() - usize::from(self.key.has_period)];
+        let columns = Vec::from_iter(
+            names
+                .iter()
+                .filter_map(|it| Some(parent.find_column(it)?.definition.clone())),
+        );
+        let keys = join_list(
+            names
+                .iter()
+                .enumerate()
+                .map(|(number, name)| format!("key_{number} AS {name}")),
+        );
+        let rows = format!("(SELECT DISTINCT ON (r.id) {keys} FROM {REFERENCES} r)");
+        let parents = list_parents(self.transaction.session, &columns, &rows, "ALL").await?;
+        self.transaction
+            .run_statement(format!("DROP TABLE {REFERENCES}"))
+            .await?;
+        Ok(parents)
+    }
+
+    /// Fails if a child has got its reference to a restored parent that satisfies `condition` after `start`.
+    async fn refuse_later_children(
+        &mut self,
+        parent: &Target<'_>,
+        condition: &str,
+        start: Cut,
+    ) -> Result<()> {
+        if !self
+            .stage_written_children(parent, condition, start)
+            .await?
+        {
+            return Ok(());
+        }
+        let (transaction, tracing, key) = (&mut *self.transaction, self.tracing, self.key);
         remove_older_children(transaction, tracing, REFERENCES, key, start).await?;
         let error = report_conflict(format!(
             "by foreign key {}, a row of {} may refer to another row of {} than it did, because the commits \
@@ -205,9 +264,10 @@ impl ParentCheck<'_, '_> {
                     && let (Some(earlier), Some(later)) =
                         tokio::try_join!(open_table(start), open_table(*cut))?
                 {
-                    let keys = self
-                        .list_reassigned_keys([earlier, later], first_xid)
+                    let parents = self
+                        .list_candidates(parent, &later, start, first_xid)
                         .await?;
+                    let keys = self.list_reassigned_keys([earlier, later], parents).await?;
                     for keys in keys.chunks(KEYS_PER_QUERY) {
                         self.refuse_later_children(
                             parent,

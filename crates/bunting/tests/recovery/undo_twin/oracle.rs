@@ -127,6 +127,20 @@ fn list_replacements(schema: &Schema, record: &Record) -> Vec<[RowId; 2]> {
     pairs
 }
 
+/// Whether `inserted` had the key of `deleted` when another commit's write separated its insert from a later change.
+fn is_separated_replacement(
+    schema: &Schema,
+    record: &Record,
+    [deleted, inserted]: &[RowId; 2],
+) -> bool {
+    let columns = &schema.tables[deleted.table_index].key_columns;
+    let first = record.changes[deleted].iter().find(|it| it.is_mistake);
+    let last = record.changes[inserted].iter().rfind(|it| it.is_separated);
+    first.zip(last).is_some_and(|(first, last)| {
+        get_key(first.old.as_ref(), columns) == get_key(last.new.as_ref(), columns)
+    })
+}
+
 /// The two sets of skipped rows differ only for replacements, and where reversals exclude each
 /// other, as when two commits of the mistake each deleted a row with the same unique value.
 #[derive(Default)]
@@ -194,7 +208,7 @@ pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -
                 verdict.required_skips.clone_from(&skips);
             } else {
                 for pair in replacements {
-                    if record.changes[&pair[1]][0].is_separated {
+                    if is_separated_replacement(schema, record, pair) {
                         skips.insert(pair[0]);
                     } else if pair.iter().any(|id| skips.contains(id)) {
                         skips.extend(pair);

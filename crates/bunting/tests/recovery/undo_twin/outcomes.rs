@@ -177,8 +177,7 @@ impl Outcomes<'_> {
                 self.is_key_missing(foreign_key.parent_index, &key)
                     || (is_restored && self.has_wrong_parent(id, foreign_key.parent_index, &key))
                     || (is_restored
-                        && !self.is_certain
-                        && (self.has_lost_parent(id, foreign_key, &key)
+                        && (!self.is_certain && self.has_lost_parent(id, foreign_key, &key)
                             || self.is_changed_after_script(foreign_key.parent_index, &key)))
             })
         });
