@@ -14,18 +14,15 @@ Lists that an application could have, such as `id, timestamp, name`, are left ou
 
 **Test.** `history::groups_a_migration_with_a_table_that_has_a_custom_name` in pg-ingest's `ingest`.
 
-## Small commits (fixed in part)
+## Small commits (open)
 
 **Symptom.** A migration deleted five rows in a commit of its own. The printed undo did not restore them.
 
 **Why no exact fix exists.** The log is identical if another session ran that delete, and the right undo then omits it. A session ID
 in the commit record would not decide it either, because a transaction pooler runs both on one backend.
 
-**Fix.** Small commits between a migration's steps count as its own if they all only delete, and the database has no other small commit
-within ten minutes. Reversing a delete destroys no data, whereas reversing an application's insert or update would.
+**Failed attempt (9808925e).** Small commits between a migration's steps counted as its own if they all only deleted, and the
+database had no other small commit within ten minutes. The guess was that reversing a delete is harmless. An independent model
+that tested it showed an API key returning that the application had revoked, by a commit that `history` did not list. It was removed.
 
-**Cost.** An application's only write in twenty minutes is reversed if it is a delete during a migration, as a larger one already was.
-Each sequence of migrations reads at least one more slice of the change index.
-
-**Tests.** `a_migration_includes_its_small_deletes_unless_an_application_writes`. Inserts, updates and busy databases remain
-open, with the expected failure `a_migration_includes_its_commit_of_few_rows`.
+**Test.** The expected failure `a_migration_includes_its_commit_of_few_rows`.

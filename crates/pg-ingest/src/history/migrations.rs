@@ -1,7 +1,6 @@
 //! Groups the commits of one migration, by the rows that migration tools keep about their work.
 
 use super::bookkeeping_tables::list_bookkeeping_tables;
-use super::catalog_rows::is_counted_file;
 use super::catalogs::HeadCatalogs;
 use super::describe::Describer;
 use super::get_second;
@@ -21,8 +20,6 @@ const WAL_BYTES_PER_GAP_SECOND: u64 = 1 << 20;
 /// How far from an event the other commits of its migration are searched.
 const SEARCHED_SECONDS: u64 = 600;
 const SEARCHES_IN_FLIGHT: usize = 8;
-/// Bounds the search for the commits of an application around one sequence of migrations.
-const SEARCHED_WAL_BYTES_MAX: u64 = 64 << 20;
 /// Emptying a bookkeeping table alters it, its TOAST table and their indexes.
 const TRUNCATED_RELATION_COUNT_MAX: usize = 4;
 /// A longer sequence is the load of a dump.
@@ -103,10 +100,6 @@ fn split_migrations(steps: &[Step]) -> Vec<&[Step]> {
     migrations
 }
 
-fn is_between_steps(steps: &[Step], lsn: Lsn) -> bool {
-    (steps[0].lsn..steps[steps.len() - 1].lsn).contains(&lsn)
-}
-
 /// The bookkeeping tables of one database.
 struct Search<'a> {
     index: ChangeIndex<'a>,
@@ -180,87 +173,6 @@ impl Search<'_> {
         Ok(steps.into_values().collect())
     }
 
-    /// Returns the commits between the steps of `migrations` that delete too few rows to be events.
-    ///
-    /// The log names no session. So there are none if the database has any other commit without an
-    /// event within `SEARCHED_SECONDS`, which shows that an application may be writing.
-    async fn list_small_deletes(
-        &self,
-        migrations: &[&[Step]],
-        summaries: &[CommitSummary],
-    ) -> Result<Vec<Lsn>> {
-        let (Some([first, ..]), Some([.., last])) = (migrations.first(), migrations.last()) else {
-            return Ok(Vec::new());
-        };
-        let margin = Duration::from_secs(SEARCHED_SECONDS);
-        let times = first.time - margin..=last.time + margin;
-        let end = self.index.estimate_lsn(*times.end()).await?;
-        let (mut deletes, mut next) = (Vec::new(), Some(end));
-        while let Some(lsn) = next {
-            if end.bytes_since(lsn.min(first.lsn)) > SEARCHED_WAL_BYTES_MAX {
-                return Ok(Vec::new());
-            }
-            let slice = match self.index.count_rows(lsn, times.clone(), None).await {
-                Err(Error::Layers(layers::Error::BelowHorizon { .. })) => return Ok(Vec::new()),
-                result => result?,
-            };
-            for (commit, mut counts) in slice.commits {
-                let is_bookkeeping = counts.iter().any(|(file, _)| self.files.contains(file));
-                counts.retain(|(file, _)| {
-                    file.database == self.files[0].database && is_counted_file(*file)
-                });
-                if is_bookkeeping
-                    || counts.is_empty()
-                    || summaries
-                        .binary_search_by_key(&commit.after, |it| it.end_lsn)
-                        .is_ok()
-                {
-                    continue;
-                }
-                let is_delete = counts
-                    .iter()
-                    .all(|(_, it)| it.inserted_row_count + it.updated_row_count == 0);
-                if !is_delete
-                    || !migrations
-                        .iter()
-                        .any(|steps| is_between_steps(steps, commit.after))
-                {
-                    return Ok(Vec::new());
-                }
-                deletes.push(commit.after);
-            }
-            next = slice.earlier.map(|(lsn, _)| lsn);
-        }
-        Ok(deletes)
-    }
-
-    /// `sequence` is a part of the database's `summaries`, which are in log order.
-    async fn group_sequence(
-        &self,
-        sequence: &[CommitSummary],
-        summaries: &[CommitSummary],
-    ) -> Result<Vec<(Lsn, EventGroup)>> {
-        let steps = self.list_steps(sequence).await?;
-        let (migrations, mut groups) = (split_migrations(&steps), Vec::new());
-        let deletes = self.list_small_deletes(&migrations, summaries).await?;
-        for steps in migrations {
-            let mut commits = Vec::from_iter(steps.iter().map(|step| step.lsn));
-            commits.extend(deletes.iter().filter(|lsn| is_between_steps(steps, **lsn)));
-            commits.sort_unstable();
-            let group = EventGroup::Migration {
-                first_commit_time: steps
-                    .iter()
-                    .fold(Timestamp::MAX, |time, it| time.min(it.time)),
-                commits,
-            };
-            let listed = steps
-                .iter()
-                .filter(|step| self.events.contains_key(&step.lsn));
-            groups.extend(listed.map(|step| (step.lsn, group.clone())));
-        }
-        Ok(groups)
-    }
-
     /// Returns the group of each commit of the migrations that contain one of the events.
     async fn find_groups(&self) -> Result<BTreeMap<Lsn, EventGroup>> {
         let events = &self.events;
@@ -284,12 +196,19 @@ impl Search<'_> {
         });
         let mut groups = BTreeMap::new();
         for sequences in sequences.chunks(SEARCHES_IN_FLIGHT) {
-            let searches = Vec::from_iter(
-                sequences
-                    .iter()
-                    .map(|it| self.group_sequence(it, &summaries)),
-            );
-            groups.extend(try_join_all(searches).await?.into_iter().flatten());
+            let searches = Vec::from_iter(sequences.iter().map(|it| self.list_steps(it)));
+            for steps in try_join_all(searches).await? {
+                for steps in split_migrations(&steps) {
+                    let group = EventGroup::Migration {
+                        first_commit_time: steps
+                            .iter()
+                            .fold(Timestamp::MAX, |time, it| time.min(it.time)),
+                        commits: steps.iter().map(|step| step.lsn).collect(),
+                    };
+                    let listed = steps.iter().filter(|step| events.contains_key(&step.lsn));
+                    groups.extend(listed.map(|step| (step.lsn, group.clone())));
+                }
+            }
         }
         Ok(groups)
     }
