@@ -334,3 +334,15 @@ async fn memberships_commit_only_with_the_copy() {
     assert_eq!(query_text(&client, query).await, "(t,t,t)");
     assert_eq!(query_text(&client, "TABLE rights").await, "(t,t)");
 }
+
+#[tokio::test]
+async fn lists_an_omitted_membership_of_owner() {
+    let (_source, url) = start_source(
+        "CREATE ROLE owner IN ROLE pg_read_all_data, pg_monitor; CREATE TABLE items (); GRANT SELECT ON items TO owner",
+    );
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    query_rows(&client, "CREATE DATABASE other").await;
+    let note = "in the source: owner in pg_read_all_data\n";
+    run_import(&cluster, &["--from", &url, "--database=app"], &[note]).await;
+}

@@ -33,9 +33,13 @@ const SELECT_REVOCATIONS: &str = "
 SELECT format('REVOKE %s FROM %s GRANTED BY %s', roleid::regrole, member::regrole, grantor::regrole)
 FROM pg_auth_members WHERE xmin = pg_current_xact_id_if_assigned()::xid";
 
-const LIST_MISSING_MEMBERSHIPS: &str = "SELECT format('%I in %I', member_name, parent_name) FROM (
-  SELECT * FROM json_to_recordset(:'memberships') AS memberships (member_name name, parent_name name)
-  EXCEPT SELECT pg_get_userbyid(member), pg_get_userbyid(roleid) FROM pg_auth_members) missing
+/// From version 16 on, the owner role can have a row with only `ADMIN`, which gives no privilege.
+const LIST_MISSING_MEMBERSHIPS: &str = "SELECT format('%I in %I', member_name, parent_name)
+FROM json_to_recordset(:'memberships') AS memberships (member_name name, parent_name name, has_inherit boolean, has_set boolean)
+WHERE NOT EXISTS (
+  SELECT FROM pg_auth_members m WHERE (pg_get_userbyid(member), pg_get_userbyid(roleid)) = (member_name, parent_name)
+    AND coalesce((to_json(m) ->> 'inherit_option')::boolean OR (to_json(m) ->> 'set_option')::boolean, true)
+      >= coalesce(has_inherit OR has_set, true))
 ORDER BY 1";
 
 const LIST_INHERITED_ROLES: &str = "SELECT json_agg(rolname) FROM pg_roles
