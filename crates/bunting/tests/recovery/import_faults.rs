@@ -196,3 +196,24 @@ async fn arguments_of_the_dump_have_a_keepalive_time_and_no_password() {
         );
     }
 }
+
+#[tokio::test]
+async fn password_in_the_url_overrides_the_service_file() {
+    let cluster = TestCluster::start().await;
+    let (_server, url) = start_source(r"ALTER ROLE reader PASSWORD 'p@ss w/rd:\'");
+    let url = url.replace("%2Frd@", "%2Frd%3A%5C@");
+    let service_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&service_file, "[shop]\npassword=other\n").unwrap();
+    for (name, query, variable) in [
+        ("parameter", "?service=shop", None),
+        ("variable", "", Some(("PGSERVICE", "shop"))),
+    ] {
+        let mut command = cluster.build_command();
+        command
+            .env("PGSERVICEFILE", service_file.path())
+            .envs(variable);
+        command.args(["tenant", "import", name, "--from", &format!("{url}{query}")]);
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{name}: {output:?}");
+    }
+}
