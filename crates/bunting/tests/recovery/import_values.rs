@@ -1,6 +1,6 @@
 //! An import copies each value exactly, or refuses the source.
 
-use test_cluster::{Branch, TestCluster, connect_client, query_rows, query_text};
+use test_cluster::{Branch, TestCluster, connect_client, query_rows, query_text, wait_until};
 
 use crate::import::{expect_equal_results, expect_refusal, run_import, start_source};
 use crate::import_faults::wait_for_blocked_session;
@@ -157,28 +157,162 @@ async fn copies_tables_that_the_source_keeps_truncating() {
            ALTER TABLE "Stäging" DROP unused; ALTER DATABASE source SET DateStyle = German;
            CREATE TABLE lines (id int REFERENCES "Stäging", batch int, next_batch int GENERATED ALWAYS AS (batch + 1) STORED)"#,
     );
-    let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
+    let cluster = TestCluster::start().await;
     // Each dump waits for the locks of this transaction. A later batch has fewer rows.
     let reload = r#"TRUNCATE markers, "Stäging", part, lines RESTART IDENTITY; SELECT pg_sleep(0.1);
         UPDATE batches SET number = number + 1; INSERT INTO markers DEFAULT VALUES;
         INSERT INTO "Stäging" (batch, "nöte", day)
           SELECT number, E'é\n\\.\n', '2020-01-02' FROM batches, generate_series(1, 1 + 1000 / number);
         INSERT INTO lines SELECT id, batch FROM "Stäging""#;
+    let client =
+        run_during_reloads(&url, reload, run_import(&cluster, &["--from", &url], &[])).await;
+    let query = r#"SELECT (count(*) = 1 + 1000 / number, nextval('"Stäging_id_seq"') = count(*) + 1)
+        FROM batches, markers, "Stäging" JOIN lines USING (id, batch)
+        WHERE (batch, next_batch, "nöte", day) = (number, number + 1, E'é\n\\.\n', '2020-01-02') GROUP BY number"#;
+    assert_eq!(query_text(&client, query).await, "(t,t)");
+}
+
+/// Runs `operation` while another session repeats the transaction `reload` in the source.
+async fn run_during_reloads<T>(url: &str, reload: &str, operation: impl Future<Output = T>) -> T {
+    let writer = connect_client(url).await;
     query_rows(&writer, reload).await;
     let reload_forever = async {
         loop {
             query_rows(&writer, reload).await;
         }
     };
-    let arguments = ["--from", &url];
-    let client = tokio::select! {
-        client = run_import(&cluster, &arguments, &[]) => client,
+    tokio::select! {
+        result = operation => result,
         () = reload_forever => unreachable!(),
+    }
+}
+
+/// Asserts that the import succeeds. A failure with `known_error` is reported as a known issue.
+async fn expect_import_success(cluster: &TestCluster, url: &str, known_error: &str) {
+    let mut command = cluster.build_command();
+    command.args(["tenant", "import", "shop", "--from", url]);
+    let output = command.output().await.unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!stderr.contains(known_error), "known issue: {known_error}");
+    assert!(output.status.success(), "{stderr}");
+}
+
+const CONSTRAINT_WITH_LOOKUP: &str = r#"ALTER DATABASE source OWNER TO reader; SET ROLE reader;
+    CREATE TABLE batches AS SELECT 1 number; CREATE SEQUENCE "Nümbers";
+    CREATE FUNCTION has_batch() RETURNS bool LANGUAGE sql AS 'SELECT EXISTS (TABLE public.batches)';
+    CREATE TABLE staging (id int PRIMARY KEY CHECK (has_batch()))"#;
+
+#[tokio::test]
+async fn copies_a_truncated_table_with_an_unowned_sequence_and_a_lookup() {
+    let (_source, url) = start_source(&format!(
+        "CREATE EXTENSION pg_buffercache; {CONSTRAINT_WITH_LOOKUP};
+         CREATE TABLE omitted (id int GENERATED ALWAYS AS IDENTITY, buffer pg_buffercache)"
+    ));
+    let cluster = TestCluster::start().await;
+    let reload = r#"TRUNCATE staging, omitted; ALTER SEQUENCE "Nümbers" RESTART; UPDATE batches SET number = number + 1;
+        INSERT INTO staging SELECT nextval('"Nümbers"') FROM batches, generate_series(number, 3000); SELECT pg_sleep(0.1)"#;
+    let arguments = ["--from", &url, "--skip-unsupported"];
+    let import = run_import(&cluster, &arguments, &["TABLE public omitted"]);
+    let client = run_during_reloads(&url, reload, import).await;
+    let query = r#"SELECT (nextval('"Nümbers"') - max(id), count(*) + (TABLE batches), to_regclass('staging_pkey')) FROM staging"#;
+    assert_eq!(query_text(&client, query).await, "(1,3001,staging_pkey)");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: violates check constraint")]
+async fn copies_a_chain_of_lookups_through_a_truncated_table() {
+    let (_source, url) = start_source(&format!(
+        "{CONSTRAINT_WITH_LOOKUP}; INSERT INTO staging VALUES (1);
+         CREATE FUNCTION is_staged() RETURNS bool LANGUAGE sql AS 'SELECT EXISTS (TABLE public.staging)';
+         CREATE TABLE totals (CHECK (is_staged())); INSERT INTO totals DEFAULT VALUES"
+    ));
+    let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
+    let reload = "BEGIN; TRUNCATE staging; INSERT INTO staging VALUES (1)";
+    query_rows(&writer, reload).await;
+    // Each transaction commits between a dump's snapshot and its lock.
+    let reload_forever = async {
+        loop {
+            wait_for_blocked_session(&writer).await;
+            query_rows(&writer, &format!("COMMIT; {reload}")).await;
+        }
     };
-    let query = r#"SELECT (count(*) = 1 + 1000 / number, nextval('"Stäging_id_seq"') = count(*) + 1)
-        FROM batches, markers, "Stäging" JOIN lines USING (id, batch)
-        WHERE (batch, next_batch, "nöte", day) = (number, number + 1, E'é\n\\.\n', '2020-01-02') GROUP BY number"#;
-    assert_eq!(query_text(&client, query).await, "(t,t)");
+    tokio::select! {
+        () = expect_import_success(&cluster, &url, "violates check constraint") => {}
+        () = reload_forever => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn copies_a_sequence_that_is_restarted_after_the_snapshot() {
+    let (_source, url) = start_source(
+        "CREATE TABLE items (id serial); INSERT INTO items SELECT nextval('items_id_seq') FROM generate_series(1, 9);
+         CREATE TABLE barrier (); ALTER TABLE items OWNER TO reader; ALTER TABLE barrier OWNER TO reader",
+    );
+    let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
+    query_rows(&writer, "BEGIN; LOCK barrier").await;
+    let restart = async {
+        wait_for_blocked_session(&writer).await;
+        let sql = "DELETE FROM items; ALTER SEQUENCE items_id_seq RESTART; INSERT INTO items DEFAULT VALUES; COMMIT";
+        query_rows(&writer, sql).await;
+    };
+    let arguments = ["--from", &url];
+    let (client, ()) = tokio::join!(run_import(&cluster, &arguments, &[]), restart);
+    let query = "SELECT nextval('items_id_seq') - max(id) FROM items";
+    assert_eq!(query_text(&client, query).await, "1");
+}
+
+/// Aborts the first `deadlock_count` dumps. `barrier` delays each until its next lock closes the cycle.
+async fn import_with_deadlocks(deadlock_count: u32) {
+    let (_source, url) = start_source(
+        "ALTER ROLE reader SET deadlock_timeout = '100ms'; GRANT SET ON PARAMETER deadlock_timeout TO reader;
+         ALTER DATABASE source OWNER TO reader; SET ROLE reader;
+         CREATE TABLE orders (); CREATE TABLE barrier (); CREATE TABLE lines ()",
+    );
+    let (cluster, writer, lock_holder) = tokio::join!(
+        TestCluster::start(),
+        connect_client(&url),
+        connect_client(&url)
+    );
+    query_rows(&writer, "SET deadlock_timeout = '1h'").await;
+    query_rows(
+        &lock_holder,
+        "SET deadlock_timeout = '1h'; BEGIN; LOCK barrier",
+    )
+    .await;
+    let cause_deadlocks = async {
+        for _ in 0..deadlock_count {
+            wait_for_blocked_session(&writer).await;
+            let release_barrier = async {
+                let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'orders'::regclass";
+                wait_until("TRUNCATE waits", async || {
+                    query_text(&lock_holder, sql).await != "0"
+                })
+                .await;
+                query_rows(&lock_holder, "COMMIT; BEGIN; LOCK barrier").await;
+            };
+            tokio::join!(
+                query_rows(&writer, "TRUNCATE lines, orders"),
+                release_barrier
+            );
+        }
+        query_rows(&lock_holder, "COMMIT").await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = expect_import_success(&cluster, &url, "deadlock detected") => {}
+        () = cause_deadlocks => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn repeats_the_dump_after_a_deadlock() {
+    import_with_deadlocks(2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: deadlock detected")]
+async fn copies_a_source_that_always_locks_in_descending_oid_order() {
+    import_with_deadlocks(u32::MAX).await;
 }
 
 #[tokio::test]

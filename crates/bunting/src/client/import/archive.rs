@@ -93,6 +93,10 @@ impl Entry {
         self.has_type("TABLE")
     }
 
+    pub fn is_sequence(&self) -> bool {
+        self.has_type("SEQUENCE")
+    }
+
     pub fn is_table_data(&self) -> bool {
         self.catalog_id == 0 && self.text.starts_with("TABLE DATA ")
     }
@@ -171,23 +175,25 @@ impl Archive {
         entries.map(|entry| entry.object_id)
     }
 
-    /// Restores the rows, indexes, constraints and triggers among `entries`. `stream` is the rest of
-    /// the archive.
+    pub fn iter_sequence_ids(&self) -> impl Iterator<Item = u32> {
+        let entries = self.entries.iter().filter(|entry| entry.is_sequence());
+        entries.map(|entry| entry.object_id)
+    }
+
+    /// Restores the rows among `entries`, and with `includes_post_data` the indexes, constraints and
+    /// triggers. `stream` is the rest of the archive.
     pub async fn restore_data(
         &self,
         target_url: &str,
         entries: &[&Entry],
+        includes_post_data: bool,
         stream: ChildStdout,
         progress: &mut Progress,
     ) -> anyhow::Result<()> {
         let list_file = write_list(entries)?;
         let mut command = build_restore_command(&self.restore_program, target_url);
-        command.args([
-            "--exit-on-error",
-            "--section=data",
-            "--section=post-data",
-            "--use-list",
-        ]);
+        command.args(includes_post_data.then_some("--section=post-data"));
+        command.args(["--exit-on-error", "--section=data", "--use-list"]);
         let input = tokio::fs::File::from(self.prefix_file.reopen()?).chain(stream);
         let output = relay_input(command.arg(list_file.path()), input, |bytes| {
             // The archive is not compressed, and holds one line per row.
@@ -198,6 +204,16 @@ impl Archive {
             Ok(())
         });
         check_output(output.await?).map(drop)
+    }
+
+    /// Restores the indexes, constraints and triggers among `entries`.
+    pub async fn restore_post_data(
+        &self,
+        target_url: &str,
+        entries: &[&Entry],
+    ) -> anyhow::Result<()> {
+        let options = ["--exit-on-error", "--section=post-data"];
+        check_output(self.restore_prefix(target_url, entries, &options).await?).map(drop)
     }
 
     /// Restores `entries`, which have no rows, and fails at the first error.

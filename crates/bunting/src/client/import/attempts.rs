@@ -12,6 +12,7 @@ const ATTEMPT_COUNT_MAX: u32 = 20;
 
 /// Fails if a table differs between `initial`, from before the snapshot, and `current`, from after the
 /// dump's locks. The dump reads by name, and its snapshot sees no row in a newer file.
+/// A restart gives a sequence a new file, whose value the dump reads regardless of its snapshot.
 pub fn check_table_versions(
     archive: &Archive,
     [initial, current]: [&ObjectVersions; 2],
@@ -28,7 +29,24 @@ pub fn check_table_versions(
             entry.format_name()
         );
     }
+    for entry in archive.entries.iter().filter(|entry| entry.is_sequence()) {
+        let id = &entry.object_id;
+        let file_numbers = initial
+            .file_numbers
+            .get(id)
+            .zip(current.file_numbers.get(id));
+        ensure!(
+            file_numbers.is_none_or(|(old, new)| old == new) || saved_tables.contains_sequence(*id),
+            "{} was restarted or altered in the source",
+            entry.format_name()
+        );
+    }
     Ok(())
+}
+
+/// Returns whether a read lock caused a deadlock. The error's detail names the lock mode in every language.
+pub fn is_deadlock(error: &anyhow::Error) -> bool {
+    error.to_string().contains("AccessShareLock")
 }
 
 #[derive(Default)]
@@ -38,30 +56,46 @@ pub struct Attempts {
     first_file_numbers: Option<BTreeMap<u32, u32>>,
     /// The tables that have got a new file since then.
     pub rewritten_table_ids: BTreeSet<u32>,
+    /// Every dumped sequence, once any relation has got a new file. No catalog lists all that a table uses.
+    pub sequence_ids: BTreeSet<u32>,
 }
 
 impl Attempts {
+    pub fn has_relations_to_save(&self) -> bool {
+        !self.rewritten_table_ids.is_empty() || !self.sequence_ids.is_empty()
+    }
+
     /// Fails with `cause` if no attempt remains.
-    pub fn record_failure(
-        &mut self,
-        cause: anyhow::Error,
-        archive: &Archive,
-        current: &ObjectVersions,
-    ) -> anyhow::Result<()> {
+    pub fn count_failure(&mut self, cause: anyhow::Error) -> anyhow::Result<()> {
         self.failure_count += 1;
         if self.failure_count == ATTEMPT_COUNT_MAX {
             return Err(cause.context(format!(
                 "the source's tables changed while the import started, in each of {ATTEMPT_COUNT_MAX} attempts"
             )));
         }
+        Ok(())
+    }
+
+    /// Counts the failure, and selects the relations that the next attempt saves.
+    pub fn record_failure(
+        &mut self,
+        cause: anyhow::Error,
+        archive: &Archive,
+        current: &ObjectVersions,
+    ) -> anyhow::Result<()> {
+        self.count_failure(cause)?;
         let current = &current.file_numbers;
         let first = self
             .first_file_numbers
             .get_or_insert_with(|| current.clone());
-        let ids = archive
-            .iter_table_ids()
-            .filter(|id| first.get(id) != current.get(id));
-        self.rewritten_table_ids.extend(ids);
+        let has_new_file = |id: &u32| first.get(id) != current.get(id);
+        self.rewritten_table_ids
+            .extend(archive.iter_table_ids().filter(has_new_file));
+        if !self.rewritten_table_ids.is_empty()
+            || archive.iter_sequence_ids().any(|id| has_new_file(&id))
+        {
+            self.sequence_ids.extend(archive.iter_sequence_ids());
+        }
         Ok(())
     }
 }

@@ -34,7 +34,7 @@ use types::{MajorVersion, names::DEFAULT_DATABASE};
 use super::{Service, branches::print_branch};
 use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
-use attempts::{Attempts, check_table_versions};
+use attempts::{Attempts, check_table_versions, is_deadlock};
 use extension_tables::ExtensionTables;
 use generated_columns::read_source_checksums;
 use omissions::Omissions;
@@ -380,11 +380,19 @@ async fn copy_objects(
     let extension_table_names = ExtensionTables::list_names(source, target_url).await?;
     let versions = &read_object_versions(source_url).await?;
     let (mut saved_tables, mut snapshot_session) = (SavedTables::new()?, None);
-    let table_ids = &attempts.rewritten_table_ids;
-    if source.has_generated_columns || !extension_table_names.is_empty() || !table_ids.is_empty() {
-        snapshot_session = saved_tables
-            .export_snapshot(source_url, source, table_ids)
-            .await?;
+    if source.has_generated_columns
+        || !extension_table_names.is_empty()
+        || attempts.has_relations_to_save()
+    {
+        snapshot_session = match saved_tables
+            .export_snapshot(source_url, source, attempts)
+            .await
+        {
+            Err(cause) if is_deadlock(&cause) => {
+                return attempts.count_failure(cause).map(|()| None);
+            }
+            result => result?,
+        };
     }
     let (saved_tables, session) = (&saved_tables, snapshot_session.as_ref());
     let extension_tables = ExtensionTables::dump_rows(
@@ -399,6 +407,7 @@ async fn copy_objects(
     let mut dump =
         spawn_command(&mut source.build_dump_command(program_directory, source_url, session))?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
+    let restore_attempts = &mut *attempts;
     let restore = async move {
         let archive = Archive::read_contents(
             program_directory.join("pg_restore"),
@@ -422,7 +431,7 @@ async fn copy_objects(
             ));
         }
         if let Err(cause) = result {
-            attempts.record_failure(
+            restore_attempts.record_failure(
                 cause,
                 &archive,
                 current_versions.as_ref().unwrap_or(versions),
@@ -454,8 +463,8 @@ async fn copy_objects(
         if let Some(tables) = extension_tables {
             tables.restore_rows(target_url, &mut entries).await?;
         }
-        saved_tables
-            .restore_rows(source, target_url, &mut entries)
+        let rejected_ids = saved_tables
+            .try_restore_rows(source, target_url, &mut entries)
             .await?;
         let read_checksums = async {
             if snapshot_session.is_none() {
@@ -472,11 +481,26 @@ async fn copy_objects(
             .await
             .map(Some)
         };
-        let ((), checksums) = tokio::try_join!(
-            archive.restore_data(target_url, &entries, stream, progress),
-            read_checksums
-        )?;
-        saved_tables.restore_sequences(target_url).await?;
+        let restore_data = async {
+            archive
+                .restore_data(
+                    target_url,
+                    &entries,
+                    rejected_ids.is_empty(),
+                    stream,
+                    progress,
+                )
+                .await?;
+            if rejected_ids.is_empty() {
+                return Ok(());
+            }
+            for id in rejected_ids {
+                saved_tables.restore_table(source, target_url, id).await?;
+            }
+            archive.restore_post_data(target_url, &entries).await
+        };
+        let ((), checksums) = tokio::try_join!(restore_data, read_checksums)?;
+        saved_tables.restore_sequences(target_url, &entries).await?;
         anyhow::Ok(Some((
             archive,
             omissions,
@@ -489,7 +513,13 @@ async fn copy_objects(
     let dumped = dumped?;
     // SIGPIPE means that the restore ended first: it failed, or the remaining rows are omitted.
     if dumped.status.signal() != Some(SignalKind::pipe().as_raw_value()) {
-        check_output(dumped).map_err(|error| source.encoding.add_hint(error))?;
+        match check_output(dumped) {
+            // `pg_dump` writes nothing before it has its locks.
+            Err(cause) if is_deadlock(&cause) && cause.to_string().contains("LOCK TABLE") => {
+                return attempts.count_failure(cause).map(|()| None);
+            }
+            result => result.map_err(|error| source.encoding.add_hint(error))?,
+        };
     }
     let Some((archive, omissions, is_checked, checksums, mut notes)) = restored? else {
         return Ok(None);

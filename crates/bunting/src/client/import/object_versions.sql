@@ -9,7 +9,8 @@ SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{
   SELECT json_object_agg(id, hashtext(ROW(CASE WHEN is_configuration THEN relfilenode END, nspname, relname, ARRAY(
     SELECT ROW(attname, atttypid, atttypmod)::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum))::text))
   FROM tables
-), 'file_numbers', (SELECT json_object_agg(id, relfilenode::bigint) FROM tables WHERE NOT is_configuration)
+), 'file_numbers', (SELECT json_object_agg(id, relfilenode::bigint) FROM (
+  SELECT id, relfilenode FROM tables WHERE NOT is_configuration UNION ALL SELECT oid, relfilenode FROM pg_class WHERE relkind = 'S') files)
 ) FROM (
   SELECT id, hashtext(string_agg(version, ' ' ORDER BY version)) AS hash FROM (
     SELECT c.oid, ROW(relowner, relacl, to_json(c) ->> 'relrowsecurity', to_json(c) ->> 'relforcerowsecurity',

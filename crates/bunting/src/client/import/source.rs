@@ -25,7 +25,7 @@ pub struct ObjectVersions {
     access_hashes: BTreeMap<u32, i32>,
     /// Covers each table's name and columns, and the file of an extension's configuration table.
     pub definition_hashes: BTreeMap<u32, i32>,
-    /// Of the other tables.
+    /// Of the other tables, and of sequences.
     pub file_numbers: BTreeMap<u32, u32>,
 }
 
