@@ -1,6 +1,7 @@
 //! Finds what a table that a script recreates must change to become the child of its former parent again.
 
 use crate::conversion::check_conversions;
+use crate::inherited_values::read_inherited_values;
 use crate::table::{ColumnPair, Table, find_new_name, match_columns};
 use crate::undo::definitions::ParentChanges;
 use crate::{Branches, Comparison, Result};
@@ -42,9 +43,10 @@ pub(crate) async fn list_parent_changes(
     oids: &[u32],
 ) -> Result<ParentChanges> {
     let (old, mut changes) = (&comparison.old, ParentChanges::default());
-    for Ancestor { name, child_names } in old.query_records(LIST_ANCESTORS, &[&oids]).await? {
-        let new_name = find_new_name(comparison, &name).await?;
-        let Some((parent, pairs)) = load_columns(comparison, &name, &new_name).await? else {
+    let ancestors: Vec<Ancestor> = old.query_records(LIST_ANCESTORS, &[&oids]).await?;
+    for Ancestor { name, child_names } in &ancestors {
+        let new_name = find_new_name(comparison, name).await?;
+        let Some((parent, pairs)) = load_columns(comparison, name, &new_name).await? else {
             continue;
         };
         let mut pairs = Vec::from_iter(pairs.into_iter().filter_map(|it| Some((it.old, it.new?))));
@@ -91,5 +93,7 @@ pub(crate) async fn list_parent_changes(
             check_conversions(old, &comparison.new, &child, &conversions).await?;
         }
     }
+    let parents = Vec::from_iter(ancestors.iter().map(|it| (&*it.name, &*it.child_names)));
+    changes.added_values = read_inherited_values(comparison, &parents).await?;
     Ok(changes)
 }

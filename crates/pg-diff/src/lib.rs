@@ -8,6 +8,7 @@ mod candidates;
 mod changed_parents;
 mod conversion;
 mod deparsed_sql;
+mod inherited_values;
 mod large_objects;
 mod merge;
 mod names;

@@ -347,11 +347,7 @@ async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
         "PARTITION BY LIST (id); CREATE TABLE child PARTITION OF t FOR VALUES IN (1); CREATE TABLE rest PARTITION OF t FOR VALUES IN (2)",
     ] {
         for (change, query, expected) in [
-            (
-                "ALTER TABLE t ALTER total TYPE bigint, ALTER note TYPE text",
-                "*",
-                "1|2|a",
-            ),
+            ("ALTER TABLE t ALTER note TYPE text", "*", "1|2|a"),
             (exchange, "total, note", "a|2"),
             (
                 "ALTER TABLE t RENAME note TO label; ALTER TABLE t ALTER label TYPE text",
@@ -362,6 +358,11 @@ async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
                 "ALTER TABLE t ADD days int NOT NULL DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7",
                 "*",
                 "1|2|a|30",
+            ),
+            (
+                "ALTER TABLE t ADD days int; ALTER TABLE t ALTER days SET DEFAULT 7",
+                "*",
+                "1|2|a|",
             ),
             ("ALTER TABLE t DROP note", "*", "1|2|a"),
         ] {
@@ -380,6 +381,76 @@ async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn refuses_a_dropped_child_with_unknown_values_until_both_branches_have_the_change() {
+    for child in [
+        "; CREATE TABLE child () INHERITS (t)",
+        "PARTITION BY LIST (id); CREATE TABLE child PARTITION OF t FOR VALUES IN (1); CREATE TABLE rest PARTITION OF t FOR VALUES IN (2)",
+    ] {
+        for (change, cause) in [
+            ("ALTER total TYPE bigint", "type of column public.t.total"),
+            (
+                "ALTER total TYPE bigint USING total * 100",
+                "type of column public.t.total",
+            ),
+            (
+                "ALTER paid TYPE timestamptz USING paid AT TIME ZONE 'Asia/Tokyo'",
+                "type of column public.t.paid",
+            ),
+            (
+                "ADD days int DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7, ALTER days TYPE bigint",
+                "added column public.t.days",
+            ),
+            (
+                "ADD days int; UPDATE t SET days = 30; ALTER TABLE t ALTER days SET DEFAULT 7, ALTER days SET NOT NULL",
+                "added column public.t.days",
+            ),
+        ] {
+            let change = format!("ALTER TABLE t {change}");
+            let databases = Databases::create(
+                &format!(
+                    "CREATE TABLE t (id int PRIMARY KEY, total int, paid timestamp) {child};
+                     INSERT INTO child VALUES (1, 12, '2020-01-01'); INSERT INTO t VALUES (2, 12, '2020-01-01')"
+                ),
+                &format!("DROP TABLE child; {change}"),
+            );
+            let error = databases.compare_tables(&["t"], true).await.unwrap_err();
+            assert!(error.message.contains(cause), "{change}: {error:?}");
+            databases.run_sql("old", &change);
+            databases.run_sql("new", &databases.build_script(&["t"]).await);
+            databases.assert_same_results(&["TABLE t ORDER BY id"]);
+        }
+    }
+}
+
+/// Checks that a row which was deleted before `change` returns with the values that `change` would have given it.
+async fn assert_deleted_row_follows_change(change: &str) {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12), (2, 12)",
+        &format!("DELETE FROM t WHERE id = 1; ALTER TABLE t {change}"),
+    );
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.run_sql("old", &format!("ALTER TABLE t {change}"));
+    let query = "SELECT * FROM t WHERE id = 1";
+    assert_eq!(
+        databases.run_sql("new", query),
+        databases.run_sql("old", query),
+        "known issue: a restored row ignores a later ALTER TABLE"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored row ignores a later ALTER TABLE")]
+async fn converts_a_deleted_row_of_a_remaining_table() {
+    assert_deleted_row_follows_change("ALTER total TYPE bigint USING total * 100").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored row ignores a later ALTER TABLE")]
+async fn gives_no_later_default_to_a_deleted_row_of_a_remaining_table() {
+    assert_deleted_row_follows_change("ADD days int; ALTER TABLE t ALTER days SET DEFAULT 7").await;
 }
 
 #[tokio::test]

@@ -46,6 +46,8 @@ pub struct ParentChanges {
     pub renamed_columns: Vec<(u32, i16)>,
     /// Give a recreated child's column the type that it has in the parent.
     pub type_commands: BTreeMap<(u32, i16), String>,
+    /// The literals for the columns that a parent has gained, by table OID and column name.
+    pub added_values: BTreeMap<u32, BTreeMap<String, String>>,
 }
 
 fn build_address((oid, number): (u32, i16)) -> Address {
@@ -164,6 +166,14 @@ impl SchemaReversal {
                 let alignments = texts
                     .map(|text| Statement::new(attachment.address, StatementKind::Alignment, text));
                 creation.statements.splice(index..index, alignments);
+            }
+        }
+        for statement in &mut creation.statements {
+            if statement.kind == StatementKind::Alignment
+                && let Some(values) = changes.added_values.get(&statement.address.oid)
+                && let Some(names) = statement.text.strip_suffix(']')
+            {
+                statement.text = format!("{names}, {}]", serde_json::json!(values));
             }
         }
         Ok(())
