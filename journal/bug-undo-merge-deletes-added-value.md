@@ -12,8 +12,8 @@ An insert counts as a write of every column, but only of those that existed then
 
 ## Fix
 
-Such a row is a conflict unless each added column has the value with which it was added. It costs
-a conflict if the row was written again with equal values, and a rewrite has removed that value from the catalog.
+Such a row is a conflict unless each added column has NULL or the value with which it was added, or after a rewrite its constant default.
+An independent model found that the first version accepted neither NULL nor that default. Any other default still costs a conflict.
 
 ## Test
 

@@ -23,5 +23,6 @@ Each undo failed with a conflict or skipped rows. The first two had been taken f
 | 1840091 | Accepts a conflict after one commit renamed a column twice and rewrote the table | The change index has only the number of updates of `pg_attribute`, so the second may be an `ALTER TYPE` |
 
 An independent model had called two rules too loose. A later ` DEFAULT ` in any related statement explained a conflict: now only a column
-that is added to the created table does. A changed parent permitted a script's conflict: now it requires one, and only a net change counts.
+that is added to the created table does. A changed parent permitted a script's conflict: now only a net change does.
+We tried to require that conflict, but seed 1840640 showed that the script can end before the write commits.
 A change outside the key must count, because a script cannot tell an update from a replacement.

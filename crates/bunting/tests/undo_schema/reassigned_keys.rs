@@ -1,7 +1,8 @@
 //! A recreated foreign key attaches each child to the row that it referred to.
 
 use crate::exactness::{ORIGINAL_USERS, OWNERS, PARTITIONS, USERS};
-use crate::scenario::{Action, Action::*, check_scenarios};
+use crate::scenario::{Action, Action::*, check_scenarios, list_failures};
+use test_cluster::TestCluster;
 
 const ORDERS: Action = Commit(
     "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON UPDATE CASCADE ON DELETE CASCADE, note text); \
@@ -84,4 +85,23 @@ async fn other_writes_before_the_drop_of_a_parent_are_no_conflict() {
         ("many-parents", &[USERS, ORDERS, ADD_MANY_USERS, Mistake("UPDATE t SET name = ''"), DROP_USERS, ADD_ORDER, UNDO, OWN_PARENTS]),
         ("both-dropped", &[USERS, ORDERS, ADD_ORDER, EXCHANGE_UNUSED_KEYS, Mistake("DROP TABLE t, orders"), Undo("0..1"), OWN_PARENTS]),
     ]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = r#"known issue: ["narrower-successor", "renamed-parent"]"#)]
+async fn the_children_of_a_copied_table_keep_their_parents() {
+    let mut failures = list_failures(&TestCluster::start().await, &[
+        ("narrower-successor", &[
+            USERS, ORDERS, Mistake("CREATE TABLE copy AS SELECT id, name FROM t; DROP TABLE t CASCADE; ALTER TABLE copy RENAME TO t"), ADD_ORDER, Undo("0"),
+        ]),
+        ("renamed-parent", &[
+            USERS, ORDERS,
+            Mistake("CREATE TABLE copy AS SELECT id % 3 + 1 AS id, name FROM t; ALTER TABLE copy ADD PRIMARY KEY (id)
+                ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey, ADD FOREIGN KEY (user_id) REFERENCES copy
+                ALTER TABLE t RENAME TO previous; ALTER TABLE copy RENAME TO t"),
+            ADD_ORDER, Conflict("0"),
+        ]),
+    ]).await;
+    failures.sort_unstable();
+    assert!(failures.is_empty(), "known issue: {failures:?}");
 }

@@ -80,8 +80,11 @@ async fn a_restored_row_gets_no_later_value_of_the_row_that_replaced_it() {
 async fn a_merge_deletes_no_later_value_of_an_added_column() {
     let actions = &[
         USERS,
-        Mistake("INSERT INTO t VALUES (4), (5)"),
-        Commit("ALTER TABLE t ADD days int DEFAULT 4, ADD note text\nUPDATE t SET days = id"),
+        Mistake("INSERT INTO t VALUES (4), (5), (6)"),
+        Commit(
+            "ALTER TABLE t ADD days int DEFAULT 4, ADD note text\nUPDATE t SET days = nullif(id, 6)",
+        ),
+        Commit("VACUUM FULL t"),
         Undo("0 --merge-columns --skip-conflicts"),
         Expect("SELECT id FROM t", "1 2 3 5"),
     ];

@@ -21,7 +21,7 @@ use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use super::wide_tables::pack_plan;
 use crate::Result;
-use crate::sql::{continue_list, join_conditions};
+use crate::sql::{continue_list, join_conditions, join_with};
 
 pub(super) const ID: &str = "\"undo id\"";
 pub(super) const TID: &str = "\"undo tid\"";
@@ -82,14 +82,19 @@ fn format_has_initial_values(target: &Target) -> String {
         .filter(|it| !it.is_in_every_batch && it.definition.generation_expression.is_none());
     join_conditions(added.map(|column| {
         let definition = &column.definition;
-        let mut value = column.new.format_value("s");
-        if definition.has_missing_value {
-            value = format!(
-                "coalesce({value}, ({})::{})",
-                definition.initial_value, definition.base_type
-            );
+        let (current, initial) = (column.format_current_value(), &definition.initial_value);
+        let mut values = vec![column.new.format_value("s")];
+        // A rewrite removes the missing value from the catalog.
+        if definition.has_missing_value || !initial.contains('(') {
+            values.push(format!("({initial})::{}", definition.base_type));
         }
-        column.format_is_identical(&value, &column.format_current_value())
+        let matches = values
+            .iter()
+            .map(|it| column.format_is_identical(it, &current));
+        format!(
+            "(num_nulls({current}) = 1 OR {})",
+            join_with(" OR ", matches)
+        )
     }))
 }
 

@@ -140,8 +140,8 @@ impl Outcomes<'_> {
         })
     }
 
-    /// Whether the row that has `key` has other values than when the script was printed. That is certain to be a
-    /// conflict unless the undo may give the key back to a row.
+    /// Whether the row that has `key` has other values than when the script was printed. That is no certain
+    /// conflict, because the script does not wait for an uncommitted write outside the key.
     fn is_changed_after_script(&self, table_index: usize, key: &Key) -> bool {
         let columns = &self.schema.tables[table_index].key_columns;
         let mut rows = self.record.changes.iter();
@@ -154,7 +154,7 @@ impl Outcomes<'_> {
                 && get_key(current, columns).as_ref() == Some(key)
                 && first.is_some_and(|it| it.old.as_ref() != current)
         });
-        is_changed && (!self.is_certain || self.list_former_parents(table_index, key).is_empty())
+        is_changed && !self.is_certain
     }
 
     pub fn violates_constraint(
