@@ -65,6 +65,9 @@ pub fn find_closed_branch(tenant: &TenantRecord, id: BranchId) -> Option<&Branch
 
 fn has_stayed_closed(earlier: &TenantRecord, later: &TenantRecord, id: BranchId) -> bool {
     let branches = find_closed_branch(earlier, id).zip(find_closed_branch(later, id));
-    branches.is_some_and(|(earlier, later)| later.fenced_generation < earlier.writer_generation)
-        && earlier.find_pending_promotion(id) == later.find_pending_promotion(id)
+    // Another promotion's exchange also reopens a branch, under its new name.
+    branches.is_some_and(|(earlier, later)| {
+        later.fenced_generation < earlier.writer_generation
+            && later.previous_names == earlier.previous_names
+    }) && earlier.find_pending_promotion(id) == later.find_pending_promotion(id)
 }

@@ -99,6 +99,11 @@ fn passes_the_seed_with_a_future_creation_time() {
 }
 
 #[test]
+fn passes_the_seed_with_three_concurrent_promotions() {
+    assert!(run_seeds(94_412..94_413).contains("reopened branch"));
+}
+
+#[test]
 fn replays_a_seed_identically() {
     for seed in 0..100 {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
