@@ -17,7 +17,7 @@ model that tested the fix showed. The reset now also follows in any transaction 
 every cancellation: the session would then need catalog pages again, often in the same stall.
 
 **Limit.** Stock PostgreSQL's race remains for other errors, such as a `lock_timeout` on a catalog, and for a cancellation that an exception handler catches and that overlapped no wait.
-By reading, a reset skips tables that the open transaction has created or rewritten. After a rollback to a savepoint, their entries can be outdated until the transaction ends.
+Tables that the open transaction has created or rewritten needed [another fix](bug-cancelled-ddl-in-savepoint.md).
 
 **Cost.** After such an abort, the session rebuilds its caches and plans.
 

@@ -123,13 +123,51 @@ async fn session_forgets_its_own_cancelled_schema_change() {
     execute_sql(&session, &format_attachment("events")).await;
     // This request consumes the messages of the previous commit.
     execute_sql(&session, "BEGIN; SET LOCAL statement_timeout = '2s'").await;
+    cancel_in_page_wait(&cluster, &session, &format_attachment("orders")).await;
+    execute_sql(&session, "ROLLBACK").await;
+    execute_sql(&session, &format_attachment("orders")).await;
+}
+
+#[tokio::test]
+async fn truncated_partition_keeps_its_trigger_after_a_cancelled_change_in_a_savepoint() {
+    let (cluster, other, session) = start_with_small_cache().await;
+    let sql = "CREATE FUNCTION reject_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'invalid row'; END$$";
+    execute_sql(&other, sql).await;
+    for table in ["events", "orders"] {
+        let sql = format!(
+            "CREATE TABLE {table} (id integer) PARTITION BY RANGE (id);
+             CREATE TABLE {table}_new PARTITION OF {table} FOR VALUES FROM (0) TO (100);
+             CREATE TRIGGER reject_row BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION reject_row()"
+        );
+        execute_sql(&other, &sql).await;
+    }
+    let sql = "ALTER TABLE orders ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON orders USING (id > 0)";
+    execute_sql(&other, sql).await;
+    execute_sql(&session, "TABLE orders; TABLE orders_new").await;
+    execute_sql(&other, EVICT_CATALOG_PAGES).await;
+    // Loads every catalog page that the statements need, except that of pg_policy.
+    let sql = "TRUNCATE events_new; ALTER TABLE events DISABLE TRIGGER reject_row";
+    execute_sql(&session, sql).await;
+    let sql = "BEGIN; TRUNCATE orders_new; SAVEPOINT step; SET LOCAL statement_timeout = '2s'";
+    execute_sql(&session, sql).await;
+    cancel_in_page_wait(
+        &cluster,
+        &session,
+        "ALTER TABLE orders DISABLE TRIGGER reject_row",
+    )
+    .await;
+    execute_sql(&session, "ROLLBACK TO step").await;
+    let result = session.batch_execute("INSERT INTO orders VALUES (1)").await;
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::RAISE_EXCEPTION));
+}
+
+/// `session` must have a `statement_timeout` of 2 s.
+async fn cancel_in_page_wait(cluster: &TestCluster, session: &Client, statement: &str) {
     cluster.pause_node("page-1");
-    let sql = format!("{}; SELECT pg_sleep(60)", format_attachment("orders"));
+    let sql = format!("{statement}; SELECT pg_sleep(60)");
     let (result, ()) = tokio::join!(session.batch_execute(&sql), async {
         sleep(Duration::from_millis(3500)).await;
         cluster.resume_node("page-1");
     });
     assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
-    execute_sql(&session, "ROLLBACK").await;
-    execute_sql(&session, &format_attachment("orders")).await;
 }
