@@ -161,3 +161,56 @@ async fn revocation_does_not_block_a_start_from_a_cached_route() {
     cluster.kill_node("controller-1");
     main.connect_client().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: many revocations count as a rotation")]
+async fn many_revocations_do_not_block_a_start_from_a_cached_route() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.connect_client().await;
+    cluster.suspend_compute(&main).await;
+    for command in ["create-token", "revoke-tokens"].repeat(64) {
+        cluster.run_command(&["tenant", command, "shop"]).await;
+    }
+    cluster.kill_node("controller-1");
+    let connection = tokio::spawn(async move { main.connect_client().await });
+    let result = tokio::time::timeout(std::time::Duration::from_secs(20), connection).await;
+    assert!(
+        matches!(result, Ok(Ok(_))),
+        "known issue: many revocations count as a rotation"
+    );
+}
+
+/// During its silence, the other controller could have revoked the token with the earlier release.
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_token_stays_refused_after_a_silent_controller_answers_again() {
+    let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
+    let cluster = builder.start().await;
+    cluster.create_tenant("shop").await;
+    let token = cluster
+        .run_command(&["tenant", "create-token", "shop"])
+        .await;
+    let path = "/v1/tenants/shop/branches/main/url";
+    let request_url = || {
+        send_request(build_request(
+            &cluster,
+            "GET",
+            path,
+            token["token"].as_str(),
+        ))
+    };
+    assert_eq!(request_url().await.0, 200);
+    cluster.inject_faults(&["--outage"]).await;
+    cluster.pause_node("controller-2");
+    let refusal = async {
+        while request_url().await.0 != 503 {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), refusal)
+        .await
+        .unwrap();
+    cluster.resume_node("controller-2");
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(request_url().await.0, 503);
+}

@@ -42,14 +42,6 @@ impl Health {
 
     /// Returns the length of the period up to now in which every revocation of tokens has marked the logs.
     pub fn get_marked_duration(&self) -> Duration {
-        // A silent controller may have restarted with the previous release.
-        let is_silent = |node: &Observation| {
-            node.record.role == node::Role::Controller
-                && node.unanswered_ping_count >= diagnosis::FAILED_PINGS_UNTIL_DOWN
-        };
-        if self.nodes.lock().0.values().any(is_silent) {
-            return Duration::ZERO;
-        }
         self.marks_since
             .lock()
             .map_or(Duration::ZERO, |time| time.elapsed())
@@ -58,12 +50,14 @@ impl Health {
     fn update_marked_period(&self, own_name: &str) {
         let nodes = self.nodes.lock();
         let are_all_marking = nodes.0.iter().all(|(name, node)| {
+            // A silent controller may have restarted with the previous release.
+            let is_silent = node.unanswered_ping_count >= diagnosis::FAILED_PINGS_UNTIL_DOWN;
             node.record.role != node::Role::Controller
                 || name == own_name
                 || node
                     .status
                     .as_ref()
-                    .is_some_and(|it| it.condition.marks_revocations)
+                    .is_some_and(|it| it.condition.marks_revocations && !is_silent)
         });
         let mut since = self.marks_since.lock();
         *since =
@@ -251,6 +245,10 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
             Some(next_timeout) => timeout = next_timeout,
             None => return,
         }
+        // The store can block `watch_nodes` for longer than a controller is silent.
+        controller
+            .health
+            .update_marked_period(&controller.node.address.name);
         tokio::time::sleep_until(next_ping_at).await;
     }
 }
