@@ -10,14 +10,14 @@ A sequence at 5,200 was restarted, and half of the rows were deleted. After the 
 
 `RESTART` gives a sequence a new file, and the undo read only the log of the current one. It assumed a restart only if no other row was ahead.
 
-## Fix
+## Failed attempt
 
-If a restored value is ahead of a sequence that has had another file, the undo reads the log of each of its files, as a promotion does.
+Commit 18e95540 read the log of each file of the sequence, as a promotion does. An independent model that tested the undo showed that this
+cancels deliberate restarts. After a `RESTART` had corrected a `setval` to the maximum, the undo of one `DELETE` exhausted the sequence, and every
+insert failed. A yearly number jumped from 4 to 4,001, and the file of a rolled-back `RESTART` counted too.
 
-## Cost
-
-In that case, the page nodes replay the retained versions of `pg_class`. A computed key does not show that it is ahead, so it keeps the estimate.
+That is worse than the bug, in which the sequence was below other rows' keys before the undo. The commit is reverted, and the bug is open.
 
 ## Test
 
-`restarted-with-rows` in `undo_schema::sequences`.
+`undo_schema::known_issues::a_restarted_sequence_skips_restored_keys_beside_other_rows`, an expected failure.

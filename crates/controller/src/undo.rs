@@ -140,13 +140,6 @@ impl Snapshots for SnapshotComputes<'_> {
         find.map_err(|error| error.0).boxed()
     }
 
-    fn list_sequence_files(&self, oid: u32) -> BoxFuture<'_, pg_diff::Result<Vec<RelationId>>> {
-        let list = self
-            .undo
-            .list_sequence_files(self.database_oid, oid, self.head.lsn);
-        list.map_err(|error| error.0).boxed()
-    }
-
     fn read_sequence_extrema(
         &self,
         files: Vec<RelationId>,

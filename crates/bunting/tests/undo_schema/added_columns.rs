@@ -201,3 +201,30 @@ async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
         ("checked-partition", &[PARTITIONS, Mistake("DROP TABLE low"), REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
     ]).await;
 }
+
+#[tokio::test]
+async fn a_restored_row_gets_the_initial_value_under_indirect_definitions() {
+    const CHILD: Action = Commit("CREATE TABLE c () INHERITS (t); INSERT INTO c VALUES (7)");
+    const EMPTY_CHILD: Action = Mistake("DELETE FROM c");
+    check_scenarios(&[
+        ("savepoint", &[
+            USERS, DELETE_ALL, Commit("BEGIN; SAVEPOINT s; ALTER TABLE t ADD added int DEFAULT 30; RELEASE s; ALTER TABLE t ADD number serial; COMMIT"), UNDO, Expect(QUERY, "30"),
+        ]),
+        ("default-argument", &[
+            USERS, Commit("CREATE FUNCTION create_token(seed float DEFAULT random()) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN seed; END'"),
+            DELETE, Commit("ALTER TABLE t ADD added text DEFAULT create_token()"), UNDO, Expect("SELECT count(added) FROM t", "3"),
+        ]),
+        ("negated-check", &[
+            USERS, DELETE, Commit("ALTER TABLE t ADD added int, ADD other int, ADD CHECK (NOT (added IS NOT NULL AND other IS NOT NULL))\nALTER TABLE t ALTER added SET DEFAULT 7"),
+            UNDO, Expect(QUERY, "NULL"),
+        ]),
+        ("compared-check", &[
+            USERS, DELETE, Commit("ALTER TABLE t ADD added int, ADD paid bool DEFAULT false, ADD CHECK (paid = (added IS NOT NULL))\nALTER TABLE t ALTER added SET DEFAULT 7"),
+            UNDO, Expect(QUERY, "NULL"),
+        ]),
+        ("converted-parent", &[USERS, CHILD, EMPTY_CHILD, Commit("ALTER TABLE t ADD added int DEFAULT 30\nALTER TABLE t ALTER added TYPE bigint USING added * 100"), Conflict("0")]),
+        ("child-column", &[
+            USERS, CHILD, EMPTY_CHILD, Commit("ALTER TABLE c ADD added int DEFAULT 30; ALTER TABLE t ADD number serial"), UNDO, Expect("SELECT added FROM c", "30"),
+        ]),
+    ]).await;
+}

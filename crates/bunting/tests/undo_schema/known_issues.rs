@@ -1,7 +1,7 @@
 //! Expected failures. The README describes each.
 
-use crate::exactness::USERS;
-use crate::scenario::{Action::*, list_failures};
+use crate::exactness::{KEYLESS, USERS};
+use crate::scenario::{Action, Action::*, list_failures};
 use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
@@ -67,9 +67,53 @@ async fn a_restored_row_gets_its_own_result_of_a_conversion() {
         Undo("0"),
         Expect("SELECT added FROM t WHERE id = 1", "f"),
     ];
-    let failures = list_failures(&TestCluster::start().await, &[("using", actions)]).await;
-    assert!(
-        failures.is_empty(),
-        "known issue: nothing records a USING expression"
-    );
+    check_known_issue("nothing records a USING expression", actions).await;
+}
+
+async fn check_known_issue(description: &str, actions: &'static [Action]) {
+    let failures = list_failures(&TestCluster::start().await, &[("issue", actions)]).await;
+    assert!(failures.is_empty(), "known issue: {description}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an undo misses an earlier RESTART")]
+async fn a_restarted_sequence_skips_restored_keys_beside_other_rows() {
+    let actions = &[
+        Commit("CREATE TABLE t (id serial PRIMARY KEY); SELECT setval('t_id_seq', 5000)"),
+        Commit("INSERT INTO t SELECT FROM generate_series(1, 200)"),
+        Commit(
+            "ALTER SEQUENCE t_id_seq RESTART\nALTER SEQUENCE t_id_seq CACHE 1\nSELECT nextval('t_id_seq')",
+        ),
+        Mistake("DELETE FROM t WHERE id > 5100"),
+        Undo("0"),
+        Expect("SELECT nextval('t_id_seq')", "5201"),
+    ];
+    check_known_issue("an undo misses an earlier RESTART", actions).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an insert hides a cast")]
+async fn a_cast_beside_an_insert_is_no_conflict() {
+    let actions = &[
+        USERS,
+        Mistake("DELETE FROM t WHERE id = 1"),
+        Commit("ALTER TABLE t ADD added int DEFAULT 4"),
+        Commit("ALTER TABLE t ALTER added TYPE numeric(9, 2); INSERT INTO t VALUES (5)"),
+        Undo("0"),
+    ];
+    check_known_issue("an insert hides a cast", actions).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a second cast hides the first")]
+async fn two_casts_in_a_table_without_a_key_are_no_conflict() {
+    let actions = &[
+        USERS,
+        KEYLESS,
+        Mistake("DELETE FROM t WHERE id = 1"),
+        Commit("ALTER TABLE t ADD a int DEFAULT 0, ADD b int DEFAULT 4"),
+        Commit("ALTER TABLE t ALTER a TYPE numeric(9, 2), ALTER b TYPE numeric(9, 2)"),
+        Undo("0"),
+    ];
+    check_known_issue("a second cast hides the first", actions).await;
 }

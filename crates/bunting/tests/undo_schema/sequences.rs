@@ -66,10 +66,6 @@ async fn a_sequence_is_advanced_only_if_it_was_set_back() {
             SERIAL, Commit("INSERT INTO t VALUES (DEFAULT), (9000), (9001)\nALTER SEQUENCE t_id_seq AS bigint"),
             Mistake("DELETE FROM t WHERE id = 9000"), Undo("0"), Expect("SELECT nextval('t_id_seq')", "2"),
         ]),
-        ("restarted-with-rows", &[
-            SERIAL, Commit("SELECT setval('t_id_seq', 5000)"), FILL, Commit("ALTER SEQUENCE t_id_seq RESTART\nALTER SEQUENCE t_id_seq CACHE 1\nSELECT nextval('t_id_seq')"),
-            Mistake("DELETE FROM t WHERE id > 5100"), Undo("0"), Expect("SELECT nextval('t_id_seq')", "5201"),
-        ]),
         ("text-key-kept", &[TEXT_KEY, FILL, DELETE_ALL, Undo("0"), Expect("SELECT nextval('ids')", "201")]),
         ("computed-key", &[
             Commit("CREATE SEQUENCE ids; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('ids') * 5000)"), FILL,

@@ -5,10 +5,7 @@ use crate::changes::{QUERY_TIMEOUT, find_retained_start};
 use catalog::TenantRecord;
 use control_protocol::{Storage, calls::call_while_up, error::Result};
 use rpc::lineage::{FindTransactionStart, GetSequenceExtrema, ListPastSequences};
-use std::{
-    collections::{BTreeSet, HashMap},
-    ops::Range,
-};
+use std::{collections::HashMap, ops::Range};
 use types::sequences::SequenceExtrema;
 use types::{FileId, Fork, Lsn, RelationId, ShardId};
 
@@ -36,27 +33,6 @@ impl Undo {
             Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => Ok(lsn),
             result => Ok(result?),
         }
-    }
-
-    pub(super) async fn list_sequence_files(
-        &self,
-        database_oid: u32,
-        oid: u32,
-        lsn: Lsn,
-    ) -> Result<Vec<RelationId>> {
-        let controller = self.controller.as_ref();
-        let tenant = controller.get_current_tenant(&self.tenant.name).await?;
-        let (mut range, mut files) = (self.build_range(&tenant, Lsn::ZERO..lsn)?, BTreeSet::new());
-        for (index, shard) in (0..).zip(&tenant.page_shards) {
-            range.shard.index = index;
-            let catalog = call_while_up(controller, &shard.node, &range, QUERY_TIMEOUT).await?;
-            let versions = catalog
-                .sequences
-                .iter()
-                .filter(|it| (it.file.database, it.oid) == (database_oid, oid));
-            files.extend(versions.map(|it| it.file));
-        }
-        Ok(Vec::from_iter(files))
     }
 
     pub(super) async fn read_sequence_extrema(

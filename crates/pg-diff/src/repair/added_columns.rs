@@ -222,10 +222,15 @@ async fn rejects_null(session: &Session, table_oid: u32, column: &Column) -> Res
     let query = "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = $1 AND contype = 'c'";
     let checks: Vec<String> = session.query_values(query, &[&table_oid]).await?;
     let requires_value = |check: &String, name: &str| {
-        (check.contains(&format!("({name} IS NOT NULL)")) || check == "num_nulls(VALUE) = 0")
-            && ![" OR ", "CASE", "NULL) = ", "NULL) <> "]
-                .iter()
-                .any(|it| check.contains(it))
+        let null_test = format!("({name} IS NOT NULL)");
+        let is_conjunct = check.match_indices(&null_test).any(|(index, _)| {
+            let (prefix, suffix) = (&check[..index], &check[index + null_test.len()..]);
+            prefix.matches('(').count() == prefix.matches(')').count() + 1
+                && (prefix.ends_with(" AND ") || suffix.starts_with(" AND "))
+        });
+        *check == null_test
+            || check == "num_nulls(VALUE) = 0"
+            || is_conjunct && !check.contains("CASE")
     };
     Ok(column.is_required
         || checks

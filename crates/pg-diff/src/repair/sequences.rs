@@ -222,29 +222,18 @@ WHERE seqrelid = $1 AND typrelid = coalesce(pg_partition_root($2::oid), $2) AND 
             old.last_value.is_none()
         );
         if let Some(origin) = origins.first() {
-            let mut files = Vec::new();
-            if origin.has_other_file {
-                files = snapshots.list_sequence_files(sequence.oid).await?;
-                files.retain(|file| *file != sequence.file);
-            }
-            files.insert(0, sequence.file);
             let (extrema, is_complete) = snapshots
-                .read_sequence_extrema(files, Lsn::ZERO..Lsn::MAX)
+                .read_sequence_extrema(vec![sequence.file], Lsn::ZERO..Lsn::MAX)
                 .await?;
-            let mut furthest = extrema[0];
-            for mut replaced in extrema.into_iter().skip(1) {
-                replaced.add_state(None);
-                furthest.add_extrema(replaced);
+            was_issued += &format!(" OR {}", format_is_within(sequence.get_bound(extrema[0])));
+            if is_complete && origin.is_as_old_as_table {
+                was_restarted = "false".to_owned();
             }
-            was_issued += &format!(" OR {}", format_is_within(sequence.get_bound(furthest)));
             let query = format!(
                 "SELECT NOT EXISTS (SELECT {name} FROM {} WHERE NOT {} EXCEPT SELECT {name} FROM {plan} p)",
                 target.table.root_name,
                 format_is_within(origin.last_value)
             );
-            if is_complete && origin.is_as_old_as_table {
-                was_restarted = "false".to_owned();
-            }
             if origin.has_other_file && transaction.session.query_values(&query, &[]).await?[0] {
                 was_restarted = "true".to_owned();
             }

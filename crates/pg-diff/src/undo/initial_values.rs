@@ -76,12 +76,15 @@ pub(crate) async fn read_added_columns(
         if let Some((oid, rewrite)) = &sibling_rewrite {
             sibling = Some(TableCopy::open_snapshots(snapshots, spool, rewrite, *oid).await?);
         }
-        let source = sibling.as_ref().unwrap_or(&copy);
         added = BTreeMap::new();
         for column in &copy.after.columns {
             if !is_selected(column.number) || column.has_missing_value {
                 continue;
             }
+            let source = sibling
+                .as_ref()
+                .filter(|it| it.after.columns.iter().any(|it| it.name == column.name))
+                .unwrap_or(&copy);
             let source_column = source.after.find_column(column);
             let value = match old_values.remove(&column.number) {
                 _ if column.generation_expression.is_some() => InitialValue::Default,
@@ -302,7 +305,10 @@ FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHE
         } else {
             default
         };
-        if is_later_default || !self.before.has_row("true").await? || !after.has_row("true").await?
+        // A volatile default argument gives the same `update_count` as a later default, so the copies decide.
+        if is_later_default && volatility == "n"
+            || !self.before.has_row("true").await?
+            || !after.has_row("true").await?
         {
             return Ok(default);
         }
@@ -321,7 +327,7 @@ FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHE
             [_, _] => InitialValue::Default,
             // A single value may be the row's own, from a volatile default or a `USING` expression.
             [value] if *value == Constant(None) || *value == default => value.clone(),
-            [value] if has_first_default && volatility == "s" => value.clone(),
+            [value] if has_first_default && !is_later_default && volatility == "s" => value.clone(),
             [Constant(text)]
                 if after
                     .has_row(&(after.format_has_value(column, text)? + " OFFSET 1"))

@@ -72,8 +72,6 @@ pub trait Snapshots: Sync {
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
     /// Returns a record boundary, at most `lsn`, that precedes every retained record of transaction `full_xid`.
     fn find_transaction_start(&self, full_xid: u64, lsn: Lsn) -> BoxFuture<'_, Result<Lsn>>;
-    /// Returns each file that the sequence `oid` has had in the retained log.
-    fn list_sequence_files(&self, oid: u32) -> BoxFuture<'_, Result<Vec<RelationId>>>;
     /// Reads the retained log of each of the sequence `files` within `lsns`. Also returns whether it read from the log's start.
     fn read_sequence_extrema(
         &self,

@@ -15,7 +15,7 @@ use crate::sql::join_list;
 use crate::{Result, Session};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use types::RelationId;
@@ -198,7 +198,7 @@ impl Rewrite {
         for oid in [PG_ATTRIBUTE_OID, PG_ATTRDEF_OID] {
             files.extend(find_relation(after, oid).await?.map(|it| it.file));
         }
-        let mut version = Some((files[0], rows[0].position));
+        let mut version = (files[0], rows[0].position);
         let commit = self
             .resolve_commit(snapshots, files.clone())
             .await?
@@ -207,26 +207,28 @@ impl Rewrite {
         let changes = commit.unwrap_or_default().changes;
         let rows = Vec::from_iter(changes.iter().flat_map(|it| it.iter_rows()));
         let mut update_count = 0;
-        for [previous, row] in rows.array_windows().rev() {
-            if version.is_some() && row.new == version {
-                version = row.old;
-                let is_default = previous.old.is_some_and(|(file, _)| file == files[1]);
-                if version.is_some() && is_default && previous.new.is_none() {
-                    return Ok(None);
-                }
-                update_count += usize::from(version.is_some());
+        // `rows` is in log order only within each subtransaction.
+        let mut writes: BTreeMap<_, _> = rows
+            .array_windows()
+            .filter_map(|[previous, row]| Some((row.new?, (previous, row.old?))))
+            .collect();
+        while let Some((previous, old)) = writes.remove(&version) {
+            if previous.old.is_some_and(|(file, _)| file == files[1]) && previous.new.is_none() {
+                return Ok(None);
             }
+            (version, update_count) = (old, update_count + 1);
         }
         Ok(Some(update_count))
     }
 
-    /// Returns the same commit's rewrite of the largest other partition of the table, and that partition's OID.
+    /// Returns the same commit's rewrite of the largest other partition or inheritance parent of the table, and its OID.
     pub(super) async fn find_sibling(
         &self,
         [before, after]: [&Session; 2],
     ) -> Result<Option<(u32, Self)>> {
-        let query = "SELECT relid::oid FROM pg_partition_tree(pg_partition_root($1::oid)), pg_relation_size(relid) size
-WHERE isleaf AND relid <> $1 AND size > 0 ORDER BY size DESC, 1";
+        let query = "SELECT relid FROM (SELECT relid::oid FROM pg_partition_tree(pg_partition_root($1::oid)) WHERE isleaf
+  UNION SELECT inhparent FROM pg_inherits WHERE inhrelid = $1) tables, pg_relation_size(relid) size
+WHERE relid <> $1 AND size > 0 ORDER BY size DESC, 1";
         for relation_oid in after.query_values(query, &[&self.relation_oid]).await? {
             let (old, new) = tokio::try_join!(
                 find_relation(before, relation_oid),
