@@ -104,6 +104,15 @@ fn passes_the_seed_with_three_concurrent_promotions() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: removed nodes create a log that was fenced without them")]
+fn passes_the_seed_with_a_new_log_on_removed_nodes() {
+    if let Err(violation) = run_seed(112_369, false) {
+        assert!(violation.contains("stale read: term 1.1"), "{violation}");
+        panic!("known issue: removed nodes create a log that was fenced without them");
+    }
+}
+
+#[test]
 fn replays_a_seed_identically() {
     for seed in 0..100 {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
