@@ -140,3 +140,20 @@ async fn sessions_on_a_paused_host_end_after_a_restart_of_their_proxy() {
         result.expect("the session hangs").unwrap_err();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: only paused processes have the session's socket")]
+async fn session_on_a_paused_host_ends_if_its_proxy_restarts_during_the_pause() {
+    let cluster = configure_cluster("--compute-hosts 2").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let session = main.connect_client().await;
+    let details = cluster.show_branch(&main).await;
+    cluster.kill_node("proxy-1");
+    cluster.pause_node(details["compute"]["host"].as_str().unwrap());
+    cluster.start_node("proxy-1").await;
+    main.wait_for_connection().await;
+    let result = timeout(REPLY_TIMEOUT, session.batch_execute("SELECT")).await;
+    result
+        .expect("known issue: only paused processes have the session's socket")
+        .unwrap_err();
+}
