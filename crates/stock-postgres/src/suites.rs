@@ -81,7 +81,11 @@ pub struct InstalledSuite {
 impl InstalledSuite {
     /// Replaces SQL in the script of `test` and in its echo, if this version has that test.
     pub fn replace_text(&self, test: &str, old_text: &str, new_text: &str) {
-        for name in [format!("sql/{test}.sql"), format!("expected/{test}.out")] {
+        for name in [
+            format!("sql/{test}.sql"),
+            format!("specs/{test}.spec"),
+            format!("expected/{test}.out"),
+        ] {
             let path = self.directory.join(name);
             if let Ok(text) = fs::read_to_string(&path) {
                 fs::write(path, text.replace(old_text, new_text)).unwrap();
