@@ -3,7 +3,7 @@
 use crate::{Controller, repair_status};
 use api::{ErrorCode, NodeState};
 use control_protocol::{
-    ClusterView,
+    ClusterView, Storage,
     calls::call_while_up,
     error::{Error, Result},
     placement::{LOG_MEMBER_COUNT, NodeView, Topology},
@@ -195,6 +195,8 @@ pub async fn remove_node(
     let is_draining = update.await?.draining_nodes.contains(name);
     announce_destroyed_disks(controller).await;
     controller.node.directory.remove_record(name).await?;
+    // The next request must find the disk destroyed. After a failure, the periodic listing does this.
+    let _ = controller.discover_node(name).await;
     if is_draining {
         store_draining(controller, name, false, None).await?;
     }

@@ -6,7 +6,7 @@
 
 use crate::{
     journal::Writer,
-    removal::may_serve_log,
+    removal::admit_request,
     restart_record::RestartRecord,
     shared::{Failure, Shared},
     space::{Consumer, allocate_space},
@@ -297,11 +297,11 @@ impl AppendLoop {
             // A lease counts from a time after its request arrived.
             let now = self.shared.get_now();
             let (mut writers, round_time) = (self.shared.recent_writers.lock(), Instant::now());
-            let removal_check = self.shared.removal_check.lock();
+            let mut removal_check = self.shared.removal_check.lock();
             for (origin, request) in self.requests.drain(..) {
                 // The sender treats it as a lost message.
                 if !store.can_accept_request(&request)
-                    || !may_serve_log(&removal_check, &store, request.key)
+                    || !admit_request(&mut removal_check, &store, &request)
                 {
                     continue;
                 }

@@ -1,9 +1,14 @@
 //! Collects the evidence for the node's [`RemovalCheck`], and applies the fences that a removed node has missed.
 
-use crate::{destroyed_disks::store_destroyed_disks, shared::Shared, store::Store};
+use crate::{
+    destroyed_disks::store_destroyed_disks,
+    shared::Shared,
+    space::{Consumer, allocate_space},
+    store::Store,
+};
 use catalog::{Catalog, TenantRecord};
 use futures::{StreamExt, TryStreamExt, future::join_all};
-use log_protocol::{Command, DestroyedDisks, RemovalCheck, RemovalReport, Request};
+use log_protocol::{DestroyedDisks, RemovalCheck, RemovalReport, Request, build_missed_fence};
 use parking_lot::Mutex;
 use rpc::{ErrorKind, log::ExchangeDestroyedDisks};
 use std::{
@@ -16,7 +21,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
-use types::{BranchKey, Term};
+use types::{BranchKey, DiskId, LogSpec};
 
 /// Shorter than the silence after which a controller accepts the removal of a log node.
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(2);
@@ -35,8 +40,7 @@ pub async fn watch_removal(
 ) -> anyhow::Result<()> {
     let catalog = Catalog::new(&shared.objects);
     loop {
-        let has_logs = has_logs(&shared);
-        shared.removal_check.lock().restart_check(has_logs);
+        shared.removal_check.lock().restart_check();
         let period = RunPeriod {
             shared: &shared,
             peer_sets: Mutex::default(),
@@ -60,14 +64,9 @@ pub async fn wait_for_first_check(shared: &Shared) {
     let _ = timeout(PEER_QUERY_DELAY, is_serving).await;
 }
 
-fn has_logs(shared: &Shared) -> bool {
-    let store = shared.store.lock();
-    store.active.len() + store.idle.len() > 0
-}
-
 /// The time from a start or a pause to the next pause, which cancels the calls in flight.
 struct RunPeriod<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     /// The distinct results of `list_peers`, once the catalog has failed.
     peer_sets: Mutex<BTreeSet<Vec<String>>>,
     /// Stays in the past while the catalog does not answer.
@@ -146,14 +145,15 @@ impl RunPeriod<'_> {
 async fn query_peers(shared: &Shared, peers: &BTreeSet<String>) {
     let destroyed = shared.removal_check.lock().get_destroyed().clone();
     let request = ExchangeDestroyedDisks { destroyed };
-    let calls = peers.iter().map(|address| {
+    let addresses = peers | shared.removal_check.lock().get_awaited_peers();
+    let calls = addresses.iter().map(|address| {
         shared
             .client
             .call_with_timeout(address, &request, PEER_QUERY_DELAY)
     });
     let responses = join_all(calls).await;
     let mut check = shared.removal_check.lock();
-    for (address, response) in peers.iter().zip(responses) {
+    for (address, response) in addresses.iter().zip(responses) {
         let report = match response {
             Ok(report) => report,
             // The previous release lacks the request, and serves without a check.
@@ -184,21 +184,31 @@ pub async fn exchange_destroyed_disks(
     })
 }
 
-pub fn may_serve_log(check: &RemovalCheck, store: &Store, key: BranchKey) -> bool {
-    check.may_serve_all_logs() || check.may_serve_log(list_peers(store, key).iter().flatten())
+pub fn admit_request(check: &mut RemovalCheck, store: &Store, request: &Request) -> bool {
+    if check.may_serve_all_logs() {
+        return true;
+    }
+    let peers = list_peers(store, request.key)
+        .or_else(|| list_other_members(request.spec.as_ref()?, store.disk));
+    check.admit_request(peers.unwrap_or_default())
 }
 
 /// Returns the addresses of the other members of log `key`, unless it is deleted or this node has left
 /// it. No repair updates the members of such a log.
 fn list_peers(store: &Store, key: BranchKey) -> Option<Vec<String>> {
     let state = store.get_state(key).filter(|state| !state.is_deleted)?;
-    let members = state.spec.configuration.iter_members();
-    let (own_members, peers): (Vec<_>, Vec<_>) = members.partition(|it| it.disk == store.disk);
+    list_other_members(&state.spec, store.disk)
+}
+
+/// Returns `None` unless `disk` is a member.
+fn list_other_members(spec: &LogSpec, disk: DiskId) -> Option<Vec<String>> {
+    let members = spec.configuration.iter_members();
+    let (own_members, peers): (Vec<_>, Vec<_>) = members.partition(|it| it.disk == disk);
     let addresses = peers.iter().map(|member| member.node.address.clone());
     (!own_members.is_empty()).then(|| addresses.collect())
 }
 
-/// A node that is a member of no log gets one empty set, so that it waits for no peer.
+/// A node that is a member of no log gets one empty set, so that it reads requests, which name its peers.
 async fn list_peer_sets(shared: &Shared) -> BTreeSet<Vec<String>> {
     let keys: Vec<_> = {
         let store = shared.store.lock();
@@ -221,7 +231,7 @@ async fn list_peer_sets(shared: &Shared) -> BTreeSet<Vec<String>> {
 }
 
 /// Returns whether this disk is declared destroyed, and now has the catalog's fences.
-async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) -> Result<bool, catalog::Error> {
+async fn apply_missed_fences(shared: &Arc<Shared>, catalog: &Catalog) -> anyhow::Result<bool> {
     let cluster = catalog.get_cluster().await?;
     let is_destroyed = {
         let mut check = shared.removal_check.lock();
@@ -231,40 +241,52 @@ async fn apply_missed_fences(shared: &Shared, catalog: &Catalog) -> Result<bool,
         });
         check.is_destroyed()
     };
-    if !is_destroyed || !has_logs(shared) {
-        return Ok(is_destroyed);
+    if !is_destroyed {
+        return Ok(false);
     }
     futures::stream::iter(catalog.list_stored_tenants().await?)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_READS_MAX, |name| async move {
             match catalog.read_stored_tenant(&name).await {
-                Ok(tenant) => raise_terms(shared, &tenant),
-                Err(error @ catalog::Error::Unavailable(_)) => return Err(error),
+                Ok(tenant) => raise_terms(shared, &tenant).await,
+                Err(error @ catalog::Error::Unavailable(_)) => Err(error.into()),
                 // A purged or damaged record must not close the other tenants' logs.
-                Err(_) => {}
+                Err(_) => Ok(()),
             }
-            Ok(())
         })
         .await?;
     Ok(true)
 }
 
-fn raise_terms(shared: &Shared, tenant: &TenantRecord) {
+async fn raise_terms(shared: &Arc<Shared>, tenant: &TenantRecord) -> anyhow::Result<()> {
     for branch in tenant.iter_branches() {
-        let term = Term::new(branch.writer_generation, 0);
-        let request = Request::new(
-            &tenant.build_log_spec(branch),
-            shared.disk,
-            Command::Vote { term },
-        );
-        shared.update_store(|store| {
+        let spec = tenant.build_log_spec(branch);
+        let raise_term = |store: &mut Store| {
             store.allocated_end_sector = shared.segments.get_end_sector();
-            let is_unfenced = store
-                .get_state(request.key)
-                .is_some_and(|state| state.term < term);
-            if is_unfenced && store.can_accept_request(&request) {
-                store.handle_request(request, shared.get_now());
+            let state = store.get_state(spec.key);
+            match build_missed_fence(
+                &spec,
+                branch.writer_generation,
+                store.disk,
+                state.as_deref(),
+            ) {
+                Some(request) if store.can_accept_request(&request) => {
+                    store.handle_request(request, shared.get_now());
+                    true
+                }
+                request => request.is_none(),
             }
-        });
+        };
+        if !shared.update_store(raise_term) {
+            let owner = shared.clone();
+            let allocate = move || allocate_space(&owner, Consumer::StateChange, 0);
+            shared.change_files(allocate).await?;
+            anyhow::ensure!(
+                shared.update_store(raise_term),
+                "the journal has no space for the fence of log {}",
+                spec.key
+            );
+        }
     }
+    Ok(())
 }

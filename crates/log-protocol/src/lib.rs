@@ -30,5 +30,5 @@ pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};
 pub use message::{Answer, Command, Rank, Rejection, Reply, Request, Status};
 pub use output::{Output, Read};
 pub use proposer::{Completion, Goal, Proposer, StopReason, Urgency, WriterStart};
-pub use removal::{DestroyedDisks, RemovalCheck, RemovalReport};
+pub use removal::{DestroyedDisks, RemovalCheck, RemovalReport, build_missed_fence};
 pub use state::{AcceptorState, Record};

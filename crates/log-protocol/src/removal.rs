@@ -4,9 +4,10 @@
 //! writer. After a start or a pause, a log therefore needs evidence from the catalog, from a peer that
 //! has such evidence, or from all of its other members. Two removed members cannot give each other any.
 
+use crate::{AcceptorState, Command, Request};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use types::DiskId;
+use types::{DiskId, LogSpec, Term};
 
 /// The list of the cluster record with that `version`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +30,8 @@ pub struct RemovalCheck {
     report: RemovalReport,
     /// The addresses that have answered since the last start or pause.
     answered_peers: BTreeSet<String>,
-    /// A node that held no log has missed no fence.
-    was_empty: bool,
+    /// The other members of the logs whose requests were refused since then.
+    awaited_peers: BTreeSet<String>,
     has_catalog_fences: bool,
 }
 
@@ -43,15 +44,14 @@ impl RemovalCheck {
                 is_confirmed: false,
             },
             answered_peers: BTreeSet::new(),
-            was_empty: false,
+            awaited_peers: BTreeSet::new(),
             has_catalog_fences: false,
         }
     }
 
     /// Follows a start or a pause, which outdates every earlier response.
-    pub fn restart_check(&mut self, has_logs: bool) {
+    pub fn restart_check(&mut self) {
         *self = Self::new(self.disk, self.report.destroyed.clone());
-        self.was_empty = !has_logs;
     }
 
     pub fn get_destroyed(&self) -> &DestroyedDisks {
@@ -83,7 +83,7 @@ impl RemovalCheck {
         self.has_catalog_fences = has_succeeded;
     }
 
-    /// `peers` holds the addresses of the other members of all logs.
+    /// `peers` holds the addresses of the other members of all logs that this node holds.
     pub fn record_report(
         &mut self,
         address: &str,
@@ -92,11 +92,12 @@ impl RemovalCheck {
     ) {
         self.record_list(report.destroyed);
         self.answered_peers.insert(address.to_owned());
-        self.report.is_confirmed |= report.is_confirmed || peers.is_subset(&self.answered_peers);
+        let have_all_answered = !peers.is_empty() && peers.is_subset(&self.answered_peers);
+        self.report.is_confirmed |= report.is_confirmed || have_all_answered;
     }
 
     pub fn may_serve_all_logs(&self) -> bool {
-        !self.lacks_fences() && (self.is_confirmed() || self.was_empty)
+        !self.lacks_fences() && self.is_confirmed()
     }
 
     /// `peers` yields the addresses of the log's other members.
@@ -105,9 +106,40 @@ impl RemovalCheck {
             || (!self.lacks_fences() && peers.all(|peer| self.answered_peers.contains(peer)))
     }
 
+    /// Like `may_serve_log`, but a refusal adds `peers` to the awaited ones. Only a request names the
+    /// members of a log that this node does not hold yet.
+    pub fn admit_request(&mut self, peers: Vec<String>) -> bool {
+        let may_serve = self.may_serve_log(peers.iter());
+        if !may_serve {
+            self.awaited_peers.extend(peers);
+        }
+        may_serve
+    }
+
+    pub fn get_awaited_peers(&self) -> &BTreeSet<String> {
+        &self.awaited_peers
+    }
+
     fn lacks_fences(&self) -> bool {
         self.is_destroyed() && !self.has_catalog_fences
     }
+}
+
+/// Returns the vote that fences the writers below the catalog's `writer_generation` on `disk`, unless
+/// `state` has it. A member without a `state` needs it too, because any writer's request creates the log.
+pub fn build_missed_fence(
+    spec: &LogSpec,
+    writer_generation: u32,
+    disk: DiskId,
+    state: Option<&AcceptorState>,
+) -> Option<Request> {
+    let term = Term::new(writer_generation, 0);
+    let mut members = spec.configuration.iter_members();
+    let is_unfenced = match state {
+        Some(state) => state.term < term,
+        None => writer_generation > 1 && members.any(|member| member.disk == disk),
+    };
+    is_unfenced.then(|| Request::new(spec, disk, Command::Vote { term }))
 }
 
 #[cfg(test)]
@@ -142,7 +174,7 @@ mod tests {
         }
         check.record_catalog_fences(true);
         assert_eq!(get_open_logs(&check), [true, true]);
-        check.restart_check(true);
+        check.restart_check();
         assert_eq!(get_open_logs(&check), [false, false]);
     }
 }

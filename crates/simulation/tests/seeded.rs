@@ -104,11 +104,9 @@ fn passes_the_seed_with_three_concurrent_promotions() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: removed nodes create a log that was fenced without them")]
-fn passes_the_seed_with_a_new_log_on_removed_nodes() {
-    if let Err(violation) = run_seed(112_369, false) {
-        assert!(violation.contains("stale read: term 1.1"), "{violation}");
-        panic!("known issue: removed nodes create a log that was fenced without them");
+fn passes_the_seeds_with_a_new_log_on_removed_nodes() {
+    for seed in [112_369, 112_441] {
+        assert!(run_seeds(seed..seed + 1).contains("missed fence"));
     }
 }
 

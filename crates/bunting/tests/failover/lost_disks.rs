@@ -191,6 +191,22 @@ async fn remove_nodes_and_recover(cluster: &TestCluster, main: &Branch) {
     check_rows(main).await;
 }
 
+async fn read_main_log(cluster: &TestCluster) -> log_client::CatalogLog {
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+    let branch = tenant.find_live_branch("main").unwrap();
+    log_client::CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation)
+}
+
+async fn is_log_fenced(cluster: &TestCluster, log: &log_client::CatalogLog) -> bool {
+    let client = log_client::LogClient::new(crate::internal_api::create_client(cluster));
+    let term = match client.resolve_head(log).await {
+        Err(log_client::MaintenanceError::ElectionAbandoned { term }) => term,
+        result => result.unwrap().term,
+    };
+    term.get_writer_generation() > log.writer_generation
+}
+
 /// Removes two log nodes that `silence_nodes` has silenced, replaces their branch, and stops the controller
 /// and the third log node. Returns whether the two deny the old writer a quorum once `return_node` has run for each.
 async fn check_fence_after_return(
@@ -200,22 +216,12 @@ async fn check_fence_after_return(
     let cluster = TestCluster::start().await;
     let (main, _client) = create_shop(&cluster).await;
     cluster.suspend_compute(&main).await;
-    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
-    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
-    let branch = tenant.find_live_branch("main").unwrap();
-    let log = log_client::CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
+    let log = read_main_log(&cluster).await;
     silence_nodes(&cluster).await;
     remove_nodes_and_recover(&cluster, &main).await;
     cluster.kill_node("controller-1");
 
-    let client = log_client::LogClient::new(crate::internal_api::create_client(&cluster));
-    let is_fenced = async || {
-        let term = match client.resolve_head(&log).await {
-            Err(log_client::MaintenanceError::ElectionAbandoned { term }) => term,
-            result => result.unwrap().term,
-        };
-        term.get_writer_generation() > log.writer_generation
-    };
+    let is_fenced = || is_log_fenced(&cluster, &log);
     cluster.kill_node("log-3");
     for name in LOST_NODES {
         return_node(&cluster, name).await;
@@ -263,6 +269,28 @@ async fn removed_log_nodes_are_fenced_without_the_object_store() {
         cluster.resume_node(name);
     };
     assert!(check_fence_after_pause(resume_in_outage).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_fence_a_log_that_they_never_held() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    let log = read_main_log(&cluster).await;
+    for name in LOST_NODES {
+        cluster.kill_node(name);
+        cluster.add_node("log-node").await;
+    }
+    for name in LOST_NODES {
+        remove_node(&cluster, name).await;
+    }
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    for name in ["controller-1", "log-3"] {
+        cluster.kill_node(name);
+    }
+    for name in LOST_NODES {
+        cluster.start_node(name).await;
+    }
+    assert!(is_log_fenced(&cluster, &log).await);
 }
 
 /// Lets the third log node run for long enough to answer its peers.

@@ -5,4 +5,5 @@ mod full_device;
 mod harness;
 mod identity;
 mod reclaim;
+mod removal;
 mod workload;

@@ -7,9 +7,8 @@ use super::{
     world::{FAULT_PHASE_END, HOST_COUNT, LOG_NODE_COUNT, World},
 };
 use catalog::TenantRecord;
-use log_protocol::{Command, GRANTED_LEASE_DURATION, Request};
+use log_protocol::{GRANTED_LEASE_DURATION, build_missed_fence};
 use std::rc::Rc;
-use types::Term;
 
 pub async fn remove_log_nodes(world: Rc<World>) {
     let (controller, scheduler) = (Controller::new(&world), &world.scheduler);
@@ -56,13 +55,11 @@ fn return_node(world: &Rc<World>, host: usize, record: &TenantRecord) {
     for branch in record.iter_branches() {
         let spec = record.build_log_spec(branch);
         let generation = world.update_oracle(&spec, |oracle| oracle.published_generation);
-        let term = Term::new(generation, 0);
         let node = world.log_nodes[host].borrow();
         let state = node.get_replica(branch.id).and_then(|it| it.state.as_ref());
-        if state.is_some_and(|state| state.term < term) {
-            let request = Request::new(&spec, node.disk, Command::Vote { term });
+        if let Some(request) = build_missed_fence(&spec, generation, node.disk, state) {
             drop(node);
-            world.record_event("missed fence", (host, branch.id, term));
+            world.record_event("missed fence", (host, branch.id, generation));
             handle_request(world, host, request, Box::new(|_, _| ()));
         }
     }
