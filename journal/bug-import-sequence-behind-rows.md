@@ -12,6 +12,6 @@ A saved value counts only if it comes from the file that the snapshot sees.
 
 **Rejected.** Following column defaults misses a `nextval` in a trigger or in the application.
 
-**Cost.** Without a spare connection, a restart during the dump fails the import. A backward `setval` leaves no trace in the catalogs, and is copied as by any dump.
+**Cost.** Without a spare connection, a restart during the dump fails the import. A backward `setval` leaves no trace in the catalogs, and has [its own fix](bug-import-sequence-set-back.md).
 
 **Tests.** `import_values::copies_a_sequence_that_is_restarted_after_the_snapshot`, `copies_a_truncated_table_with_an_unowned_sequence_and_a_lookup`.

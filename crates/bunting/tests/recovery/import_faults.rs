@@ -175,6 +175,7 @@ async fn arguments_of_the_dump_have_a_keepalive_time_and_no_password() {
             "both",
             format!("postgres://reader:wrong@{host}?dbname=source&password={password}"),
         ),
+        ("key", format!("{url}?sslpassword={password}")),
         (
             "unescaped",
             format!("postgres://reader:p@ss w%2Frd@{location}"),
@@ -203,9 +204,20 @@ async fn password_in_the_url_overrides_the_service_file() {
     let (_server, url) = start_source(r"ALTER ROLE reader PASSWORD 'p@ss w/rd:\'");
     let url = url.replace("%2Frd@", "%2Frd%3A%5C@");
     let service_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&service_file, "[shop]\npassword=other\n").unwrap();
+    std::fs::write(
+        &service_file,
+        "[first]\ndbname=first\n [shop]\r\npassword=other\ndbname=source\n[last]\nport=1",
+    )
+    .unwrap();
+    let url = url.strip_suffix("source").unwrap();
     for (name, query, variable) in [
         ("parameter", "?service=shop", None),
+        ("key", "?sslpassword=secret&service=shop", None),
+        (
+            "variable-key",
+            "?sslpassword=secret",
+            Some(("PGSERVICE", "shop")),
+        ),
         ("variable", "", Some(("PGSERVICE", "shop"))),
     ] {
         let mut command = cluster.build_command();

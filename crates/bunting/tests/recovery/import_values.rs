@@ -245,20 +245,32 @@ async fn copies_a_chain_of_lookups_through_a_truncated_table() {
 #[tokio::test]
 async fn copies_a_sequence_that_is_restarted_after_the_snapshot() {
     let (_source, url) = start_source(
-        "CREATE TABLE items (id serial); INSERT INTO items SELECT nextval('items_id_seq') FROM generate_series(1, 9);
-         CREATE TABLE barrier (); ALTER TABLE items OWNER TO reader; ALTER TABLE barrier OWNER TO reader",
+        "CREATE TABLE items (id serial); CREATE TABLE barrier (); ALTER TABLE items OWNER TO reader; ALTER TABLE barrier OWNER TO reader;
+         CREATE SEQUENCE unused; CREATE SEQUENCE \"zähler's\" INCREMENT -2; SELECT nextval('\"zähler''s\"')",
     );
     let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
-    query_rows(&writer, "BEGIN; LOCK barrier").await;
-    let restart = async {
-        wait_for_blocked_session(&writer).await;
-        let sql = "DELETE FROM items; ALTER SEQUENCE items_id_seq RESTART; INSERT INTO items DEFAULT VALUES; COMMIT";
-        query_rows(&writer, sql).await;
-    };
-    let arguments = ["--from", &url];
-    let (client, ()) = tokio::join!(run_import(&cluster, &arguments, &[]), restart);
-    let query = "SELECT nextval('items_id_seq') - max(id) FROM items";
-    assert_eq!(query_text(&client, query).await, "1");
+    for (name, statement) in [
+        ("restart", "ALTER SEQUENCE items_id_seq RESTART"),
+        ("setval", "SELECT setval('items_id_seq', 1, false)"),
+    ] {
+        query_rows(
+            &writer,
+            "INSERT INTO items SELECT FROM generate_series(1, 9)",
+        )
+        .await;
+        query_rows(&writer, "BEGIN; LOCK barrier").await;
+        let restart = async {
+            wait_for_blocked_session(&writer).await;
+            let sql =
+                format!("DELETE FROM items; {statement}; INSERT INTO items DEFAULT VALUES; COMMIT");
+            query_rows(&writer, &sql).await;
+        };
+        let arguments = ["tenant", "import", name, "--from", &url];
+        let (branch, ()) = tokio::join!(cluster.run_command(&arguments), restart);
+        let client = Branch::from(branch).connect_client().await;
+        let query = "SELECT concat_ws(' ', nextval('items_id_seq') - max(id), nextval('unused'), nextval('\"zähler''s\"')) FROM items";
+        assert_eq!(query_text(&client, query).await, "1 1 -3", "{name}");
+    }
 }
 
 /// Aborts the first `deadlock_count` dumps. `barrier` delays each until its next lock closes the cycle.

@@ -139,7 +139,7 @@ impl Archive {
         target_url: &str,
     ) -> anyhow::Result<Self> {
         let mut prefix_file = NamedTempFile::new()?;
-        let mut command = build_restore_command(&restore_program, target_url);
+        let mut command = build_restore_command(&restore_program, target_url)?;
         command.args(["--list", "--verbose"]);
         let output =
             relay_input(&mut command, stream, |bytes| prefix_file.write_all(bytes)).await?;
@@ -191,7 +191,7 @@ impl Archive {
         progress: &mut Progress,
     ) -> anyhow::Result<()> {
         let list_file = write_list(entries)?;
-        let mut command = build_restore_command(&self.restore_program, target_url);
+        let mut command = build_restore_command(&self.restore_program, target_url)?;
         command.args(includes_post_data.then_some("--section=post-data"));
         command.args(["--exit-on-error", "--section=data", "--use-list"]);
         let input = tokio::fs::File::from(self.prefix_file.reopen()?).chain(stream);
@@ -257,7 +257,7 @@ impl Archive {
         options: &[&str],
     ) -> anyhow::Result<Output> {
         let list_file = write_list(entries)?;
-        let mut command = build_restore_command(&self.restore_program, target_url);
+        let mut command = build_restore_command(&self.restore_program, target_url)?;
         command
             .args(options)
             .arg("--use-list")
@@ -266,12 +266,12 @@ impl Archive {
     }
 }
 
-fn build_restore_command(program: &Path, target_url: &str) -> Command {
-    let mut command = build_command(program, target_url);
+fn build_restore_command(program: &Path, target_url: &str) -> anyhow::Result<Command> {
+    let mut command = build_command(program, target_url)?;
     // `parse_failures` needs untranslated, plain messages.
     command.env("LC_ALL", "C").env_remove("PG_COLOR");
     command.args(["--no-owner", "--no-tablespaces", "--no-table-access-method"]);
-    command
+    Ok(command)
 }
 
 fn write_list(entries: &[&Entry]) -> std::io::Result<NamedTempFile> {

@@ -41,7 +41,7 @@ impl ExtensionTables {
         }
         let file = NamedTempFile::new()?;
         let mut command =
-            source.build_dump_command(program_directory, source_url, snapshot_session);
+            source.build_dump_command(program_directory, source_url, snapshot_session)?;
         command.args(names.iter().map(|name| format!("--table={name}")));
         command.args(["--data-only", "--file"]).arg(file.path());
         check_output(spawn_command(&mut command)?.wait_with_output().await?)?;

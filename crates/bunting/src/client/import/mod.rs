@@ -17,6 +17,8 @@ mod progress;
 mod roles;
 mod rollback;
 mod saved_tables;
+mod sequences;
+mod service_file;
 mod signals;
 mod source;
 mod system_objects;
@@ -43,6 +45,7 @@ use programs::{
 };
 use progress::Progress;
 use saved_tables::SavedTables;
+use sequences::SequenceValues;
 use signals::Signals;
 use source::{Source, inspect_source, read_catalogs, read_object_versions};
 use target::TargetDatabase;
@@ -379,6 +382,7 @@ async fn copy_objects(
 ) -> anyhow::Result<Option<(Archive, Omissions, Vec<String>)>> {
     let extension_table_names = ExtensionTables::list_names(source, target_url).await?;
     let versions = &read_object_versions(source_url).await?;
+    let sequences = &SequenceValues::read_values(source_url, source).await?;
     let (mut saved_tables, mut snapshot_session) = (SavedTables::new()?, None);
     if source.has_generated_columns
         || !extension_table_names.is_empty()
@@ -405,7 +409,7 @@ async fn copy_objects(
     )
     .await?;
     let mut dump =
-        spawn_command(&mut source.build_dump_command(program_directory, source_url, session))?;
+        spawn_command(&mut source.build_dump_command(program_directory, source_url, session)?)?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
     let restore_attempts = &mut *attempts;
     let restore = async move {
@@ -422,6 +426,7 @@ async fn copy_objects(
             result = generated_columns::lock_source_tables(session, &archive, saved_tables).await;
         }
         let current_versions = try_extra_connection(read_object_versions(source_url)).await;
+        let mut later_sequences = SequenceValues::default();
         if let Some(current) = &current_versions {
             source.check_inspected_objects(&archive, current)?;
             result = result.and(check_table_versions(
@@ -429,6 +434,10 @@ async fn copy_objects(
                 [versions, current],
                 saved_tables,
             ));
+            if result.is_ok() && archive.iter_sequence_ids().next().is_some() {
+                later_sequences = SequenceValues::read_values(source_url, source).await?;
+                result = sequences.check_later_values(&later_sequences, &archive, saved_tables);
+            }
         }
         if let Err(cause) = result {
             restore_attempts.record_failure(
@@ -501,6 +510,9 @@ async fn copy_objects(
         };
         let ((), checksums) = tokio::try_join!(restore_data, read_checksums)?;
         saved_tables.restore_sequences(target_url, &entries).await?;
+        sequences
+            .advance_copies(&later_sequences, target_url, &entries, saved_tables)
+            .await?;
         anyhow::Ok(Some((
             archive,
             omissions,

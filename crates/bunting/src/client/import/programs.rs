@@ -35,9 +35,9 @@ pub fn find_dump_directory(versions: RangeInclusive<u32>) -> anyhow::Result<Path
     })
 }
 
-pub fn build_command(program: &Path, url: &str) -> Command {
+pub fn build_command(program: &Path, url: &str) -> anyhow::Result<Command> {
     let mut command = Command::new(program);
-    add_connection_url(&mut command, url);
+    add_connection_url(&mut command, url)?;
     if std::env::var_os("PGCONNECT_TIMEOUT").is_none() {
         command.env("PGCONNECT_TIMEOUT", "60");
     }
@@ -46,7 +46,7 @@ pub fn build_command(program: &Path, url: &str) -> Command {
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped());
-    command
+    Ok(command)
 }
 
 pub fn spawn_command(command: &mut Command) -> anyhow::Result<Child> {
@@ -75,15 +75,15 @@ pub fn format_failure(output: &std::process::Output) -> String {
     }
 }
 
-fn build_psql_command(url: &str) -> Command {
+fn build_psql_command(url: &str) -> anyhow::Result<Command> {
     static PSQL: LazyLock<PathBuf> = LazyLock::new(|| find_psql(None));
-    let mut command = build_command(&PSQL, url);
+    let mut command = build_command(&PSQL, url)?;
     command
         .args(["-XAtq", "--set=ON_ERROR_STOP=1"])
         .env("PGCLIENTENCODING", "UTF8")
         .env_remove("PGTZ")
         .env_remove("PGDATESTYLE");
-    command
+    Ok(command)
 }
 
 /// Runs `COPY` with the settings of `pg_restore`. psql reads no command from `rows`.
@@ -94,7 +94,7 @@ pub async fn run_copy_statement(
 ) -> anyhow::Result<()> {
     let settings = "SET search_path = ''; SET xmloption = content; SET statement_timeout = 0;
         SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'";
-    let mut command = build_psql_command(url);
+    let mut command = build_psql_command(url)?;
     command
         .args(["-c", settings, "-c", &format!("COPY {arguments}")])
         .stdin(rows);
@@ -103,7 +103,7 @@ pub async fn run_copy_statement(
 
 /// psql exits when its standard input is closed, or at the first error.
 async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Child> {
-    let mut child = spawn_command(&mut build_psql_command(url))?;
+    let mut child = spawn_command(&mut build_psql_command(url)?)?;
     send_script(&mut child, script, variables).await;
     Ok(child)
 }

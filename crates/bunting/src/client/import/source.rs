@@ -160,13 +160,13 @@ impl Source {
         program_directory: &Path,
         url: &str,
         snapshot_session: Option<&Session>,
-    ) -> Command {
-        let mut command = build_command(&program_directory.join("pg_dump"), url);
+    ) -> anyhow::Result<Command> {
+        let mut command = build_command(&program_directory.join("pg_dump"), url)?;
         command
             .args(["--format=custom", "--compress=0", "--no-subscriptions"])
             .arg(format!("--encoding={}", self.encoding.get_dump_encoding()))
             .args(snapshot_session.map(|session| format!("--snapshot={}", session.output)));
-        command
+        Ok(command)
     }
 }
 
