@@ -16,8 +16,7 @@ An undo is unchanged.
 **Cost.** A plain `integer` to `bigint` is refused again, because it leaves the same catalog as one with `USING`; that test case
 now expects the refusal. A dropped partition is newly refused if its parent has gained a column and no partition has kept its file.
 
-**Open.** A deleted row of a table that still exists returns in its old unit, or with a later default. No fix was attempted.
-The two tests whose names end with `of_a_remaining_table` are expected to fail.
+A deleted row of a table that still exists had [the same bug](bug-diff-script-ignores-alter-table.md).
 
 **Tests.** In pg-diff's `exactness`: `refuses_a_dropped_child_with_unknown_values_until_both_branches_have_the_change` and
 `writes_a_script_for_a_dropped_child_whose_parent_has_changed`.

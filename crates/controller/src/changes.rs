@@ -10,7 +10,7 @@ use std::{ops::Range, time::Duration};
 use types::changes::{
     COMMIT_REORDERING_MAX, ChangeQuery, ChangeSet, Commit, CommitSelection, merge_block_ranges,
 };
-use types::{BranchId, Lsn, RelationId, ShardId, Timestamp};
+use types::{BranchId, LogPoint, Lsn, RelationId, ShardId, Timestamp};
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -62,9 +62,7 @@ impl Controller {
         branch: &BranchRecord,
         relation: RelationId,
     ) -> Result<Vec<Commit>> {
-        let lsn = find_divergence(tenant, branches);
-        let lineages = branches.iter().flat_map(|it| tenant.iter_lineage(it));
-        let Some(start) = lineages.map(|it| it.start).find(|it| Some(it.lsn) == lsn) else {
+        let Some(start) = find_divergence_point(tenant, branches) else {
             return Ok(Vec::new());
         };
         let query = ChangeQuery {
@@ -133,6 +131,16 @@ pub fn find_divergence(tenant: &TenantRecord, branches: [&BranchRecord; 2]) -> O
     let pairs = left.iter().rev().zip(right.iter().rev());
     let shared = pairs.take_while(|(left, right)| left.0 == right.0);
     shared.last().map(|(left, right)| left.1.min(right.1))
+}
+
+/// Returns the result of `find_divergence` with the time of its last commit.
+pub fn find_divergence_point(
+    tenant: &TenantRecord,
+    branches: [&BranchRecord; 2],
+) -> Option<LogPoint> {
+    let lsn = find_divergence(tenant, branches)?;
+    let lineages = branches.iter().flat_map(|it| tenant.iter_lineage(it));
+    lineages.map(|it| it.start).find(|it| it.lsn == lsn)
 }
 
 /// Returns the lowest position from which cleanup has kept the whole history of `branch`'s lineage.

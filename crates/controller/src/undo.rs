@@ -16,7 +16,11 @@ use pg_diff::{
     undo::{Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
 };
 use rpc::ingress::ServiceSetup;
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{
+    collections::HashMap,
+    ops::{Deref, Range},
+    sync::Arc,
+};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::history::WriteCounts;
@@ -47,15 +51,15 @@ pub struct Undo {
 }
 
 /// Starts each snapshot compute at its first use.
-struct SnapshotComputes<'a> {
-    undo: &'a Undo,
+struct SnapshotComputes<U> {
+    undo: U,
     database_oid: u32,
     /// The head at which the undo started.
     head: Cut,
     databases: Mutex<Vec<(Lsn, Arc<OnceCell<ServiceDatabase>>)>>,
 }
 
-impl SnapshotComputes<'_> {
+impl<U: Deref<Target = Undo> + Sync> SnapshotComputes<U> {
     /// Opens the database with `database_oid`, which may have had another name at `lsn`.
     async fn open_database(&self, lsn: Lsn) -> Result<(ServiceDatabase, Session)> {
         let mut name = self.undo.database.clone();
@@ -91,7 +95,7 @@ impl SnapshotComputes<'_> {
     }
 }
 
-impl Snapshots for SnapshotComputes<'_> {
+impl<U: Deref<Target = Undo> + Sync> Snapshots for SnapshotComputes<U> {
     fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, pg_diff::Result<Session>> {
         let cell = {
             let mut databases = self.databases.lock();
@@ -152,6 +156,16 @@ impl Snapshots for SnapshotComputes<'_> {
 }
 
 impl Undo {
+    /// Returns the past of the database `database_oid` up to the branch's head, and reverses nothing.
+    pub async fn into_snapshots(self, database_oid: u32) -> Result<impl Snapshots + Send> {
+        Ok(SnapshotComputes {
+            head: self.resolve_head().await?,
+            undo: Box::new(self),
+            database_oid,
+            databases: Mutex::default(),
+        })
+    }
+
     pub async fn reverse_commits(mut self, output: &mut Output) -> Result<UndoResult> {
         output.report_progress("finding the commits", 0);
         let mut open_period = None;

@@ -4,7 +4,7 @@ use crate::conversion::check_conversions;
 use crate::inherited_values::read_inherited_values;
 use crate::table::{ColumnPair, Table, find_new_name, match_columns};
 use crate::undo::definitions::ParentChanges;
-use crate::{Branches, Comparison, Result};
+use crate::{Branches, Comparison, Result, refuse_request};
 use serde::Deserialize;
 
 /// The ancestors of the tables $1, other than those tables.
@@ -70,6 +70,17 @@ pub(crate) async fn list_parent_changes(
                 let id = (child.oid, column.number);
                 match new {
                     // A detached table keeps its types, because it may have newer values.
+                    Some(new) if new.type_name != inherited.type_name => {
+                        return Err(refuse_request(format!(
+                            "a script cannot attach {name} to {}, because its column {} has type {} instead of {}; \
+                             convert it with ALTER TABLE in branch {:?} first",
+                            parent.name,
+                            new.quoted_name,
+                            new.type_name,
+                            inherited.type_name,
+                            comparison.new.branch
+                        )));
+                    }
                     Some(new) => changes
                         .renamed_columns
                         .extend((new.name == inherited.name).then_some(id)),

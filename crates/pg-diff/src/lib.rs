@@ -4,6 +4,7 @@
 //! `COPY` streams from one read-only snapshot each, so memory does not grow with the tables. Its script
 //! and the module `undo` share the module `repair`, which puts rows back.
 
+mod altered_columns;
 mod candidates;
 mod changed_parents;
 mod conversion;
@@ -40,6 +41,12 @@ pub type Result<T> = std::result::Result<T, ApiError>;
 
 const TABLE_COUNT_MAX: usize = 1000;
 
+/// The past of one branch since `start`, where it diverged from the other. Its oldest part may have expired.
+pub struct DivergedHistory {
+    pub snapshots: Box<dyn undo::Snapshots + Send>,
+    pub start: undo::Cut,
+}
+
 /// What the storage knows about the two compared branches.
 pub trait Branches: Send + Sync {
     /// Returns the blocks of `file` whose rows can differ in snapshots that were taken before the call.
@@ -64,6 +71,13 @@ pub trait Branches: Send + Sync {
     ) -> impl Future<Output = Result<Option<Session>>> + Send {
         async { Ok(None) }
     }
+    /// Returns `None` unless the database existed in a common ancestor of the branches.
+    fn open_history(
+        &self,
+        _side: Side,
+    ) -> impl Future<Output = Result<Option<DivergedHistory>>> + Send {
+        async { Ok(None) }
+    }
     /// Opens the database as it was where the branches diverged, if they have a common ancestor.
     fn open_ancestor_session(&self) -> impl Future<Output = Result<Option<Session>>> + Send;
     /// Opens a copy of the new branch, on which a script's transaction is run and rolled back.
@@ -77,6 +91,8 @@ pub struct Comparison<B> {
     old: Session,
     new: Session,
     ancestor: OnceCell<Option<Session>>,
+    /// By `Side`.
+    histories: [OnceCell<Option<DivergedHistory>>; 2],
     tables: Vec<TablePair>,
 }
 
@@ -108,6 +124,7 @@ impl<B: Branches> Comparison<B> {
             old,
             new,
             ancestor: OnceCell::new(),
+            histories: Default::default(),
             tables: Vec::new(),
         };
         let mut new_names = Vec::new();
@@ -170,6 +187,12 @@ impl<B: Branches> Comparison<B> {
         Ok(self.ancestor.get_or_try_init(open_session).await?.as_ref())
     }
 
+    async fn get_history(&self, side: Side) -> Result<Option<&DivergedHistory>> {
+        let history =
+            self.histories[side as usize].get_or_try_init(|| self.branches.open_history(side));
+        Ok(history.await?.as_ref())
+    }
+
     /// Sends every entry to `output`, and ends with a summary or an error.
     pub async fn write_differences(self, mut output: Output) {
         let summary = if self.request.sql {
@@ -184,7 +207,7 @@ impl<B: Branches> Comparison<B> {
 
     async fn write_script(self, output: &mut Output) -> Result<DiffSummary> {
         let (repair, tables) = script::build_repair(&self).await?;
-        drop((self.old, self.new, self.ancestor));
+        drop((self.old, self.new, self.ancestor, self.histories));
         let session = self.branches.open_scratch_session().await?;
         let header = script::format_header(&self.request);
         let result = repair

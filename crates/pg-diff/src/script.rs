@@ -3,6 +3,7 @@
 //! Two snapshots cannot tell a mistake from an intended write. So the repair inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
+use crate::altered_columns::{check_type_change, read_added_values};
 use crate::changed_parents::{list_parent_changes, load_columns};
 use crate::large_objects::read_missing_objects;
 use crate::merge::Pair;
@@ -92,6 +93,7 @@ pub(crate) async fn build_repair(
                 }
                 _ => sources.insert(name.clone(), old),
             };
+            read_added_values(comparison, table, &changes, &mut repair).await?;
             repair.tables.insert(Identity::Name(name), changes);
         }
         let list_oids = |leaves: Vec<&Leaf>| {
@@ -225,6 +227,7 @@ async fn spool_differences(
         writers: BTreeMap::new(),
     };
     let (mut unrouted_rows, mut left_row_count) = (LineWriter::new(spool), 0);
+    let mut has_restored_value = vec![false; table.columns.len()];
     while let Some(pair) = differences.read_pair().await? {
         let (mut old, new) = match &pair {
             Pair::Missing(old) => (table.parse_row(old), None),
@@ -247,6 +250,7 @@ async fn spool_differences(
             if new.as_ref().is_some_and(|new| new.values[index] == value) {
                 continue;
             }
+            has_restored_value[index] |= new.is_none() && value.is_some();
             if old.lossy_indexes.contains(&index) {
                 return Err(refuse_request(format!(
                     "a script cannot restore a value of column {}.{} (type {}), which its text in UTF-8 does not represent exactly; \
@@ -279,6 +283,12 @@ async fn spool_differences(
         writers
             .write_change(leaf.to_owned(), id_flags, &old, new.as_deref())
             .await?;
+    }
+    // With `overwrite`, every row gets its old value.
+    for (index, has_value) in has_restored_value.into_iter().enumerate() {
+        if has_value && !overwrites {
+            check_type_change(comparison, table, index).await?;
+        }
     }
     if let Some(new) = table.new.as_ref().filter(|new| new.is_partitioned) {
         let router = Router::prepare(&comparison.new, new, &columns).await?;

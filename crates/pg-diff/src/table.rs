@@ -149,7 +149,7 @@ impl ColumnPair {
 
 /// Returns the highest `attnum` of the table where the branches diverged, or `None` if it did not exist.
 /// Later tables and columns of the two branches can have equal numbers by chance.
-async fn count_shared_columns(
+pub(crate) async fn count_shared_columns(
     comparison: &Comparison<impl Branches>,
     table_oid: u32,
 ) -> Result<Option<i16>> {

@@ -355,3 +355,58 @@ async fn a_script_tells_an_edited_large_object_from_a_recreated_one() {
         "1zbc 5ybc"
     );
 }
+
+#[tokio::test]
+async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let cases = [
+        (
+            "ALTER total TYPE numeric(9, 2), ALTER id TYPE bigint; VACUUM FULL $t",
+            Some("(1,12.00)"),
+        ),
+        ("ALTER total TYPE bigint USING total * 100", None),
+        (
+            "ALTER total TYPE bigint USING CASE WHEN id < 3 THEN 0 ELSE total END",
+            None,
+        ),
+        (
+            "ADD days int DEFAULT 30; ALTER TABLE $t ALTER days SET DEFAULT 7; VACUUM FULL $t",
+            Some("(1,12,30)"),
+        ),
+        (
+            "ADD days int; ALTER TABLE $t ALTER days SET DEFAULT 7; TRUNCATE $t",
+            Some("(1,12,)"),
+        ),
+        ("ADD number serial", Some("(1,12,4)")),
+    ];
+    for (index, (change, expected)) in cases.into_iter().enumerate() {
+        let name = format!("t{index}");
+        let run_statements = async |statements: &str| {
+            for statement in statements.replace("$t", &name).split(';') {
+                run_sql(&main, statement).await;
+            }
+        };
+        run_statements("CREATE TABLE $t (id int PRIMARY KEY, total int); INSERT INTO $t SELECT generate_series(1, 3), 12").await;
+        cluster.create_branch(&main, &name).await;
+        run_statements(&format!(
+            "DELETE FROM $t WHERE id = 1; UPDATE $t SET total = 13 WHERE id = 2; ALTER TABLE $t {change}; INSERT INTO $t VALUES (4)"
+        )).await;
+        let arguments = ["diff", "shop", &name, "main", "--table", &name, "--sql"];
+        let Some(expected) = expected else {
+            let failure = cluster.expect_failure(&arguments).await;
+            assert!(
+                failure.get_message().contains("total is integer"),
+                "{failure:?}"
+            );
+            continue;
+        };
+        run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+        let query = format!("SELECT t::text FROM {name} t WHERE id = 1");
+        assert_eq!(
+            query_text(&main.connect_client().await, &query).await,
+            expected,
+            "{change}"
+        );
+    }
+}

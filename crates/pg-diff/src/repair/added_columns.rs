@@ -218,7 +218,11 @@ async fn read_columns_since(
 }
 
 /// Whether the column, its domain or a check of table `table_oid` forbids NULL in every row.
-async fn rejects_null(session: &Session, table_oid: u32, column: &Column) -> Result<bool> {
+pub(crate) async fn rejects_null(
+    session: &Session,
+    table_oid: u32,
+    column: &Column,
+) -> Result<bool> {
     let query = "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = $1 AND contype = 'c'";
     let checks: Vec<String> = session.query_values(query, &[&table_oid]).await?;
     let requires_value = |check: &String, name: &str| {
@@ -242,7 +246,7 @@ async fn rejects_null(session: &Session, table_oid: u32, column: &Column) -> Res
             .any(|it| requires_value(it, "VALUE")))
 }
 
-fn describe_unknown_value(column: &Column) -> String {
+pub(crate) fn describe_unknown_value(column: &Column) -> String {
     let name = &column.quoted_name;
     format!("no row shows the value that column {name} gave to older rows")
 }

@@ -3,7 +3,7 @@
 //! All work is done by set-based statements over temporary tables of the repaired database, so that
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
-mod added_columns;
+pub(crate) mod added_columns;
 mod apply;
 pub(crate) mod catalog;
 mod computed_keys;
@@ -80,6 +80,8 @@ pub(crate) struct Repair {
     pub tables: BTreeMap<Identity<u32>, TableChanges>,
     /// For an undo, one for each of `tables`.
     pub histories: BTreeMap<Identity<u32>, TableHistory>,
+    /// For a comparison, replaces `Column::initial_value`, by table OID and column name.
+    pub added_values: BTreeMap<(u32, String), String>,
     /// The roles that the statements of `schema_reversals` and `large_objects` name.
     pub role_names: BTreeSet<roles::RoleName>,
     /// The OID of a partitioned table, and a step in which the halves of its moves may have different IDs.
@@ -101,6 +103,7 @@ impl Repair {
             schema_reversals: Vec::new(),
             tables: BTreeMap::new(),
             histories: BTreeMap::new(),
+            added_values: BTreeMap::new(),
             role_names: BTreeSet::new(),
             unpaired_moves: BTreeSet::new(),
             large_objects: None,
@@ -425,6 +428,14 @@ impl Repair {
             if let Some(table) = lock_table(transaction, &identity).await? {
                 let mut target =
                     Target::load(session, table, &changes.batches, history, targets.len()).await?;
+                for column in target.columns.iter_mut().map(|it| &mut it.definition) {
+                    if let Some(value) = self
+                        .added_values
+                        .get(&(target.table.oid, column.name.clone()))
+                    {
+                        column.initial_value.clone_from(value);
+                    }
+                }
                 target.is_traced = target.needs_tracing(self.options.merges_columns);
                 if let Some(ledger) = self.ledger.as_ref().filter(|_| target.find_key().is_none()) {
                     let entries = ledger.find_reversed_entries(session, target.table.oid);

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use types::{Lsn, RelationId};
 
 /// The default of column $2 of table $1, and its `provolatile`, or `n` if it has none.
-const GET_DEFAULT: &str = r"
+pub(crate) const GET_DEFAULT: &str = r"
 SELECT unnest(ARRAY[coalesce(pg_get_expr(tree, attrelid), 'NULL'),
   CASE WHEN attidentity <> '' THEN 'v' WHEN tree IS NULL THEN 'n'
   ELSE greatest('i', CASE WHEN tree::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' THEN 's' END,

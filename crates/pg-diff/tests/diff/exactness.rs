@@ -425,34 +425,6 @@ async fn refuses_a_dropped_child_with_unknown_values_until_both_branches_have_th
     }
 }
 
-/// Checks that a row which was deleted before `change` returns with the values that `change` would have given it.
-async fn assert_deleted_row_follows_change(change: &str) {
-    let databases = Databases::create(
-        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12), (2, 12)",
-        &format!("DELETE FROM t WHERE id = 1; ALTER TABLE t {change}"),
-    );
-    databases.run_sql("new", &databases.build_script(&["t"]).await);
-    databases.run_sql("old", &format!("ALTER TABLE t {change}"));
-    let query = "SELECT * FROM t WHERE id = 1";
-    assert_eq!(
-        databases.run_sql("new", query),
-        databases.run_sql("old", query),
-        "known issue: a restored row ignores a later ALTER TABLE"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a restored row ignores a later ALTER TABLE")]
-async fn converts_a_deleted_row_of_a_remaining_table() {
-    assert_deleted_row_follows_change("ALTER total TYPE bigint USING total * 100").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a restored row ignores a later ALTER TABLE")]
-async fn gives_no_later_default_to_a_deleted_row_of_a_remaining_table() {
-    assert_deleted_row_follows_change("ADD days int; ALTER TABLE t ALTER days SET DEFAULT 7").await;
-}
-
 #[tokio::test]
 async fn refuses_a_type_of_the_parent_that_would_round_the_values_of_a_dropped_child() {
     let databases = Databases::create(
@@ -494,4 +466,25 @@ async fn writes_a_script_for_a_table_with_1600_columns() {
     );
     let error = databases.compare_tables(&["t"], true).await.err();
     assert_eq!(error, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a detached partition does not get its parent's type")]
+async fn gives_a_detached_partition_a_type_of_its_parent_that_needs_no_conversion() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, note varchar(9)) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t FOR VALUES IN (2);
+         CREATE TABLE part PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 'a'), (2, 'b')",
+        "ALTER TABLE t DETACH PARTITION part; ALTER TABLE t ALTER note TYPE text",
+    );
+    let result = databases.compare_tables(&["t"], true).await;
+    if let Err(error) = &result {
+        assert!(error.message.contains("instead of text"), "{error:?}");
+    }
+    databases.run_sql("new", "ALTER TABLE part ALTER note TYPE text");
+    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    databases.assert_same_results(&["TABLE t"]);
+    assert!(
+        result.is_ok(),
+        "known issue: a detached partition does not get its parent's type"
+    );
 }

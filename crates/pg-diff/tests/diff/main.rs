@@ -1,5 +1,6 @@
 //! Comparisons of two databases of a stock server: `old`, and a damaged copy `new`.
 
+mod altered_columns;
 mod exactness;
 mod generated;
 
@@ -45,6 +46,14 @@ async fn run_comparison(
         overwrite: writes_sql,
         ..api::Diff::default()
     };
+    run_request(branches, [old, new], request).await
+}
+
+async fn run_request(
+    branches: impl Branches + 'static,
+    [old, new]: [Session; 2],
+    request: api::Diff,
+) -> Result<Vec<DiffEntry>, ApiError> {
     let comparison = Comparison::prepare(branches, old, new, request).await?;
     let (output, mut receiver) = Output::create_channel();
     tokio::spawn(comparison.write_differences(output));

@@ -1,0 +1,319 @@
+//! Makes a script's inserted rows follow the `ALTER TABLE` statements that the table's other rows went through.
+//!
+//! The catalog keeps neither a `USING` expression nor, after a rewrite, an added column's first default.
+//! The evidence is the rows directly before and after each rewrite, or else those that both branches have.
+
+use crate::merge::{KeyOrder, Merge, Pair, format_text_order};
+use crate::repair::Repair;
+use crate::repair::added_columns::{describe_unknown_value, rejects_null};
+use crate::repair::catalog::{Column, list_columns};
+use crate::repair::input::TableChanges;
+use crate::sql::join_list;
+use crate::table::{ColumnPair, Leaf, Table, TablePair, count_shared_columns};
+use crate::undo::initial_values::{GET_DEFAULT, InitialValue, format_nullable, read_added_columns};
+use crate::undo::rewrites::{Rewrite, find_relation, list_rewrites};
+use crate::undo::sessions::open_session;
+use crate::{Branches, Comparison, DivergedHistory, Result, Session, Side, refuse_request};
+use api::ErrorCode;
+use std::cmp::Reverse;
+use types::RelationId;
+
+/// Returns the first of `leaves` that existed where the branches diverged, and its file at that time.
+async fn find_shared_leaf<'a>(
+    comparison: &Comparison<impl Branches>,
+    leaves: Vec<&'a Leaf>,
+) -> Result<Option<(&'a Leaf, RelationId)>> {
+    if let Some(ancestor) = comparison.get_ancestor_session().await? {
+        for leaf in leaves {
+            if let Some(relation) = find_relation(ancestor, leaf.oid).await? {
+                return Ok(Some((leaf, relation.file)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn sort_by_size(table: &Table) -> Vec<&Leaf> {
+    let mut leaves = Vec::from_iter(&table.leaves);
+    leaves.sort_by_key(|leaf| Reverse(leaf.block_count));
+    leaves
+}
+
+/// Returns the rewrites that lead from `first_file` to the file of `leaf`, or `None` if one has expired.
+async fn trace_rewrites<'a>(
+    comparison: &'a Comparison<impl Branches>,
+    side: Side,
+    leaf: &Leaf,
+    first_file: RelationId,
+) -> Result<Option<(&'a DivergedHistory, Vec<Rewrite>)>> {
+    let Some(history) = comparison.get_history(side).await? else {
+        return Ok(None);
+    };
+    let cuts = history.start..history.snapshots.resolve_head().await?;
+    let rewrites = list_rewrites(&*history.snapshots, leaf.oid, first_file, cuts).await?;
+    let last_file = rewrites.last().and_then(|rewrite| rewrite.new_file);
+    Ok((last_file == Some(leaf.file)).then_some((history, rewrites)))
+}
+
+/// Adds the values for the rows that `changes` inserts to `repair.added_values`. Refuses an unknown one.
+pub(crate) async fn read_added_values(
+    comparison: &Comparison<impl Branches>,
+    table: &TablePair,
+    changes: &TableChanges,
+    repair: &mut Repair,
+) -> Result<()> {
+    let Comparison { old, new, .. } = comparison;
+    let has_missing_rows = changes.batches[0].changes.delete_count > 0;
+    let Some(new_table) = table.new.as_ref().filter(|_| has_missing_rows) else {
+        return Ok(());
+    };
+    let mut leaves = sort_by_size(new_table);
+    let Some(&leaf) = leaves.iter().find(|it| it.name == changes.last_name) else {
+        return Ok(());
+    };
+    let mut columns = list_columns(new, leaf.oid).await?;
+    columns.retain(|column| {
+        let mut compared = table.columns.iter().flat_map(|pair| &pair.new);
+        compared.all(|it| it.name != column.name)
+            && column.generation_expression.is_none()
+            && !column.has_missing_value
+    });
+    if columns.is_empty() {
+        return Ok(());
+    }
+    // A partition that is newer than the old branch follows the others.
+    leaves.insert(0, leaf);
+    let Some((source, first_file)) = find_shared_leaf(comparison, leaves).await? else {
+        return Ok(());
+    };
+    let shared_count = count_shared_columns(comparison, source.oid).await?;
+    let mut source_columns = list_columns(new, source.oid).await?;
+    // A column that the old branch has dropped gets its default.
+    source_columns.retain(|source| {
+        Some(source.number) > shared_count && columns.iter().any(|it| it.name == source.name)
+    });
+    let mut traced_columns = Vec::new();
+    if first_file != source.file
+        && !source_columns.is_empty()
+        && let Some((history, _)) =
+            trace_rewrites(comparison, Side::New, source, first_file).await?
+    {
+        let is_selected = |number| source_columns.iter().any(|it| it.number == number);
+        let (snapshots, spool, start) = (&*history.snapshots, &repair.spool, history.start);
+        traced_columns = read_added_columns(
+            snapshots,
+            spool,
+            source.oid,
+            first_file,
+            start,
+            &is_selected,
+        )
+        .await?;
+    }
+    for column in source_columns {
+        let traced = traced_columns
+            .iter()
+            .find(|it| it.column.number == column.number);
+        let value = match traced {
+            _ if column.has_missing_value => {
+                repair
+                    .added_values
+                    .insert((leaf.oid, column.name), column.initial_value);
+                continue;
+            }
+            Some(traced) => traced.value.clone(),
+            None if first_file == source.file => InitialValue::Constant(None),
+            None => read_common_value(new, source, &column).await?,
+        };
+        match value {
+            InitialValue::Default => {}
+            InitialValue::Constant(None) if rejects_null(new, leaf.oid, &column).await? => {}
+            InitialValue::Constant(text) => {
+                repair
+                    .added_values
+                    .insert((leaf.oid, column.name), format_nullable(&text));
+            }
+            InitialValue::Unknown => {
+                return Err(refuse_request(format!(
+                    "a script cannot restore the rows of {}, because {} in branch {:?}; run the same ALTER TABLE in branch {:?} first",
+                    table.old.name,
+                    describe_unknown_value(&column),
+                    new.branch,
+                    old.branch
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Without the history of a rewrite, only a value that all rows of `leaf` have shows what they got in `column`.
+async fn read_common_value(
+    session: &Session,
+    leaf: &Leaf,
+    column: &Column,
+) -> Result<InitialValue> {
+    let default: Vec<String> = session
+        .query_values(GET_DEFAULT, &[&leaf.oid, &column.number])
+        .await?;
+    let query = format!(
+        "SELECT value FROM (SELECT {}::text COLLATE \"C\" AS value, count(*) FROM ONLY {} GROUP BY 1 ORDER BY 1 NULLS FIRST LIMIT 2) counts,
+           generate_series(1, least(count, 2))",
+        column.quoted_name, leaf.name
+    );
+    let texts: Vec<Option<String>> = session.query_values(&query, &[]).await?;
+    Ok(match (&texts[..], &*default[1]) {
+        ([], "n") | ([None], _) => InitialValue::Constant(None),
+        ([first, second], _) if first == second => InitialValue::Constant(first.clone()),
+        ([] | [Some(_), ..], "v") => InitialValue::Default,
+        _ => InitialValue::Unknown,
+    })
+}
+
+/// Refuses if the type of column `index` of `table` was changed, unless that has kept the values of the other rows.
+pub(crate) async fn check_type_change(
+    comparison: &Comparison<impl Branches>,
+    table: &TablePair,
+    index: usize,
+) -> Result<()> {
+    let Comparison { old, new, .. } = comparison;
+    let column = &table.columns[index].old;
+    let Some((new_table, new_column)) = table.new.as_ref().zip(table.columns[index].new.as_ref())
+    else {
+        return Ok(());
+    };
+    let is_altered = column.type_name != new_column.type_name
+        && new_column.generation_expression.is_none()
+        && (table.old.oid, column.number) == (new_table.oid, new_column.number)
+        && Some(column.number) <= count_shared_columns(comparison, table.old.oid).await?;
+    if !is_altered {
+        return Ok(());
+    }
+    let keys = &table.columns[..table.key_orders.len()];
+    let pairs = Vec::from_iter(keys.iter().chain([&table.columns[index]]));
+    let sources = [
+        (old, table.old.format_source()),
+        (new, new_table.format_source()),
+    ];
+    if has_only_casts(comparison, Side::Old, &table.old, &pairs).await?
+        && has_only_casts(comparison, Side::New, new_table, &pairs).await?
+        || has_equal_values(sources, &pairs).await?
+    {
+        return Ok(());
+    }
+    Err(refuse_request(format!(
+        "a script cannot restore the rows of {0}, because the type of column {0}.{1} is {2} in branch {3:?} and {4} in branch {5:?}, \
+         and the other rows do not show that ALTER TABLE has kept its values; run the same ALTER TABLE in both branches first",
+        table.old.name,
+        column.quoted_name,
+        column.type_name,
+        old.branch,
+        new_column.type_name,
+        new.branch
+    )))
+}
+
+/// Whether the history of `side` shows that no change of its type has changed a value of the last of `pairs`.
+async fn has_only_casts(
+    comparison: &Comparison<impl Branches>,
+    side: Side,
+    table: &Table,
+    pairs: &[&ColumnPair],
+) -> Result<bool> {
+    let Some((leaf, first_file)) = find_shared_leaf(comparison, sort_by_size(table)).await? else {
+        return Ok(false);
+    };
+    if leaf.file == first_file {
+        return Ok(true);
+    }
+    let Some((history, rewrites)) = trace_rewrites(comparison, side, leaf, first_file).await?
+    else {
+        return Ok(false);
+    };
+    let open_table = async |lsn| {
+        let session = open_session(&*history.snapshots, lsn).await?;
+        let query = "SELECT CASE WHEN $2 THEN '' ELSE 'ONLY ' END || $1::oid::regclass";
+        let source: String = session
+            .query_values(query, &[&table.oid, &table.is_partitioned])
+            .await?
+            .remove(0);
+        let columns = list_columns(&session, table.oid).await?;
+        Result::Ok((session, source, columns))
+    };
+    for Rewrite { commit, .. } in rewrites {
+        let ((before, old_source, old_columns), (after, new_source, new_columns)) =
+            tokio::try_join!(open_table(commit.before), open_table(commit.after))?;
+        let find_pair = |pair: &&ColumnPair| {
+            let number = pair.get_column(side)?.number;
+            let [old, new] = [&old_columns, &new_columns]
+                .map(|columns| columns.iter().find(|it| it.number == number).cloned());
+            Some(ColumnPair {
+                old: old?,
+                new: Some(new?),
+                renamed_text: None,
+            })
+        };
+        let Some(pairs) = pairs.iter().map(find_pair).collect::<Option<Vec<_>>>() else {
+            return Ok(false);
+        };
+        let ColumnPair { old, new, .. } = &pairs[pairs.len() - 1];
+        if new.iter().all(|new| new.type_name == old.type_name) {
+            continue;
+        }
+        let sources = [(&before, old_source), (&after, new_source)];
+        match has_equal_values(sources, &Vec::from_iter(&pairs)).await {
+            Ok(true) => {}
+            // A cast can fail for a value of that time.
+            Err(error) if error.code != ErrorCode::InvalidValue => return Err(error),
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
+}
+
+/// Whether two tables share a row with a value in the last of `pairs`, and each such row has the value there that a
+/// script would store. The other pairs are the key. `sources` have what follows `FROM`.
+async fn has_equal_values(sources: [(&Session, String); 2], pairs: &[&ColumnPair]) -> Result<bool> {
+    let [(old, old_source), (new, new_source)] = sources;
+    let (mut old_texts, mut new_texts) = (Vec::new(), Vec::new());
+    for pair in pairs {
+        let mut text = pair.format_text(Side::Old);
+        if let Some(Column {
+            type_name,
+            base_type,
+            ..
+        }) = &pair.new
+            && *type_name != pair.old.type_name
+            && old
+                .query_values("SELECT to_regtype($1) IS NOT NULL", &[base_type])
+                .await?[0]
+        {
+            text = format!("({text})::{base_type}::text");
+        }
+        old_texts.push(text);
+        new_texts.push(pair.format_text(Side::New));
+    }
+    let (column, keys) = pairs.split_last().expect("pairs has the column");
+    let format_query = |texts: &[String], source: &str| {
+        let order = join_list(texts[..keys.len()].iter().map(|it| format_text_order(it)));
+        format!("SELECT {} FROM {source} ORDER BY {order}", join_list(texts))
+    };
+    let old_value = column.format_text(Side::Old);
+    let old_query = format_query(
+        &old_texts,
+        &format!("{old_source} t WHERE ({old_value}) IS NOT NULL"),
+    );
+    let new_query = format_query(&new_texts, &format!("{new_source} t"));
+    let queries = [(old, Some(&*old_query)), (new, Some(&*new_query))];
+    let orders = vec![KeyOrder::Text; keys.len()];
+    let mut merge = Merge::open(queries, &orders, pairs.len(), &old_source).await?;
+    let is_key = keys.iter().any(|it| it.old.number == column.old.number);
+    while let Some(pair) = merge.read_pair().await? {
+        match pair {
+            Pair::Changed { .. } => return Ok(false),
+            Pair::Added(_) if is_key => return Ok(false),
+            _ => {}
+        }
+    }
+    Ok(merge.equal_row_count > 0)
+}

@@ -1,0 +1,69 @@
+//! A deleted row returns with the values that a later `ALTER TABLE` would have given it. These databases have no history.
+
+use crate::{Databases, join_script, run_request};
+
+/// Without `overwrite`, which would give every row its old values.
+async fn build_script(databases: &Databases) -> pg_diff::Result<String> {
+    let request = api::Diff {
+        tables: vec!["t".to_owned()],
+        sql: true,
+        ..api::Diff::default()
+    };
+    let sessions = [
+        databases.open_session("old").await,
+        databases.open_session("new").await,
+    ];
+    Ok(join_script(
+        &run_request(databases.clone(), sessions, request).await?,
+    ))
+}
+
+/// With `is_refused`, expects a script only once the old database has `change` too.
+async fn assert_deleted_row_follows_change(change: &str, is_refused: bool) {
+    let change = format!("ALTER TABLE t {change}");
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12), (2, 12), (3, NULL)",
+        &format!("DELETE FROM t WHERE id = 1; {change}"),
+    );
+    let mut script = build_script(&databases).await;
+    assert_eq!(script.is_err(), is_refused, "{change}: {script:?}");
+    databases.run_sql("old", &change);
+    if let Err(error) = script {
+        assert!(error.message.contains("the same ALTER TABLE"), "{error:?}");
+        script = build_script(&databases).await;
+    }
+    databases.run_sql("new", &script.unwrap());
+    databases.assert_same_results(&["TABLE t"]);
+}
+
+#[tokio::test]
+async fn converts_a_deleted_row_of_a_remaining_table() {
+    for (change, is_refused) in [
+        (
+            "ALTER id TYPE bigint, ALTER total TYPE numeric(9, 2)",
+            false,
+        ),
+        ("ALTER total TYPE bigint USING total * 100", true),
+        ("ALTER id TYPE bigint USING id + 1", true),
+    ] {
+        assert_deleted_row_follows_change(change, is_refused).await;
+    }
+}
+
+#[tokio::test]
+async fn gives_no_later_default_to_a_deleted_row_of_a_remaining_table() {
+    for (default, rewrite, is_refused) in [
+        ("NULL", "", false),
+        ("30", "VACUUM FULL t", false),
+        (
+            "30",
+            "VACUUM FULL t; UPDATE t SET days = 1 WHERE id = 2",
+            true,
+        ),
+    ] {
+        let change = format!(
+            "ADD days int DEFAULT {default}; ALTER TABLE t ALTER days SET DEFAULT 7; {rewrite}"
+        );
+        assert_deleted_row_follows_change(&change, is_refused).await;
+    }
+}
