@@ -25,6 +25,10 @@ refuse the plain command of the previous release.
 If a request never arrives, only its sender knows of it. A repetition from another machine, or from another client of the REST API, is
 the same request as a first attempt at that time, whose documented end is now.
 
+Take two histories. In one, machine A fails to connect at time 1, and machine B sends the command at time 2. In the other, A does nothing.
+Every node and B have the same state and receive the same messages in both, so they act alike. But the right end is 1 in the first
+and 2 in the second. Only a refusal of every period without `--until` is wrong in neither.
+
 ## Cost
 
 One small file for each such undo that has not succeeded.
