@@ -53,6 +53,10 @@ pub enum Refusal {
     Overdue,
     #[error("nothing is promoted, because a writer cannot be fenced: {reason}")]
     FailedFence { reason: String },
+    #[error(
+        "nothing is promoted, because the log with the replaced branch's sequence values cannot be archived: {reason}"
+    )]
+    FailedArchive { reason: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -61,6 +61,7 @@ impl From<Refusal> for Error {
             Refusal::Outdated
             | Refusal::Overdue
             | Refusal::FailedFence { .. }
+            | Refusal::FailedArchive { .. }
             | Refusal::DeletedDuringWrite => ErrorCode::Unavailable,
         };
         Self::new(code, refusal)

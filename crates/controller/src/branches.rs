@@ -273,14 +273,20 @@ pub async fn promote_branch(
             // An interrupted promotion may have left an earlier branch of that name unfenced.
             fences::release_name(controller, &tenant, &replaced_name),
         )?;
+        let archives_log = !skips_sequences && !logs::is_quorum_destroyed(controller, replaced);
         if !skips_sequences {
             promotion::prepare_promotion(controller, &tenant, [promoted.id, replaced.id]).await?;
+        }
+        if archives_log {
+            // Clients wait for the upload after the fence, which is then short.
+            promotion::archive_log(controller, &tenant, replaced.id).await?;
         }
         let exchange = promotion::exchange::Exchange {
             request,
             ids: [promoted.id, replaced.id],
             names: [promoted_name, replaced_name],
             skips_sequences,
+            archives_log,
         };
         let update = maintenance::change_before_job(controller, name, |deadline| {
             exchange

@@ -110,7 +110,6 @@ async fn promotion_does_not_guess_the_sequence_values_of_a_lost_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a log that is lost during a promotion repeats values")]
 async fn promotion_repeats_no_value_of_a_log_that_is_lost_after_the_exchange() {
     let cluster = configure_cluster("--log-nodes 6").start().await;
     let main = cluster.create_tenant("shop").await;
@@ -136,6 +135,18 @@ async fn promotion_repeats_no_value_of_a_log_that_is_lost_after_the_exchange() {
         "SELECT max(nextval('ids')) FROM generate_series(1, 100)",
     )
     .await;
+    let arguments = ["branch", "promote", "shop", &copy_name];
+    let failure = cluster.expect_failure(&arguments).await;
+    assert!(
+        failure.get_message().contains("nothing is promoted"),
+        "{failure:?}"
+    );
+    query_i64(
+        &client,
+        "SELECT max(nextval('ids')) FROM generate_series(1, 100)",
+    )
+    .await;
+    cluster.clear_faults().await;
     // The clean stop of the replaced compute waits for this, after the catalog write.
     cluster
         .inject_faults(&["--outage", "--method", "PUT", "--prefix", "compute/"])
@@ -151,7 +162,6 @@ async fn promotion_repeats_no_value_of_a_log_that_is_lost_after_the_exchange() {
             .keys()
             .any(|id| tenant.find_pending_promotion(*id).is_some())
     };
-    let arguments = ["branch", "promote", "shop", &copy_name];
     tokio::select! {
         result = cluster.try_run(&arguments) => panic!("the promotion has ended with {result:?}"),
         () = wait_until("the names are exchanged", is_pending) => {}
@@ -165,8 +175,5 @@ async fn promotion_repeats_no_value_of_a_log_that_is_lost_after_the_exchange() {
     cluster.start_all_nodes().await;
     cluster.restart_node("proxy-1").await;
     let value = query_i64(&main.wait_for_connection().await, "SELECT nextval('ids')").await;
-    assert!(
-        value > 100,
-        "known issue: a log that is lost during a promotion repeats values"
-    );
+    assert!(value > 200, "{value}");
 }

@@ -16,6 +16,8 @@ pub struct Exchange {
     pub ids: [BranchId; 2],
     pub names: [String; 2],
     pub skips_sequences: bool,
+    /// The merge of the sequences needs the replaced branch's log.
+    pub archives_log: bool,
 }
 
 impl Exchange {
@@ -47,6 +49,9 @@ impl Exchange {
         let check_fences = check_fences.map_err(|error| Refusal::FailedFence {
             reason: error.to_string(),
         })?;
+        if self.archives_log && !tenant.is_applied(request.operation) {
+            super::archive_log(controller, &tenant, replaced).await?;
+        }
         let name = &self.names[1];
         let prefix = &name[..name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
         let base = format!("{prefix}-before-{}", format_compact_time(Timestamp::now()));

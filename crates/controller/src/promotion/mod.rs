@@ -16,7 +16,7 @@ mod sequence;
 mod server;
 mod stored_keys;
 
-pub use merge::build_setup;
+pub use merge::{archive_log, build_setup};
 
 use crate::Controller;
 use api::ErrorCode;
