@@ -13,7 +13,10 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use pg_diff::{
     Output, Session,
-    undo::{Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files},
+    undo::{
+        Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files,
+        read_applied_result,
+    },
 };
 use rpc::ingress::ServiceSetup;
 use std::{
@@ -277,18 +280,23 @@ impl Undo {
         if let Some(step) = steps.first_mut() {
             step.omitted_files = omitted_files;
         }
-        let mut plan = Plan::read(
-            &snapshots,
-            &target,
-            steps,
-            head.lsn,
-            self.options.clone(),
-            output,
-        )
-        .await?;
-        plan.set_open_period(open_period);
-        snapshots.databases.lock().clear();
-        let mut result = plan.execute(&snapshots, target, self.mode, output).await?;
+        let mut result = match read_applied_result(&target, &self.options).await? {
+            Some(result) => result,
+            None => {
+                let mut plan = Plan::read(
+                    &snapshots,
+                    &target,
+                    steps,
+                    head.lsn,
+                    self.options.clone(),
+                    output,
+                )
+                .await?;
+                plan.set_open_period(open_period);
+                snapshots.databases.lock().clear();
+                plan.execute(&snapshots, target, self.mode, output).await?
+            }
+        };
         result.commit_count = commit_count;
         if let CommitSelection::Period { since, until } = self.selection {
             (result.since, result.until) = (Some(since.to_string()), Some(until.to_string()));

@@ -6,6 +6,7 @@ mod definitions;
 mod exactness;
 mod expressions;
 mod false_conflicts;
+mod idempotency;
 mod identities;
 mod known_issues;
 mod limits;

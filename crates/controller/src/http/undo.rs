@@ -66,6 +66,8 @@ async fn undo_commits(
             merges_columns: body.merge_columns,
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,
+            operation_id: (idempotency.has_key() && body.mode == api::UndoMode::Apply)
+                .then_some(request.operation.0),
         },
         mode: body.mode,
     };

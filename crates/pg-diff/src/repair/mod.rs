@@ -4,6 +4,7 @@
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
 pub(crate) mod added_columns;
+pub(crate) mod applied_requests;
 mod apply;
 pub(crate) mod catalog;
 mod computed_keys;
@@ -160,6 +161,9 @@ impl Repair {
             transaction.enclose_script(privileges::plan_memberships(session).await?);
         }
         result.is_applied = mode == UndoMode::Apply && result.error.is_none();
+        if result.is_applied {
+            applied_requests::record_applied_result(session, &self.options, &result).await?;
+        }
         session
             .run_statements(if result.is_applied {
                 "COMMIT"
@@ -195,6 +199,10 @@ impl Repair {
             transaction
                 .run_statement(format!("LOCK {LEDGER} IN EXCLUSIVE MODE"))
                 .await?;
+            let applied = applied_requests::read_applied_result(transaction.session, &self.options);
+            if let Some(result) = applied.await? {
+                return Ok(result);
+            }
             ledger.record_open_period(transaction).await?;
         }
         let mut reversals = &self.schema_reversals[..];

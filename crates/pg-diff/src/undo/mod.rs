@@ -20,6 +20,7 @@ pub(crate) mod sessions;
 pub(crate) mod step;
 pub(crate) mod versions;
 
+pub use crate::repair::applied_requests::read_applied_result;
 pub use crate::repair::ledger::OpenPeriod;
 pub use lineage::Cut;
 
@@ -90,6 +91,8 @@ pub struct Options {
     pub merges_columns: bool,
     pub skips_conflicts: bool,
     pub conflict_count_max: Option<u64>,
+    /// Identifies a request that has an idempotency key and `UndoMode::Apply`.
+    pub operation_id: Option<u64>,
 }
 
 /// The rows that the steps changed, as they were before and after.
