@@ -19,6 +19,7 @@ const MAGIC: [u8; 5] = *b"BNTRP";
 const PROTOCOL_VERSION: u8 = b'2';
 const RELEASE_0_1_PROTOCOL_VERSION: u8 = b'1';
 const UPGRADE_ADVICE: &str = "0.1.0 cannot share a cluster with a later version: stop every node, and start all with the new binary";
+const EMPTY_REQUEST: [u8; 12] = [0; 12];
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel closes a connection whose peer acknowledges nothing for this long.
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -77,9 +78,11 @@ impl IncomingStream {
     async fn refuse_release_0_1(self) -> io::Result<()> {
         let peer = self.socket.peer_addr()?;
         let mut stream = self.authenticate_peer().await?;
-        tracing::warn!(%peer, "refused a node that runs 0.1.0. {UPGRADE_ADVICE}");
         let mut header = [0; 12];
         stream.read_exact(&mut header).await?;
+        if header != EMPTY_REQUEST {
+            tracing::warn!(%peer, "refused a node that runs 0.1.0. {UPGRADE_ADVICE}");
+        }
         let (error_variant, unavailable_variant) = (1u8, 0u8);
         let body = postcard::to_stdvec(&(error_variant, unavailable_variant, UPGRADE_ADVICE))
             .map_err(io::Error::other)?;
@@ -132,16 +135,30 @@ pub(crate) async fn connect_stream(
             error.kind(),
             io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
         )
-        && connect(RELEASE_0_1_PROTOCOL_VERSION).await.is_ok()
+        && let Ok(Ok(is_release_0_1)) =
+            timeout(HANDSHAKE_TIMEOUT, detect_release_0_1(address, credentials)).await
     {
+        if !is_release_0_1 {
+            // The node may have started since.
+            return connect(PROTOCOL_VERSION).await;
+        }
         let message = format!("the node at {address} runs 0.1.0. {UPGRADE_ADVICE}");
-        // A current node completes that handshake too, and may have started since.
-        return connect(PROTOCOL_VERSION).await.map_err(|_| {
-            tracing::warn!("{message}");
-            io::Error::other(message)
-        });
+        tracing::warn!("{message}");
+        return Err(io::Error::other(message));
     }
     result
+}
+
+/// Sends an empty request in the protocol of 0.1.0. Only a later release answers it with `UPGRADE_ADVICE`.
+async fn detect_release_0_1(address: &str, credentials: &Credentials) -> io::Result<bool> {
+    let (version, kind) = (RELEASE_0_1_PROTOCOL_VERSION, ConnectionKind::Calls);
+    let (mut stream, _) = connect_with_version(address, version, kind, credentials).await?;
+    stream.write_all(&EMPTY_REQUEST).await?;
+    stream.flush().await?;
+    let (length, _call_id) = (stream.read_u32_le().await?, stream.read_u64_le().await?);
+    let mut body = vec![0; u16::try_from(length).map_err(io::Error::other)?.into()];
+    stream.read_exact(&mut body).await?;
+    Ok(!body.ends_with(UPGRADE_ADVICE.as_bytes()))
 }
 
 async fn connect_with_version(
