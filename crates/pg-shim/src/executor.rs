@@ -10,7 +10,13 @@ pub fn install_hooks() {
         ExecutorCheckPerms_hook = Some(check_permissions);
         needs_fmgr_hook = Some(crate::extensions::check_function_version);
         get_relation_info_hook = Some(restrict_scans);
+        post_parse_analyze_hook = Some(finish_analysis);
     }
+}
+
+unsafe extern "C" fn finish_analysis(_: *mut ParseState, _: *mut Query, _: *mut JumbleState) {
+    // SAFETY: this hook may raise an error.
+    unsafe { commit::deliver_deferred_cancel() }
 }
 
 unsafe extern "C" fn restrict_scans(

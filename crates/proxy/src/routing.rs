@@ -25,7 +25,10 @@ use rpc::{
 use std::{
     collections::HashMap, net::IpAddr, num::NonZeroU32, ops::Range, sync::Arc, time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use types::ComputeSpec;
 
 const RATE_LIMITED_ADDRESSES_MAX: usize = 100_000;
@@ -40,6 +43,8 @@ const EARLY_MOVE_POLL_INTERVAL: Duration = Duration::from_millis(60);
 const EARLY_MOVE_POLLS: Range<u32> = 2..10;
 const LONG_PAUSE_DURATION: Duration = Duration::from_secs(5);
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Applies while no host has accepted the request, so that a silent one may run the backend.
+const UNACCEPTED_CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A connection to a compute host, and the spec with which the host admitted the client.
 pub struct Admitted {
@@ -230,11 +235,28 @@ impl Router {
 
     pub async fn cancel_query(&self, request: CancelQuery, peer: IpAddr) -> Result<(), Refusal> {
         self.check_rate(peer)?;
+        let is_accepted = watch::Sender::new(false);
         let send_request = async |address: &String| {
             let client = &self.node.client;
+            let wait_for_other_host = async {
+                sleep(CANCEL_TIMEOUT).await;
+                drop(
+                    is_accepted
+                        .subscribe()
+                        .wait_for(|is_accepted| *is_accepted)
+                        .await,
+                );
+            };
+            // A paused host would forward the request after its completion, to a later statement.
+            tokio::select! {
+                result = client.call_with_timeout(address, &node::Ping, UNACCEPTED_CANCEL_TIMEOUT) => result?,
+                () = wait_for_other_host => return Err(ErrorKind::Unavailable.with_message("the host does not answer")),
+            };
             client
-                .call_with_timeout(address, &request, CANCEL_TIMEOUT)
-                .await
+                .call_with_timeout(address, &request, UNACCEPTED_CANCEL_TIMEOUT)
+                .await?;
+            is_accepted.send_replace(true);
+            Ok(())
         };
         // These hosts need no listing, which waits or fails during an outage of the object store.
         let used = self.used_hosts.lock().clone();

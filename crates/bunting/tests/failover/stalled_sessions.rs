@@ -4,7 +4,11 @@ use crate::{sessions::wait_for_row, workload::configure_cluster};
 use local_cluster::ProcessId;
 use std::time::Duration;
 use test_cluster::{Signal, TestCluster, query_i64, wait_until};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::AsyncReadExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 use tokio_postgres::{NoTls, error::SqlState};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,19 +87,74 @@ async fn statement_timeout_and_cancel_end_a_read_without_a_log_quorum() {
 #[tokio::test(flavor = "multi_thread")]
 async fn cancel_request_in_a_short_stall_reaches_its_statement() {
     let cluster = TestCluster::start().await;
-    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let main = cluster.create_tenant("shop").await;
+    let (client, preparer, waiter, holder) = tokio::join!(
+        main.connect_client(),
+        main.connect_client(),
+        main.connect_client(),
+        main.connect_client()
+    );
+    let lock = "CREATE TABLE orders (); COMMIT; BEGIN; LOCK orders";
+    holder.batch_execute(lock).await.unwrap();
     cluster.kill_node("log-1");
     cluster.pause_node("log-2");
     // Outlasts the read lease.
     sleep(Duration::from_secs(1)).await;
     let cancel = async {
         sleep(Duration::from_secs(2)).await;
-        client.cancel_token().cancel_query(NoTls).await.unwrap();
+        for session in [&client, &preparer, &waiter] {
+            session.cancel_token().cancel_query(NoTls).await.unwrap();
+        }
         sleep(Duration::from_secs(1)).await;
         cluster.resume_node("log-2");
     };
-    let (result, ()) = tokio::join!(client.batch_execute("SELECT pg_sleep(10)"), cancel);
-    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    let (result, preparation, lock_wait, ()) = tokio::join!(
+        client.batch_execute("SELECT pg_sleep(10)"),
+        preparer.prepare("SELECT 1"),
+        timeout(
+            test_cluster::WAIT_TIMEOUT,
+            waiter.batch_execute("TABLE orders")
+        ),
+        cancel
+    );
+    for error in [
+        result.unwrap_err(),
+        preparation.unwrap_err(),
+        lock_wait.expect("the lock wait continues").unwrap_err(),
+    ] {
+        assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn completed_cancel_request_reaches_no_later_statement_after_a_pause_of_the_host() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let observer = main.connect_client().await;
+    let port = main
+        .url
+        .parse::<tokio_postgres::Config>()
+        .unwrap()
+        .get_ports()[0];
+    let cancel = async {
+        wait_for_row(&observer, "pg_stat_activity WHERE wait_event = 'advisory'").await;
+        cluster.pause_node("compute-1");
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+        let token = client.cancel_token();
+        token.cancel_query_raw(&mut socket, NoTls).await.unwrap();
+        // The end of the connection tells a client that its request has no further effect.
+        socket.read_to_end(&mut Vec::new()).await.unwrap();
+        cluster.resume_node("compute-1");
+        let unlock = "SELECT pg_sleep(1); SELECT pg_advisory_unlock(1)";
+        observer.batch_execute(unlock).await.unwrap();
+    };
+    let lock = "SELECT pg_advisory_lock(1)";
+    observer.batch_execute(lock).await.unwrap();
+    let (result, ()) = tokio::join!(client.batch_execute(lock), cancel);
+    // So long a pause may end the session.
+    let code = result.err().and_then(|error| error.code().cloned());
+    assert_ne!(code, Some(SqlState::QUERY_CANCELED));
 }
 
 #[tokio::test(flavor = "multi_thread")]

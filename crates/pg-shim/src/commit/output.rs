@@ -56,19 +56,22 @@ pub fn hold_input(socket: c_int) -> Result<(), SessionEnd> {
     result
 }
 
-/// Must precede each plan and utility command.
+/// Must follow each parse analysis, and precede each plan and utility command.
 ///
 /// # Safety
 ///
 /// May raise a PostgreSQL error.
 pub unsafe fn deliver_deferred_cancel() {
-    if HAS_DEFERRED_CANCEL.take() {
+    if signal_deferred_cancel() {
         // SAFETY: as for this function.
-        unsafe {
-            libc::raise(libc::SIGINT);
-            crate::abi::ProcessInterrupts();
-        }
+        unsafe { crate::abi::ProcessInterrupts() };
     }
+}
+
+/// Repeats the signal of a deferred cancel request, and returns whether there was one.
+pub fn signal_deferred_cancel() -> bool {
+    // SAFETY: PostgreSQL's handler only sets flags and the latch.
+    HAS_DEFERRED_CANCEL.take() && unsafe { libc::raise(libc::SIGINT) == 0 }
 }
 
 /// Waits until `byte_count` bytes of output may leave.

@@ -101,6 +101,10 @@ unsafe extern "C" fn epoll_wait(
             crate::symbols::set_errno(libc::EINTR);
             return -1;
         }
+        // SAFETY: `MyProc` is null or this process's entry.
+        if unsafe { MyProc.as_ref() }.is_some_and(|entry| !entry.waitLock.is_null()) {
+            output::signal_deferred_cancel();
+        }
         // A background process may wait for the page service to ingest what another one flushed.
         // SAFETY: reads two pointers of this process.
         let is_background = unsafe { MyProcPort.is_null() && !MyProc.is_null() };
