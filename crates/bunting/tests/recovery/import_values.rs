@@ -121,7 +121,10 @@ async fn user_in_the_search_path_keeps_its_schema() {
 async fn copies_a_table_that_is_replaced_between_the_snapshot_and_the_lock() {
     let (source, url) = start_source(
         "CREATE TABLE prices AS SELECT 1 cents; ALTER TABLE prices OWNER TO reader;
-         GRANT CREATE ON SCHEMA public TO reader",
+         GRANT CREATE ON SCHEMA public TO reader; SET ROLE reader;
+         CREATE TYPE plan AS ENUM ('pro', 'max'); CREATE TYPE address AS (county text, city text); CREATE SEQUENCE other_ids;
+         CREATE TABLE users (id serial PRIMARY KEY, plan plan, addresses address[], note text); CREATE TABLE logs ();
+         INSERT INTO users VALUES (DEFAULT, 'pro', ARRAY[('Kent', 'Dover')::address])",
     );
     let cluster = TestCluster::start().await;
     let arguments = ["--from", &url];
@@ -132,15 +135,21 @@ async fn copies_a_table_that_is_replaced_between_the_snapshot_and_the_lock() {
         "ALTER TABLE prices RENAME TO old_prices; CREATE TABLE prices AS TABLE old_prices",
         "ALTER TABLE prices RENAME cents TO old_cents; ALTER TABLE prices ADD cents int;
          UPDATE prices SET cents = old_cents",
+        "ALTER TYPE plan RENAME VALUE 'max' TO 'custom'; ALTER TYPE plan RENAME VALUE 'pro' TO 'max'",
+        "ALTER TYPE address DROP ATTRIBUTE county, ADD ATTRIBUTE country text",
+        "ALTER SEQUENCE users_id_seq RENAME TO ids; ALTER SEQUENCE other_ids RENAME TO users_id_seq; ALTER SEQUENCE ids RENAME TO other_ids",
+        "ALTER TABLE logs RENAME TO events",
+        "ALTER TABLE users DROP note; CREATE TABLE refunds (user_id int REFERENCES users)",
     ] {
-        query_rows(&writer, &format!("BEGIN; {change}")).await;
+        query_rows(&writer, &format!("BEGIN; LOCK prices; {change}")).await;
         let commit_change = async {
             wait_for_blocked_session(&writer).await;
             query_rows(&writer, "COMMIT").await;
         };
         let (client, ()) = tokio::join!(run_import(&cluster, &arguments, &[]), commit_change);
         let query = "SELECT (count(*), sum(cents), min(pg_typeof(cents)::text)) FROM prices";
-        expect_equal_results(&source, &client, &[query]).await;
+        let user_query = "SELECT (to_json(users), enum_range(plan), pg_sequence_last_value(pg_get_serial_sequence('users', 'id'))) FROM users";
+        expect_equal_results(&source, &client, &[query, user_query]).await;
         cluster
             .run_command(&["tenant", "delete", "shop", "--purge"])
             .await;
@@ -242,35 +251,116 @@ async fn copies_a_chain_of_lookups_through_a_truncated_table() {
     }
 }
 
+/// Runs `reset` between the snapshot and the locks. Returns the distance of the copy's next key from its last one,
+/// and the next values of two other sequences.
+async fn import_during_reset(
+    cluster: &TestCluster,
+    name: &str,
+    options: &str,
+    reset: &str,
+) -> String {
+    let (_source, url) = start_source(&format!(
+        r#"CREATE TABLE items (id serial); ALTER SEQUENCE items_id_seq {options}; INSERT INTO items SELECT FROM generate_series(1, 9);
+           CREATE TABLE barrier (); ALTER TABLE items OWNER TO reader; ALTER TABLE barrier OWNER TO reader;
+           CREATE SEQUENCE unused; CREATE SEQUENCE "zähler's" INCREMENT -2; SELECT nextval('"zähler''s"')"#,
+    ));
+    let writer = connect_client(&url).await;
+    query_rows(&writer, "BEGIN; LOCK barrier").await;
+    let restart = async {
+        wait_for_blocked_session(&writer).await;
+        let sql = format!("DELETE FROM items; {reset}; INSERT INTO items DEFAULT VALUES; COMMIT");
+        query_rows(&writer, &sql).await;
+    };
+    let arguments = ["tenant", "import", name, "--from", &url];
+    let (branch, ()) = tokio::join!(cluster.run_command(&arguments), restart);
+    let query = r#"SELECT concat_ws(' ', nextval('items_id_seq') - max(id), nextval('unused'), nextval('"zähler''s"')) FROM items"#;
+    query_text(&Branch::from(branch).connect_client().await, query).await
+}
+
 #[tokio::test]
 async fn copies_a_sequence_that_is_restarted_after_the_snapshot() {
-    let (_source, url) = start_source(
-        "CREATE TABLE items (id serial); CREATE TABLE barrier (); ALTER TABLE items OWNER TO reader; ALTER TABLE barrier OWNER TO reader;
-         CREATE SEQUENCE unused; CREATE SEQUENCE \"zähler's\" INCREMENT -2; SELECT nextval('\"zähler''s\"')",
-    );
-    let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
-    for (name, statement) in [
+    let cluster = TestCluster::start().await;
+    for (name, reset) in [
         ("restart", "ALTER SEQUENCE items_id_seq RESTART"),
         ("setval", "SELECT setval('items_id_seq', 1, false)"),
     ] {
-        query_rows(
-            &writer,
-            "INSERT INTO items SELECT FROM generate_series(1, 9)",
-        )
-        .await;
-        query_rows(&writer, "BEGIN; LOCK barrier").await;
-        let restart = async {
-            wait_for_blocked_session(&writer).await;
-            let sql =
-                format!("DELETE FROM items; {statement}; INSERT INTO items DEFAULT VALUES; COMMIT");
-            query_rows(&writer, &sql).await;
-        };
-        let arguments = ["tenant", "import", name, "--from", &url];
-        let (branch, ()) = tokio::join!(cluster.run_command(&arguments), restart);
-        let client = Branch::from(branch).connect_client().await;
-        let query = "SELECT concat_ws(' ', nextval('items_id_seq') - max(id), nextval('unused'), nextval('\"zähler''s\"')) FROM items";
-        assert_eq!(query_text(&client, query).await, "1 1 -3", "{name}");
+        assert_eq!(
+            import_during_reset(&cluster, name, "NO CYCLE", reset).await,
+            "1 1 -3",
+            "{name}"
+        );
     }
+}
+
+/// Runs `change` in the source while the dump waits for the target to accept the rows of the table before `items`.
+async fn import_during_change(
+    cluster: &TestCluster,
+    name: &str,
+    change: &str,
+) -> (Branch, std::process::Output) {
+    let (source, url) = start_source(
+        "CREATE FUNCTION wait_for_role() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+           WHILE EXISTS (SELECT FROM pg_roles WHERE rolname = 'barrier') LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN true; END $$;
+         CREATE TABLE filler (body text CHECK (public.wait_for_role())); INSERT INTO filler SELECT repeat('a', 1 << 20) FROM generate_series(1, 64);
+         CREATE TYPE plan AS ENUM ('pro', 'max');
+         CREATE TABLE items (id serial, plan plan DEFAULT 'pro'); INSERT INTO items SELECT FROM generate_series(1, 9)",
+    );
+    let main = cluster.create_tenant(name).await;
+    let client = connect_client(&main.url.replace("/app", "/postgres")).await;
+    query_rows(&client, "CREATE ROLE barrier").await;
+    let run_change = async {
+        let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        wait_until("the restore waits", async || {
+            query_text(&client, sql).await != "0"
+        })
+        .await;
+        source.run_sql(&format!("\\c source\n{change}"));
+        query_rows(&client, "DROP ROLE barrier").await;
+    };
+    let mut command = cluster.build_command();
+    command.args(["tenant", "import", name, "--database=app", "--from", &url]);
+    (main, tokio::join!(command.output(), run_change).0.unwrap())
+}
+
+#[tokio::test]
+async fn handles_a_change_outside_the_snapshot_while_it_copies_rows() {
+    let cluster = TestCluster::start().await;
+    let rename = "ALTER TYPE plan RENAME VALUE 'max' TO 'custom'; ALTER TYPE plan RENAME VALUE 'pro' TO 'max'";
+    let ((_, refusal), (main, output)) = tokio::join!(
+        import_during_change(&cluster, "renamed", rename),
+        import_during_change(&cluster, "reset", "SELECT setval('items_id_seq', 1)")
+    );
+    assert!(
+        !refusal.status.success()
+            && String::from_utf8_lossy(&refusal.stderr).contains("enum label"),
+        "{refusal:?}"
+    );
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(
+        query_text(
+            &main.connect_client().await,
+            "SELECT nextval('items_id_seq')"
+        )
+        .await,
+        "10"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an import misses the setval of a CYCLE sequence")]
+async fn copies_a_cycling_sequence_that_is_set_back_after_the_snapshot() {
+    let cluster = TestCluster::start().await;
+    assert_eq!(
+        import_during_reset(
+            &cluster,
+            "cycle",
+            "CYCLE",
+            "SELECT setval('items_id_seq', 1, false)"
+        )
+        .await,
+        "1 1 -3",
+        "known issue: an import misses the setval of a CYCLE sequence"
+    );
 }
 
 /// Aborts the first `deadlock_count` dumps. `barrier` delays each until its next lock closes the cycle.

@@ -51,6 +51,21 @@ async fn converts_a_deleted_row_of_a_remaining_table() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a USING that keeps the remaining values counts as a cast")]
+async fn converts_a_deleted_row_that_alone_would_have_changed() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, -12), (2, 12)",
+        "DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER total TYPE bigint USING abs(total)",
+    );
+    databases.run_sql("new", &build_script(&databases).await.unwrap());
+    assert_eq!(
+        databases.run_sql("new", "SELECT min(total) FROM t"),
+        "12",
+        "known issue: a USING that keeps the remaining values counts as a cast"
+    );
+}
+
+#[tokio::test]
 async fn gives_no_later_default_to_a_deleted_row_of_a_remaining_table() {
     for (default, rewrite, is_refused) in [
         ("NULL", "", false),

@@ -41,7 +41,32 @@ pub fn check_table_versions(
             entry.format_name()
         );
     }
+    check_unlocked_objects([initial, current])
+}
+
+/// Fails if a definition has changed that the dump has from its snapshot, but by whose current version it reads values.
+pub fn check_unlocked_objects([initial, current]: [&ObjectVersions; 2]) -> anyhow::Result<()> {
+    for (id, hash) in &initial.unlocked_hashes {
+        let is_unchanged = match current.unlocked_hashes.get(id) {
+            Some(current_hash) => current_hash == hash,
+            // Another sequence must not have taken the name of a dropped one.
+            None => {
+                !initial.file_numbers.contains_key(id)
+                    || current.unlocked_hashes.values().all(|it| it != hash)
+            }
+        };
+        ensure!(
+            is_unchanged,
+            "the enum label, composite type or sequence with OID {id} was altered in the source"
+        );
+    }
     Ok(())
+}
+
+/// Returns whether a table of `initial` has been dropped, renamed or altered, which can make `pg_dump` fail.
+pub fn has_altered_table([initial, current]: [&ObjectVersions; 2]) -> bool {
+    let mut hashes = initial.definition_hashes.iter();
+    hashes.any(|(id, hash)| current.definition_hashes.get(id) != Some(hash))
 }
 
 /// Returns whether a read lock caused a deadlock. The error's detail names the lock mode in every language.

@@ -24,6 +24,7 @@ mod source;
 mod system_objects;
 mod target;
 
+use std::cell::Cell;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 
@@ -36,7 +37,9 @@ use types::{MajorVersion, names::DEFAULT_DATABASE};
 use super::{Service, branches::print_branch};
 use crate::output::{Output, escape_controls};
 use archive::{Archive, EntryKind};
-use attempts::{Attempts, check_table_versions, is_deadlock};
+use attempts::{
+    Attempts, check_table_versions, check_unlocked_objects, has_altered_table, is_deadlock,
+};
 use extension_tables::ExtensionTables;
 use generated_columns::read_source_checksums;
 use omissions::Omissions;
@@ -412,6 +415,7 @@ async fn copy_objects(
         spawn_command(&mut source.build_dump_command(program_directory, source_url, session)?)?;
     let mut stream = dump.stdout.take().expect("stdout is piped");
     let restore_attempts = &mut *attempts;
+    let is_target_unchanged = &Cell::new(true);
     let restore = async move {
         let archive = Archive::read_contents(
             program_directory.join("pg_restore"),
@@ -447,6 +451,7 @@ async fn copy_objects(
             )?;
             return Ok(None);
         }
+        is_target_unchanged.set(false);
         let mut notes = Vec::new();
         let mut omissions = Omissions::new(&archive, source);
         let kinds = [
@@ -521,7 +526,15 @@ async fn copy_objects(
             notes,
         )))
     };
-    let (dumped, restored) = tokio::join!(dump.wait_with_output(), restore);
+    // A change while the target builds its indexes is harmless.
+    let finish_dump = async {
+        let output = dump.wait_with_output().await;
+        (
+            output,
+            try_extra_connection(read_object_versions(source_url)).await,
+        )
+    };
+    let ((dumped, last_versions), restored) = tokio::join!(finish_dump, restore);
     let dumped = dumped?;
     // SIGPIPE means that the restore ended first: it failed, or the remaining rows are omitted.
     if dumped.status.signal() != Some(SignalKind::pipe().as_raw_value()) {
@@ -530,14 +543,28 @@ async fn copy_objects(
             Err(cause) if is_deadlock(&cause) && cause.to_string().contains("LOCK TABLE") => {
                 return attempts.count_failure(cause).map(|()| None);
             }
+            Err(_) if matches!(restored, Ok(None)) => return Ok(None),
+            Err(cause)
+                if is_target_unchanged.get()
+                    && last_versions
+                        .as_ref()
+                        .is_some_and(|last| has_altered_table([versions, last])) =>
+            {
+                return attempts.count_failure(cause).map(|()| None);
+            }
             result => result.map_err(|error| source.encoding.add_hint(error))?,
         };
     }
     let Some((archive, omissions, is_checked, checksums, mut notes)) = restored? else {
         return Ok(None);
     };
+    let current = &match last_versions {
+        Some(versions) => versions,
+        None => read_object_versions(source_url).await?,
+    };
+    check_unlocked_objects([versions, current])
+        .context("the copy may have wrong values; repeat the import")?;
     if !is_checked {
-        let current = &read_object_versions(source_url).await?;
         source.check_inspected_objects(&archive, current)?;
         check_table_versions(&archive, [versions, current], saved_tables)
             .context("the copy may lack rows; allow the role in --from one more connection, and repeat the import")?;

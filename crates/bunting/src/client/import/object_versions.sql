@@ -4,13 +4,23 @@
 SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security \gset
 WITH tables AS (
   SELECT c.oid AS id, relfilenode, nspname, relname, c.oid IN (SELECT unnest(extconfig) FROM pg_extension) AS is_configuration
-  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p') AND relpersistence <> 't')
 SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{}'), 'definition_hashes', (
   SELECT json_object_agg(id, hashtext(ROW(CASE WHEN is_configuration THEN relfilenode END, nspname, relname, ARRAY(
     SELECT ROW(attname, atttypid, atttypmod)::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum))::text))
   FROM tables
 ), 'file_numbers', (SELECT json_object_agg(id, relfilenode::bigint) FROM (
-  SELECT id, relfilenode FROM tables WHERE NOT is_configuration UNION ALL SELECT oid, relfilenode FROM pg_class WHERE relkind = 'S') files)
+  SELECT id, relfilenode FROM tables WHERE NOT is_configuration UNION ALL SELECT oid, relfilenode FROM pg_class WHERE relkind = 'S') files
+), 'unlocked_hashes', (SELECT coalesce(json_object_agg(id, hashtext(definition)), '{}') FROM (
+  SELECT oid, enumlabel::text FROM pg_enum
+  UNION ALL SELECT c.oid, ROW(nspname, relname)::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE relkind = 'S' AND relpersistence <> 't'
+  -- The row types that a column or another type uses.
+  UNION ALL SELECT c.oid, ARRAY(
+    SELECT ROW(attnum, atttypid)::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)::text
+  FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE relkind IN ('c', 'v', 'm', 'f') AND EXISTS (
+    SELECT FROM pg_depend WHERE refclassid = t.tableoid AND refobjid IN (reltype, typarray) AND deptype = 'n' AND classid IN (c.tableoid, t.tableoid))
+  ) definitions (id, definition))
 ) FROM (
   SELECT id, hashtext(string_agg(version, ' ' ORDER BY version)) AS hash FROM (
     SELECT c.oid, ROW(relowner, relacl, to_json(c) ->> 'relrowsecurity', to_json(c) ->> 'relforcerowsecurity',
@@ -22,6 +32,7 @@ SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{
     UNION ALL SELECT inhrelid, xmin::text FROM pg_inherits
     UNION ALL SELECT unnest(ARRAY[oid, ev_class]), xmin::text FROM pg_rewrite
     UNION ALL SELECT unnest(ARRAY[oid, tgrelid]), xmin::text FROM pg_trigger
+    WHERE tgconstraint NOT IN (SELECT oid FROM pg_constraint WHERE confdeltype IN ('a', 'r') AND confupdtype IN ('a', 'r'))
 \if :has_row_security
     UNION ALL SELECT unnest(ARRAY[oid, polrelid]), xmin::text FROM pg_policy
 \endif

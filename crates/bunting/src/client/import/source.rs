@@ -27,6 +27,8 @@ pub struct ObjectVersions {
     pub definition_hashes: BTreeMap<u32, i32>,
     /// Of the other tables, and of sequences.
     pub file_numbers: BTreeMap<u32, u32>,
+    /// Covers each enum label, the attributes of each composite type, and each sequence's name. No dump locks those.
+    pub unlocked_hashes: BTreeMap<u32, i32>,
 }
 
 /// An old server returns no field for a feature that it lacks.
