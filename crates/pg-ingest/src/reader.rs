@@ -7,7 +7,7 @@ use crate::{Error, Result, TemplateState, key};
 use bytes::Bytes;
 use layers::{Branch, MissPolicy};
 use std::sync::Arc;
-use types::{BlockRange, Key, LogPoint, Lsn, PAGE_BYTES, ShardId, Timestamp};
+use types::{BlockRange, Fork, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
 
 /// The caller must wait until the branch and its ancestors have ingested the position of a read.
 pub struct BranchReader {
@@ -98,6 +98,14 @@ impl BranchReader {
             forks.extend(directory::decode_bucket(&bucket)?);
         }
         Ok(forks)
+    }
+
+    /// Returns the size of the main fork of `file`, or 0 if it does not exist at `lsn`.
+    pub(crate) async fn read_block_count(&self, file: RelationId, lsn: Lsn) -> Result<u32> {
+        let key = directory::build_bucket_key(directory::get_bucket_index(file));
+        let forks = directory::decode_bucket(&self.read_value(key, lsn).await?)?;
+        let size = forks.iter().find(|(fork, _)| *fork == (file, Fork::Main));
+        Ok(size.map_or(0, |(_, block_count)| *block_count))
     }
 
     /// Returns the end of the last record that ends at or before `lsn`. Only shard 0 can answer.

@@ -255,7 +255,7 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     let list_events = async || cluster.run_command(&["history", "shop"]).await["events"].take();
     for sql in [
         CREATE_ORDERS,
-        "CREATE TABLE schema_migrations (version int)",
+        "CREATE TABLE _prisma_migrations (version int)",
         "SELECT pg_sleep(1.1)",
         "DO $$ BEGIN FOR i IN 1..300 LOOP
            DELETE FROM orders WHERE id = i; COMMIT; INSERT INTO orders VALUES (-i); COMMIT;
@@ -284,7 +284,7 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
 
     for sql in [
         "SELECT pg_sleep(1.1)",
-        "INSERT INTO schema_migrations VALUES (1)",
+        "INSERT INTO _prisma_migrations VALUES (1)",
         "ALTER TABLE orders ADD note text",
         "ALTER TABLE orders DROP id",
     ] {
@@ -298,7 +298,7 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
         .await
         .connect_client()
         .await;
-    let sql = "SELECT count(id) FROM orders WHERE NOT EXISTS (TABLE schema_migrations)";
+    let sql = "SELECT count(id) FROM orders WHERE NOT EXISTS (TABLE _prisma_migrations)";
     assert_eq!(query_i64(&copy, sql).await, 5300);
 
     let sql = "DROP DATABASE app WITH (FORCE)";

@@ -99,17 +99,46 @@ impl<'a> ChangeIndex<'a> {
         times: RangeInclusive<Timestamp>,
         relations: Option<&[RelationId]>,
     ) -> Result<Vec<(Commit, RowCounts)>> {
-        let (mut commits, mut next) = (Vec::new(), Some(lsn));
+        let mut commits = Vec::new();
+        let add_commit = |commit, counts| {
+            commits.push((commit, counts));
+            true
+        };
+        self.visit_retained_rows(lsn, times, relations, add_commit)
+            .await?;
+        commits.reverse();
+        Ok(commits)
+    }
+
+    /// Passes the commits of [`Self::count_retained_rows`] to `visit`, newest first, until it returns false.
+    pub async fn visit_retained_rows(
+        self,
+        lsn: Lsn,
+        times: RangeInclusive<Timestamp>,
+        relations: Option<&[RelationId]>,
+        mut visit: impl FnMut(Commit, RowCounts) -> bool,
+    ) -> Result<()> {
+        let mut next = Some(lsn);
         while let Some(lsn) = next {
             let slice = match self.count_rows(lsn, times.clone(), relations).await {
                 Err(Error::Layers(layers::Error::BelowHorizon { .. })) => break,
                 result => result?,
             };
-            commits.extend(slice.commits.into_iter().rev());
+            let mut commits = slice.commits.into_iter().rev();
+            if !commits.all(|(commit, counts)| visit(commit, counts)) {
+                break;
+            }
             next = slice.earlier.map(|(lsn, _)| lsn);
         }
-        commits.reverse();
-        Ok(commits)
+        Ok(())
+    }
+
+    /// Returns the transaction ID of each commit that ends at one of `lsns`.
+    pub async fn read_full_xids(self, lsns: &[Lsn]) -> Result<FxHashMap<Lsn, u64>> {
+        let mut collector = Collector::default();
+        self.find_commits(lsns, &mut collector).await?;
+        let commits = collector.build_change_set().commits;
+        Ok(commits.iter().map(|it| (it.after, it.full_xid)).collect())
     }
 
     fn open_scanner(self, part: Part) -> Scanner<'a> {

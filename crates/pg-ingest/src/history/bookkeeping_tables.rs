@@ -40,6 +40,27 @@ const COLUMN_LISTS: [&str; 11] = [
     "installed_rank version description type script checksum installed_by installed_on execution_time success",
 ];
 
+/// When a tool first writes the row of a migration.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RowOrder {
+    BeforeWork,
+    AfterWork,
+    /// An option of the tool decides, and it never updates the row.
+    Configurable,
+    Unknown,
+}
+
+pub(super) fn get_row_order(table_name: &str) -> RowOrder {
+    let name = table_name.to_ascii_lowercase();
+    let order = name.split('_').find_map(|word| match word {
+        "prisma" => Some(RowOrder::BeforeWork),
+        "alembic" => Some(RowOrder::AfterWork),
+        "bun" => Some(RowOrder::Configurable),
+        _ => None,
+    });
+    order.unwrap_or(RowOrder::Unknown)
+}
+
 fn has_custom_name(name: &str) -> bool {
     let name = name.to_ascii_lowercase();
     let mut words = name.rsplit('_').enumerate();

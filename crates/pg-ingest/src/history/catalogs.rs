@@ -6,7 +6,7 @@ use super::summary::{CommitSummary, RowPosition};
 use crate::changes::ChangeIndex;
 use crate::databases::Databases;
 use crate::slru::TransactionStatus;
-use crate::{Error, Result, directory, heap};
+use crate::{Error, Result, heap};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use rustc_hash::FxHashMap;
@@ -322,18 +322,11 @@ impl<'a> HeadCatalogs<'a> {
     ) -> Result<Arc<Rows>> {
         let scan = async {
             let mut rows = Rows::default();
-            let bucket_key = directory::build_bucket_key(directory::get_bucket_index(file));
-            let forks = directory::decode_bucket(
-                &self
-                    .index
-                    .reader
-                    .read_value(bucket_key, snapshot.lsn)
-                    .await?,
-            )?;
-            let size = forks
-                .into_iter()
-                .find(|(fork, _)| *fork == (file, Fork::Main));
-            let block_count = size.map_or(0, |(_, block_count)| block_count);
+            let block_count = self
+                .index
+                .reader
+                .read_block_count(file, snapshot.lsn)
+                .await?;
             for first in (0..block_count).step_by(PAGES_PER_READ as usize) {
                 let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
                 rows.extend(self.read_visible_rows(snapshot, id, file, &blocks).await?);

@@ -1,151 +1,104 @@
 //! Groups the commits of one migration, by the rows that migration tools keep about their work.
 
-use super::bookkeeping_tables::list_bookkeeping_tables;
+use super::batches::{Backfill, list_backfills};
+use super::bookkeeping_tables::{RowOrder, get_row_order, list_bookkeeping_tables};
 use super::catalogs::HeadCatalogs;
 use super::describe::Describer;
-use super::get_second;
+use super::migration_gaps::{GAP_MAX, is_consecutive, mark_gaps};
+use super::migration_steps::{Bookkeeping, Step, iter_chains, join_chains, split_migrations};
 use super::summary::CommitSummary;
-use crate::changes::ChangeIndex;
-use crate::{Error, Result};
+use super::{get_second, ignore_expired};
+use crate::Result;
+use crate::changes::{ChangeIndex, RowCounts};
 use futures::future::try_join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use types::history::{Event, EventGroup};
 use types::{Lsn, RelationId, Timestamp};
 
-/// The longest time from one commit of a migration to the next, unless the next changes much.
-const GAP_MAX: Duration = Duration::from_secs(1);
-/// A commit that builds a relation or changes many rows gets a further second for this much log.
-const WAL_BYTES_PER_GAP_SECOND: u64 = 1 << 20;
 /// How far from an event the other commits of its migration are searched.
 const SEARCHED_SECONDS: u64 = 600;
+/// How far before its work a [`Bookkeeping::Start`] is searched.
+const WORK_DURATION_MAX: Duration = Duration::from_secs(3600);
 const SEARCHES_IN_FLIGHT: usize = 8;
 /// Emptying a bookkeeping table alters it, its TOAST table and their indexes.
 const TRUNCATED_RELATION_COUNT_MAX: usize = 4;
 /// A longer sequence is the load of a dump.
 const COMMIT_COUNT_MAX: usize = 1000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Bookkeeping {
-    Insert,
-    /// An update, a delete or a truncation.
-    Overwrite,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Step {
-    lsn: Lsn,
-    time: Timestamp,
-    /// It has an event.
-    is_notable: bool,
-    bookkeeping: Option<Bookkeeping>,
-}
-
-fn is_consecutive(left: &CommitSummary, right: &CommitSummary) -> bool {
-    let is_slow = right.altered_relations.len() > 1 || !right.large_changes.is_empty();
-    let wal_bytes = right.start_lsn.bytes_since(left.end_lsn) * u64::from(is_slow);
-    right.time <= left.time + GAP_MAX + Duration::from_secs(wal_bytes / WAL_BYTES_PER_GAP_SECOND)
-}
-
-/// Returns whether the inserted row at `index`, which follows work, belongs to later work instead.
-fn precedes_its_work(steps: &[Step], index: usize) -> bool {
-    let later = &steps[index + 1..];
-    let Some(next) = later.first().filter(|next| next.bookkeeping.is_none()) else {
-        return false;
-    };
-    let time = steps[index].time;
-    match later.iter().find_map(|step| step.bookkeeping) {
-        Some(next_row) => next_row == Bookkeeping::Overwrite,
-        None => next.time.duration_since(time) < time.duration_since(steps[index - 1].time),
-    }
-}
-
-/// Divides consecutive commits into migrations. A tool inserts its row after the work, or writes it
-/// before the work and overwrites it afterwards, or does everything in one transaction.
-fn split_migrations(steps: &[Step]) -> Vec<&[Step]> {
-    let is_row = |index: usize, kind: Option<Bookkeeping>| {
-        let step = steps.get(index).filter(|step| !step.is_notable);
-        step.is_some_and(|step| kind.is_none() || step.bookkeeping == kind)
-    };
-    let (mut migrations, mut index, mut previous_end) = (Vec::new(), 0, 0);
-    let runs = steps.chunk_by(|left, right| left.bookkeeping.or(right.bookkeeping).is_none());
-    for run in runs {
-        let work = index..index + run.len();
-        index = work.end;
-        if run[0].bookkeeping.is_some() {
-            continue;
-        }
-        let mut range = work.clone();
-        if is_row(work.end, Some(Bookkeeping::Insert)) && !precedes_its_work(steps, work.end) {
-            range.end += 1;
-        } else {
-            range.start -= usize::from(work.start > previous_end && is_row(work.start - 1, None));
-            // The last of several overwrites starts the next migration, if work follows it.
-            let starts_work = |index| {
-                steps
-                    .get(index)
-                    .is_some_and(|it: &Step| it.bookkeeping.is_none())
-            };
-            while is_row(range.end, Some(Bookkeeping::Overwrite))
-                && (range.end == work.end || !starts_work(range.end + 1))
-            {
-                range.end += 1;
-            }
-        }
-        if range != work {
-            previous_end = range.end;
-            migrations.push(&steps[range]);
-        }
-    }
-    migrations
+/// Adds those of `batches` that `summaries` lack, and sorts them in log order.
+fn merge_summaries(summaries: &mut Vec<CommitSummary>, batches: &[CommitSummary]) {
+    summaries.extend_from_slice(batches);
+    summaries.sort_by_key(|summary| summary.end_lsn);
+    summaries.dedup_by_key(|summary| summary.end_lsn);
 }
 
 /// The bookkeeping tables of one database.
 struct Search<'a> {
     index: ChangeIndex<'a>,
     catalogs: &'a HeadCatalogs<'a>,
-    /// The commits that are known to have events.
-    events: BTreeMap<Lsn, Timestamp>,
+    /// The commits of the listed events.
+    events: BTreeMap<Lsn, Step>,
     oids: Vec<u32>,
     files: Vec<RelationId>,
+    /// One for each of `files`.
+    row_orders: Vec<RowOrder>,
+}
+
+fn add_event(step: &mut Step, event: &Event) {
+    (step.lsn, step.time, step.is_notable) = (event.lsn, event.commit_time, true);
+    step.changes_schema |= !matches!(&*event.kind, "delete" | "update");
+    step.tables.extend(event.table.clone());
+    if let Some(EventGroup::Migration { commits, .. }) = &event.group {
+        step.statement_lsns.clone_from(commits);
+    }
 }
 
 impl Search<'_> {
-    /// A commit that the history does not show must not be reversed with a migration.
-    async fn has_events(&self, summary: &CommitSummary) -> Result<bool> {
-        if self.events.contains_key(&summary.end_lsn) {
-            return Ok(true);
+    /// Returns `None` for a commit without events, which must not be reversed with a migration.
+    async fn describe_step(&self, summary: &CommitSummary) -> Result<Option<Step>> {
+        let mut step = self.events.get(&summary.end_lsn).cloned();
+        if step.is_none() {
+            let describe = async {
+                Describer::load(self.catalogs, summary)
+                    .await?
+                    .list_events()
+                    .await
+            };
+            for described in ignore_expired(describe.await)? {
+                add_event(step.get_or_insert_default(), &described.event);
+            }
         }
-        let describe = async {
-            Describer::load(self.catalogs, summary)
-                .await?
-                .list_events()
-                .await
-        };
-        match describe.await {
-            Err(Error::Layers(layers::Error::BelowHorizon { .. })) => Ok(false),
-            result => Ok(!result?.is_empty()),
+        let altered = &summary.altered_relations;
+        if let Some(step) = &mut step
+            && altered.len() <= TRUNCATED_RELATION_COUNT_MAX
+            && altered.iter().any(|oid| self.oids.contains(oid))
+            && summary.has_only_relation_updates()
+        {
+            (step.is_notable, step.bookkeeping) = (false, Some(Bookkeeping::Truncation));
+        }
+        Ok(step)
+    }
+
+    /// `counts` are of bookkeeping tables. `is_row_first` is true if bookkeeping precedes all work.
+    fn classify_write(&self, counts: &RowCounts, is_row_first: bool) -> Bookkeeping {
+        let mut files = self.files.iter();
+        let index = files.position(|file| *file == counts[0].0);
+        match index.map(|index| self.row_orders[index]) {
+            Some(RowOrder::AfterWork) => Bookkeeping::End,
+            _ if counts.iter().any(|it| it.1.updated_row_count > 0) => Bookkeeping::Update,
+            _ if counts.iter().any(|it| it.1.deleted_row_count > 0) => Bookkeeping::End,
+            Some(RowOrder::BeforeWork) => Bookkeeping::Start,
+            Some(RowOrder::Configurable) if is_row_first => Bookkeeping::Start,
+            _ => Bookkeeping::Insert,
         }
     }
 
     /// Returns the commits of `summaries` and the bookkeeping near them, in log order.
     async fn list_steps(&self, summaries: &[CommitSummary]) -> Result<Vec<Step>> {
-        let mut steps = BTreeMap::new();
-        let checks = Vec::from_iter(summaries.iter().map(|it| self.has_events(it)));
-        let checked = summaries.iter().zip(try_join_all(checks).await?);
-        for (summary, _) in checked.filter(|(_, has_events)| *has_events) {
-            let altered = &summary.altered_relations;
-            let is_truncation = altered.len() <= TRUNCATED_RELATION_COUNT_MAX
-                && altered.iter().any(|oid| self.oids.contains(oid))
-                && summary.has_only_relation_updates();
-            let step = Step {
-                lsn: summary.end_lsn,
-                time: summary.time,
-                is_notable: !is_truncation,
-                bookkeeping: is_truncation.then_some(Bookkeeping::Overwrite),
-            };
-            steps.insert(step.lsn, step);
-        }
+        let described = Vec::from_iter(summaries.iter().map(|it| self.describe_step(it)));
+        let described = try_join_all(described).await?.into_iter().flatten();
+        let mut steps = BTreeMap::from_iter(described.map(|step| (step.lsn, step)));
         for near in summaries.chunk_by(|left, right| right.time <= left.time + 2 * GAP_MAX) {
             let times = near[0].time - GAP_MAX..=near[near.len() - 1].time + GAP_MAX;
             let end = self.index.estimate_lsn(*times.end()).await?;
@@ -154,30 +107,117 @@ impl Search<'_> {
                 .count_retained_rows(end, times, Some(&self.files))
                 .await?
             {
-                let step = steps.entry(commit.after).or_insert(Step {
-                    lsn: commit.after,
-                    time: commit.time,
-                    is_notable: false,
-                    bookkeeping: None,
-                });
-                let mut counts = counts.iter().map(|(_, counts)| counts);
-                let is_insert = counts.all(|it| it.updated_row_count + it.deleted_row_count == 0);
-                let kind = if is_insert {
-                    Bookkeeping::Insert
-                } else {
-                    Bookkeeping::Overwrite
-                };
+                let first = steps.range(..commit.after).next();
+                let kind = self.classify_write(&counts, first.is_none_or(|it| !it.1.is_notable));
+                let step = steps.entry(commit.after).or_default();
+                (step.lsn, step.time) = (commit.after, commit.time);
                 step.bookkeeping.get_or_insert(kind);
             }
         }
-        Ok(steps.into_values().collect())
+        let (mut last_steps, mut start_time) = (Vec::new(), Timestamp::ZERO);
+        for (step, next) in steps.values().zip(steps.values().skip(1)) {
+            if step.bookkeeping == Some(Bookkeeping::Start) {
+                start_time = step.time;
+            } else if (step.bookkeeping, next.bookkeeping) == (None, Some(Bookkeeping::Update))
+                && step.time > start_time + GAP_MAX
+                && self.row_orders.contains(&RowOrder::BeforeWork)
+            {
+                last_steps.push(step.clone());
+            }
+        }
+        for step in last_steps {
+            if let Some(start) = self.find_start(&step).await? {
+                steps.entry(start.lsn).or_insert(start);
+            }
+        }
+        mark_gaps(self.index, summaries, steps.into_values().collect()).await
+    }
+
+    /// Returns the last bookkeeping before `step`, if that is a [`Bookkeeping::Start`].
+    async fn find_start(&self, step: &Step) -> Result<Option<Step>> {
+        let (times, mut last_row) = (step.time - WORK_DURATION_MAX..=step.time, None);
+        let files = Some(&self.files[..]);
+        let search = self
+            .index
+            .visit_retained_rows(step.lsn, times, files, |commit, counts| {
+                last_row = Some(Step {
+                    lsn: commit.after,
+                    time: commit.time,
+                    bookkeeping: Some(self.classify_write(&counts, false)),
+                    ..Step::default()
+                });
+                false
+            });
+        search.await?;
+        Ok(last_row.filter(|row| row.bookkeeping == Some(Bookkeeping::Start)))
+    }
+
+    /// Like [`Self::list_steps`] for a `sequence` in `summaries`, with the other sequences that a
+    /// [`Bookkeeping::Start`] or a concurrent index statement reaches.
+    async fn list_connected_steps(
+        &self,
+        summaries: &[CommitSummary],
+        sequence: &[CommitSummary],
+    ) -> Result<Vec<Step>> {
+        let find_index = |lsn| summaries.partition_point(|it| it.end_lsn < lsn);
+        let is_boundary = |index: &usize| {
+            !(1..summaries.len()).contains(index)
+                || !is_consecutive(&summaries[index - 1], &summaries[*index])
+        };
+        let first = find_index(sequence[0].end_lsn);
+        let mut range = first..first + sequence.len();
+        loop {
+            let steps = self.list_steps(&summaries[range.clone()]).await?;
+            let (mut start, mut end) = (range.start, range.end);
+            for step in &steps {
+                let start_lsn = (step.bookkeeping == Some(Bookkeeping::Start)).then_some(&step.lsn);
+                for &lsn in step.statement_lsns.iter().chain(start_lsn) {
+                    (start, end) = (start.min(find_index(lsn)), end.max(find_index(lsn + 1)));
+                }
+            }
+            let connected = (0..=start).rfind(is_boundary).unwrap_or(0)
+                ..(end..).find(is_boundary).unwrap_or(end);
+            if connected == range || connected.len() > COMMIT_COUNT_MAX {
+                return Ok(steps);
+            }
+            range = connected;
+        }
+    }
+
+    /// Returns the batches of `backfill` if bookkeeping follows the last one, with no gap since the
+    /// first. An application's job continues after a migration.
+    async fn list_batches(
+        &self,
+        summaries: &[CommitSummary],
+        backfill: &Backfill<'_>,
+    ) -> Result<Vec<CommitSummary>> {
+        let batches = ignore_expired(backfill.list_batches(self.index, COMMIT_COUNT_MAX).await)?;
+        let find_index =
+            |batch: &CommitSummary| summaries.binary_search_by_key(&batch.end_lsn, |it| it.end_lsn);
+        if batches.iter().all(|batch| find_index(batch).is_ok()) {
+            return Ok(Vec::new());
+        }
+        let (first_lsn, last_lsn) = (batches[0].end_lsn, batches[batches.len() - 1].end_lsn);
+        let later = summaries.iter().filter(|it| it.end_lsn >= first_lsn);
+        let mut later = Vec::from_iter(later.take(COMMIT_COUNT_MAX).cloned());
+        merge_summaries(&mut later, &batches);
+        let sequence = later.chunk_by(is_consecutive).next().unwrap_or_default();
+        if sequence.len() < batches.len() {
+            return Ok(Vec::new());
+        }
+        let steps = self.list_steps(sequence).await?;
+        let chain = iter_chains(&steps).next().unwrap_or_default();
+        let is_migration = chain
+            .iter()
+            .any(|it| it.lsn > last_lsn && it.bookkeeping.is_some());
+        Ok(if is_migration { batches } else { Vec::new() })
     }
 
     /// Returns the group of each commit of the migrations that contain one of the events.
     async fn find_groups(&self) -> Result<BTreeMap<Lsn, EventGroup>> {
         let events = &self.events;
         let (reader, lsn) = (self.index.reader, self.index.head_lsn);
-        let seconds = BTreeSet::from_iter(events.values().copied().map(get_second));
+        let seconds = BTreeSet::from_iter(events.values().map(|it| get_second(it.time)));
         let widen =
             |first: u64, last| first.saturating_sub(SEARCHED_SECONDS)..=last + SEARCHED_SECONDS;
         let (Some(&first), Some(&last)) = (seconds.first(), seconds.last()) else {
@@ -189,6 +229,13 @@ impl Search<'_> {
         self.catalogs.lock_relations().add_summaries(&summaries);
         summaries.retain(|summary| summary.database == self.files[0].database);
         summaries.sort_by_key(|summary| summary.end_lsn);
+        let mut batches = Vec::new();
+        for backfills in list_backfills(&summaries).chunks(SEARCHES_IN_FLIGHT) {
+            let searches =
+                Vec::from_iter(backfills.iter().map(|it| self.list_batches(&summaries, it)));
+            batches.extend(try_join_all(searches).await?.concat());
+        }
+        merge_summaries(&mut summaries, &batches);
         let mut sequences = Vec::from_iter(summaries.chunk_by(is_consecutive));
         sequences.retain(|sequence| {
             sequence.len() <= COMMIT_COUNT_MAX
@@ -196,9 +243,16 @@ impl Search<'_> {
         });
         let mut groups = BTreeMap::new();
         for sequences in sequences.chunks(SEARCHES_IN_FLIGHT) {
-            let searches = Vec::from_iter(sequences.iter().map(|it| self.list_steps(it)));
+            let searches = Vec::from_iter(
+                sequences
+                    .iter()
+                    .map(|it| self.list_connected_steps(&summaries, it)),
+            );
             for steps in try_join_all(searches).await? {
-                for steps in split_migrations(&steps) {
+                for steps in join_chains(&steps)
+                    .iter()
+                    .flat_map(|it| split_migrations(it))
+                {
                     let group = EventGroup::Migration {
                         first_commit_time: steps
                             .iter()
@@ -222,10 +276,10 @@ pub(super) async fn group_migrations(
     databases: &BTreeMap<Lsn, u32>,
     events: &mut [Event],
 ) -> Result<()> {
-    let mut commits = BTreeMap::<u32, BTreeMap<Lsn, Timestamp>>::new();
+    let mut commits = BTreeMap::<u32, BTreeMap<Lsn, Step>>::new();
     for event in events.iter() {
         let commits = commits.entry(databases[&event.lsn]).or_default();
-        commits.insert(event.lsn, event.commit_time);
+        add_event(commits.entry(event.lsn).or_default(), event);
     }
     let mut groups = BTreeMap::new();
     for (database, commits) in commits {
@@ -238,6 +292,7 @@ pub(super) async fn group_migrations(
             index,
             catalogs,
             events: commits,
+            row_orders: Vec::from_iter(tables.iter().map(|row| get_row_order(&row.get_name()))),
             oids: tables.iter().map(|row| row.get_oid()).collect(),
             files: tables
                 .iter()

@@ -7,6 +7,7 @@
 
 mod activity;
 mod all_commits;
+mod batches;
 mod bookkeeping_tables;
 mod bursts;
 mod catalog_rows;
@@ -15,6 +16,8 @@ mod concurrent_indexes;
 mod definitions;
 mod describe;
 mod list;
+mod migration_gaps;
+mod migration_steps;
 mod migrations;
 mod names;
 mod recorder;
@@ -110,6 +113,14 @@ pub(crate) fn merge_history(key: Key, value: Vec<u8>) -> Result<Vec<u8>> {
         return bursts::merge_bursts(&value);
     }
     Ok(value)
+}
+
+/// Replaces the error of a read below the horizon by the default value.
+fn ignore_expired<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(Error::Layers(layers::Error::BelowHorizon { .. })) => Ok(T::default()),
+        result => result,
+    }
 }
 
 fn encode_entry(entry: &impl Serialize, output: &mut Vec<u8>) {

@@ -48,12 +48,17 @@ fn count_blocks(directory: &RelationDirectory, relation: RelationId) -> u64 {
     block_count.unwrap_or(0).into()
 }
 
-fn is_large(operation: RowOperation, row_count: u64, block_count: u64) -> bool {
+/// Returns the lowest row count of a large change in a table of `block_count` blocks.
+pub(super) fn compute_large_row_count(operation: RowOperation, block_count: u64) -> u64 {
     let threshold_max = match operation {
         RowOperation::Delete => LARGE_DELETE_ROW_COUNT,
         RowOperation::Update => LARGE_UPDATE_ROW_COUNT,
     };
-    row_count >= (block_count / BLOCKS_PER_LARGE_ROW).clamp(LARGE_ROW_COUNT_MIN, threshold_max)
+    (block_count / BLOCKS_PER_LARGE_ROW).clamp(LARGE_ROW_COUNT_MIN, threshold_max)
+}
+
+fn is_large(operation: RowOperation, row_count: u64, block_count: u64) -> bool {
+    row_count >= compute_large_row_count(operation, block_count)
 }
 
 /// Iterates over the files in which a commit applied `operation`.

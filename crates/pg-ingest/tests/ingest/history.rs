@@ -28,7 +28,7 @@ impl PageSource for TestBranch {
     }
 }
 
-struct History {
+pub struct History {
     branch: TestBranch,
     lineage: IndexedLineage,
     end_lsn: Lsn,
@@ -48,7 +48,7 @@ impl History {
         Self::ingest_points(&recording, &recording.list_points(), records_per_restart).await
     }
 
-    async fn ingest_points(
+    pub async fn ingest_points(
         recording: &Recording,
         points: &[LogPoint],
         records_per_restart: usize,
@@ -90,7 +90,7 @@ impl History {
     }
 
     /// Returns one line per event, oldest transaction first.
-    async fn format_events(&self, table: Option<&str>) -> Vec<String> {
+    pub async fn format_events(&self, table: Option<&str>) -> Vec<String> {
         let filter = EventFilter {
             table: table.map(str::to_owned),
             ..self.filter.clone()
