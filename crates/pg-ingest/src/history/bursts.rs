@@ -16,8 +16,8 @@ const AVERAGE_SECONDS: u64 = 600;
 const GAP_SECONDS_MAX: u64 = 5;
 /// After this time, the rate of a burst is the table's usual rate.
 pub(super) const BURST_SECONDS_MAX: u64 = 3600;
-const COMMIT_COUNT_MIN: u64 = 11;
-const ROW_COUNT_MIN: u64 = 50;
+pub(super) const COMMIT_COUNT_MIN: u64 = 11;
+pub(super) const ROW_COUNT_MIN: u64 = 50;
 /// Bounds the state that is stored with each append.
 const TRACKER_COUNT_MAX: usize = 512;
 
@@ -80,6 +80,13 @@ impl CommitRun {
             commit_count: 1,
             ..Self::default()
         }
+    }
+
+    /// Like [`Self::append_run`], for runs in any order.
+    pub fn merge_run(&mut self, other: &Self) {
+        let last_lsn = self.last_lsn.max(other.last_lsn);
+        self.append_run(other);
+        (self.first_lsn, self.last_lsn) = (self.first_lsn.min(other.first_lsn), last_lsn);
     }
 
     pub fn append_run(&mut self, next: &Self) {

@@ -134,6 +134,16 @@ impl CatalogRow {
         self.read_u32(locate_column!(self, FormData_pg_class, relfilenode))
     }
 
+    /// `reltoastrelid`, which is 0 without a TOAST table.
+    pub fn get_toast_oid(&self) -> u32 {
+        self.read_u32(locate_column!(self, FormData_pg_class, reltoastrelid))
+    }
+
+    /// Returns the OID of the table whose TOAST table this is.
+    pub fn get_toast_owner(&self) -> Option<u32> {
+        self.get_name().strip_prefix("pg_toast_")?.parse().ok()
+    }
+
     /// `reltuples`, which is negative before the first VACUUM or ANALYZE.
     pub fn get_estimated_row_count(&self) -> Option<u64> {
         let estimate =

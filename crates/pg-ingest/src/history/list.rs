@@ -7,6 +7,7 @@ use super::migrations::group_migrations;
 use super::names::matches_filter;
 use super::row_events::{describe_bursts, read_bursts};
 use super::summary::CommitSummary;
+use super::toast_bursts::add_toast_updates;
 use super::{SUMMARIES, SUMMARY_INDEX, decode_entries, get_second};
 use crate::changes::ChangeIndex;
 use crate::commit_index::COMMIT_REORDERING_MAX;
@@ -59,7 +60,11 @@ impl BranchReader {
             self.describe_summaries(filter, lsn, catalogs, &mut databases),
             read_bursts(index, filter)
         )?;
-        bursts.retain(|burst| Some(burst.run.min_time) > page.next_until);
+        bursts.retain(|burst| Some(burst.run.max_time + COMMIT_REORDERING_MAX) > page.next_until);
+        add_toast_updates(catalogs, &mut bursts).await?;
+        bursts.retain(|it| {
+            Some(it.run.min_time) > page.next_until && it.run.min_time <= filter.until
+        });
         let (burst_events, ()) = tokio::try_join!(
             describe_bursts(catalogs, filter, &bursts),
             group_migrations(index, catalogs, &databases, &mut page.events)

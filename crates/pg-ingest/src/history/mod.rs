@@ -26,6 +26,7 @@ mod row_events;
 mod sequences;
 mod summary;
 mod thresholds;
+mod toast_bursts;
 mod transaction;
 
 pub(crate) use activity::merge_activity;

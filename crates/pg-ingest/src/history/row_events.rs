@@ -82,16 +82,18 @@ async fn extend_bursts(
     Ok(())
 }
 
-/// Returns the bursts that overlap the period of `filter`, oldest first.
+/// Returns the bursts that overlap the period of `filter`, and the later ones that updates of
+/// TOASTed values may extend into it, oldest first.
 pub(super) async fn read_bursts(
     index: ChangeIndex<'_>,
     filter: &EventFilter,
 ) -> Result<Vec<Burst>> {
     let first = get_second(filter.since).saturating_sub(BURST_SECONDS_MAX);
-    let keys = BURSTS.list_keys(first, get_second(filter.until + COMMIT_REORDERING_MAX));
+    let until = filter.until + Duration::from_secs(BURST_SECONDS_MAX);
+    let keys = BURSTS.list_keys(first, get_second(until + COMMIT_REORDERING_MAX));
     let values = index.reader.read_values(&keys, index.head_lsn).await?;
     let mut bursts: Vec<Burst> = decode_entries(&values.concat())?;
-    bursts.retain(|it| it.run.min_time <= filter.until);
+    bursts.retain(|it| it.run.min_time <= until);
     for start in index.log.list_branch_starts().into_iter().rev() {
         if start.max_commit_time >= filter.since {
             extend_bursts(index, start, &mut bursts).await?;
@@ -153,9 +155,7 @@ pub(super) async fn describe_bursts(
             while let Some((burst, path)) =
                 bursts.next_if(|it| it.0.run.min_time <= run.max_time.max(first.max_time))
             {
-                let last_lsn = run.last_lsn.max(burst.run.last_lsn);
-                run.append_run(&burst.run);
-                run.last_lsn = last_lsn;
+                run.merge_run(&burst.run);
                 let change = LargeChange {
                     relation: burst.target.0,
                     operation,

@@ -372,6 +372,33 @@ async fn shows_a_burst_as_one_event_or_as_all_of_its_commits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_burst_includes_the_updates_of_toasted_values() {
+    let cases = [
+        ("every", "true", "NULL"),
+        ("most", "id % 3 <> 2", "NULL"),
+        ("edges", "id IN (1, 90)", "NULL"),
+        ("audited", "true", "INSERT INTO audit VALUES (i)"),
+    ];
+    let script = String::from_iter(cases.map(|(table, is_large, other_write)| {
+        format!(
+            "CREATE TABLE {table} AS SELECT id, (SELECT string_agg(md5(concat(id, part)), '')
+               FROM generate_series(1, 150) part WHERE {is_large}) body FROM generate_series(1, 90) id;
+             DO $$ BEGIN FOR i IN 1..90 LOOP
+               UPDATE {table} SET body = '' WHERE id = i; {other_write}; COMMIT;
+             END LOOP; END $$;"
+        )
+    }));
+    let script = format!("CREATE TABLE audit (id int); {script} DROP TABLE every;");
+    let history = History::record(&script, RECORDS_PER_RESTART).await;
+    let mut events = history.format_events(None).await;
+    events.retain(|event| event.contains("burst"));
+    assert_eq!(
+        events,
+        ["every", "most", "edges"].map(|table| format!("update public.{table} 90 burst=90"))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn groups_the_commits_of_a_migration_with_its_bookkeeping() {
     check_steps(&[
         ("CREATE TABLE schema_migrations (version int PRIMARY KEY);", &["create_table public.schema_migrations"]),
