@@ -5,7 +5,6 @@ use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering,
     time::Instant,
 };
 use types::{DiskId, Incarnation, MajorVersion, TemplateInfo, Timestamp, envelope::Format};
@@ -75,24 +74,31 @@ impl Catalog {
                 .compare_and_swap(KEY, version.as_ref(), bytes)
                 .await?;
             if let CasOutcome::Written(_) = outcome {
-                self.cluster_version
-                    .fetch_max(record.version, Ordering::SeqCst);
+                self.observe_cluster(&record);
                 return Ok(record);
             }
         }
         Err(Error::unconfirmed_write())
     }
 
-    /// A record from a backup may have a shorter window than the one that it has replaced.
+    /// A record from a backup may have a shorter window and fewer destroyed disks than the one that
+    /// it has replaced.
     async fn read_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {
-        let observed_version = self.cluster_version.load(Ordering::SeqCst);
+        let observed = self.observed_cluster.lock().clone();
         let (mut record, version) = self.read_stored_cluster().await?;
-        if record.version < observed_version {
-            (record.version, record.retention) = (observed_version, RetentionRecord::LOST);
+        if record.version < observed.version {
+            (record.version, record.retention) = (observed.version, RetentionRecord::LOST);
+            record.destroyed_disks = observed.destroyed_disks;
         }
-        self.cluster_version
-            .fetch_max(record.version, Ordering::SeqCst);
+        self.observe_cluster(&record);
         Ok((record, version))
+    }
+
+    fn observe_cluster(&self, record: &ClusterRecord) {
+        let mut observed = self.observed_cluster.lock();
+        if record.version > observed.version {
+            observed.clone_from(record);
+        }
     }
 
     async fn read_stored_cluster(&self) -> Result<(ClusterRecord, Option<Version>), Error> {

@@ -1,7 +1,7 @@
 //! Cached reads of tenant records, and the creation and deletion of tenants.
 
 use crate::{
-    OperationId, Refusal, TenantRecord,
+    ClusterRecord, OperationId, Refusal, TenantRecord,
     archived_head::SuggestedHeads,
     stored::{self, Entry},
     update::UpdateQueues,
@@ -13,7 +13,7 @@ use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::HashSet,
-    sync::{Arc, atomic::AtomicU64},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use types::{TenantId, Timestamp, envelope::Format};
@@ -113,8 +113,8 @@ pub struct Catalog {
     pub(crate) suggested_heads: SuggestedHeads,
     pub(crate) objects: ObjectClient,
     pub(crate) update_queues: UpdateQueues,
-    /// The highest version of the cluster record that this process has read or written.
-    pub(crate) cluster_version: AtomicU64,
+    /// The newest cluster record that this process has read or written.
+    pub(crate) observed_cluster: parking_lot::Mutex<ClusterRecord>,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
     /// Makes the version comparison and the insertion into `cache` atomic.
     cache_update_lock: parking_lot::Mutex<()>,
@@ -126,7 +126,7 @@ impl Catalog {
             objects: objects.with_slow_writes(STORE_TIMEOUT),
             update_queues: UpdateQueues::default(),
             suggested_heads: SuggestedHeads::default(),
-            cluster_version: AtomicU64::default(),
+            observed_cluster: Default::default(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })

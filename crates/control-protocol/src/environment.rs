@@ -4,7 +4,8 @@
 
 use crate::{error::Result, placement::Topology, reversed_failovers::Failover, window::Retention};
 use catalog::{
-    ArchivedHead, ClusterRecord, OperationId, PasswordSeed, Refusal, RetentionRecord, TenantRecord,
+    ArchivedHead, ClusterRecord, MissedFence, OperationId, PasswordSeed, Refusal, RetentionRecord,
+    TenantRecord,
 };
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
@@ -81,6 +82,8 @@ pub trait Storage {
     async fn read_retention(&self) -> Result<RetentionRecord>;
     /// Adds `disks` to the cluster record's `destroyed_disks`. A new entry causes a repair pass.
     async fn record_destroyed_disks(&self, disks: &[DiskId]) -> Result<()>;
+    /// Keeps `fence` for each of `disks`, whose node applies it before it serves again.
+    async fn store_missed_fence(&self, disks: &[DiskId], fence: &MissedFence) -> Result<()>;
     /// After it succeeds, the topology has the registration that node `name` had during the call.
     async fn discover_node(&self, name: &str) -> Result<()>;
     /// Stores a maintenance job of tenant `name` that is due after at least `delay`.

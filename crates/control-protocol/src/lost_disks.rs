@@ -5,7 +5,7 @@
 //! the entry of a disk that has returned only after it has fenced that disk's logs.
 
 use crate::{Environment, calls, error::Result, fences, logs, placement::Topology};
-use catalog::{BranchRecord, TenantRecord};
+use catalog::{BranchRecord, MissedFence, TenantRecord};
 use futures::future::join_all;
 use log_client::{CatalogLog, LEASE_DURATION, MemberState};
 use std::{collections::BTreeSet, time::Duration};
@@ -65,8 +65,13 @@ pub async fn fence_lost_log(
         .partition(|member| is_member_lost(environment, &topology, member));
     let disks: Vec<_> = lost.iter().map(|member| member.disk).collect();
     environment.record_destroyed_disks(&disks).await?;
+    let fence = MissedFence {
+        spec: tenant.build_log_spec(branch),
+        writer_generation: branch.writer_generation,
+    };
+    environment.store_missed_fence(&disks, &fence).await?;
     remaining.retain(|member| topology.is_member_available(member));
-    let log = CatalogLog::new(tenant.build_log_spec(branch), branch.writer_generation);
+    let log = CatalogLog::new(fence.spec, fence.writer_generation);
     // A node that returns later reads this fence in the catalog. One that has returned may not be listed yet.
     let probes = lost
         .iter()

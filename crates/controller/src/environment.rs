@@ -1,7 +1,7 @@
 //! The real clocks, object store and network behind `control_protocol`.
 
 use crate::{Controller, health, maintenance, repair_status};
-use catalog::{ArchivedHead, OperationId, RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, MissedFence, OperationId, RetentionRecord, TenantRecord};
 use control_protocol::{
     Clock, LogNodes, Network, RecordChange, Storage,
     error::{Error, Result},
@@ -107,6 +107,14 @@ impl Storage for Controller {
         });
         update.await?;
         crate::nodes::announce_destroyed_disks(self).await;
+        Ok(())
+    }
+
+    async fn store_missed_fence(&self, disks: &[DiskId], fence: &MissedFence) -> Result<()> {
+        let writes = disks
+            .iter()
+            .map(|disk| self.catalog.store_missed_fence(*disk, fence));
+        futures::future::try_join_all(writes).await?;
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use crate::{
     space::{Consumer, allocate_space},
     store::Store,
 };
-use catalog::{Catalog, TenantRecord};
+use catalog::{Catalog, MissedFence, TenantRecord};
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use log_protocol::{DestroyedDisks, RemovalCheck, RemovalReport, Request, build_missed_fence};
 use parking_lot::Mutex;
@@ -102,12 +102,15 @@ impl RunPeriod<'_> {
             let result = apply_missed_fences(self.shared, catalog).await;
             let may_serve = {
                 let mut check = self.shared.removal_check.lock();
-                check.record_catalog_fences(matches!(result, Ok(true)));
+                check.record_catalog_fences(result.as_ref().is_ok_and(|it| it.is_destroyed));
                 check.may_serve_all_logs()
             };
             self.new_evidence.notify_one();
             match result {
-                Ok(_) => *self.next_read_time.lock() = Instant::now() + POLL_INTERVAL,
+                Ok(check) => {
+                    *self.next_read_time.lock() = Instant::now() + POLL_INTERVAL;
+                    delete_applied_fences(self.shared, catalog, check.stored_fences).await;
+                }
                 Err(_) if may_serve => {}
                 Err(error) => tracing::warn!(%error, "cannot check whether this node was removed"),
             }
@@ -230,20 +233,44 @@ async fn list_peer_sets(shared: &Shared) -> BTreeSet<Vec<String>> {
     peer_sets
 }
 
-/// Returns whether this disk is declared destroyed, and now has the catalog's fences.
-async fn apply_missed_fences(shared: &Arc<Shared>, catalog: &Catalog) -> anyhow::Result<bool> {
-    let cluster = catalog.get_cluster().await?;
+struct CatalogCheck {
+    is_destroyed: bool,
+    /// Those that the catalog keeps for this disk, whatever the cluster record says.
+    stored_fences: Vec<MissedFence>,
+}
+
+async fn apply_missed_fences(
+    shared: &Arc<Shared>,
+    catalog: &Catalog,
+) -> anyhow::Result<CatalogCheck> {
+    let (cluster, stored_fences) = tokio::try_join!(
+        catalog.get_cluster(),
+        catalog.list_missed_fences(shared.disk)
+    )?;
     let is_destroyed = {
         let mut check = shared.removal_check.lock();
+        check.record_pending_fences(!stored_fences.is_empty());
         check.record_cluster_read(DestroyedDisks {
             version: cluster.version,
             disks: cluster.destroyed_disks,
         });
         check.is_destroyed()
     };
-    if !is_destroyed {
-        return Ok(false);
+    for fence in &stored_fences {
+        raise_term(shared, &fence.spec, fence.writer_generation).await?;
     }
+    shared.removal_check.lock().record_pending_fences(false);
+    if is_destroyed {
+        raise_all_terms(shared, catalog).await?;
+    }
+    Ok(CatalogCheck {
+        is_destroyed,
+        stored_fences,
+    })
+}
+
+/// Covers a controller of the previous release, which stores no missed fence.
+async fn raise_all_terms(shared: &Arc<Shared>, catalog: &Catalog) -> anyhow::Result<()> {
     futures::stream::iter(catalog.list_stored_tenants().await?)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_READS_MAX, |name| async move {
@@ -254,39 +281,45 @@ async fn apply_missed_fences(shared: &Arc<Shared>, catalog: &Catalog) -> anyhow:
                 Err(_) => Ok(()),
             }
         })
-        .await?;
-    Ok(true)
+        .await
 }
 
 async fn raise_terms(shared: &Arc<Shared>, tenant: &TenantRecord) -> anyhow::Result<()> {
     for branch in tenant.iter_branches() {
         let spec = tenant.build_log_spec(branch);
-        let raise_term = |store: &mut Store| {
-            store.allocated_end_sector = shared.segments.get_end_sector();
-            let state = store.get_state(spec.key);
-            match build_missed_fence(
-                &spec,
-                branch.writer_generation,
-                store.disk,
-                state.as_deref(),
-            ) {
-                Some(request) if store.can_accept_request(&request) => {
-                    store.handle_request(request, shared.get_now());
-                    true
-                }
-                request => request.is_none(),
-            }
-        };
-        if !shared.update_store(raise_term) {
-            let owner = shared.clone();
-            let allocate = move || allocate_space(&owner, Consumer::StateChange, 0);
-            shared.change_files(allocate).await?;
-            anyhow::ensure!(
-                shared.update_store(raise_term),
-                "the journal has no space for the fence of log {}",
-                spec.key
-            );
-        }
+        raise_term(shared, &spec, branch.writer_generation).await?;
     }
     Ok(())
+}
+
+async fn raise_term(shared: &Arc<Shared>, spec: &LogSpec, generation: u32) -> anyhow::Result<()> {
+    let apply_fence = |store: &mut Store| {
+        store.allocated_end_sector = shared.segments.get_end_sector();
+        let state = store.get_state(spec.key);
+        match build_missed_fence(spec, generation, store.disk, state.as_deref()) {
+            Some(request) if store.can_accept_request(&request) => {
+                store.handle_request(request, shared.get_now());
+                true
+            }
+            request => request.is_none(),
+        }
+    };
+    if !shared.update_store(apply_fence) {
+        let owner = shared.clone();
+        let allocate = move || allocate_space(&owner, Consumer::StateChange, 0);
+        shared.change_files(allocate).await?;
+        anyhow::ensure!(
+            shared.update_store(apply_fence),
+            "the journal has no space for the fence of log {}",
+            spec.key
+        );
+    }
+    Ok(())
+}
+
+/// The next poll repeats a deletion that fails.
+async fn delete_applied_fences(shared: &Shared, catalog: &Catalog, fences: Vec<MissedFence>) {
+    if !fences.is_empty() && shared.flush_journal().await.is_ok() {
+        let _ = catalog.delete_missed_fences(shared.disk, fences).await;
+    }
 }

@@ -33,6 +33,7 @@ pub struct RemovalCheck {
     /// The other members of the logs whose requests were refused since then.
     awaited_peers: BTreeSet<String>,
     has_catalog_fences: bool,
+    has_pending_fences: bool,
 }
 
 impl RemovalCheck {
@@ -46,6 +47,7 @@ impl RemovalCheck {
             answered_peers: BTreeSet::new(),
             awaited_peers: BTreeSet::new(),
             has_catalog_fences: false,
+            has_pending_fences: false,
         }
     }
 
@@ -81,6 +83,11 @@ impl RemovalCheck {
     /// Notes whether the last attempt to raise every log's term to the catalog's has succeeded.
     pub fn record_catalog_fences(&mut self, has_succeeded: bool) {
         self.has_catalog_fences = has_succeeded;
+    }
+
+    /// Notes whether the catalog keeps fences for this disk that are not applied yet.
+    pub fn record_pending_fences(&mut self, has_pending_fences: bool) {
+        self.has_pending_fences = has_pending_fences;
     }
 
     /// `peers` holds the addresses of the other members of all logs that this node holds.
@@ -121,7 +128,7 @@ impl RemovalCheck {
     }
 
     fn lacks_fences(&self) -> bool {
-        self.is_destroyed() && !self.has_catalog_fences
+        self.has_pending_fences || (self.is_destroyed() && !self.has_catalog_fences)
     }
 }
 

@@ -271,11 +271,16 @@ async fn removed_log_nodes_are_fenced_without_the_object_store() {
     assert!(check_fence_after_pause(resume_in_outage).await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn removed_log_nodes_fence_a_log_that_they_never_held() {
+/// Removes two log nodes that hold no log, runs `command`, and checks that they have its fence at their return.
+async fn check_fence_of_new_log(command: &[&str], restores_cluster_record: bool) {
+    const KEY: &str = "catalog/cluster";
     let cluster = TestCluster::start().await;
     cluster.create_tenant("shop").await;
-    let log = read_main_log(&cluster).await;
+    let (log, objects) = (
+        read_main_log(&cluster).await,
+        cluster.connect_object_store(),
+    );
+    let backup = objects.get_object(KEY).await.unwrap().unwrap();
     for name in LOST_NODES {
         cluster.kill_node(name);
         cluster.add_node("log-node").await;
@@ -283,14 +288,40 @@ async fn removed_log_nodes_fence_a_log_that_they_never_held() {
     for name in LOST_NODES {
         remove_node(&cluster, name).await;
     }
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster.run_command(command).await;
     for name in ["controller-1", "log-3"] {
         cluster.kill_node(name);
+    }
+    if restores_cluster_record {
+        objects.put_object(KEY, backup.bytes).await.unwrap();
     }
     for name in LOST_NODES {
         cluster.start_node(name).await;
     }
     assert!(is_log_fenced(&cluster, &log).await);
+    wait_until("the applied fences are deleted", async || {
+        objects
+            .list_objects("catalog/fences")
+            .await
+            .unwrap()
+            .is_empty()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_fence_a_log_that_they_never_held() {
+    check_fence_of_new_log(&["tenant", "delete", "shop"], false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_fence_the_log_of_a_purged_tenant() {
+    check_fence_of_new_log(&["tenant", "delete", "shop", "--purge"], false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_log_nodes_are_fenced_with_an_earlier_cluster_record() {
+    check_fence_of_new_log(&["tenant", "delete", "shop"], true).await;
 }
 
 /// Lets the third log node run for long enough to answer its peers.

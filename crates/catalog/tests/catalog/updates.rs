@@ -23,3 +23,19 @@ async fn change_that_panics_does_not_block_later_changes() {
     let updated = tokio::time::timeout(Duration::from_secs(10), update).await;
     assert_eq!(updated.unwrap().unwrap().token_generation, 0);
 }
+
+#[tokio::test]
+async fn earlier_cluster_record_keeps_the_observed_destroyed_disks() {
+    const KEY: &str = "catalog/cluster";
+    let objects = ObjectClient::in_memory();
+    let catalog = Catalog::new(&objects);
+    let add_disk = async |id| {
+        let update = catalog.update_cluster(|it| it.destroyed_disks.extend([types::DiskId(id)]));
+        update.await.unwrap()
+    };
+    add_disk(1).await;
+    let backup = objects.get_object(KEY).await.unwrap().unwrap();
+    add_disk(2).await;
+    objects.put_object(KEY, backup.bytes).await.unwrap();
+    assert_eq!(add_disk(3).await.destroyed_disks.len(), 3);
+}

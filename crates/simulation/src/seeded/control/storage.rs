@@ -2,7 +2,7 @@
 
 use super::Controller;
 use crate::seeded::world::World;
-use catalog::{ArchivedHead, OperationId, RetentionRecord, TenantRecord};
+use catalog::{ArchivedHead, MissedFence, OperationId, RetentionRecord, TenantRecord};
 use control_protocol::{ClusterView, RecordChange, Storage, error::Result};
 use log_archive::Archive;
 use std::{result::Result as StdResult, sync::Arc, time::Duration};
@@ -100,6 +100,11 @@ impl Storage for Controller {
 
     async fn record_destroyed_disks(&self, disks: &[DiskId]) -> Result<()> {
         self.world.destroyed_disks.borrow_mut().extend(disks);
+        Ok(())
+    }
+
+    async fn store_missed_fence(&self, _: &[DiskId], _: &MissedFence) -> Result<()> {
+        // A returning node finds each fence in the tenant's record, which keeps every branch.
         Ok(())
     }
 
