@@ -13,9 +13,13 @@ A record that replaces a missing one starts at a request count of the Unix time 
 An outdated tenant record is refused: its branches, log members and generations cannot be known. The manual asks for the
 newest version.
 
-**Still open.** A controller that has not read the newer tenant record accepts the outdated one. A higher term in the
-log proves nothing, because a successor or a concurrent move also causes one. Proof needs a second stored copy of each version.
+That left a controller that had not read the newer tenant record. A higher term in the log proves nothing, because a successor or a concurrent
+move also causes one. So each write now copies its version to `catalog-versions/NAME` in the background, and each read compares the two.
 
-**Cost.** None in normal operation.
+**Still open.** A version whose copy was not stored, as if its controller ends within a second of the write, or cannot be read within 0.5 s of the record.
+Requiring the copy would add a write to each restore's latency, and make a tenant depend on a second partition of the store.
+
+**Cost.** A concurrent GET for each read of a record, and a GET and a PUT after each write. A backup of a running cluster can hold a copy
+that is newer than its record, so a recovery deletes the copies.
 
 **Tests.** `retention/outdated_records.rs`, with an expected failure for the open case.

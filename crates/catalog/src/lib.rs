@@ -8,6 +8,7 @@ mod cluster;
 mod cluster_requests;
 mod final_operations;
 mod missed_fences;
+mod newest_versions;
 mod purged_creations;
 mod record;
 mod requests;

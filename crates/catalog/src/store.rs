@@ -3,23 +3,27 @@
 use crate::{
     ClusterRecord, OperationId, Refusal, TenantRecord,
     archived_head::SuggestedHeads,
+    newest_versions::{PendingVersions, TenantVersion},
     stored::{self, Entry},
     update::UpdateQueues,
     version_1,
 };
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use object_client::{CasOutcome, ObjectClient, RetryCondition, Version};
 use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::HashSet,
-    sync::Arc,
+    pin::pin,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use types::{TenantId, Timestamp, envelope::Format};
 
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
 const LAST_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How much longer than the read of a record that of its version's copy may take.
+const VERSION_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The cache's capacity, in branches.
 const CACHED_BRANCHES_MAX: u64 = 500_000;
 const DELETING_PREFIX: &str = "catalog/deleting/";
@@ -83,6 +87,11 @@ impl Snapshot {
         }
     }
 
+    fn is_older_than(&self, version: TenantVersion) -> bool {
+        self.get_record()
+            .is_some_and(|record| version.is_newer_than(TenantVersion::from_record(record)))
+    }
+
     fn get_version(&self) -> u64 {
         self.stored
             .as_ref()
@@ -115,6 +124,8 @@ pub struct Catalog {
     pub(crate) update_queues: UpdateQueues,
     /// The newest cluster record that this process has read or written.
     pub(crate) observed_cluster: parking_lot::Mutex<ClusterRecord>,
+    /// Set by `track_versions`.
+    pub(crate) pending_versions: OnceLock<Arc<PendingVersions>>,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
     /// Makes the version comparison and the insertion into `cache` atomic.
     cache_update_lock: parking_lot::Mutex<()>,
@@ -127,6 +138,7 @@ impl Catalog {
             update_queues: UpdateQueues::default(),
             suggested_heads: SuggestedHeads::default(),
             observed_cluster: Default::default(),
+            pending_versions: OnceLock::new(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })
@@ -374,31 +386,59 @@ impl Catalog {
         self.cache.get(name)
     }
 
+    /// Refuses an earlier record that was put back. Its writer generations would fence nothing, and
+    /// hosts would ignore its changes.
     pub(crate) async fn read_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
-        let key = stored::get_tenant_key(name);
-        let (earlier, observed_at) = (self.get_cached_snapshot(name), Instant::now());
+        let earlier = self.get_cached_snapshot(name);
+        let (mut snapshot, copied) = self.fetch_snapshot_and_version(name).await?;
+        if copied.is_some_and(|version| snapshot.is_older_than(version)) {
+            // A write may have come between the two reads.
+            snapshot = self.fetch_snapshot(name).await?;
+        }
+        let cached = earlier.as_ref().and_then(Snapshot::get_record);
+        let mut known = cached
+            .map(|it| TenantVersion::from_record(it))
+            .into_iter()
+            .chain(copied);
+        if let Some(newest) = known.find(|version| snapshot.is_older_than(*version)) {
+            let reason = format!(
+                "it has version {}, but had version {}; put back its newest version, or see docs/operations.md",
+                snapshot.get_version(),
+                newest.number
+            );
+            return Err(Error::new_corrupt_record(
+                &stored::get_tenant_key(name),
+                reason,
+            ));
+        }
+        self.cache_snapshot(name, &snapshot);
+        Ok(snapshot)
+    }
+
+    async fn fetch_snapshot_and_version(
+        &self,
+        name: &str,
+    ) -> Result<(Snapshot, Option<TenantVersion>), Error> {
+        let version = Box::pin(self.read_newest_version(name));
+        match select(version, pin!(self.fetch_snapshot(name))).await {
+            Either::Left((version, snapshot)) => Ok((snapshot.await?, version)),
+            Either::Right((snapshot, version)) => {
+                let version = tokio::time::timeout(VERSION_READ_TIMEOUT, version);
+                Ok((snapshot?, version.await.unwrap_or(None)))
+            }
+        }
+    }
+
+    async fn fetch_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
+        let (key, observed_at) = (stored::get_tenant_key(name), Instant::now());
         let stored = match self.objects.get_object(&key).await? {
             Some(object) => Some((Entry::decode(&key, &object.bytes)?, object.version)),
             None => None,
         };
-        let snapshot = Snapshot {
+        Ok(Snapshot {
             stored,
             observed_at,
-        };
-        // Its writer generations would fence nothing, and hosts would ignore its changes.
-        if let Some(earlier) = earlier.as_ref().and_then(Snapshot::get_record)
-            && let Some(record) = snapshot.get_record()
-            && record.id == earlier.id
-            && record.version < earlier.version
-        {
-            let reason = format!(
-                "it has version {}, but had version {}; put back its newest version",
-                record.version, earlier.version
-            );
-            return Err(Error::new_corrupt_record(&key, reason));
-        }
-        self.cache_snapshot(name, &snapshot);
-        Ok(snapshot)
+        })
     }
 
     /// Returns whether `entry` is known to have replaced `expected`.
@@ -428,6 +468,9 @@ impl Catalog {
             .compare_and_swap_while(&key, expected, bytes, is_current)
             .await?;
         if let CasOutcome::Written(version) = &outcome {
+            if let Entry::Tenant(record) = &entry {
+                self.queue_version(record);
+            }
             let snapshot = Snapshot {
                 stored: Some((entry, version.clone())),
                 observed_at,

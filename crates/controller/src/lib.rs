@@ -150,6 +150,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         promotion_locks: Default::default(),
         node: node.clone(),
     });
+    tasks::spawn_critical_loop(
+        "the copies of tenant versions",
+        controller.catalog.clone().track_versions(),
+    );
     let router = rpc::Router::new()
         .add_route(controller.clone(), routes::get_compute_spec)
         .add_route(controller.clone(), routes::reread_tenant)

@@ -50,9 +50,8 @@ async fn running_controller_applies_the_window_that_is_set_after_a_loss() {
 }
 
 /// Returns whether a rotation succeeds on an outdated record, and the previous password still works.
-async fn is_rotation_ignored(restarts_controller: bool) -> bool {
+async fn is_rotation_ignored(cluster: &TestCluster, restarts_controller: bool) -> bool {
     const KEY: &str = "catalog/tenants/shop";
-    let cluster = TestCluster::start().await;
     let (main, objects) = (
         cluster.create_tenant("shop").await,
         cluster.connect_object_store(),
@@ -91,14 +90,23 @@ async fn is_rotation_ignored(restarts_controller: bool) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn running_controller_refuses_an_outdated_tenant_record() {
-    assert!(!is_rotation_ignored(false).await);
+    assert!(!is_rotation_ignored(&TestCluster::start().await, false).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a restarted controller accepts an outdated record")]
 async fn restarted_controller_refuses_an_outdated_tenant_record() {
+    assert!(!is_rotation_ignored(&TestCluster::start().await, true).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a version that was not copied is forgotten")]
+async fn restarted_controller_refuses_a_record_whose_newer_version_was_not_copied() {
+    let cluster = TestCluster::start().await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=catalog-versions/"])
+        .await;
     assert!(
-        !is_rotation_ignored(true).await,
-        "known issue: a restarted controller accepts an outdated record"
+        !is_rotation_ignored(&cluster, true).await,
+        "known issue: a version that was not copied is forgotten"
     );
 }

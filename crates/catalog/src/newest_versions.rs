@@ -1,0 +1,97 @@
+//! A second copy of each tenant record's version, which shows that an earlier record was put back.
+//!
+//! The copy follows the record's write, so it never exceeds the version of a record that is read after it.
+
+use crate::{Catalog, Error, TenantRecord};
+use futures::StreamExt;
+use object_client::CasOutcome;
+use serde::{Deserialize, Serialize};
+use std::{collections::HashMap, sync::Arc, time::Duration};
+use types::{TenantId, envelope::Format};
+
+const FORMAT: Format = Format {
+    name: "tenant version",
+    magic: *b"BTVE",
+    version: 1,
+};
+const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+const CONCURRENT_WRITES_MAX: usize = 16;
+
+/// By tenant name, the versions that this process has written and not copied yet.
+pub(crate) type PendingVersions = parking_lot::Mutex<HashMap<String, TenantVersion>>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TenantVersion {
+    id: TenantId,
+    pub number: u64,
+}
+
+impl TenantVersion {
+    pub(crate) fn from_record(record: &TenantRecord) -> Self {
+        Self {
+            id: record.id,
+            number: record.version,
+        }
+    }
+
+    pub(crate) fn is_newer_than(self, other: Self) -> bool {
+        self.id == other.id && self.number > other.number
+    }
+}
+
+/// Sorts before the record's key, so that a backup which copies in key order has no newer version than record.
+fn get_version_key(name: &str) -> String {
+    format!("catalog-versions/{name}")
+}
+
+impl Catalog {
+    /// A copy that is absent, damaged or unavailable is no evidence.
+    pub(crate) async fn read_newest_version(&self, name: &str) -> Option<TenantVersion> {
+        self.pending_versions.get()?;
+        let object = self.objects.get_object(&get_version_key(name)).await;
+        FORMAT.decode(&object.ok()??.bytes).ok()
+    }
+
+    pub(crate) fn queue_version(&self, record: &TenantRecord) {
+        if let Some(pending) = self.pending_versions.get() {
+            let version = TenantVersion::from_record(record);
+            pending.lock().insert(record.name.clone(), version);
+        }
+    }
+
+    /// Makes each later read check the copy. The returned loop copies the version of each write.
+    pub fn track_versions(self: Arc<Self>) -> impl Future<Output = ()> {
+        let pending = self.pending_versions.get_or_init(Arc::default).clone();
+        async move {
+            let (catalog, pending) = (&self, &pending);
+            loop {
+                tokio::time::sleep(WRITE_INTERVAL).await;
+                let versions = std::mem::take(&mut *pending.lock());
+                futures::stream::iter(versions)
+                    .for_each_concurrent(CONCURRENT_WRITES_MAX, |(name, version)| async move {
+                        if catalog.store_version(&name, version).await.is_err() {
+                            pending.lock().entry(name).or_insert(version);
+                        }
+                    })
+                    .await;
+            }
+        }
+    }
+
+    async fn store_version(&self, name: &str, version: TenantVersion) -> Result<(), Error> {
+        let key = get_version_key(name);
+        let object = self.objects.get_object(&key).await?;
+        let stored = object.as_ref().and_then(|it| FORMAT.decode(&it.bytes).ok());
+        if stored.is_some_and(|it: TenantVersion| it.is_newer_than(version)) {
+            return Ok(());
+        }
+        let (expected, bytes) = (object.map(|it| it.version), FORMAT.encode(&version));
+        let write = self
+            .objects
+            .compare_and_swap(&key, expected.as_ref(), bytes.into());
+        match write.await? {
+            CasOutcome::Written(_) => Ok(()),
+            _ => Err(Error::unconfirmed_write()),
+        }
+    }
+}
