@@ -97,7 +97,8 @@ async fn request_url_in_outage(cluster: &TestCluster) -> u16 {
 }
 
 /// Revokes tokens by `controller-2`, while `controller-1` is paused with records that hold them.
-async fn check_missed_revocations(cluster: &TestCluster) {
+/// With `rolls_back`, `controller-2` runs the earlier release only during that pause.
+async fn check_missed_revocations(cluster: &mut TestCluster, rolls_back: bool) {
     let cases = [
         ("plain", &["tenant revoke-tokens plain"][..]),
         ("erased", &["tenant delete erased"]),
@@ -115,15 +116,24 @@ async fn check_missed_revocations(cluster: &TestCluster) {
         cluster.create_tenant(name).await;
         let token = cluster.run_command(&["tenant", "create-token", name]).await;
         let path = format!("/v1/tenants/{name}/branches/main/url");
-        let request = build_request(cluster, "GET", &path, token["token"].as_str());
-        assert_eq!(send_request(request.try_clone().unwrap()).await.0, 200);
-        requests.push(request);
+        // Each has its own connection, because the controller closes an idle one after a long pause.
+        let build_url_request = || build_request(cluster, "GET", &path, token["token"].as_str());
+        assert_eq!(send_request(build_url_request()).await.0, 200);
+        requests.push(build_url_request());
     }
     cluster.pause_node("controller-1");
+    if rolls_back {
+        cluster.set_binary(test_cluster::get_earlier_binary_path());
+        cluster.restart_node("controller-2").await;
+    }
     for command in cases.iter().flat_map(|(_, commands)| *commands) {
         cluster
             .run_command(&Vec::from_iter(command.split(' ')))
             .await;
+    }
+    if rolls_back {
+        cluster.set_binary(test_cluster::get_binary_path());
+        cluster.restart_node("controller-2").await;
     }
     cluster.inject_faults(&["--outage"]).await;
     cluster.resume_node("controller-1");
@@ -135,7 +145,13 @@ async fn check_missed_revocations(cluster: &TestCluster) {
 #[tokio::test(flavor = "multi_thread")]
 async fn controller_that_has_missed_a_revocation_refuses_the_token_during_an_outage() {
     let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
-    check_missed_revocations(&builder.start().await).await;
+    check_missed_revocations(&mut builder.start().await, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_that_has_missed_a_rollback_refuses_the_token_during_an_outage() {
+    let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
+    check_missed_revocations(&mut builder.start().await, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -144,7 +160,7 @@ async fn revocation_by_the_earlier_release_holds_during_an_outage() {
     let mut cluster = builder.start_earlier_release().await;
     cluster.set_binary(test_cluster::get_binary_path());
     cluster.restart_node("controller-1").await;
-    check_missed_revocations(&cluster).await;
+    check_missed_revocations(&mut cluster, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

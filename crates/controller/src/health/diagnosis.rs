@@ -54,6 +54,10 @@ pub struct Observation {
     process_ping_count: u32,
     /// The node's starts since a process last answered `ANSWERED_PINGS_UNTIL_STABLE` pings.
     unstable_start_count: u32,
+    /// When the node's current process first answered.
+    pub process_seen_at: Instant,
+    /// When the last ping that the node has answered was sent.
+    pub answered_ping_sent_at: Option<Instant>,
     pub last_healthy_at: Instant,
     pub round_trip: PeakLatency<64>,
 }
@@ -71,6 +75,8 @@ impl Observation {
             was_recently_silent: false,
             process_ping_count: 0,
             unstable_start_count: 0,
+            process_seen_at: Instant::now(),
+            answered_ping_sent_at: None,
             last_healthy_at: Instant::now(),
             round_trip: PeakLatency::default(),
         }
@@ -85,6 +91,9 @@ impl Observation {
         {
             self.process_ping_count = 0;
             self.unstable_start_count += 1;
+        }
+        if self.process_ping_count == 0 {
+            self.process_seen_at = Instant::now();
         }
         self.process_ping_count = self.process_ping_count.saturating_add(1);
         if self.process_ping_count >= ANSWERED_PINGS_UNTIL_STABLE {
@@ -387,7 +396,12 @@ mod tests {
             node.record.disk = Some(disk);
             node.last_healthy_at -= Duration::from_secs(1);
             let (address, last_healthy_at) = (node.record.node.clone(), node.last_healthy_at);
-            super::super::record_ping(&mut nodes, &address, None, Timestamp::ZERO);
+            super::super::record_ping(
+                &mut nodes,
+                &address,
+                None,
+                (Timestamp::ZERO, Instant::now()),
+            );
             let is_delay_running = nodes.0["log-1"].last_healthy_at == last_healthy_at;
             assert_eq!(is_delay_running, reachable_disks.is_empty());
         }

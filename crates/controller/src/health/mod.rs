@@ -47,6 +47,20 @@ impl Health {
             .map_or(Duration::ZERO, |time| time.elapsed())
     }
 
+    /// Returns the greatest age of a record whose revocations before `request_time` have all marked the logs.
+    pub fn get_token_age_max(&self, own_name: &str, request_time: Instant) -> Duration {
+        let mut since = *self.marks_since.lock();
+        // A pause of this process hides a peer's silence, but not its restart.
+        for (name, node) in &self.nodes.lock().0 {
+            if node.record.role == node::Role::Controller && name != own_name {
+                since = since
+                    .filter(|_| node.answered_ping_sent_at >= Some(request_time))
+                    .map(|time| time.max(node.process_seen_at));
+            }
+        }
+        since.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     fn update_marked_period(&self, own_name: &str) {
         let nodes = self.nodes.lock();
         let are_all_marking = nodes.0.iter().all(|(name, node)| {
@@ -228,7 +242,7 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
     let mut timeout = PING_TIMEOUT_MAX;
     loop {
         let next_ping_at = tokio::time::Instant::now() + PING_INTERVAL;
-        let sent_at = Timestamp::now();
+        let sent_at = (Timestamp::now(), Instant::now());
         let response = client
             .call_with_timeout(&target.address, &Ping, timeout)
             .await;
@@ -258,7 +272,7 @@ fn record_ping(
     nodes: &mut Observations,
     target: &types::NodeAddress,
     status: Option<NodeStatus>,
-    sent_at: Timestamp,
+    (sent_at, sent_instant): (Timestamp, Instant),
 ) -> Option<Duration> {
     let increment_if = |condition, count: u32| {
         if condition {
@@ -286,6 +300,7 @@ fn record_ping(
         let clock = status.clock.0;
         node.clock_offset = (clock - Timestamp::now().0, clock - sent_at.0);
         node.count_starts(status.start_id);
+        node.answered_ping_sent_at = Some(sent_instant);
         node.record = status.record.clone();
         node.status = Some(status);
     }
