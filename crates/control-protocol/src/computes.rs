@@ -242,7 +242,11 @@ pub async fn distribute_password(
         .collect()
         .await;
     let current = environment.get_current_tenant(&tenant.name).await?;
-    store_rotation_marks(environment, &current).await?;
+    let live_branches = current
+        .iter_branches()
+        .filter(|it| it.state == BranchState::Live);
+    let store_mark = |branch| store_rotation_mark(environment, &current, branch);
+    try_for_each_branch(live_branches, store_mark).await?;
     results.into_iter().collect()
 }
 
@@ -304,25 +308,17 @@ pub async fn distribute_settings(
 }
 
 /// A host may lose its disk. A query stores a branch's marked configuration on its log quorum.
-pub(crate) async fn store_rotation_marks(
+pub(crate) async fn store_rotation_mark(
     environment: &impl Environment,
     tenant: &TenantRecord,
+    branch: &BranchRecord,
 ) -> Result<()> {
-    let branches = tenant
-        .iter_branches()
-        .filter(|branch| branch.state == BranchState::Live);
-    try_for_each_branch(branches, async |branch| {
-        if logs::is_quorum_destroyed(environment, branch) {
-            // A fence carries the mark too, and is repeated if the disks return.
-            return logs::fence_log(environment, tenant, branch).await;
-        }
-        skip_deleted_log(
-            logs::resolve_head(environment, tenant, branch)
-                .await
-                .map(drop),
-        )
-    })
-    .await
+    if logs::is_quorum_destroyed(environment, branch) {
+        // A fence carries the mark too, and is repeated if the disks return.
+        return logs::fence_log(environment, tenant, branch).await;
+    }
+    let head = logs::resolve_head(environment, tenant, branch).await;
+    skip_deleted_log(head.map(drop))
 }
 
 /// Runs `operation` on the compute of branch `id` unless its host is down, and fences all earlier

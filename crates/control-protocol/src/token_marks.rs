@@ -6,7 +6,7 @@
 use crate::{Environment, computes, error::Result, fences, logs, records::try_for_each_branch};
 use catalog::{BranchRecord, BranchState, Refusal, TenantRecord};
 use futures::{StreamExt, stream::FuturesUnordered};
-use rpc::succession::AttestDesignation;
+use rpc::{compute::UpdateCompute, succession::AttestDesignation};
 use std::time::Duration;
 use types::Attestation;
 
@@ -18,7 +18,19 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 pub async fn store_revocation(environment: &impl Environment, tenant: &TenantRecord) -> Result<()> {
     let fence = |branch| fences::stop_and_fence(environment, tenant, branch, true);
     try_for_each_branch(tenant.iter_branches(), fence).await?;
-    computes::store_rotation_marks(environment, tenant).await
+    let live_branches = tenant
+        .iter_branches()
+        .filter(|it| it.state == BranchState::Live);
+    try_for_each_branch(live_branches, async |branch| {
+        // Marks carry into the credentials version, which a start from a cached route must reach.
+        let request = UpdateCompute {
+            spec: tenant.build_compute_spec(branch),
+            is_rotation: true,
+        };
+        environment.send_in_background(&branch.compute_host, request);
+        computes::store_rotation_mark(environment, tenant, branch).await
+    })
+    .await
 }
 
 /// Returns true only if no revocation that `tenant` lacks, and no deletion of it, has succeeded before the call.

@@ -163,37 +163,52 @@ async fn revocation_by_the_earlier_release_holds_during_an_outage() {
     check_missed_revocations(&mut cluster, false).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn revocation_does_not_block_a_start_from_a_cached_route() {
-    let cluster = TestCluster::start().await;
+/// Returns a suspended branch with a cached route, after `count` revocations and the end of the controller.
+async fn revoke_tokens_while_suspended(
+    cluster: &TestCluster,
+    count: usize,
+    is_host_down: bool,
+) -> test_cluster::Branch {
     let main = cluster.create_tenant("shop").await;
     main.connect_client().await;
     cluster.suspend_compute(&main).await;
-    cluster.kill_node("compute-1");
-    for command in ["create-token", "revoke-tokens"] {
+    if is_host_down {
+        cluster.kill_node("compute-1");
+    }
+    for command in ["create-token", "revoke-tokens"].repeat(count) {
         cluster.run_command(&["tenant", command, "shop"]).await;
     }
-    cluster.start_node("compute-1").await;
+    if is_host_down {
+        cluster.start_node("compute-1").await;
+    }
     cluster.kill_node("controller-1");
+    main
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_does_not_block_a_start_from_a_cached_route() {
+    let cluster = TestCluster::start().await;
+    let main = revoke_tokens_while_suspended(&cluster, 1, true).await;
     main.connect_client().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: many revocations count as a rotation")]
 async fn many_revocations_do_not_block_a_start_from_a_cached_route() {
     let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
+    let main = revoke_tokens_while_suspended(&cluster, 64, false).await;
     main.connect_client().await;
-    cluster.suspend_compute(&main).await;
-    for command in ["create-token", "revoke-tokens"].repeat(64) {
-        cluster.run_command(&["tenant", command, "shop"]).await;
-    }
-    cluster.kill_node("controller-1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: many missed revocations count as a rotation")]
+async fn many_revocations_that_a_host_misses_do_not_block_a_start_from_a_cached_route() {
+    let cluster = TestCluster::start().await;
+    let main = revoke_tokens_while_suspended(&cluster, 48, true).await;
     let connection = tokio::spawn(async move { main.connect_client().await });
-    let result = tokio::time::timeout(std::time::Duration::from_secs(20), connection).await;
+    let result = tokio::time::timeout(std::time::Duration::from_secs(10), connection).await;
     assert!(
         matches!(result, Ok(Ok(_))),
-        "known issue: many revocations count as a rotation"
+        "known issue: many missed revocations count as a rotation"
     );
 }
 
