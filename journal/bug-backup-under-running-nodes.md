@@ -12,7 +12,6 @@ A missing or damaged heartbeat proves no backup, and ends no running node. An in
 That one lacks `claims/` too, which now counts as proof.
 
 **Still open.** A backup that has the last heartbeat which a node has seen, so one from the last 10 s. Running nodes also acknowledge commits for up to 5 s after a restore.
-A cluster that was recovered from a backup without a heartbeat still accepts an old data directory once its counter has passed that directory's.
 
 **Rejected.** Uploading the range again: the log nodes have trimmed it. Refusing an upload whose predecessor is missing: that brings no commit back, and
 the loss of one archive object that the layers already cover would stop its branch.

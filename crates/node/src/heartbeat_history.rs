@@ -9,6 +9,8 @@ const EPOCH_COUNT_MAX: usize = 256;
 pub struct History {
     /// Random. Histories with different origins cannot be compared.
     origin: u64,
+    /// The origin of the store's first history, if that is known. The replacement of a damaged history keeps it.
+    first_origin: Option<u64>,
     pub count: u64,
     /// A random ID for the heartbeats from each count on. A backup and its original continue with different IDs.
     epochs: BTreeMap<u64, u64>,
@@ -18,9 +20,30 @@ impl History {
     pub fn new(count: u64) -> Self {
         Self {
             origin: rand::random(),
+            first_origin: None,
             count,
             epochs: BTreeMap::from([(count, 0)]),
         }
+    }
+
+    /// Starts the history of a store that has no heartbeat object.
+    pub fn new_first() -> Self {
+        let mut history = Self::new(0);
+        history.first_origin = Some(history.origin);
+        history
+    }
+
+    pub fn build_replacement(&self) -> Self {
+        Self {
+            first_origin: self.first_origin,
+            ..Self::new(self.count)
+        }
+    }
+
+    /// Returns whether the store has been without a heartbeat object since it had `other`.
+    pub fn has_restarted_since(&self, other: &Self) -> bool {
+        let origins = self.first_origin.zip(other.first_origin);
+        origins.is_some_and(|(own, other)| own != other)
     }
 
     pub fn add_heartbeat(&mut self, starts_epoch: bool) {
@@ -44,6 +67,16 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replacement_of_a_damaged_history_is_no_restart() {
+        let original = History::new_first();
+        for replacement in [original.build_replacement(), History::new(0)] {
+            assert!(!replacement.has_restarted_since(&original));
+            assert!(!original.has_restarted_since(&replacement));
+        }
+        assert!(History::new_first().has_restarted_since(&original.build_replacement()));
+    }
 
     #[test]
     fn only_a_backup_lacks_a_heartbeat() {

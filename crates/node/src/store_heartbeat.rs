@@ -18,7 +18,7 @@ const KEY: &str = "heartbeat";
 const FORMAT: Format = Format {
     name: "store heartbeat",
     magic: *b"BSHC",
-    version: 2,
+    version: 3,
 };
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A controller that has stored no heartbeat for this long may continue a backup, so it starts an epoch.
@@ -60,7 +60,7 @@ pub async fn check_heartbeat(
                 Histories::from_iter(
                     recorded
                         .iter()
-                        .map(|(id, it)| (*id, History::new(it.count))),
+                        .map(|(id, it)| (*id, it.build_replacement())),
                 )
             }),
             Some(object.version),
@@ -80,7 +80,8 @@ pub async fn check_heartbeat(
                 }
             },
         };
-        if outdated.is_proven || outdated.count < outdated.expected {
+        let has_restarted = history.is_some_and(|it| it.has_restarted_since(expected));
+        if outdated.is_proven || has_restarted || outdated.count < outdated.expected {
             bail!(outdated);
         }
     }
@@ -131,7 +132,10 @@ async fn record_heartbeat(
 ) -> anyhow::Result<()> {
     let (mut histories, version) = check_heartbeat(objects, path, store_id).await?;
     if role == Role::Controller {
-        let history = histories.entry(store_id).or_insert_with(|| History::new(0));
+        let history = histories.entry(store_id).or_insert_with(|| match version {
+            None => History::new_first(),
+            Some(_) => History::new(0),
+        });
         history.add_heartbeat(starts_epoch);
         let write =
             objects.compare_and_swap(KEY, version.as_ref(), FORMAT.encode(&histories).into());

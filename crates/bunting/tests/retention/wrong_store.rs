@@ -169,17 +169,35 @@ async fn node_refuses_a_backup_while_it_runs_and_after_the_backup_has_passed_its
     objects.put_object("heartbeat", backup.bytes).await.unwrap();
     wait_until("log-1 exits", async || !process.is_alive()).await;
     assert!(cluster.read_log("log-1").contains("an outdated copy"));
+    check_refusal_after_recovery(&cluster).await;
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn node_refuses_a_backup_without_a_heartbeat_after_it_has_passed_its_heartbeat() {
+    let cluster = TestCluster::start().await;
+    let objects = cluster.connect_object_store();
+    let has_heartbeat = async || objects.get_object("heartbeat").await.unwrap().is_some();
+    wait_until("the store has a heartbeat", has_heartbeat).await;
+    cluster.kill_node("controller-1");
+    wait_for_recorded_heartbeat(&cluster, "log-1").await;
+    cluster.kill_node("log-1");
+    objects.delete_object("heartbeat").await.unwrap();
+    objects.delete_prefix("claims").await.unwrap();
+    check_refusal_after_recovery(&cluster).await;
+}
+
+/// Lets a controller with an empty data directory store four heartbeats, and then starts log-1 with its own.
+async fn check_refusal_after_recovery(cluster: &TestCluster) {
     cluster.wipe_node("controller-1");
     // The controller does not become ready without the other nodes.
     let start = cluster.try_run(&["node", "start", "controller-1"]);
     let pass_heartbeat = async {
         for _ in 0..2 {
-            wait_for_recorded_heartbeat(&cluster, "controller-1").await;
+            wait_for_recorded_heartbeat(cluster, "controller-1").await;
         }
     };
     let _ = tokio::join!(start, pass_heartbeat);
-    let mut command = build_node_command(&cluster, "log-node", "log-1");
+    let mut command = build_node_command(cluster, "log-node", "log-1");
     expect_exit(&mut command, "an outdated copy").await;
 }
 
