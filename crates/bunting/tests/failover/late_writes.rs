@@ -251,7 +251,12 @@ async fn closed_branch_admits_no_client_for_a_controller_of_the_earlier_release(
         ])
         .await;
     main.connect_client().await;
-    let command = ["branch", "promote", "shop", "copy", "--skip-sequences"];
+    // A command otherwise uses the controller that answers first.
+    let (nodes, mut command) = (cluster.open_local_cluster(), cluster.build_command());
+    command
+        .env("BUNTING_API_URL", &nodes.get_api_urls()[0])
+        .env("BUNTING_API_TOKEN", nodes.get_api_token())
+        .args(["branch", "promote", "shop", "copy", "--skip-sequences"]);
     let read_closed = async || {
         let tenant = catalog.read_stored_tenant("shop").await.unwrap();
         tenant
@@ -262,11 +267,12 @@ async fn closed_branch_admits_no_client_for_a_controller_of_the_earlier_release(
     };
     let closure =
         test_cluster::wait_for_value("main is closed", test_cluster::WAIT_TIMEOUT, read_closed);
-    let (closed, _) = tokio::join!(closure, cluster.run_command(&command));
+    let (closed, output) = tokio::join!(closure, command.output());
+    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
     cluster.clear_faults().await;
     assert_eq!(
         cluster.show_branch(&main).await["branch_id"],
-        copy.json["branch_id"]
+        closed.find_live_branch(&copy.name).unwrap().id.to_string()
     );
     main.connect_client().await;
     // The previous release writes the record before it gives a route to such a branch.
