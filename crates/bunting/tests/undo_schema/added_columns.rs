@@ -198,6 +198,16 @@ async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
             USERS, DELETE, Commit("ALTER TABLE t ADD added int; UPDATE t SET added = 9; ALTER TABLE t ALTER added SET DEFAULT 7, ADD number serial"), UNDO, Expect(QUERY, "NULL"),
         ]),
         ("compound-check", &[USERS, DELETE, REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
+        ("dropped-default", &[
+            PARTITIONS, Mistake("DROP TABLE low"), Commit("ALTER TABLE t ADD added int DEFAULT 30 NOT NULL; ALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "30"),
+        ]),
+        ("detached", &[
+            PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION low"), Commit("ALTER TABLE t ADD other int, ALTER other SET DEFAULT 7"), ADD_COLUMN, Commit("VACUUM FULL t"),
+            UNDO, Expect("SELECT other, added FROM low WHERE id = 1", "NULL|30"),
+        ]),
+        ("detached-converted", &[
+            PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION low"), ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE bigint USING added * 100"), Refuse("0", "irreversible", "no row shows"),
+        ]),
         ("checked-partition", &[PARTITIONS, Mistake("DROP TABLE low"), REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
     ]).await;
 }

@@ -5,6 +5,7 @@ use super::input::{Identity, TableHistory};
 use super::recreated_columns::list_new_numbers;
 use super::target::Target;
 use super::transaction::Transaction;
+use crate::undo::definitions::SchemaReversal;
 use crate::undo::initial_values::{AddedColumn, InitialValue, format_nullable, read_added_columns};
 use crate::undo::rewrites::find_relation;
 use crate::undo::sessions::open_session;
@@ -110,7 +111,8 @@ async fn read_recreated_values(
         let cut = step.cuts.start;
         added = read_columns_since(transaction, snapshots, &[history.oid], cut).await?;
         if target.table.is_partition {
-            added.extend(read_sibling_columns(transaction, snapshots, history, cut).await?);
+            added
+                .extend(read_sibling_columns(transaction, snapshots, history.root_oid, cut).await?);
         }
     }
     let has_first_file = target.table.filenode == target.table.oid;
@@ -127,11 +129,12 @@ async fn read_recreated_values(
     Ok(columns.iter().map(find_value).collect())
 }
 
-/// Returns parameter $2 of `alignment.sql`, for the columns that the recreated partitions among `targets` still lack.
+/// Returns parameter $2 of `alignment.sql`, for the columns that the returning partitions still lack.
 pub(super) async fn read_partition_values(
     transaction: &Transaction<'_>,
     snapshots: Option<&dyn Snapshots>,
     targets: &[Target<'_>],
+    reversals: &[SchemaReversal],
 ) -> Result<String> {
     let mut values = BTreeMap::<u32, BTreeMap<String, String>>::new();
     for target in targets.iter().filter(|it| !it.table.is_partition) {
@@ -148,42 +151,63 @@ pub(super) async fn read_partition_values(
             continue;
         }
         let cut = history.steps[0].cuts.start;
-        for added in read_sibling_columns(transaction, snapshots, history, cut).await? {
-            let expression = match added.value {
-                _ if target.find_column(&added.column.quoted_name).is_some() => continue,
-                InitialValue::Constant(None)
-                    if rejects_null(transaction.session, history.root_oid, &added.column)
-                        .await? =>
-                {
-                    continue;
-                }
-                InitialValue::Default => continue,
-                InitialValue::Constant(text) => format_nullable(&text),
-                InitialValue::Unknown => {
-                    let (name, reason) =
-                        (&target.table.name, describe_unknown_value(&added.column));
-                    return Err(refuse_reversal(format!(
-                        "the rows of {name}, because {reason}"
-                    )));
-                }
-            };
-            let columns = values.entry(target.table.oid).or_default();
-            columns.insert(added.column.name, expression);
+        for added in read_sibling_columns(transaction, snapshots, history.root_oid, cut).await? {
+            let name = Some(&*target.table.name);
+            if target.find_column(&added.column.quoted_name).is_none()
+                && let Some(value) =
+                    format_partition_value(transaction.session, history.root_oid, &added, name)
+                        .await?
+            {
+                let columns = values.entry(target.table.oid).or_default();
+                columns.insert(added.column.name, value);
+            }
+        }
+    }
+    if let Some(snapshots) = snapshots {
+        for reversal in reversals {
+            reversal
+                .read_parent_values(transaction, snapshots, &mut values)
+                .await?;
         }
     }
     Ok(serde_json::json!(values).to_string())
 }
 
-async fn read_sibling_columns(
+/// Returns the literal for `added` in a returning partition of `parent_oid`, or `None` for its default.
+/// Refuses an unknown value if the rows of `partition_name` need it.
+pub(crate) async fn format_partition_value(
+    session: &Session,
+    parent_oid: u32,
+    added: &AddedColumn,
+    partition_name: Option<&str>,
+) -> Result<Option<String>> {
+    match (&added.value, partition_name) {
+        (InitialValue::Constant(None), _)
+            if rejects_null(session, parent_oid, &added.column).await? =>
+        {
+            Ok(None)
+        }
+        (InitialValue::Constant(text), _) => Ok(Some(format_nullable(text))),
+        (InitialValue::Unknown, Some(name)) => {
+            let reason = describe_unknown_value(&added.column);
+            Err(refuse_reversal(format!(
+                "the rows of {name}, because {reason}"
+            )))
+        }
+        (InitialValue::Default | InitialValue::Unknown, _) => Ok(None),
+    }
+}
+
+pub(crate) async fn read_sibling_columns(
     transaction: &Transaction<'_>,
     snapshots: &dyn Snapshots,
-    history: &TableHistory,
+    parent_oid: u32,
     cut: Cut,
 ) -> Result<Vec<AddedColumn>> {
     let query = "SELECT relid::oid FROM pg_partition_tree($1::oid) WHERE isleaf";
     let oids = transaction
         .session
-        .query_values(query, &[&history.root_oid])
+        .query_values(query, &[&parent_oid])
         .await?;
     if oids.is_empty() {
         return Ok(Vec::new());

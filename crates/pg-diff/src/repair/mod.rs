@@ -366,7 +366,9 @@ impl Repair {
         }
         transaction.add_to_script(bypass.end);
         transaction.run_statements(lifted_checks).await?;
-        let values = added_columns::read_partition_values(transaction, snapshots, &targets).await?;
+        let values =
+            added_columns::read_partition_values(transaction, snapshots, &targets, reversals)
+                .await?;
         schema.run_after_rows(transaction, &values).await?;
         if result.tables.iter().any(|it| it.inserted + it.updated > 0) {
             sequences::advance_restarted(transaction, &self.restarted_sequences).await?;

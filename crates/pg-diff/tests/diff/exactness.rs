@@ -355,9 +355,10 @@ async fn writes_a_script_for_a_dropped_child_whose_parent_has_changed() {
                 "a",
             ),
             (
-                "ALTER TABLE t ADD days int NOT NULL DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7",
+                "ALTER TABLE t ADD days int NOT NULL DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7;
+                 ALTER TABLE t ADD size int NOT NULL DEFAULT 5; ALTER TABLE t ALTER size DROP DEFAULT",
                 "*",
-                "1|2|a|30",
+                "1|2|a|30|5",
             ),
             (
                 "ALTER TABLE t ADD days int; ALTER TABLE t ALTER days SET DEFAULT 7",
