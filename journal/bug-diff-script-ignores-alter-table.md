@@ -11,6 +11,9 @@
 For a new type, it compares the rows directly before and after the rewrite, in either branch. It refuses unless some row has a value there and all have kept theirs.
 If a rewrite has expired, the rows that both branches have must be equal in a converted column, and all rows in an added one.
 
+The first version took a `USING` that keeps the type for an `UPDATE`, and an independent model that tested the recovery tools showed a partition returning unconverted.
+It is refused if the new branch's history shows such a conversion, and the old branch's shows none.
+
 **Rejected.**
 
 - Refusing after every rewrite, as for a recreated child. That refuses a plain `integer` to `bigint`.

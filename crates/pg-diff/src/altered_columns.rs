@@ -18,6 +18,15 @@ use api::ErrorCode;
 use std::cmp::Reverse;
 use types::RelationId;
 
+#[derive(PartialEq)]
+enum ValueChange {
+    Kept,
+    Changed,
+    Unknown,
+}
+
+use ValueChange::{Changed, Kept, Unknown};
+
 /// Returns the first of `leaves` that existed where the branches diverged, and its file at that time.
 async fn find_shared_leaf<'a>(
     comparison: &Comparison<impl Branches>,
@@ -171,10 +180,12 @@ async fn read_common_value(
 }
 
 /// Refuses if the type of column `index` of `table` was changed, unless that has kept the values of the other rows.
+/// `has_changed_value` says that the column differs in a row of both branches.
 pub(crate) async fn check_type_change(
     comparison: &Comparison<impl Branches>,
     table: &TablePair,
     index: usize,
+    has_changed_value: bool,
 ) -> Result<()> {
     let Comparison { old, new, .. } = comparison;
     let column = &table.columns[index].old;
@@ -182,7 +193,12 @@ pub(crate) async fn check_type_change(
     else {
         return Ok(());
     };
-    let is_altered = column.type_name != new_column.type_name
+    let has_same_type = column.type_name == new_column.type_name;
+    let is_rewritten = new_table
+        .leaves
+        .iter()
+        .all(|new| table.old.leaves.iter().all(|old| old.file != new.file));
+    let is_altered = (!has_same_type || has_changed_value && is_rewritten)
         && new_column.generation_expression.is_none()
         && (table.old.oid, column.number) == (new_table.oid, new_column.number)
         && Some(column.number) <= count_shared_columns(comparison, table.old.oid).await?;
@@ -195,15 +211,22 @@ pub(crate) async fn check_type_change(
         (old, table.old.format_source()),
         (new, new_table.format_source()),
     ];
-    if has_only_casts(comparison, Side::Old, &table.old, &pairs).await?
-        && has_only_casts(comparison, Side::New, new_table, &pairs).await?
-        || has_equal_values(sources, &pairs).await?
-    {
+    let old_change = trace_conversions(comparison, Side::Old, &table.old, &pairs).await?;
+    let changes = (
+        old_change,
+        trace_conversions(comparison, Side::New, new_table, &pairs).await?,
+    );
+    let is_accepted = if has_same_type {
+        changes != (Kept, Changed)
+    } else {
+        changes == (Kept, Kept) || compare_values(sources, &pairs).await? == Kept
+    };
+    if is_accepted {
         return Ok(());
     }
     Err(refuse_request(format!(
-        "a script cannot restore the rows of {0}, because the type of column {0}.{1} is {2} in branch {3:?} and {4} in branch {5:?}, \
-         and the other rows do not show that ALTER TABLE has kept its values; run the same ALTER TABLE in both branches first",
+        "a script cannot restore the rows of {0}, because the other rows do not show that ALTER TABLE ... TYPE has kept the values \
+         of a column ({1} is {2} in branch {3:?}, and {4} in branch {5:?}); run the same ALTER TABLE in both branches first",
         table.old.name,
         column.quoted_name,
         column.type_name,
@@ -213,22 +236,22 @@ pub(crate) async fn check_type_change(
     )))
 }
 
-/// Whether the history of `side` shows that no change of its type has changed a value of the last of `pairs`.
-async fn has_only_casts(
+/// Returns what the `ALTER TYPE` statements in the history of `side` did to the values of the last of `pairs`.
+async fn trace_conversions(
     comparison: &Comparison<impl Branches>,
     side: Side,
     table: &Table,
     pairs: &[&ColumnPair],
-) -> Result<bool> {
+) -> Result<ValueChange> {
     let Some((leaf, first_file)) = find_shared_leaf(comparison, sort_by_size(table)).await? else {
-        return Ok(false);
+        return Ok(Unknown);
     };
     if leaf.file == first_file {
-        return Ok(true);
+        return Ok(Kept);
     }
     let Some((history, rewrites)) = trace_rewrites(comparison, side, leaf, first_file).await?
     else {
-        return Ok(false);
+        return Ok(Unknown);
     };
     let open_table = async |lsn| {
         let session = open_session(&*history.snapshots, lsn).await?;
@@ -240,7 +263,8 @@ async fn has_only_casts(
         let columns = list_columns(&session, table.oid).await?;
         Result::Ok((session, source, columns))
     };
-    for Rewrite { commit, .. } in rewrites {
+    for rewrite in rewrites {
+        let commit = &rewrite.commit;
         let ((before, old_source, old_columns), (after, new_source, new_columns)) =
             tokio::try_join!(open_table(commit.before), open_table(commit.after))?;
         let find_pair = |pair: &&ColumnPair| {
@@ -254,26 +278,36 @@ async fn has_only_casts(
             })
         };
         let Some(pairs) = pairs.iter().map(find_pair).collect::<Option<Vec<_>>>() else {
-            return Ok(false);
+            return Ok(Unknown);
         };
         let ColumnPair { old, new, .. } = &pairs[pairs.len() - 1];
-        if new.iter().all(|new| new.type_name == old.type_name) {
+        let has_same_type = new.iter().all(|new| new.type_name == old.type_name);
+        if has_same_type
+            && !rewrite
+                .list_converted_columns(&*history.snapshots)
+                .await?
+                .contains(&old.number)
+        {
             continue;
         }
         let sources = [(&before, old_source), (&after, new_source)];
-        match has_equal_values(sources, &Vec::from_iter(&pairs)).await {
-            Ok(true) => {}
+        match compare_values(sources, &Vec::from_iter(&pairs)).await {
+            Ok(Kept) => {}
+            Ok(Unknown) if has_same_type => {}
             // A cast can fail for a value of that time.
-            Err(error) if error.code != ErrorCode::InvalidValue => return Err(error),
-            _ => return Ok(false),
+            Err(error) if error.code == ErrorCode::InvalidValue => return Ok(Unknown),
+            result => return result,
         }
     }
-    Ok(true)
+    Ok(Kept)
 }
 
-/// Whether two tables share a row with a value in the last of `pairs`, and each such row has the value there that a
-/// script would store. The other pairs are the key. `sources` have what follows `FROM`.
-async fn has_equal_values(sources: [(&Session, String); 2], pairs: &[&ColumnPair]) -> Result<bool> {
+/// Compares the last of `pairs` in the rows that two tables share, with the old value as a script
+/// would store it, and without NULLs. The other pairs are the key. `sources` have what follows `FROM`.
+async fn compare_values(
+    sources: [(&Session, String); 2],
+    pairs: &[&ColumnPair],
+) -> Result<ValueChange> {
     let [(old, old_source), (new, new_source)] = sources;
     let (mut old_texts, mut new_texts) = (Vec::new(), Vec::new());
     for pair in pairs {
@@ -310,10 +344,14 @@ async fn has_equal_values(sources: [(&Session, String); 2], pairs: &[&ColumnPair
     let is_key = keys.iter().any(|it| it.old.number == column.old.number);
     while let Some(pair) = merge.read_pair().await? {
         match pair {
-            Pair::Changed { .. } => return Ok(false),
-            Pair::Added(_) if is_key => return Ok(false),
+            Pair::Changed { .. } => return Ok(Changed),
+            Pair::Added(_) if is_key => return Ok(Changed),
             _ => {}
         }
     }
-    Ok(merge.equal_row_count > 0)
+    Ok(if merge.equal_row_count > 0 {
+        Kept
+    } else {
+        Unknown
+    })
 }

@@ -228,6 +228,7 @@ async fn spool_differences(
     };
     let (mut unrouted_rows, mut left_row_count) = (LineWriter::new(spool), 0);
     let mut has_restored_value = vec![false; table.columns.len()];
+    let mut has_changed_value = has_restored_value.clone();
     while let Some(pair) = differences.read_pair().await? {
         let (mut old, new) = match &pair {
             Pair::Missing(old) => (table.parse_row(old), None),
@@ -240,6 +241,7 @@ async fn spool_differences(
             for (index, pair) in table.columns.iter().enumerate() {
                 if pair.new.is_some() && old.values[index] != new.values[index] {
                     (old.values[index], is_left) = (new.values[index], true);
+                    has_changed_value[index] = true;
                 }
             }
             left_row_count += u64::from(is_left);
@@ -287,7 +289,7 @@ async fn spool_differences(
     // With `overwrite`, every row gets its old value.
     for (index, has_value) in has_restored_value.into_iter().enumerate() {
         if has_value && !overwrites {
-            check_type_change(comparison, table, index).await?;
+            check_type_change(comparison, table, index, has_changed_value[index]).await?;
         }
     }
     if let Some(new) = table.new.as_ref().filter(|new| new.is_partitioned) {

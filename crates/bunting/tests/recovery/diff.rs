@@ -378,6 +378,7 @@ async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
             "ADD days int; ALTER TABLE $t ALTER days SET DEFAULT 7; TRUNCATE $t",
             Some("(1,12,)"),
         ),
+        ("ALTER total TYPE int USING total * 100", None),
         ("ADD number serial", Some("(1,12,4)")),
     ];
     for (index, (change, expected)) in cases.into_iter().enumerate() {
@@ -388,7 +389,7 @@ async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
             }
         };
         run_statements("CREATE TABLE $t (id int PRIMARY KEY, total int); INSERT INTO $t SELECT generate_series(1, 3), 12").await;
-        cluster.create_branch(&main, &name).await;
+        let old = cluster.create_branch(&main, &name).await;
         run_statements(&format!(
             "DELETE FROM $t WHERE id = 1; UPDATE $t SET total = 13 WHERE id = 2; ALTER TABLE $t {change}; INSERT INTO $t VALUES (4)"
         )).await;
@@ -399,6 +400,8 @@ async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
                 failure.get_message().contains("total is integer"),
                 "{failure:?}"
             );
+            run_sql(&old, &format!("ALTER TABLE {name} {change}")).await;
+            run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
             continue;
         };
         run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
