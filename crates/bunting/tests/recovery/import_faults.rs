@@ -206,7 +206,7 @@ async fn password_in_the_url_overrides_the_service_file() {
     let service_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(
         &service_file,
-        "[first]\ndbname=first\n [shop]\r\npassword=other\ndbname=source\n[last]\nport=1",
+        "[first]\ndbname=first\n [shop]\r\npassword=other\ndbname=source\noptions=-cdefault_transaction_read_only=on\ntarget_session_attrs=read-only\n[last]\nport=1",
     )
     .unwrap();
     let url = url.strip_suffix("source").unwrap();

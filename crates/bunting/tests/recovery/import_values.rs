@@ -181,6 +181,27 @@ async fn copies_tables_that_the_source_keeps_truncating() {
     assert_eq!(query_text(&client, query).await, "(t,t)");
 }
 
+#[tokio::test]
+async fn copies_a_generated_column_whose_table_the_source_keeps_locking() {
+    let (_source, url) = start_source(
+        r#"CREATE TABLE invoices (id int, next_id int GENERATED ALWAYS AS (id + 1) STORED); ALTER TABLE invoices OWNER TO reader;
+           CREATE MATERIALIZED VIEW "résumé" AS SELECT 1"#,
+    );
+    let cluster = TestCluster::start().await;
+    let insert =
+        "LOCK invoices; INSERT INTO invoices SELECT count(*) FROM invoices; SELECT pg_sleep(0.05)";
+    let arguments = ["--from", &format!("{url}?client_encoding=LATIN1")];
+    let client = run_during_reloads(&url, insert, run_import(&cluster, &arguments, &[])).await;
+    assert_eq!(
+        query_text(
+            &client,
+            r#"SELECT max(next_id) - count(*) FROM invoices, "résumé""#
+        )
+        .await,
+        "0"
+    );
+}
+
 /// Runs `operation` while another session repeats the transaction `reload` in the source.
 async fn run_during_reloads<T>(url: &str, reload: &str, operation: impl Future<Output = T>) -> T {
     let writer = connect_client(url).await;

@@ -79,7 +79,7 @@ pub struct Attempts {
     failure_count: u32,
     /// From after the first failure, because a single rewrite of a large table needs no temporary file.
     first_file_numbers: Option<BTreeMap<u32, u32>>,
-    /// The tables that have got a new file since then.
+    /// The tables that have got a new file since then, or that `record_contended_tables` has added.
     pub rewritten_table_ids: BTreeSet<u32>,
     /// Every dumped sequence, once any relation has got a new file. No catalog lists all that a table uses.
     pub sequence_ids: BTreeSet<u32>,
@@ -99,6 +99,14 @@ impl Attempts {
             )));
         }
         Ok(())
+    }
+
+    /// Makes the next attempt save the tables `ids`, unless this is the first failure.
+    pub fn record_contended_tables(&mut self, archive: &Archive, ids: &[u32]) {
+        if self.failure_count > 0 {
+            self.rewritten_table_ids
+                .extend(archive.iter_table_ids().filter(|id| ids.contains(id)));
+        }
     }
 
     /// Counts the failure, and selects the relations that the next attempt saves.

@@ -84,6 +84,8 @@ pub fn add_connection_url(command: &mut Command, url: &str) -> anyhow::Result<()
             service = Some(percent_decode_str(value).collect());
         }
     }
+    // The URL or a service would override `PGCLIENTENCODING`.
+    parameters.push("client_encoding=UTF8");
     let mut url = format!("{scheme}://{user}{location}?{}", parameters.join("&"));
     if !secrets.is_empty() {
         let contents = build_service_file(SERVICE_NAME, &secrets, service.as_deref())?;

@@ -31,6 +31,15 @@ FROM pg_attribute WHERE attgenerated = 's' AND attrelid = ANY (:'table_ids') \ge
         .await
 }
 
+/// Returns the tables with such a column on which a transaction holds or awaits an exclusive lock.
+pub async fn list_contended_tables(source_url: &str) -> anyhow::Result<Vec<u32>> {
+    let script = "SELECT coalesce(json_agg(relation::bigint), '[]') FROM pg_locks JOIN pg_attribute ON attrelid = relation
+WHERE attgenerated = 's' AND mode = 'AccessExclusiveLock'";
+    Ok(serde_json::from_slice(
+        &run_psql(source_url, script, &[]).await?,
+    )?)
+}
+
 /// Reads the dump's snapshot through `snapshot_session`, or else the current rows.
 pub async fn read_source_checksums(
     source_url: &str,

@@ -428,6 +428,12 @@ async fn copy_objects(
             session.close_connection().await?;
         } else if let Some(session) = &mut snapshot_session {
             result = generated_columns::lock_source_tables(session, &archive, saved_tables).await;
+            if result.is_err() {
+                let ids =
+                    try_extra_connection(generated_columns::list_contended_tables(source_url))
+                        .await;
+                restore_attempts.record_contended_tables(&archive, &ids.unwrap_or_default());
+            }
         }
         let current_versions = try_extra_connection(read_object_versions(source_url)).await;
         let mut later_sequences = SequenceValues::default();

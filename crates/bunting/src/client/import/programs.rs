@@ -80,7 +80,6 @@ fn build_psql_command(url: &str) -> anyhow::Result<Command> {
     let mut command = build_command(&PSQL, url)?;
     command
         .args(["-XAtq", "--set=ON_ERROR_STOP=1"])
-        .env("PGCLIENTENCODING", "UTF8")
         .env_remove("PGTZ")
         .env_remove("PGDATESTYLE");
     Ok(command)

@@ -97,7 +97,10 @@ impl TargetDatabase {
     pub fn new(branch: &api::Branch, name: &str) -> anyhow::Result<Self> {
         let id: u32 = rand::random();
         let staging_name = format!("import_{id:08x}");
-        let parameters = [("application_name", &staging_name)];
+        let parameters = [
+            ("application_name", &*staging_name),
+            ("target_session_attrs", "any"),
+        ];
         Ok(Self {
             branch_url: Url::parse_with_params(&override_environment(&branch.url)?, parameters)?,
             name: name.to_owned(),
