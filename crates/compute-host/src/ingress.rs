@@ -24,6 +24,12 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
     if let Some(login) = request.service {
         return crate::service_sessions::serve_session(host, stream, request.spec, login).await;
     }
+    // A login would block. Until the admission, the proxy can still redirect the client.
+    tokio::select! {
+        biased;
+        () = host.node.wait_for_unblocked_disk() => {}
+        _ = stream.read_u8() => return Ok(()),
+    }
     let guard = acquire_guard(host, request).await;
     let is_local = is_peer_local(&stream)?;
     let admission = guard.as_ref().map(|guard| Admission {

@@ -30,6 +30,7 @@ pub use reachability::watch_reachability;
 pub use recent_tenants::RecentTenants;
 pub use record::{Condition, NodeRecord, NodeStatus, Ping, PingPeer, ReadMetrics, Role};
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
+pub use self_checks::DISK_STALL_SECONDS_MIN;
 pub use silence::wait_for_silence;
 pub use store_identity::{StoreId, create_store_identity};
 pub use store_probe::{GetStoreLocation, SetStoreProbe};

@@ -80,6 +80,12 @@ pub struct Condition {
     /// Set by a compute host on whose disk no compute can start.
     #[serde(default)]
     pub is_disk_unusable: bool,
+    /// For how long a write to the disk of a compute host or page node has been blocked.
+    #[serde(default)]
+    pub disk_stall_seconds: u64,
+    /// Its latest consecutive checks that did not block.
+    #[serde(default)]
+    pub unblocked_disk_check_count: u32,
     /// Whether a compute host has another's saved state, which is not uploaded yet.
     #[serde(default)]
     pub has_state_replicas: bool,

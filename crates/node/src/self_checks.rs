@@ -3,7 +3,7 @@
 
 use crate::{Node, Role};
 use std::{
-    io::Write,
+    os::unix::fs::FileExt,
     path::Path,
     time::{Duration, Instant},
 };
@@ -15,6 +15,8 @@ const STORE_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A check with its interval takes longer only if this process was paused.
 const STORE_ROUND_DURATION_MAX: Duration = Duration::from_secs(11);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds the stalls of a disk that is only overloaded.
+pub const DISK_STALL_SECONDS_MIN: u64 = 20;
 const FREE_DISK_BYTES_MIN: u64 = 32 << 20;
 
 pub fn start_self_checks(node: &Node) {
@@ -24,6 +26,9 @@ pub fn start_self_checks(node: &Node) {
         }
         Role::ComputeHost => tasks::spawn_critical_loop("the disk check", watch_disk(node.clone())),
         Role::LogNode | Role::Proxy => {}
+    }
+    if node.role == Role::PageNode {
+        tasks::spawn_critical_loop("the disk check", watch_cache_disk(node.clone()));
     }
 }
 
@@ -72,9 +77,7 @@ async fn watch_store(node: Node) {
 
 async fn watch_disk(node: Node) {
     loop {
-        let directory = node.data_directory.join("computes");
-        let check = tokio::task::spawn_blocking(move || check_directory(&directory));
-        let error = check.await.ok().and_then(Result::err);
+        let error = run_disk_check(&node, "computes").await;
         node.update_condition(|condition| {
             if let Some(error) = error.as_ref().filter(|_| !condition.is_disk_unusable) {
                 tracing::error!("no compute can start on this disk: {error:#}");
@@ -85,8 +88,44 @@ async fn watch_disk(node: Node) {
     }
 }
 
+/// A page node works without a disk that fails, but not with one that blocks.
+async fn watch_cache_disk(node: Node) {
+    loop {
+        run_disk_check(&node, "layers").await;
+        tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+    }
+}
+
+/// Reports a blocked check in intervals, so that a pause of this process counts as only one.
+async fn run_disk_check(node: &Node, directory_name: &str) -> Option<anyhow::Error> {
+    let directory = node.data_directory.join(directory_name);
+    let mut check = tokio::task::spawn_blocking(move || check_directory(&directory));
+    loop {
+        if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut check).await {
+            node.update_condition(|condition| {
+                condition.disk_stall_seconds = 0;
+                condition.unblocked_disk_check_count += 1;
+            });
+            return result.ok()?.err();
+        }
+        node.update_condition(|condition| {
+            condition.disk_stall_seconds += DISK_CHECK_INTERVAL.as_secs();
+            condition.unblocked_disk_check_count = 0;
+        });
+    }
+}
+
+impl Node {
+    /// Waits for as long as the disk has been blocked for `DISK_STALL_SECONDS_MIN`.
+    pub async fn wait_for_unblocked_disk(&self) {
+        while self.condition.lock().disk_stall_seconds >= DISK_STALL_SECONDS_MIN {
+            tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+        }
+    }
+}
+
 fn check_directory(directory: &Path) -> anyhow::Result<()> {
-    tempfile::tempfile_in(directory)?.write_all(&[0])?;
+    tempfile::tempfile_in(directory)?.write_all_at(&[0], 0)?;
     let statistics = rustix::fs::statvfs(directory)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     anyhow::ensure!(

@@ -147,6 +147,49 @@ async fn log_nodes_with_a_stalled_disk_or_a_wrong_clock_are_replaced_with_no_fai
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn work_moves_off_a_page_node_and_a_compute_host_whose_disks_block() {
+    let workload = Workload::start(configure_cluster("--page-nodes 2 --compute-hosts 2")).await;
+    let cluster = &workload.cluster;
+    let get_nodes = async || {
+        [
+            workload.get_page_node().await,
+            workload.get_compute_host().await,
+        ]
+    };
+    let nodes = get_nodes().await;
+    let stall_file = cluster.get_scratch_directory().join("stall");
+    // Otherwise the restarts could move the work.
+    cluster.pause_node("controller-1");
+    for name in &nodes {
+        restart_with_io_faults(
+            cluster,
+            name,
+            "DISK_STALL_FILE",
+            stall_file.to_str().unwrap(),
+        )
+        .await;
+    }
+    cluster.resume_node("controller-1");
+    workload.check_new_commits().await;
+    std::fs::write(&stall_file, "").unwrap();
+    wait_until("both nodes are down", async || {
+        cluster
+            .read_log("controller-1")
+            .matches("DiskStall")
+            .count()
+            >= 2
+    })
+    .await;
+    workload.check_branch().await;
+    workload.check_new_commits().await;
+    let new_nodes = get_nodes().await;
+    assert!(
+        new_nodes.iter().all(|name| !nodes.contains(name)),
+        "{new_nodes:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn paused_postgres_is_replaced_while_its_host_runs() {
     let workload = Workload::start(configure_cluster("")).await;
     let cluster = &workload.cluster;

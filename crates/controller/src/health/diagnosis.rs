@@ -1,7 +1,7 @@
 //! Decides from the replies to pings whether a node can do its work. No I/O.
 
 use crate::request_clock::WITNESS_COUNT;
-use node::{NodeRecord, NodeStatus, Role};
+use node::{DISK_STALL_SECONDS_MIN, NodeRecord, NodeStatus, Role};
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
@@ -19,6 +19,8 @@ pub const FAILED_PINGS_UNTIL_DOWN: u32 = 3;
 const ANSWERED_PINGS_UNTIL_STABLE: u32 = 15;
 /// Exceeds the difference between two nodes' counts at the start or end of a general outage.
 const STORE_CHECKS_MIN: u32 = 3;
+/// Exceeds the difference between two nodes' counts at the end of a stall of all disks.
+const DISK_CHECKS_MIN: u32 = 10;
 const STARTS_UNTIL_CRASH_LOOP: u32 = 5;
 /// Exceeds the time for which a compute host still reports a failed log node as reachable.
 const PINGS_UNTIL_PARTITIONED: u32 = 20;
@@ -156,7 +158,7 @@ impl Observations {
         };
         let faults = [
             (self.is_clock_skewed(node), Fault::ClockSkew),
-            (status.condition.is_disk_stalled, Fault::DiskStall),
+            (self.has_stalled_disk(status), Fault::DiskStall),
             (
                 node.record.role == Role::LogNode
                     && node.unstable_start_count >= STARTS_UNTIL_CRASH_LOOP,
@@ -258,6 +260,14 @@ impl Observations {
         let reports = hosts().filter(|(_, host)| host.condition.unreachable_nodes.contains(name));
         node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE
             && reports.count() * 2 > hosts().count()
+    }
+
+    fn has_stalled_disk(&self, status: &NodeStatus) -> bool {
+        let mut peers = self.iter_responsive(status.record.role);
+        status.condition.is_disk_stalled
+            || status.condition.disk_stall_seconds >= DISK_STALL_SECONDS_MIN
+                && peers
+                    .any(|(_, peer)| peer.condition.unblocked_disk_check_count >= DISK_CHECKS_MIN)
     }
 
     fn lacks_object_store(&self, status: &NodeStatus) -> bool {
@@ -423,6 +433,25 @@ mod tests {
                 status.condition.successful_store_check_count = counts.1;
             }
             assert_eq!(list_faulty(&nodes, Fault::NoObjectStore), expected);
+        }
+    }
+
+    #[test]
+    fn marks_a_node_with_a_blocked_disk_only_if_that_of_a_peer_works() {
+        // The stall and the unblocked checks of each page node, and the expected result.
+        for (reports, expected) in [
+            ([(20, 0), (0, 10)], "page-1"),
+            ([(19, 0), (0, 99)], ""),
+            ([(60, 0), (5, 0)], ""),
+            ([(60, 0), (0, 2)], ""),
+        ] {
+            let mut nodes = observe_cluster();
+            for (name, report) in ["page-1", "page-2"].into_iter().zip(reports) {
+                let status = nodes.0.get_mut(name).unwrap().status.as_mut().unwrap();
+                status.condition.disk_stall_seconds = report.0;
+                status.condition.unblocked_disk_check_count = report.1;
+            }
+            assert_eq!(list_faulty(&nodes, Fault::DiskStall), expected);
         }
     }
 
