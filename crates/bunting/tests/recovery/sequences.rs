@@ -552,9 +552,9 @@ async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_ba
     )
     .await;
     cluster.run_command(&PROMOTE_COPY).await;
-    for table in tables {
-        let sql = format!("INSERT INTO {table} DEFAULT VALUES RETURNING abs(id) % 2000");
-        assert_eq!(query_value(&main, &sql).await, 101, "{table}");
+    for (table, expected_id) in tables.into_iter().zip([101, 101, -101, 2101]) {
+        let sql = format!("INSERT INTO {table} DEFAULT VALUES RETURNING id");
+        assert_eq!(query_value(&main, &sql).await, expected_id, "{table}");
     }
 }
 

@@ -10,6 +10,7 @@ const ORDERS: Action = Commit(
 );
 const ADD_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 2)");
 const ADD_MANY_USERS: Action = Commit("INSERT INTO t SELECT generate_series(10, 110000, 10)");
+const DROP_KEY: Action = Mistake("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey");
 const DROP_USERS: Action = Mistake("DROP TABLE t CASCADE");
 const EXCHANGE_UNUSED_KEYS: Action =
     Mistake("UPDATE t SET id = -id WHERE id > 1; UPDATE t SET id = id + 5 WHERE id < 0");
@@ -88,20 +89,86 @@ async fn other_writes_before_the_drop_of_a_parent_are_no_conflict() {
 }
 
 #[tokio::test]
-#[should_panic(expected = r#"known issue: ["narrower-successor", "renamed-parent"]"#)]
 async fn the_children_of_a_copied_table_keep_their_parents() {
-    let mut failures = list_failures(&TestCluster::start().await, &[
+    const COPY: &str = "CREATE TABLE copy (LIKE t INCLUDING ALL); INSERT INTO copy TABLE t";
+    const RENUMBER: &str = "CREATE TABLE copy AS SELECT id % 3 + 1 AS id, name FROM t; ALTER TABLE copy ADD PRIMARY KEY (id)";
+    const MOVE_KEY: Action = Mistake(
+        "ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey, ADD FOREIGN KEY (user_id) REFERENCES copy",
+    );
+    const RENAME: Action =
+        Mistake("ALTER TABLE t RENAME TO previous; ALTER TABLE copy RENAME TO t");
+    const MESSAGE: &str = "may refer to another row";
+    const OWN_PARENTS: Action = Expect(OWNERS, "7|ann 8|bob");
+    check_scenarios(&[
         ("narrower-successor", &[
-            USERS, ORDERS, Mistake("CREATE TABLE copy AS SELECT id, name FROM t; DROP TABLE t CASCADE; ALTER TABLE copy RENAME TO t"), ADD_ORDER, Undo("0"),
+            USERS, ORDERS, Mistake("CREATE TABLE copy AS SELECT id, name FROM t; DROP TABLE t CASCADE; ALTER TABLE copy RENAME TO t"), ADD_ORDER, Undo("0"), OWN_PARENTS,
         ]),
         ("renamed-parent", &[
-            USERS, ORDERS,
-            Mistake("CREATE TABLE copy AS SELECT id % 3 + 1 AS id, name FROM t; ALTER TABLE copy ADD PRIMARY KEY (id)
-                ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey, ADD FOREIGN KEY (user_id) REFERENCES copy
-                ALTER TABLE t RENAME TO previous; ALTER TABLE copy RENAME TO t"),
-            ADD_ORDER, Conflict("0"),
+            USERS, ORDERS, Mistake(RENUMBER), MOVE_KEY, Mistake("UPDATE orders SET user_id = 2"), RENAME,
+            RefuseScript("0..3", "INSERT INTO orders VALUES (8, 2)", MESSAGE), Refuse("0..3", "conflict", MESSAGE),
+            Commit("DELETE FROM orders WHERE id = 8"), Undo("0..3"), Expect(OWNERS, "7|ann"),
+        ]),
+        ("earlier-copy", &[
+            USERS, ORDERS, Commit(RENUMBER), MOVE_KEY, Mistake("DROP TABLE t"), ADD_ORDER, Refuse("0..1", "conflict", MESSAGE),
+        ]),
+        ("equal-remainders-without-key", &[
+            USERS, ORDERS, Commit("UPDATE t SET name = ''"), Commit(RENUMBER), DROP_KEY, RENAME, ADD_ORDER, Refuse("0..1", "conflict", MESSAGE),
+        ]),
+        ("two-steps", &[
+            USERS, ORDERS, Commit(RENUMBER), Mistake("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey; UPDATE orders SET user_id = 2"),
+            Commit("INSERT INTO t VALUES (4)"), Mistake("UPDATE t SET iban = NULL; ALTER TABLE t RENAME TO previous; ALTER TABLE copy RENAME TO t"),
+            ADD_ORDER, Refuse("0,1", "conflict", MESSAGE),
+        ]),
+        ("replaced-copy", &[
+            USERS, ORDERS, Commit(COPY), MOVE_KEY, Commit("DELETE FROM copy WHERE id = 2; INSERT INTO copy VALUES (2)"), ADD_ORDER, Refuse("0", "conflict", MESSAGE),
+        ]),
+        ("updated-copy", &[
+            USERS, ORDERS, Commit(COPY), MOVE_KEY, RENAME, Commit("UPDATE t SET name = ''; INSERT INTO t VALUES (4, 'di'); INSERT INTO previous VALUES (4, 'di')"),
+            ADD_ORDER, Commit("INSERT INTO orders VALUES (9, 4)"), Undo("0..1"), Expect(OWNERS, "7|ann 8|bob 9|di"),
+        ]),
+        ("converted-copy", &[
+            USERS, ORDERS, Mistake(COPY), Mistake("ALTER TABLE copy ALTER id TYPE bigint, ALTER iban TYPE char(9)"), MOVE_KEY, RENAME,
+            Mistake("UPDATE t SET name = ''"), ADD_ORDER, Undo("0..4"), OWN_PARENTS,
+        ]),
+        ("linked-successor", &[
+            USERS, ORDERS, Commit("CREATE TABLE copy (id int PRIMARY KEY REFERENCES t); INSERT INTO copy VALUES (1), (2)"), MOVE_KEY, ADD_ORDER, Undo("0"), OWN_PARENTS,
         ]),
     ]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = r#"known issue: ["separate-undos", "transient-holder"]"#)]
+async fn a_child_that_was_added_without_a_foreign_key_gets_no_other_parent() {
+    let mut failures = list_failures(
+        &TestCluster::start().await,
+        &[
+            (
+                "transient-holder",
+                &[
+                    USERS,
+                    ORDERS,
+                    DROP_KEY,
+                    Mistake("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')"),
+                    ADD_ORDER,
+                    Mistake("UPDATE t SET id = 4 WHERE id = 2\nDROP TABLE t"),
+                    Conflict("0..2 --table t"),
+                ],
+            ),
+            (
+                "separate-undos",
+                &[
+                    USERS,
+                    ORDERS,
+                    DROP_KEY,
+                    EXCHANGE_UNUSED_KEYS,
+                    ADD_ORDER,
+                    Undo("1"),
+                    Conflict("0"),
+                ],
+            ),
+        ],
+    )
+    .await;
     failures.sort_unstable();
     assert!(failures.is_empty(), "known issue: {failures:?}");
 }

@@ -381,9 +381,28 @@ pub(super) fn select_children_of_restored(
     target: &Target,
     condition: &str,
 ) -> Option<String> {
-    let (child, is_reversed) = (Side::new(&key.child, targets), format_is_reversed("s.id"));
+    let parent = Side::new(&key.parent, std::slice::from_ref(target));
+    let parents = parent.select_old_keys(&format_is_reversed("s.id"))?;
+    Some(select_children(key, targets, &parents, condition))
+}
+
+/// As `select_children_of_restored`, for every row `parent` that satisfies `condition`.
+pub(super) fn select_children_of_current(
+    key: &ForeignKey,
+    targets: &[Target],
+    condition: &str,
+) -> String {
+    let (keys, table) = (
+        Side::new(&key.parent, targets).format_keys("t"),
+        &key.parent.source,
+    );
     let parents =
-        Side::new(&key.parent, std::slice::from_ref(target)).select_old_keys(&is_reversed)?;
+        format!("(SELECT pg_catalog.concat(t.tableoid, t.ctid) AS id{keys} FROM {table} t)");
+    select_children(key, targets, &parents, condition)
+}
+
+fn select_children(key: &ForeignKey, targets: &[Target], parents: &str, condition: &str) -> String {
+    let (child, is_reversed) = (Side::new(&key.child, targets), format_is_reversed("s.id"));
     let mut children = format!(
         "SELECT * FROM {} kept WHERE NOT version = pg_current_xact_id()::xid",
         child.select_current()
@@ -411,10 +430,10 @@ FROM {staging} s JOIN {plan} p ON p.{ID} = s.id WHERE p.{KEEPS} AND {is_reversed
         );
     }
     let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
-    Some(format!(
+    format!(
         "SELECT parent.*, child.version, child.table_oid, child.tid FROM {parents} parent
 JOIN ({children}) child ON {is_reference} WHERE {condition}"
-    ))
+    )
 }
 
 /// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row

@@ -42,10 +42,10 @@ const LIST_REFERENCED_KEYS: &str = "
 SELECT confrelid::int8 AS table_oid, confkey AS column_numbers FROM pg_constraint
 WHERE contype = 'f' AND conparentid = 0 AND conrelid = $1 AND conkey = $2";
 
-#[derive(Deserialize, PartialEq)]
+#[derive(Clone, Default, Deserialize, PartialEq)]
 pub(super) struct ReferencedKey {
-    table_oid: u32,
-    column_numbers: Vec<i16>,
+    pub table_oid: u32,
+    pub column_numbers: Vec<i16>,
 }
 
 async fn list_referenced_keys(session: &Session, key: &ForeignKey) -> Result<Vec<ReferencedKey>> {
@@ -62,10 +62,10 @@ struct TableSource {
     source: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(super) struct Parent {
-    id: i64,
-    key: Vec<String>,
+    pub id: i64,
+    pub key: Vec<String>,
     table_oid: u32,
 }
 
@@ -91,7 +91,7 @@ pub(super) struct ParentTable<'a> {
 
 /// Returns the referenced columns without a period. Each is found by its `attnum` in `numbers`,
 /// or else by its name if `matches_names`.
-fn find_key_columns(
+pub(super) fn find_key_columns(
     key: &ForeignKey,
     columns: &[Column],
     numbers: &[i16],
@@ -177,6 +177,20 @@ impl<'a> ParentTable<'a> {
             column_numbers: column_numbers.to_vec(),
         };
         Self::find_table(session, cut, key, referenced, false).await
+    }
+
+    /// Returns the table and the columns that have the names of the referenced ones at `cut`.
+    pub async fn find_key_by_name(
+        tracing: &Tracing<'_>,
+        cut: Cut,
+        key: &'a ForeignKey,
+    ) -> Result<Option<ReferencedKey>> {
+        let session = open_session(tracing.snapshots, cut.lsn).await?;
+        let table = Self::find_table(session, cut, key, ReferencedKey::default(), true).await?;
+        Ok(table.map(|it| ReferencedKey {
+            table_oid: it.table.oid,
+            column_numbers: it.key_columns.iter().map(|it| it.number).collect(),
+        }))
     }
 
     async fn find_table(
@@ -270,6 +284,73 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
         Ok(versions)
     }
 
+    /// Compares a key column as text unless it has the type of that in `other_columns`: a converted key may be no value of its earlier type.
+    fn align_key_types(&mut self, other_columns: &[Column]) {
+        for (column, other) in self.key_columns.iter_mut().zip(other_columns) {
+            if column.base_type != other.base_type {
+                column.base_type = "text".to_owned();
+            }
+        }
+    }
+
+    /// Removes the `parents` whose key no row has. Their keys are values of `key_columns`.
+    pub async fn remove_absent_parents(
+        mut self,
+        key_columns: &[Column],
+        parents: &mut Vec<Parent>,
+    ) -> Result<()> {
+        self.align_key_types(key_columns);
+        let versions = self.read_versions(parents, &[]).await?;
+        parents.retain(|it| versions.contains_key(&it.id));
+        Ok(())
+    }
+
+    /// Returns the IDs of the `parents` whose row in the table `copy` can be a copy of no other row, although columns are
+    /// missing or converted: the remaining ones outside the key are equal, and no other row here has those values.
+    async fn list_partial_copies(&self, copy: &Self, parents: &[Parent]) -> Result<Vec<i64>> {
+        let is_kept = |column: &&Column| {
+            let mut keys = self.key_columns.iter().chain(&copy.key_columns);
+            column.generation_expression.is_none()
+                && keys.all(|it| it.name != column.name)
+                && copy
+                    .columns
+                    .iter()
+                    .any(|it| it.name == column.name && it.base_type == column.base_type)
+        };
+        let names = Vec::from_iter(
+            self.columns
+                .iter()
+                .filter(is_kept)
+                .map(|it| it.quoted_name.clone()),
+        );
+        if self.table.oid == copy.table.oid || names.is_empty() || parents.is_empty() {
+            return Ok(Vec::new());
+        }
+        let versions = tokio::try_join!(
+            self.read_versions(parents, &names),
+            copy.read_versions(parents, &names)
+        )?;
+        let [old, new] = <[_; 2]>::from(versions).map(|versions| {
+            let versions = versions
+                .into_values()
+                .flat_map(HashMap::into_values)
+                .flatten();
+            HashSet::<_>::from_iter(versions.map(|it| (it.digest, it.id)))
+        });
+        let ids = HashMap::<_, _>::from_iter(old.intersection(&new).cloned());
+        let query = format!(
+            "SELECT digest FROM (SELECT {} COLLATE \"C\" AS digest FROM {}) t JOIN unnest($1::text[]) digest USING (digest)
+GROUP BY 1 HAVING count(*) = 1",
+            format_digest(&names),
+            self.table.source
+        );
+        let unique: Vec<String> = self
+            .session
+            .query_values(&query, &[&Vec::from_iter(ids.keys())])
+            .await?;
+        Ok(unique.iter().map(|digest| ids[digest]).collect())
+    }
+
     /// Returns the names, here and in `later`, of the columns that both have. If `later` has lost one, two rows
     /// may have differed only in that, so no comparison is possible.
     fn list_common_columns(&self, later: &Self) -> Option<[Vec<String>; 2]> {
@@ -350,26 +431,29 @@ impl ParentCheck<'_, '_> {
         Ok(is_same)
     }
 
-    /// Returns those keys of `parents` that both snapshots have, but in different rows.
-    pub async fn list_reassigned_keys(
+    /// Returns, by the ID of each of `parents` whose key both snapshots have, whether they have it in one row or in its copy.
+    pub async fn compare_holders(
         &mut self,
         [mut earlier, mut later]: [ParentTable<'_>; 2],
-        mut parents: Vec<Parent>,
-    ) -> Result<Vec<Vec<String>>> {
-        // A converted key may be no value of its earlier type.
-        for (old, new) in earlier.key_columns.iter_mut().zip(&mut later.key_columns) {
-            if old.base_type != new.base_type {
-                (old.base_type, new.base_type) = ("text".to_owned(), "text".to_owned());
-            }
-        }
-        let versions = later.read_versions(&parents, &[]).await?;
-        parents.retain(|it| versions.contains_key(&it.id));
+        parents: &[Parent],
+    ) -> Result<HashMap<i64, bool>> {
+        earlier.align_key_types(&later.key_columns);
+        later.align_key_types(&earlier.key_columns);
+        let versions = later.read_versions(parents, &[]).await?;
+        let mut parents = Vec::from_iter(
+            parents
+                .iter()
+                .filter(|it| versions.contains_key(&it.id))
+                .cloned(),
+        );
         drop(versions);
-        let is_same = self
+        let mut is_same = self
             .compare_parents([Some(&earlier), Some(&later)], &parents)
             .await?;
         parents.retain(|it| is_same.get(&it.id) == Some(&false));
-        Ok(parents.into_iter().map(|it| it.key).collect())
+        let copied_ids = earlier.list_partial_copies(&later, &parents).await?;
+        is_same.extend(copied_ids.into_iter().map(|id| (id, true)));
+        Ok(is_same)
     }
 
     /// Returns the IDs of those `parents` that are not the row which had their key before `step`.

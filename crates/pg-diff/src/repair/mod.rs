@@ -17,6 +17,7 @@ pub(crate) mod invalid_checks;
 pub(crate) mod large_objects;
 mod later_parents;
 pub(crate) mod ledger;
+mod moved_keys;
 mod older_children;
 mod plan;
 mod privileges;
@@ -399,6 +400,7 @@ impl Repair {
                 .await?;
             }
             transaction.add_to_script(bypass.end);
+            moved_keys::check_moved_keys(transaction, &tracing, reversals, &targets).await?;
         }
         schema.set_final_names(transaction).await?;
         if self.ledger.is_some() {

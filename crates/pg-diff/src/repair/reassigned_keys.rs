@@ -3,7 +3,7 @@
 //! `replacements.rs` needs the foreign key and both rows in the repaired database. Here the steps may have dropped
 //! the parent's table, so the snapshots tell which keys they had given to other rows.
 
-use super::catalog::ForeignKey;
+use super::catalog::{Column, ForeignKey};
 use super::foreign_keys::{format_parent_reason, select_children_of_restored};
 use super::later_parents::{Parent, ParentCheck, ParentTable, list_parents};
 use super::replacements::{remove_committed_children, remove_older_children};
@@ -21,13 +21,13 @@ use types::changes::{Commit, Operation};
 const REFERENCES: &str = "pg_temp.undo_reassigned_references";
 /// If the steps wrote this many parents, only those with a newly written child are compared.
 const WRITTEN_PARENT_COUNT_MAX: usize = 10_000;
-const KEYS_PER_QUERY: usize = 100_000;
+pub(super) const KEYS_PER_QUERY: usize = 100_000;
 const FIND_KEY: &str =
     "SELECT oid FROM pg_constraint WHERE confrelid = $1 AND quote_ident(conname) = $2";
 const LIST_FILENODES: &str = "SELECT relfilenode FROM pg_class WHERE oid = ANY ($1)";
 
 /// Returns the first of `migrations` after which `query` returns false.
-async fn find_removal<'a>(
+pub(super) async fn find_removal<'a>(
     snapshots: &dyn Snapshots,
     migrations: &'a [Commit],
     query: &str,
@@ -55,14 +55,19 @@ fn list_old_numbers(key: &ForeignKey, parent: &Target) -> Option<Vec<i16>> {
     key.parent.columns.iter().map(find_number).collect()
 }
 
-/// The condition that the restored row `parent` has one of `keys`.
-fn format_has_key(key: &ForeignKey, parent: &Target, keys: &[Vec<String>]) -> String {
-    let columns = key.parent.columns.iter();
-    let columns = columns.filter_map(|name| parent.find_column(name));
+/// Returns the referenced columns of `parent` without a period.
+fn list_key_columns(key: &ForeignKey, parent: &Target) -> Vec<Column> {
+    let names = &key.parent.columns[..key.parts.len() - usize::from(key.has_period)];
+    let columns = names.iter().filter_map(|name| parent.find_column(name));
+    columns.map(|it| it.definition.clone()).collect()
+}
+
+/// The condition that the row `parent` has one of `keys`, which are values of `columns`.
+pub(super) fn format_has_key(key: &ForeignKey, columns: &[Column], keys: &[Vec<String>]) -> String {
     let rows = join_list(keys.iter().map(|values| {
-        let parts = values.iter().zip(columns.clone());
-        let values = parts
-            .map(|(value, it)| format!("{}::{}", format_literal(value), it.definition.base_type));
+        let parts = values.iter().zip(columns);
+        let values =
+            parts.map(|(value, it)| format!("{}::{}", format_literal(value), it.base_type));
         format!("({})", join_list(values))
     }));
     let parts = key.parts.iter().take(keys[0].len()).enumerate();
@@ -78,25 +83,16 @@ fn format_has_key(key: &ForeignKey, parent: &Target, keys: &[Vec<String>]) -> St
 }
 
 impl ParentCheck<'_, '_> {
-    /// Creates `REFERENCES` with the children that were written after `start`, of restored parents that satisfy `condition`.
-    async fn stage_written_children(
-        &mut self,
-        parent: &Target<'_>,
-        condition: &str,
-        start: Cut,
-    ) -> Result<bool> {
+    /// Creates `REFERENCES` with those children of `query` that were written after `start`.
+    async fn stage_written_children(&mut self, query: &str, start: Cut) -> Result<()> {
         let (transaction, tracing, key) = (&mut *self.transaction, self.tracing, self.key);
-        let Some(query) = select_children_of_restored(key, self.targets, parent, condition) else {
-            return Ok(false);
-        };
         let reason = format_parent_reason(key);
         let query = format!(
             "SELECT *, {reason} AS reason, NULL::int8 AS removal_id FROM ({query}) children"
         );
         transaction.create_table_as(REFERENCES, &query).await?;
         let rows = format!("FROM {REFERENCES} WHERE true");
-        remove_committed_children(transaction, tracing, &rows, start.lsn).await?;
-        Ok(true)
+        remove_committed_children(transaction, tracing, &rows, start.lsn).await
     }
 
     /// Returns the parents whose key may be in another row in `later` than at `start`. A script must also cover future children.
@@ -113,45 +109,38 @@ impl ParentCheck<'_, '_> {
         let written = later
             .list_written_parents(first_xid, &WRITTEN_PARENT_COUNT_MAX.to_string())
             .await?;
-        if written.len() < WRITTEN_PARENT_COUNT_MAX
-            || !self.stage_written_children(parent, "true", start).await?
-        {
-            return Ok(written);
+        match select_children_of_restored(self.key, self.targets, parent, "true") {
+            Some(children) if written.len() == WRITTEN_PARENT_COUNT_MAX => {
+                let columns = list_key_columns(self.key, parent);
+                self.list_parents_of_written(&children, &columns, start)
+                    .await
+            }
+            _ => Ok(written),
         }
-        let names =
-            &self.key.parent.columns[..self.key.parts.len() - usize::from(self.key.has_period)];
-        let columns = Vec::from_iter(
-            names
-                .iter()
-                .filter_map(|it| Some(parent.find_column(it)?.definition.clone())),
-        );
-        let keys = join_list(
-            names
-                .iter()
-                .enumerate()
-                .map(|(number, name)| format!("key_{number} AS {name}")),
-        );
+    }
+
+    /// Returns the parents of those `children` that were written after `start`. `columns` are the referenced ones.
+    pub async fn list_parents_of_written(
+        &mut self,
+        children: &str,
+        columns: &[Column],
+        start: Cut,
+    ) -> Result<Vec<Parent>> {
+        self.stage_written_children(children, start).await?;
+        let keys = columns.iter().enumerate();
+        let keys =
+            join_list(keys.map(|(number, it)| format!("key_{number} AS {}", it.quoted_name)));
         let rows = format!("(SELECT DISTINCT ON (r.id) {keys} FROM {REFERENCES} r)");
-        let parents = list_parents(self.transaction.session, &columns, &rows, "ALL").await?;
+        let parents = list_parents(self.transaction.session, columns, &rows, "ALL").await?;
         self.transaction
             .run_statement(format!("DROP TABLE {REFERENCES}"))
             .await?;
         Ok(parents)
     }
 
-    /// Fails if a child has got its reference to a restored parent that satisfies `condition` after `start`.
-    async fn refuse_later_children(
-        &mut self,
-        parent: &Target<'_>,
-        condition: &str,
-        start: Cut,
-    ) -> Result<()> {
-        if !self
-            .stage_written_children(parent, condition, start)
-            .await?
-        {
-            return Ok(());
-        }
+    /// Fails if one of `children` has got its reference after `start`.
+    pub async fn refuse_later_children(&mut self, children: &str, start: Cut) -> Result<()> {
+        self.stage_written_children(children, start).await?;
         let (transaction, tracing, key) = (&mut *self.transaction, self.tracing, self.key);
         remove_older_children(transaction, tracing, REFERENCES, key, start).await?;
         let error = report_conflict(format!(
@@ -255,6 +244,9 @@ impl ParentCheck<'_, '_> {
                 ParentTable::open_relation(tracing, cut, key, oid, numbers).await
             }
         };
+        let targets = self.targets;
+        let select_children =
+            |condition: &str| select_children_of_restored(key, targets, parent, condition);
         let mut first_xid = u64::MAX;
         for step in &history.steps {
             first_xid = first_xid.min(step.first_xid);
@@ -267,14 +259,16 @@ impl ParentCheck<'_, '_> {
                     let parents = self
                         .list_candidates(parent, &later, start, first_xid)
                         .await?;
-                    let keys = self.list_reassigned_keys([earlier, later], parents).await?;
+                    let is_same = self.compare_holders([earlier, later], &parents).await?;
+                    let reassigned = parents
+                        .into_iter()
+                        .filter(|it| is_same.get(&it.id) == Some(&false));
+                    let keys = Vec::from_iter(reassigned.map(|it| it.key));
                     for keys in keys.chunks(KEYS_PER_QUERY) {
-                        self.refuse_later_children(
-                            parent,
-                            &format_has_key(key, parent, keys),
-                            start,
-                        )
-                        .await?;
+                        let has_key = format_has_key(key, &list_key_columns(key, parent), keys);
+                        if let Some(children) = select_children(&has_key) {
+                            self.refuse_later_children(&children, start).await?;
+                        }
                     }
                 }
             }
@@ -284,8 +278,9 @@ impl ParentCheck<'_, '_> {
             && self
                 .writes_tables(commit, [&[history.oid], &key.child.table_oids])
                 .await?
+            && let Some(children) = select_children("true")
         {
-            self.refuse_later_children(parent, "true", end).await?;
+            self.refuse_later_children(&children, end).await?;
         }
         Ok(())
     }

@@ -294,6 +294,7 @@ impl StepReader<'_> {
             let (earlier, mut reversal) =
                 definitions::plan_reversal(&before, &after, table_oids, step_index, reversed_keys)
                     .await?;
+            reversal.cuts = Some(cuts.clone());
             reversal.read_parents(&before, cuts.end).await?;
             if step.commits.len() > 1 {
                 reversal
