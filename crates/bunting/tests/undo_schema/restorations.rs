@@ -296,21 +296,32 @@ async fn the_log_shows_which_rows_an_undo_of_the_earlier_release_has_replaced() 
     let tables = "CREATE TABLE t (id int PRIMARY KEY, name text); CREATE TABLE orders (user_id int REFERENCES t)
         INSERT INTO t VALUES (1, 'ann'), (2, 'bob')";
     run_transactions(&main, tables).await;
+    let copy = cluster.create_branch(&main, "copy").await;
     let writes = "DELETE FROM t WHERE id = 1\nINSERT INTO t VALUES (1)\nUPDATE t SET name = 'new'";
-    let undo = run_mistake(&main, writes).await;
-    let mut reversal = run_mistake(&main, "").await;
-    run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
-    *reversal.last_mut().unwrap() = test_cluster::get_current_time().to_string();
+    let mut cases = Vec::new();
+    // Each undo but the first reverses the previous one.
+    for (branch, undo_count, expected) in [(main, 1, "ann new"), (copy, 2, "new bob")] {
+        let mut undo = run_mistake(&branch, writes).await;
+        for _ in 0..undo_count {
+            let mut reversal = run_mistake(&branch, "").await;
+            run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+            *reversal.last_mut().unwrap() = test_cluster::get_current_time().to_string();
+            undo = reversal;
+        }
+        cases.push((branch, undo, expected));
+    }
     cluster.upgrade_all_nodes().await;
 
-    run_transactions(&main, "INSERT INTO orders VALUES (1), (2)").await;
-    let result = run_undo(&cluster, &reversal, &["--apply", "--skip-conflicts"]).await;
-    assert_eq!(result.unwrap()["conflict_count"], 1);
-    let query = "SELECT string_agg(name, ' ' ORDER BY id) FROM t";
-    assert_eq!(
-        query_text(&main.connect_client().await, query).await,
-        "ann new"
-    );
+    for (branch, undo, expected) in cases {
+        run_transactions(&branch, "INSERT INTO orders VALUES (1), (2)").await;
+        let result = run_undo(&cluster, &undo, &["--apply", "--skip-conflicts"]).await;
+        assert_eq!(result.unwrap()["conflict_count"], 1, "{}", branch.name);
+        let query = "SELECT string_agg(name, ' ' ORDER BY id) FROM t";
+        assert_eq!(
+            query_text(&branch.connect_client().await, query).await,
+            expected
+        );
+    }
 }
 
 #[tokio::test]
@@ -389,6 +400,10 @@ async fn a_row_that_moved_to_another_partition_is_one_row() {
         ("rewrite-before-undo", &[PARTITIONS, MOVE, Mistake("VACUUM FULL t"), UNDO, MARK, Refuse("1..2 --only delete", "irreversible", "rows moved")]),
         ("rewrite-in-mistake", &[
             PARTITIONS, MOVE, Mistake("VACUUM FULL t"), MARK, Undo("0..1"), MARK, Refuse("2..3 --only delete", "irreversible", "rows moved"),
+        ]),
+        ("exchanged-partitions", &[
+            PARTITIONS, Mistake("UPDATE t SET id = 14 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 13; UPDATE t SET id = 13 WHERE id = 14\nVACUUM FULL t"),
+            MARK, UNDO, MARK, Refuse("1..2 --table low", "irreversible", "rows moved"), Undo("1..2"), Expect("TABLE t", "13|1 1|3 2|2"),
         ]),
         ("moved-by-reversal", &[PARTITIONS, MOVE, MARK, UNDO, MARK, DROP, Undo("1..2"), Conflict("3")]),
         ("reversed-without-move", &[

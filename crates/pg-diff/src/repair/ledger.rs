@@ -16,6 +16,8 @@ use super::transaction::Transaction;
 use crate::sql::{format_literal, join_list, join_with};
 use crate::undo::Options;
 use crate::undo::definitions::{SchemaReversal, report_conflict};
+use crate::undo::initial_values::format_nullable;
+use crate::undo::lineage::Absence;
 use crate::{Result, Session};
 use api::{ErrorCode, RowChangeKind};
 use serde::Deserialize;
@@ -396,9 +398,11 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
     /// Records the updates that reverse a replacement, and the deletes that reverse a move. The log does not tell them from others.
     /// With `has_unpaired_moves`, any delete may be one.
     pub(super) fn record_replaced_rows(&self, target: &Target, has_unpaired_moves: bool) -> String {
+        // Two rows that exchanged their partitions and keys look like two replacements.
+        let marker = format_nullable(&has_unpaired_moves.then(|| Absence::Moved.format_tid()));
         format!(
             "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, {}, {REPLACED_ROWS_KIND}, false,
-  array_agg(translate({TID}::text, '()', '{{}}')::int8[])
+  array_agg(translate({TID}::text, '()', '{{}}')::int8[]) || translate({marker}, '()', '{{}}')::int8[]
 FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpaired_moves} OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = p.{ID}) END
   AND {} HAVING count(*) > 0",
             self.format_commits(),

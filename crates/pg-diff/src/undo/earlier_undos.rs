@@ -5,11 +5,11 @@
 //! an undo updates a row that its commits inserted only if another row gets that key back.
 
 use super::Snapshots;
-use super::lineage::{CommitPages, Cut, read_write_counts};
+use super::lineage::{Absence, CommitPages, Cut, read_write_counts};
 use super::rewrites::{find_relation, list_rewrites};
 use super::sessions::open_session;
 use crate::Result;
-use crate::repair::ledger::EarlierUndo;
+use crate::repair::ledger::{EarlierUndo, list_earlier_undos};
 use api::ErrorCode;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -72,6 +72,9 @@ async fn list_inserted_rows(
         return Ok(None);
     };
     let rewrites = list_rewrites(snapshots, table_oid, table.file, cuts.clone()).await?;
+    // An earlier release deletes the entries of an undo that it reverses.
+    let undos =
+        list_earlier_undos(&open_session(snapshots, cuts.end.lsn).await?, table_oid).await?;
     let mut files = vec![table.file];
     files.extend(rewrites.iter().filter_map(|it| it.new_file));
     let (mut positions, mut has_inserts, mut has_deletes) = (HashSet::new(), false, false);
@@ -81,15 +84,21 @@ async fn list_inserted_rows(
             for mut commit in commits {
                 let is_reversed = ranges.iter().any(|it| it.covers_commit(&commit));
                 has_deletes |= is_reversed && commit.dropped_relations.contains(&file);
+                let mut replaced = HashSet::new();
+                if is_reversed {
+                    let writes = classify_writes(snapshots, table_oid, file, &undos, &mut commit);
+                    replaced = Box::pin(writes).await?.replaced;
+                }
                 for change in &mut commit.changes {
                     if change.operation == Operation::MoveOut {
                         change.operation = Operation::Delete;
                     }
                 }
                 for row in commit.list_row_changes(|_| Some(0)) {
-                    has_inserts |= is_reversed && row.old.is_none();
-                    has_deletes |= is_reversed && row.new.is_none();
-                    if row.old.map_or(is_reversed, |old| positions.remove(&old.1)) {
+                    let is_replaced = row.old.is_some_and(|old| replaced.contains(&old.1));
+                    has_inserts |= is_reversed && row.old.is_none() || is_replaced;
+                    has_deletes |= is_reversed && row.new.is_none() || is_replaced;
+                    if row.old.map_or(is_reversed, |old| positions.remove(&old.1)) || is_replaced {
                         positions.extend(row.new.map(|new| new.1));
                     }
                 }
@@ -121,6 +130,7 @@ pub(super) struct UndoWrites {
     /// It may have updated these to another row.
     pub replaced: HashSet<Position>,
     /// It deleted these, and may have inserted their rows into another partition.
+    /// The position of `Absence::Moved` means that the `replaced` rows may have moved too.
     pub moved: HashSet<Position>,
 }
 
@@ -199,6 +209,7 @@ pub(super) async fn classify_writes(
         positions.extend(row.old.map(|old| old.1).filter(is_candidate));
     }
     if !lists.is_empty() {
+        moved.extend(Some(Absence::Moved.get_position()).filter(is_candidate));
         return Ok(UndoWrites { replaced, moved });
     }
     if !moved.is_empty() && !inserts_into_sibling(snapshots, table_oid, commit).await? {

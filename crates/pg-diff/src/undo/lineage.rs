@@ -53,7 +53,7 @@ pub(crate) enum Absence {
 }
 
 impl Absence {
-    fn get_position(self) -> Position {
+    pub(super) fn get_position(self) -> Position {
         Position {
             block: self as u32,
             item: 1,
