@@ -10,7 +10,9 @@ use crate::repair::catalog::{Column, list_columns};
 use crate::repair::input::TableChanges;
 use crate::sql::join_list;
 use crate::table::{ColumnPair, Leaf, Table, TablePair, count_shared_columns};
-use crate::undo::initial_values::{GET_DEFAULT, InitialValue, format_nullable, read_added_columns};
+use crate::undo::initial_values::{
+    InitialValue, describe_default, format_nullable, read_added_columns,
+};
 use crate::undo::rewrites::{Rewrite, find_relation, list_rewrites};
 use crate::undo::sessions::open_session;
 use crate::{Branches, Comparison, DivergedHistory, Result, Session, Side, refuse_request};
@@ -162,16 +164,14 @@ async fn read_common_value(
     leaf: &Leaf,
     column: &Column,
 ) -> Result<InitialValue> {
-    let default: Vec<String> = session
-        .query_values(GET_DEFAULT, &[&leaf.oid, &column.number])
-        .await?;
+    let (_, volatility) = describe_default(session, leaf.oid, column).await?;
     let query = format!(
         "SELECT value FROM (SELECT {}::text COLLATE \"C\" AS value, count(*) FROM ONLY {} GROUP BY 1 ORDER BY 1 NULLS FIRST LIMIT 2) counts,
            generate_series(1, least(count, 2))",
         column.quoted_name, leaf.name
     );
     let texts: Vec<Option<String>> = session.query_values(&query, &[]).await?;
-    Ok(match (&texts[..], &*default[1]) {
+    Ok(match (&texts[..], &*volatility) {
         ([], "n") | ([None], _) => InitialValue::Constant(None),
         ([first, second], _) if first == second => InitialValue::Constant(first.clone()),
         ([] | [Some(_), ..], "v") => InitialValue::Default,

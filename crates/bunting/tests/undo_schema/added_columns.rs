@@ -148,6 +148,22 @@ async fn a_restored_row_gets_the_value_of_a_column_that_was_added_in_a_rewrite()
         ("dropped-volatile-default", &[
             USERS, KEEP_ONE_ROW, Commit("ALTER TABLE t ADD added float DEFAULT random(); ALTER TABLE t ALTER added DROP DEFAULT"), Conflict("0"),
         ]),
+        ("converted", &[USERS, DELETE, Commit("ALTER TABLE t ADD added bool DEFAULT false; ALTER TABLE t ALTER added TYPE bool USING id > 1"), Conflict("0")]),
+        ("added-in-savepoint", &[
+            USERS, DELETE, Commit("BEGIN; SAVEPOINT s; ALTER TABLE t ADD added int DEFAULT 0; RELEASE s; ALTER TABLE t ALTER added TYPE int USING id / 2; COMMIT"), Conflict("0"),
+        ]),
+        ("converted-after-savepoint", &[
+            USERS, DELETE, Commit("BEGIN; SAVEPOINT s; ALTER TABLE t ADD added float DEFAULT random(); RELEASE s; ALTER TABLE t ALTER added TYPE int USING id / 2; COMMIT"), Conflict("0"),
+        ]),
+        ("widened", &[USERS, DELETE, Commit("ALTER TABLE t ADD added int DEFAULT 30; ALTER TABLE t ALTER added TYPE bigint; UPDATE t SET added = 1 WHERE id = 3"), UNDO, Expect(QUERY, "30")]),
+        ("required", &[
+            USERS, DELETE,
+            Commit("ALTER TABLE t ADD added int DEFAULT 30; ALTER TABLE t ALTER added SET NOT NULL; ALTER TABLE t ALTER added DROP DEFAULT, ADD number serial"), UNDO, HAS_ONE_VALUE,
+        ]),
+        ("two-rewrites", &[
+            USERS, DELETE,
+            Commit("ALTER TABLE t ADD added int NOT NULL DEFAULT 30, ADD a serial; ALTER TABLE t ALTER added DROP DEFAULT; ALTER TABLE t ADD b serial"), UNDO, HAS_ONE_VALUE,
+        ]),
         ("in-period", &[
             USERS, Mistake("DELETE FROM t\nALTER TABLE t ADD added int DEFAULT 30\nVACUUM FULL t\nALTER TABLE t ALTER added SET DEFAULT 7"),
             Undo("0 --only delete"), Expect(QUERY, "30"),
@@ -162,6 +178,9 @@ async fn a_restored_row_gets_the_converted_value_of_an_added_column() {
         ("widened", &[USERS, DELETE, ADD_COLUMN, Commit("INSERT INTO t VALUES (4)"), WIDEN, UNDO, Expect(QUERY, "30")]),
         ("empty", &[USERS, DELETE_ALL, ADD_COLUMN, WIDEN, Conflict("0")]),
         ("cast", &[USERS, DELETE, ADD_COLUMN, BACKFILL, Commit("ALTER TABLE t ALTER added TYPE numeric(4, 1)"), UNDO, Expect(QUERY, "30.0")]),
+        ("cast-and-insert", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE numeric(4, 1); INSERT INTO t VALUES (5)"), UNDO, Expect(QUERY, "30.0")]),
+        ("only-inserts", &[USERS, DELETE_ALL, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE int USING added * 2; INSERT INTO t VALUES (5)"), Conflict("0")]),
+        ("two-casts", &[USERS, KEYLESS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ADD b int DEFAULT 4\nALTER TABLE t ALTER added TYPE numeric(4, 1), ALTER b TYPE numeric(9, 2)"), UNDO, Expect("SELECT DISTINCT added, b FROM t", "30.0|4.00")]),
         ("no-equal-row", &[USERS, DELETE, ADD_COLUMN, BACKFILL, Commit("ALTER TABLE t ALTER added TYPE int USING added * 2"), Conflict("0")]),
         ("other-column", &[USERS, DELETE, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE int USING added * id"), Conflict("0")]),
         ("one-row", &[USERS, KEEP_ONE_ROW, ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE int USING id"), Conflict("0")]),
@@ -192,7 +211,9 @@ async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
             PARTITIONS, SECOND_ROW, EMPTY_PARTITION, Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; ALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "30"),
         ]),
         ("other-default", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30\nALTER TABLE t ALTER added TYPE bigint, ALTER added SET DEFAULT 7"), Conflict("0")]),
-        ("same-default", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30"), WIDEN, UNDO, Expect(QUERY, "30")]),
+        ("same-default", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30"), WIDEN, Conflict("0")]),
+        ("converted-empty", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30\nALTER TABLE t ALTER added TYPE bigint USING added * 100"), Conflict("0")]),
+        ("replaced-in-empty", &[USERS, DELETE_ALL, Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; ALTER TABLE t ALTER added SET DEFAULT 7"), Conflict("0")]),
         ("backfilled-null", &[USERS, DELETE, Commit("ALTER TABLE t ADD added int DEFAULT 30, ADD number serial; UPDATE t SET added = nullif(id, 2)"), UNDO, Expect(QUERY, "30")]),
         ("later-default", &[
             USERS, DELETE, Commit("ALTER TABLE t ADD added int; UPDATE t SET added = 9; ALTER TABLE t ALTER added SET DEFAULT 7, ADD number serial"), UNDO, Expect(QUERY, "NULL"),
@@ -215,14 +236,26 @@ async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
 #[tokio::test]
 async fn a_restored_row_gets_the_initial_value_under_indirect_definitions() {
     const CHILD: Action = Commit("CREATE TABLE c () INHERITS (t); INSERT INTO c VALUES (7)");
+    const FUNCTION: Action = Commit(
+        "CREATE FUNCTION create_token(seed float DEFAULT random()) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN seed; END'",
+    );
     const EMPTY_CHILD: Action = Mistake("DELETE FROM c");
     check_scenarios(&[
         ("savepoint", &[
             USERS, DELETE_ALL, Commit("BEGIN; SAVEPOINT s; ALTER TABLE t ADD added int DEFAULT 30; RELEASE s; ALTER TABLE t ADD number serial; COMMIT"), UNDO, Expect(QUERY, "30"),
         ]),
         ("default-argument", &[
-            USERS, Commit("CREATE FUNCTION create_token(seed float DEFAULT random()) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN seed; END'"),
-            DELETE, Commit("ALTER TABLE t ADD added text DEFAULT create_token()"), UNDO, Expect("SELECT count(added) FROM t", "3"),
+            USERS, FUNCTION, DELETE, Commit("ALTER TABLE t ADD added text DEFAULT create_token()"), UNDO, Expect("SELECT count(added) FROM t", "3"),
+        ]),
+        ("default-argument-in-empty", &[
+            USERS, FUNCTION, DELETE_ALL, Commit("ALTER TABLE t ADD added text DEFAULT create_token()"), UNDO, Expect("SELECT count(DISTINCT added) FROM t", "3"),
+        ]),
+        ("explicit-argument", &[
+            USERS, FUNCTION, DELETE_ALL, Commit("ALTER TABLE t ADD added text DEFAULT create_token(1), ADD number serial\nALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "1"),
+        ]),
+        ("empty-parent", &[
+            USERS, CHILD, Commit("CREATE TABLE d () INHERITS (t); INSERT INTO d VALUES (8)"), Mistake("DELETE FROM t WHERE id < 8"), ADD_COLUMN, WIDEN,
+            UNDO, Expect("SELECT DISTINCT added FROM t", "30"),
         ]),
         ("negated-check", &[
             USERS, DELETE, Commit("ALTER TABLE t ADD added int, ADD other int, ADD CHECK (NOT (added IS NOT NULL AND other IS NOT NULL))\nALTER TABLE t ALTER added SET DEFAULT 7"),

@@ -1,6 +1,5 @@
 //! Expected failures. The README describes each.
 
-use crate::exactness::{KEYLESS, USERS};
 use crate::scenario::{Action, Action::*, list_failures};
 use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
@@ -55,21 +54,6 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     );
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: nothing records a USING expression")]
-async fn a_restored_row_gets_its_own_result_of_a_conversion() {
-    let actions = &[
-        USERS,
-        Mistake("DELETE FROM t WHERE id = 1"),
-        Commit(
-            "ALTER TABLE t ADD added bool DEFAULT false; ALTER TABLE t ALTER added TYPE bool USING id > 1",
-        ),
-        Undo("0"),
-        Expect("SELECT added FROM t WHERE id = 1", "f"),
-    ];
-    check_known_issue("nothing records a USING expression", actions).await;
-}
-
 async fn check_known_issue(description: &str, actions: &'static [Action]) {
     let failures = list_failures(&TestCluster::start().await, &[("issue", actions)]).await;
     assert!(failures.is_empty(), "known issue: {description}");
@@ -92,28 +76,22 @@ async fn a_restarted_sequence_skips_restored_keys_beside_other_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an insert hides a cast")]
-async fn a_cast_beside_an_insert_is_no_conflict() {
+#[should_panic(
+    expected = "known issue: nothing links a sequence without a column to restored rows"
+)]
+async fn a_sequence_without_a_column_skips_restored_keys_after_an_earlier_reset() {
     let actions = &[
-        USERS,
-        Mistake("DELETE FROM t WHERE id = 1"),
-        Commit("ALTER TABLE t ADD added int DEFAULT 4"),
-        Commit("ALTER TABLE t ALTER added TYPE numeric(9, 2); INSERT INTO t VALUES (5)"),
+        Commit(
+            "CREATE SEQUENCE ids; CREATE TABLE t AS SELECT nextval('ids') AS id FROM generate_series(1, 200)",
+        ),
+        Commit("ALTER TABLE t ADD PRIMARY KEY (id); SELECT setval('ids', 1)"),
+        Mistake("DELETE FROM t"),
         Undo("0"),
+        Expect("SELECT nextval('ids') > 200", "t"),
     ];
-    check_known_issue("an insert hides a cast", actions).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a second cast hides the first")]
-async fn two_casts_in_a_table_without_a_key_are_no_conflict() {
-    let actions = &[
-        USERS,
-        KEYLESS,
-        Mistake("DELETE FROM t WHERE id = 1"),
-        Commit("ALTER TABLE t ADD a int DEFAULT 0, ADD b int DEFAULT 4"),
-        Commit("ALTER TABLE t ALTER a TYPE numeric(9, 2), ALTER b TYPE numeric(9, 2)"),
-        Undo("0"),
-    ];
-    check_known_issue("a second cast hides the first", actions).await;
+    check_known_issue(
+        "nothing links a sequence without a column to restored rows",
+        actions,
+    )
+    .await;
 }

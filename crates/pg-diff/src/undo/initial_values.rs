@@ -11,7 +11,7 @@ use super::{Snapshots, sessions::open_session};
 use crate::repair::catalog::{Column, list_columns};
 use crate::repair::transaction::Transaction;
 use crate::spool::Spool;
-use crate::sql::{continue_list, format_literal};
+use crate::sql::{format_literal, join_list};
 use crate::{Result, Session};
 use api::ErrorCode;
 use std::collections::BTreeMap;
@@ -19,11 +19,13 @@ use std::sync::Arc;
 use types::{Lsn, RelationId};
 
 /// The default of column $2 of table $1, and its `provolatile`, or `n` if it has none.
-pub(crate) const GET_DEFAULT: &str = r"
+/// A function with default arguments gives `u` for unknown, because the stored call omits them.
+const GET_DEFAULT: &str = r"
 SELECT unnest(ARRAY[coalesce(pg_get_expr(tree, attrelid), 'NULL'),
   CASE WHEN attidentity <> '' THEN 'v' WHEN tree IS NULL THEN 'n'
   ELSE greatest('i', CASE WHEN tree::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' THEN 's' END,
-    (SELECT max(provolatile::text) FROM regexp_matches(tree::text, 'funcid (\d+)', 'g') ids JOIN pg_proc p ON p.oid = ids[1]::oid)) END])
+    (SELECT max(greatest(provolatile::text, CASE WHEN pronargdefaults > 0 THEN 'u' END))
+     FROM regexp_matches(tree::text, 'funcid (\d+)', 'g') ids JOIN pg_proc p ON p.oid = ids[1]::oid)) END])
 FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
   coalesce(adbin, typdefaultbin) tree
 WHERE attrelid = $1 AND attnum = $2";
@@ -104,6 +106,33 @@ pub(crate) async fn read_added_columns(
     Ok(added.into_values().collect())
 }
 
+/// Returns the default of `column`, and its `provolatile`, or `n` if it has none.
+pub(crate) async fn describe_default(
+    session: &Session,
+    table_oid: u32,
+    column: &Column,
+) -> Result<(String, String)> {
+    let mut texts: Vec<String> = session
+        .query_values(GET_DEFAULT, &[&table_oid, &column.number])
+        .await?;
+    let (volatility, expression) = (texts.remove(1), texts.remove(0));
+    if volatility != "u" {
+        return Ok((expression, volatility));
+    }
+    // The planner adds the default arguments, as it did for `ADD COLUMN`. It then evaluates
+    // an immutable condition itself, a stable one once, and a volatile one for each row.
+    let query = format!(
+        "EXPLAIN (COSTS OFF) SELECT FROM generate_series(1, 2) WHERE num_nulls({expression}) = 2"
+    );
+    let plan = ignore_invalid_value(session.query_values::<String>(&query, &[]).await)?;
+    let volatility = match plan.iter().flatten().nth(1).map(|line| line.trim()) {
+        Some("One-Time Filter: false") => "i",
+        Some(line) if line.starts_with("Filter:") => "v",
+        _ => "s",
+    };
+    Ok((expression, volatility.to_owned()))
+}
+
 struct TableSnapshot {
     session: Session,
     oid: u32,
@@ -168,13 +197,10 @@ impl TableSnapshot {
 
     /// Returns the volatility of the default of `column`, and its value unless that depends on the session.
     async fn read_default(&self, column: &Column) -> Result<(String, InitialValue)> {
-        let session = &self.session;
-        let mut texts: Vec<String> = session
-            .query_values(GET_DEFAULT, &[&self.oid, &column.number])
-            .await?;
-        let (volatility, mut value) = (texts.remove(1), InitialValue::Default);
+        let (expression, volatility) = describe_default(&self.session, self.oid, column).await?;
+        let mut value = InitialValue::Default;
         if matches!(&*volatility, "n" | "i") {
-            value = self.evaluate_expression(&texts[0], column).await?;
+            value = self.evaluate_expression(&expression, column).await?;
         }
         Ok((volatility, value))
     }
@@ -217,13 +243,10 @@ impl TableSnapshot {
         Ok(label.map_or(Unknown, |(_, label)| Constant(Some(label.to_owned()))))
     }
 
-    /// Returns a digest of `value` and the columns `key_numbers` in all rows, or `None` if `value` fails for a row.
-    async fn compute_digest(&self, value: &str, key_numbers: &[i16]) -> Result<Option<String>> {
-        let columns = self.columns.iter();
-        let key = columns.filter(|it| key_numbers.contains(&it.number));
+    /// Returns a digest of `values` in the rows `t` that satisfy `condition`, or `None` if a value fails for a row.
+    async fn compute_digest(&self, values: &str, condition: &str) -> Result<Option<String>> {
         let query = format!(
-            "SELECT concat(sum(hashtextextended(ROW({value}{})::text COLLATE \"C\", 0))) FROM ONLY {} t",
-            continue_list(key.map(|it| it.quoted_name.clone())),
+            "SELECT concat(sum(hashtextextended(ROW({values})::text COLLATE \"C\", 0))) FROM ONLY {} t WHERE {condition}",
             self.name
         );
         let digests = ignore_invalid_value(self.session.query_values(&query, &[]).await)?;
@@ -260,13 +283,12 @@ impl<'a> TableCopy<'a> {
         })
     }
 
-    /// Reads `column` in the copies of the rows that the commit did not write.
-    /// Returns no value without such a copy, one for a single copy, and otherwise the least and the greatest.
-    async fn read_copies(&self, column: &Column) -> Result<Vec<InitialValue>> {
+    /// Begins a transaction in `after` whose table `copies` links the rows with their copies, unless none can be linked.
+    async fn load_copies(&self) -> Result<Option<Transaction<'_>>> {
         let after = &self.after;
         let map = self.rewrite.match_rows(self.snapshots, self.spool, false);
         let PositionMap::Rows(positions) = map.await? else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let mut transaction = Transaction::new(&after.session, self.spool, false);
         transaction.run_statement("BEGIN READ WRITE").await?;
@@ -276,6 +298,16 @@ impl<'a> TableCopy<'a> {
         transaction
             .load_rows("copies".to_owned(), &positions)
             .await?;
+        Ok(Some(transaction))
+    }
+
+    /// Reads `column` in the copies of the rows that the commit did not write.
+    /// Returns no value without such a copy, one for a single copy, and otherwise the least and the greatest.
+    async fn read_copies(&self, column: &Column) -> Result<Vec<InitialValue>> {
+        let after = &self.after;
+        let Some(mut transaction) = self.load_copies().await? else {
+            return Ok(Vec::new());
+        };
         let query = format!(
             "SELECT unnest((ARRAY[CASE WHEN count(value) = count(*) THEN min(value) END, max(value)])[:least(count(*), 2)])
 FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHERE NOT c.is_written) texts",
@@ -291,26 +323,31 @@ FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHE
     async fn read_added_value(&self, column: &Column) -> Result<InitialValue> {
         let after = &self.after;
         let (volatility, default) = after.read_default(column).await?;
-        let update_count = self
+        let sessions = [&self.before.session, &after.session];
+        let updates = self
             .rewrite
-            .count_column_updates(self.snapshots, &after.session, column.number)
+            .read_column_updates(self.snapshots, sessions, column.number)
             .await?;
-        let has_first_default = update_count.is_some();
+        let has_first_default = updates.has_first_default;
         // `ADD COLUMN` stores a constant default and a missing value, and the rewrite clears that. A domain can prevent it.
         let is_later_default = volatility != "v"
-            && update_count.is_some_and(|it| it < 3)
+            && has_first_default
+            && updates.count < 3
             && column.type_name == column.base_type;
         let default = if is_later_default {
             Constant(None)
         } else {
             default
         };
-        // A volatile default argument gives the same `update_count` as a later default, so the copies decide.
-        if is_later_default && volatility == "n"
-            || !self.before.has_row("true").await?
-            || !after.has_row("true").await?
-        {
+        if is_later_default && volatility == "n" {
             return Ok(default);
+        }
+        if !self.before.has_row("true").await? || !after.has_row("true").await? {
+            return Ok(if has_first_default || volatility == "v" {
+                default
+            } else {
+                Unknown
+            });
         }
         if let Constant(text) = &default {
             let has_default = after.format_has_value(column, text)?;
@@ -323,8 +360,10 @@ FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHE
             return Ok(InitialValue::Default);
         }
         Ok(match &self.read_copies(column).await?[..] {
-            [least, greatest] if least == greatest => least.clone(),
-            [_, _] => InitialValue::Default,
+            [least, greatest] if least != greatest => InitialValue::Default,
+            // A `USING` expression may give another value to a row that it has not seen.
+            [value, ..] if updates.may_convert && *value != default => Unknown,
+            [value, _] => value.clone(),
             // A single value may be the row's own, from a volatile default or a `USING` expression.
             [value] if *value == Constant(None) || *value == default => value.clone(),
             [value] if has_first_default && !is_later_default && volatility == "s" => value.clone(),
@@ -352,11 +391,7 @@ FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHE
             Unknown => after.evaluate_expression(&literal, new).await?,
             value => value,
         };
-        let is_confirmed = if after.has_row("true").await? {
-            self.is_cast(&old.column, new).await?
-        } else {
-            after.read_default(new).await?.1 == value
-        };
+        let is_confirmed = after.has_row("true").await? && self.is_cast(&old.column, new).await?;
         Ok(if is_confirmed { value } else { Unknown })
     }
 
@@ -366,13 +401,35 @@ FROM (SELECT {} AS value FROM copies c JOIN ONLY {} t ON t.ctid = c.next_tid WHE
         let has_key = before.columns.iter().any(|it| it.is_in_primary_key);
         let others = before.columns.iter().filter(|it| it.number != old.number);
         let key = others.filter(|it| it.is_in_primary_key || !has_key);
-        let mut key = Vec::from_iter(key.map(|it| it.number));
-        key.retain(|number| after.columns.iter().any(|it| it.number == *number));
-        let expected = after.compute_digest(&new.quoted_name, &key).await?;
-        let cast = format!("{}::{}", old.quoted_name, new.base_type);
-        Ok(expected.is_some()
-            && (before.compute_digest(&old.quoted_name, &key).await? == expected
-                || before.compute_digest(&cast, &key).await? == expected))
+        let find_new = |old: &Column| after.columns.iter().find(|it| it.number == old.number);
+        let mut pairs = vec![(old, new)];
+        pairs.extend(key.filter_map(|old| Some((old, find_new(old)?))));
+        let new_values = join_list(pairs.iter().map(|(_, new)| &new.quoted_name));
+        let Some(actual) = after.compute_digest(&new_values, "true").await? else {
+            return Ok(false);
+        };
+        let mut expected = Vec::new();
+        // The commit may have cast columns of the key too.
+        for cast_count in [0, 1, pairs.len()] {
+            let values = join_list(pairs.iter().enumerate().map(|(index, (old, new))| {
+                if index < cast_count && old.base_type != new.base_type {
+                    return format!("{}::{}", old.quoted_name, new.base_type);
+                }
+                old.quoted_name.clone()
+            }));
+            expected.extend(before.compute_digest(&values, "true").await?);
+            if expected.contains(&actual) {
+                return Ok(true);
+            }
+        }
+        // It may also have inserted rows.
+        let Some(mut transaction) = self.load_copies().await? else {
+            return Ok(false);
+        };
+        let is_copy = "t.ctid IN (SELECT next_tid FROM copies WHERE NOT is_written)";
+        let actual = after.compute_digest(&new_values, is_copy).await?;
+        transaction.run_statement("ROLLBACK").await?;
+        Ok(actual.is_some_and(|it| !it.is_empty() && expected.contains(&it)))
     }
 }
 

@@ -11,6 +11,8 @@ use types::changes::{Change, Operation, RowChange, RowVersion};
 pub(super) struct Inserts {
     /// The copies of each rewrite of one table, oldest first. `VACUUM FULL`, `CLUSTER` and `SET UNLOGGED` log none.
     pub rewrites: Vec<Vec<Change>>,
+    /// For each of `rewrites`, the version of the table's `pg_class` row that its exchange of files removed.
+    pub class_versions: Vec<RowVersion>,
     /// The files, of any table, with an insert that is no copy.
     pub loaded_files: HashSet<RelationId>,
 }
@@ -51,8 +53,10 @@ pub(super) fn classify_inserts(changes: &[Change], class_version: RowVersion) ->
     }
     let versions = std::iter::successors(Some(class_version), |it| *successors.get(it)?);
     let versions = versions.take(class_rows.len());
+    let (class_versions, rewrites) = versions.filter_map(|it| copies.remove_entry(&it)).unzip();
     Inserts {
-        rewrites: versions.filter_map(|it| copies.remove(&it)).collect(),
+        rewrites,
+        class_versions,
         loaded_files: inserts.values().flatten().map(|it| it.relation).collect(),
     }
 }

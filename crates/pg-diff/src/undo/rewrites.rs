@@ -37,6 +37,15 @@ pub(crate) struct Rewrite {
     pub new_file: Option<RelationId>,
 }
 
+/// What a commit did to the `pg_attribute` row of a column that it added.
+pub(super) struct ColumnUpdates {
+    pub count: usize,
+    /// It has dropped or replaced no default.
+    pub has_first_default: bool,
+    /// It may have rewritten the column with `ALTER TYPE ... USING`.
+    pub may_convert: bool,
+}
+
 #[derive(Deserialize)]
 pub(crate) struct Relation {
     pub name: String,
@@ -176,14 +185,13 @@ impl Rewrite {
         Ok((changes, inserts))
     }
 
-    /// Returns how often the commit updated the `pg_attribute` row of the column `number` that it added, or `None` if it
-    /// dropped or replaced a default of that column. Such an update follows the delete of a row of `pg_attrdef`.
-    pub(super) async fn count_column_updates(
+    /// The commit has added the column `number`.
+    pub(super) async fn read_column_updates(
         &self,
         snapshots: &dyn Snapshots,
-        after: &Session,
+        [before, after]: [&Session; 2],
         number: i16,
-    ) -> Result<Option<usize>> {
+    ) -> Result<ColumnUpdates> {
         #[derive(Deserialize)]
         struct Attribute {
             position: Position,
@@ -195,7 +203,7 @@ impl Rewrite {
             .query_records(&query, &[&self.relation_oid, &number])
             .await?;
         let mut files = Vec::new();
-        for oid in [PG_ATTRIBUTE_OID, PG_ATTRDEF_OID] {
+        for oid in [PG_ATTRIBUTE_OID, PG_ATTRDEF_OID, PG_CLASS_OID] {
             files.extend(find_relation(after, oid).await?.map(|it| it.file));
         }
         let mut version = (files[0], rows[0].position);
@@ -206,27 +214,55 @@ impl Rewrite {
             .pop();
         let changes = commit.unwrap_or_default().changes;
         let rows = Vec::from_iter(changes.iter().flat_map(|it| it.iter_rows()));
-        let mut update_count = 0;
         // `rows` is in log order only within each subtransaction.
         let mut writes: BTreeMap<_, _> = rows
-            .array_windows()
-            .filter_map(|[previous, row]| Some((row.new?, (previous, row.old?))))
+            .iter()
+            .enumerate()
+            .filter_map(|(index, row)| Some((row.new?, (index, row.old?))))
             .collect();
-        while let Some((previous, old)) = writes.remove(&version) {
-            if previous.old.is_some_and(|(file, _)| file == files[1]) && previous.new.is_none() {
-                return Ok(None);
+        let (mut count, mut has_first_default) = (0, true);
+        // Newest first. An update that sets or removes a default follows a change of `pg_attrdef`.
+        let mut other_indexes = Vec::new();
+        while let Some((index, old)) = writes.remove(&version) {
+            if let [.., previous] = &rows[..index]
+                && previous
+                    .old
+                    .or(previous.new)
+                    .is_some_and(|(file, _)| file == files[1])
+            {
+                has_first_default &= previous.new.is_some();
+            } else {
+                other_indexes.push(index);
             }
-            (version, update_count) = (old, update_count + 1);
+            (version, count) = (old, count + 1);
         }
-        Ok(Some(update_count))
+        // Two updates store and clear a missing value, so a third or a single one has changed the definition.
+        let mut may_convert = false;
+        if let [index] | [.., index, _, _] = other_indexes[..] {
+            let versions = self.read_changes(snapshots, before).await?.1.class_versions;
+            may_convert = rows[index..]
+                .iter()
+                .any(|row| row.old.is_some_and(|it| versions.contains(&it)));
+        }
+        Ok(ColumnUpdates {
+            count,
+            has_first_default,
+            may_convert,
+        })
     }
 
-    /// Returns the same commit's rewrite of the largest other partition or inheritance parent of the table, and its OID.
+    /// Returns the same commit's rewrite of the largest other table that inherits this one's columns or is its parent, and its OID.
     pub(super) async fn find_sibling(
         &self,
         [before, after]: [&Session; 2],
     ) -> Result<Option<(u32, Self)>> {
-        let query = "SELECT relid FROM (SELECT relid::oid FROM pg_partition_tree(pg_partition_root($1::oid)) WHERE isleaf
+        let query = "
+WITH RECURSIVE ancestors (relid) AS (
+  SELECT $1::oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = relid
+  WHERE NOT EXISTS (SELECT attname FROM pg_attribute WHERE attrelid = $1 AND NOT attisdropped
+    EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = inhparent)
+), descendants AS (TABLE ancestors UNION SELECT inhrelid FROM descendants JOIN pg_inherits ON inhparent = relid)
+SELECT relid FROM (TABLE descendants
   UNION SELECT inhparent FROM pg_inherits WHERE inhrelid = $1) tables, pg_relation_size(relid) size
 WHERE relid <> $1 AND size > 0 ORDER BY size DESC, 1";
         for relation_oid in after.query_values(query, &[&self.relation_oid]).await? {
