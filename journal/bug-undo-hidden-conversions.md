@@ -19,7 +19,7 @@ So is a commit that adds a column, widens it and changes its default. Two other 
 ## False conflicts
 
 A cast was not recognized if its commit also inserted a row, or cast a second column of a table without a key. The digest now also tries
-the copies alone, and the casts of all columns.
+the copies alone, and the casts of all columns. A parenthesis in a literal hid the `IS NOT NULL` of a check, so quoted text is now ignored.
 
 ## Tests
 

@@ -261,6 +261,10 @@ async fn a_restored_row_gets_the_initial_value_under_indirect_definitions() {
             USERS, DELETE, Commit("ALTER TABLE t ADD added int, ADD other int, ADD CHECK (NOT (added IS NOT NULL AND other IS NOT NULL))\nALTER TABLE t ALTER added SET DEFAULT 7"),
             UNDO, Expect(QUERY, "NULL"),
         ]),
+        ("literal-in-check", &[
+            USERS, DELETE, Commit("ALTER TABLE t ADD added int, ALTER added SET DEFAULT 7; UPDATE t SET added = 7"),
+            Commit("ALTER TABLE t ADD CHECK (name !~ '[(]CASE' AND added IS NOT NULL)"), UNDO, Expect(QUERY, "7"),
+        ]),
         ("compared-check", &[
             USERS, DELETE, Commit("ALTER TABLE t ADD added int, ADD paid bool DEFAULT false, ADD CHECK (paid = (added IS NOT NULL))\nALTER TABLE t ALTER added SET DEFAULT 7"),
             UNDO, Expect(QUERY, "NULL"),

@@ -775,6 +775,7 @@ async fn a_parent_is_never_identified_by_its_key_alone() {
         ("dropped-column", &[USERS, ORDERS, DROP_REFERENCE, RefuseScript("0", REPLACE_USER, "key of its parent"), Refuse("0", "conflict", "key of its parent")]),
         ("updated-parent", &[USERS, ORDERS, DROP_REFERENCE, UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN")]),
         ("script", &[USERS, ORDERS, DELETE_ORDERS, RefuseScript("0", REPLACE_USER, "another row has the key")]),
+        ("script-updated-parent", &[USERS, ORDERS, DELETE_ORDERS, RefuseScript("0", "UPDATE t SET name = ''", "another row has the key")]),
         ("recreated-parent", &[
             USERS, ORDERS, Commit("INSERT INTO orders VALUES (8, 2)"), DELETE_ORDERS, Commit("DROP TABLE t CASCADE"), USERS, Commit(REPLACE_USER),
             Commit("ALTER TABLE orders ADD FOREIGN KEY (user_id) REFERENCES t"), Undo("0 --skip-conflicts"), Expect(OWNERS, "8|bob"),

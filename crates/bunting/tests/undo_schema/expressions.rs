@@ -14,6 +14,12 @@ async fn expressions_are_evaluated_with_the_settings_of_the_tenant() {
     const IS_LOCAL_DAY: Action = Expect("SELECT day FROM t", "2020-01-02");
     const DATABASE_ZONE: Action = Commit("ALTER DATABASE app SET timezone = 'Asia/Tokyo'");
     check_scenarios(&[
+        ("converted-timestamp", &[
+            DATABASE_ZONE, Commit("CREATE TABLE t (id int PRIMARY KEY, at timestamp); INSERT INTO t SELECT generate_series(1, 3), '2026-01-01 20:00'"),
+            Mistake("DELETE FROM t WHERE id = 1; UPDATE t SET at = now() WHERE id = 2"),
+            Commit("SET timezone = 'UTC'; ALTER TABLE t ALTER at TYPE timestamptz; ALTER TABLE t ADD CHECK (current_setting('TimeZone') <> 'UTC') NOT VALID"),
+            Undo("0"), Expect("SELECT count(*) FROM t WHERE at = '2026-01-01 20:00Z'", "3"),
+        ]),
         ("database-zone", &[DATABASE_ZONE, DAYS, DELETE_ALL, Undo("0"), IS_LOCAL_DAY, Mistake("UPDATE t SET at = now()"), Undo("1"), IS_LOCAL_DAY]),
         ("dropped-table", &[DATABASE_ZONE, DAYS, Mistake("DROP TABLE t"), Undo("0"), IS_LOCAL_DAY, Mistake("ALTER TABLE t DROP day"), Undo("1"), IS_LOCAL_DAY]),
         ("role-zone", &[

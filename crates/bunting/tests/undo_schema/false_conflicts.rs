@@ -1,14 +1,13 @@
 //! Expected failures: conflicts that an exact undo would not report. The README describes each.
 
 use crate::exactness::{ORDERS, USERS};
-use crate::scenario::{Action, Action::*, list_failures};
-use test_cluster::TestCluster;
+use crate::scenario::{Action, Action::*, check_known_issues};
 
 #[tokio::test]
 #[should_panic(expected = r#"known issue: ["merged-reversal", "renamed-twice", "two-rewrites"]"#)]
 async fn an_undo_without_a_later_write_has_no_conflict() {
     const MARK: Action = Mistake("");
-    let mut failures = list_failures(&TestCluster::start().await, &[
+    check_known_issues("nothing was changed, because of", &[
         ("merged-reversal", &[USERS, Mistake("UPDATE t SET name = ''"), MARK, Undo("0"), Undo("1.. --merge-columns"), Undo("0")]),
         ("two-rewrites", &[
             USERS, ORDERS,
@@ -20,6 +19,4 @@ async fn an_undo_without_a_later_write_has_no_conflict() {
             Commit("ALTER TABLE t RENAME name TO spare; ALTER TABLE t RENAME spare TO login; ALTER TABLE t ADD number serial"), Undo("0"),
         ]),
     ]).await;
-    failures.sort_unstable();
-    assert!(failures.is_empty(), "known issue: {failures:?}");
 }

@@ -1,6 +1,6 @@
 //! Expected failures. The README describes each.
 
-use crate::scenario::{Action, Action::*, list_failures};
+use crate::scenario::{Action::*, check_known_issues};
 use crate::{run_mistake, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
@@ -54,13 +54,8 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     );
 }
 
-async fn check_known_issue(description: &str, actions: &'static [Action]) {
-    let failures = list_failures(&TestCluster::start().await, &[("issue", actions)]).await;
-    assert!(failures.is_empty(), "known issue: {description}");
-}
-
 #[tokio::test]
-#[should_panic(expected = "known issue: an undo misses an earlier RESTART")]
+#[should_panic(expected = r#"known issue: ["earlier-restart"]"#)]
 async fn a_restarted_sequence_skips_restored_keys_beside_other_rows() {
     let actions = &[
         Commit("CREATE TABLE t (id serial PRIMARY KEY); SELECT setval('t_id_seq', 5000)"),
@@ -72,13 +67,15 @@ async fn a_restarted_sequence_skips_restored_keys_beside_other_rows() {
         Undo("0"),
         Expect("SELECT nextval('t_id_seq')", "5201"),
     ];
-    check_known_issue("an undo misses an earlier RESTART", actions).await;
+    check_known_issues(
+        "failed: earlier-restart: SELECT nextval",
+        &[("earlier-restart", actions)],
+    )
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: nothing links a sequence without a column to restored rows"
-)]
+#[should_panic(expected = r#"known issue: ["earlier-reset"]"#)]
 async fn a_sequence_without_a_column_skips_restored_keys_after_an_earlier_reset() {
     let actions = &[
         Commit(
@@ -89,9 +86,9 @@ async fn a_sequence_without_a_column_skips_restored_keys_after_an_earlier_reset(
         Undo("0"),
         Expect("SELECT nextval('ids') > 200", "t"),
     ];
-    check_known_issue(
-        "nothing links a sequence without a column to restored rows",
-        actions,
+    check_known_issues(
+        "failed: earlier-reset: SELECT nextval",
+        &[("earlier-reset", actions)],
     )
     .await;
 }

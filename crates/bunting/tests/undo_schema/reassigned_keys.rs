@@ -1,8 +1,7 @@
 //! A recreated foreign key attaches each child to the row that it referred to.
 
 use crate::exactness::{ORIGINAL_USERS, OWNERS, PARTITIONS, USERS};
-use crate::scenario::{Action, Action::*, check_scenarios, list_failures};
-use test_cluster::TestCluster;
+use crate::scenario::{Action, Action::*, check_known_issues, check_scenarios};
 
 const ORDERS: Action = Commit(
     "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON UPDATE CASCADE ON DELETE CASCADE, note text); \
@@ -139,8 +138,8 @@ async fn the_children_of_a_copied_table_keep_their_parents() {
 #[tokio::test]
 #[should_panic(expected = r#"known issue: ["separate-undos", "transient-holder"]"#)]
 async fn a_child_that_was_added_without_a_foreign_key_gets_no_other_parent() {
-    let mut failures = list_failures(
-        &TestCluster::start().await,
+    check_known_issues(
+        r#""is_applied": Bool(true)"#,
         &[
             (
                 "transient-holder",
@@ -169,6 +168,4 @@ async fn a_child_that_was_added_without_a_foreign_key_gets_no_other_parent() {
         ],
     )
     .await;
-    failures.sort_unstable();
-    assert!(failures.is_empty(), "known issue: {failures:?}");
 }

@@ -88,7 +88,38 @@ async fn a_merge_deletes_no_later_value_of_an_added_column() {
         Undo("0 --merge-columns --skip-conflicts"),
         Expect("SELECT id FROM t", "1 2 3 5"),
     ];
-    check_scenarios(&[("added", actions)]).await;
+    const INSERT: Action = Mistake("INSERT INTO t VALUES (4), (5)");
+    const LATER_DEFAULT: Action = Commit(
+        "ALTER TABLE t ALTER days SET DEFAULT 7; UPDATE t SET days = CASE id WHEN 5 THEN 7 ELSE days END",
+    );
+    const MERGE: Action = Undo("0 --merge-columns --skip-conflicts");
+    const KEEPS_WRITTEN_ROW: Action = Expect("SELECT id FROM t", "1 2 3 5");
+    check_scenarios(&[
+        ("added", actions),
+        (
+            "later-default",
+            &[
+                USERS,
+                INSERT,
+                Commit("ALTER TABLE t ADD days int"),
+                LATER_DEFAULT,
+                MERGE,
+                KEEPS_WRITTEN_ROW,
+            ],
+        ),
+        (
+            "rewritten",
+            &[
+                USERS,
+                INSERT,
+                Commit("ALTER TABLE t ADD days int DEFAULT 4\nVACUUM FULL t"),
+                LATER_DEFAULT,
+                MERGE,
+                KEEPS_WRITTEN_ROW,
+            ],
+        ),
+    ])
+    .await;
 }
 
 #[tokio::test]

@@ -137,6 +137,22 @@ fn format_database_url(branch: &Branch, database: &str) -> String {
 
 /// Returns the names of the scenarios that fail.
 pub async fn list_failures(cluster: &TestCluster, scenarios: &[Scenario]) -> Vec<&'static str> {
+    run_scenarios(cluster, scenarios, None).await
+}
+
+/// Panics with `known issue` and the names of those `scenarios` whose last action fails with `symptom` in its message.
+/// Any other failure is another panic.
+pub async fn check_known_issues(symptom: &str, scenarios: &[Scenario]) {
+    let mut failures = run_scenarios(&TestCluster::start().await, scenarios, Some(symptom)).await;
+    failures.sort_unstable();
+    assert!(failures.is_empty(), "known issue: {failures:?}");
+}
+
+async fn run_scenarios(
+    cluster: &TestCluster,
+    scenarios: &[Scenario],
+    symptom: Option<&str>,
+) -> Vec<&'static str> {
     let main = cluster.create_tenant("shop").await;
     let run_scenario = async |(name, actions): &Scenario| {
         let mut runner = ScenarioRunner {
@@ -144,13 +160,24 @@ pub async fn list_failures(cluster: &TestCluster, scenarios: &[Scenario]) -> Vec
             branch: cluster.create_branch(&main, name).await,
             mistakes: Vec::new(),
         };
+        let mut started_count = 0;
         let run_actions = async {
             for action in *actions {
+                started_count += 1;
                 runner.run_action(action).await;
             }
         };
         let result = AssertUnwindSafe(run_actions).catch_unwind().await;
         cluster.suspend_compute(&runner.branch).await;
+        if let (Err(panic), Some(symptom)) = (&result, symptom) {
+            let has_symptom = panic
+                .downcast_ref::<String>()
+                .is_some_and(|it| it.contains(symptom));
+            assert!(
+                started_count == actions.len() && has_symptom,
+                "{name} has an unexpected failure"
+            );
+        }
         result.is_err().then_some(*name)
     };
     let results = futures::stream::iter(scenarios).map(run_scenario);

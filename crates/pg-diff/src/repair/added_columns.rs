@@ -13,20 +13,19 @@ use crate::undo::{Cut, Snapshots, refuse_reversal};
 use crate::{Result, Session};
 use std::collections::BTreeMap;
 
-/// Sets the `initial_value` of each column that is newer than a deleted row of `target`.
-/// If one is unknown, returns the reason of the conflict.
+/// Sets the `initial_value` of each column that is newer than a deleted row of `target`, or with `merges_columns` than an inserted one.
+/// If that of a deleted row is unknown, returns the reason of the conflict.
 pub(super) async fn read_initial_values(
     transaction: &Transaction<'_>,
     snapshots: &dyn Snapshots,
     target: &mut Target<'_>,
+    merges_columns: bool,
 ) -> Result<Option<String>> {
+    let needs_values = target.has_deletes() || merges_columns && target.has_inserts();
     let added = target.columns.iter().filter(|it| !it.is_in_every_batch);
     let stored = added.filter(|it| it.definition.generation_expression.is_none());
     let mut added = Vec::from_iter(stored.map(|it| it.definition.clone()));
-    let Some(history) = target
-        .history
-        .filter(|_| target.has_deletes() && !added.is_empty())
-    else {
+    let Some(history) = target.history.filter(|_| needs_values && !added.is_empty()) else {
         return Ok(None);
     };
     let table = &target.table;
@@ -48,6 +47,7 @@ pub(super) async fn read_initial_values(
     };
     for (column, value) in added.into_iter().zip(values) {
         let expression = match value {
+            InitialValue::Unknown if !target.has_deletes() => format_nullable(&None),
             InitialValue::Unknown => return Ok(Some(describe_unknown_value(&column))),
             InitialValue::Default => continue,
             InitialValue::Constant(None)
@@ -253,12 +253,13 @@ pub(crate) async fn rejects_null(
         let null_test = format!("({name} IS NOT NULL)");
         let is_conjunct = check.match_indices(&null_test).any(|(index, _)| {
             let (prefix, suffix) = (&check[..index], &check[index + null_test.len()..]);
+            let prefix = remove_quoted_text(prefix);
             prefix.matches('(').count() == prefix.matches(')').count() + 1
                 && (prefix.ends_with(" AND ") || suffix.starts_with(" AND "))
         });
         *check == null_test
             || check == "num_nulls(VALUE) = 0"
-            || is_conjunct && !check.contains("CASE")
+            || is_conjunct && !remove_quoted_text(check).contains("CASE")
     };
     Ok(column.is_required
         || checks
@@ -268,6 +269,17 @@ pub(crate) async fn rejects_null(
             .domain_checks
             .iter()
             .any(|it| requires_value(it, "VALUE")))
+}
+
+/// Keeps only the opening quote of each literal and quoted identifier in `expression`.
+fn remove_quoted_text(expression: &str) -> String {
+    let (mut result, mut rest) = (String::new(), expression);
+    while let Some(index) = rest.find(['\'', '"']) {
+        let (head, tail) = rest.split_at(index + 1);
+        result += head;
+        rest = tail.split_once(&head[index..]).unwrap_or_default().1;
+    }
+    result + rest
 }
 
 pub(crate) fn describe_unknown_value(column: &Column) -> String {

@@ -7,6 +7,8 @@ use super::privileges::plan_row_security_bypass;
 use super::target::Target;
 use super::transaction::{Transaction, spool_query};
 use crate::Result;
+use crate::spool::Extent;
+use crate::sql::format_literal;
 use crate::undo::definitions::SchemaReversal;
 use crate::undo::sessions::open_session;
 use crate::undo::{Snapshots, refuse_reversal};
@@ -14,7 +16,7 @@ use api::ApiError;
 use types::Lsn;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
-/// Applies two settings as a session of `owner` gets them. Neither changes the meaning of a value's text.
+/// Applies two settings as a session of `owner` gets them. Neither changes the meaning of a value's text in its own type.
 /// A text search configuration may have been dropped since it was set.
 pub(super) const EVALUATION_SETTINGS: &str = "\
 SELECT FROM (SELECT set_config(name, coalesce((
@@ -38,6 +40,22 @@ SELECT unnest(ARRAY[attrelid::regclass::text, format(
    JOIN pg_attribute a ON a.attrelid = $1 AND a.attnum = numbers[1]::int), attname, attrelid::regclass)])
 FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 WHERE attrelid = $1 AND attname = $2 AND adbin::text ~ 'funcid \d{5}'";
+
+/// As `load_rows`, for values whose type has changed. A `timestamp` becomes a `timestamptz` without a rewrite only in UTC.
+pub(super) async fn load_rows_in_utc(
+    transaction: &mut Transaction<'_>,
+    target: String,
+    extents: &[Extent],
+) -> Result<()> {
+    let query = "SELECT pg_catalog.current_setting('TimeZone')";
+    let zones: Vec<String> = transaction.session.query_values(query, &[]).await?;
+    transaction
+        .run_statement("SET LOCAL TimeZone = 'UTC'")
+        .await?;
+    transaction.load_rows(target, extents).await?;
+    let statement = format!("SET LOCAL TimeZone = {}", format_literal(&zones[0]));
+    transaction.run_statement(statement).await
+}
 
 fn refuse_generated_values(table: &str, column: &str) -> ApiError {
     refuse_reversal(format!(

@@ -463,8 +463,13 @@ impl Repair {
                             Some(format!("the type of column {} has changed", it.quoted_name))
                         }
                         None => {
-                            added_columns::read_initial_values(transaction, snapshots, &mut target)
-                                .await?
+                            added_columns::read_initial_values(
+                                transaction,
+                                snapshots,
+                                &mut target,
+                                self.options.merges_columns,
+                            )
+                            .await?
                         }
                     };
                 }

@@ -4,6 +4,7 @@
 //! is a delete and an insert with the same ID. In a change that joins several steps, `key_step` is the last
 //! of them before which the row had its old key.
 
+use super::evaluation::load_rows_in_utc;
 use super::input::{REFILL_BIT, STEP_SHIFT};
 use super::plan::select_locked_row;
 use super::replacements::REPLACEMENTS;
@@ -184,7 +185,17 @@ async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) ->
         if target.is_wide {
             extents = pack_changes(transaction, target, index).await?;
         }
-        transaction.load_rows(load_target, &extents).await?;
+        let has_other_type = target.columns.iter().any(|column| {
+            let source = target.find_source(index, &column.definition);
+            source.is_some_and(|it| {
+                batch.columns[it].definition.base_type != column.definition.base_type
+            })
+        });
+        if has_other_type {
+            load_rows_in_utc(transaction, load_target, &extents).await?;
+        } else {
+            transaction.load_rows(load_target, &extents).await?;
+        }
     }
     transaction
         .run_statement(format!("ANALYZE {staging}"))
