@@ -55,6 +55,7 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_cou
     let start_time = Instant::now();
     let initial_spec = compute.get_spec();
     host.revoke_other_hosts(&initial_spec).await;
+    let step_detector = crate::log::StepDetector::new();
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {
             let run = Run {
@@ -94,7 +95,11 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_cou
             tracing::info!("starting again on other page nodes");
             compute.mark_released(host.get_or_start_compute(&spec, crash_count).map(drop));
         }
-        Err(error) => {
+        Err(mut error) => {
+            // The next start is not affected by that step.
+            if error.kind == ErrorKind::Internal && step_detector.check_clock().is_err() {
+                error.kind = ErrorKind::Unavailable;
+            }
             tracing::warn!(%error, "start failed");
             metrics::counter!("bunting_compute_start_failures_total").increment(1);
             compute.mark_released(Err(error));

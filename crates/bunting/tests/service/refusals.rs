@@ -297,11 +297,14 @@ async fn relative_time_is_refused_if_the_only_log_node_is_behind() {
         cluster
             .start_node_with_environment(node, &clock.get_environment())
             .await;
+        let time = get_current_time().to_string();
+        let undo = ["undo", "shop", "--since", &time, "--until", &time];
         let failures = tokio::join!(
+            cluster.expect_failure(&undo),
             cluster.expect_failure(&["restore", "shop", "--at=now"]),
             cluster.expect_failure(&["branch", "expire", "shop", "main", "--at=in 10s"])
         );
-        for failure in [failures.0, failures.1] {
+        for failure in [failures.0, failures.1, failures.2] {
             assert!(
                 failure.get_message().contains("clocks disagree"),
                 "{failure:?}"
@@ -327,4 +330,25 @@ async fn present_of_a_lagging_controller_holds_every_acknowledged_commit() {
         .unwrap();
     let copy = cluster.restore_branch(&main, "now").await;
     assert_eq!(query_i64(&copy.connect_client().await, COUNT).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clock_step_during_a_start_fails_no_connection() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    let main = create_source(&cluster).await;
+    cluster.stop_node("compute-1").await;
+    cluster
+        .start_node_with_environment("compute-1", &clock.get_environment())
+        .await;
+    main.wait_for_connection().await;
+    cluster.suspend_compute(&main).await;
+    cluster.pause_node("page-1");
+    let step_clock = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        clock.set_offset(jiff::SignedDuration::from_millis(200));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.resume_node("page-1");
+    };
+    let (client, ()) = tokio::join!(main.connect_client(), step_clock);
+    assert!(query_i64(&client, COUNT).await > 0);
 }

@@ -14,6 +14,7 @@ mod shipping;
 mod threads;
 mod window;
 
+pub use clock::StepDetector;
 pub use lease::Lease;
 pub use sender::LogSender;
 pub use threads::{LogThreads, start_log_threads};

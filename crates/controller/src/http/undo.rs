@@ -43,6 +43,11 @@ async fn undo_commits(
         idempotency.preconditions.get_request_time(received_at),
     )?;
     if let CommitSelection::Period { until, .. } = selection {
+        if until > received_at + CLOCK_SKEW_MAX && controller.compare_clocks().await.1 {
+            return Err(Error::new_unavailable(format!(
+                "cannot tell whether until ({until}) is in the past, because the nodes' clocks disagree"
+            )));
+        }
         wait_until_past(until, received_at).await?;
     }
     let request = idempotency.build_request(&body);
