@@ -1,6 +1,7 @@
 /* Preloaded into one node. Refuses connections to the ports in REFUSED_PORTS, each of which has a
    comma on both sides, unless the file CONNECTIVITY_FILE exists. Blocks positional writes while the
    file DISK_STALL_FILE exists, and fails them while DISK_FULL_FILE does.
+   While the file MTU_FAULT_FILE exists, delivers no input of a socket that has over 1,400 bytes pending.
    Fails the vectored writes that start with REFUSED_REQUEST.
    Blocks the opening of another process's status while STATUS_STALL_FILE exists, and extends that file. */
 #define _GNU_SOURCE
@@ -12,6 +13,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -60,4 +62,14 @@ ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
         return -1;
     }
     return syscall(SYS_writev, descriptor, buffers, count);
+}
+
+ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
+    const char *path = getenv("MTU_FAULT_FILE");
+    int byte_count = 0;
+    if (path && access(path, F_OK) == 0 && ioctl(descriptor, FIONREAD, &byte_count) == 0 && byte_count > 1400) {
+        errno = EAGAIN;
+        return -1;
+    }
+    return syscall(SYS_recvfrom, descriptor, buffer, length, flags, NULL, NULL);
 }

@@ -190,6 +190,32 @@ async fn work_moves_off_a_page_node_and_a_compute_host_whose_disks_block() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a host that receives only small packets stays up")]
+async fn compute_moves_off_a_host_that_receives_no_large_packet() {
+    let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
+    let cluster = &workload.cluster;
+    let host = workload.get_compute_host().await;
+    let fault_file = cluster.get_scratch_directory().join("mtu");
+    cluster.pause_node("controller-1");
+    restart_with_io_faults(
+        cluster,
+        &host,
+        "MTU_FAULT_FILE",
+        fault_file.to_str().unwrap(),
+    )
+    .await;
+    cluster.resume_node("controller-1");
+    workload.check_new_commits().await;
+    assert_eq!(workload.get_compute_host().await, host);
+    cluster.suspend_compute(&workload.main).await;
+    std::fs::write(&fault_file, "").unwrap();
+    let connect = async { while test_cluster::try_connect(&workload.main.url).await.is_err() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(20), connect)
+        .await
+        .expect("known issue: a host that receives only small packets stays up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn paused_postgres_is_replaced_while_its_host_runs() {
     let workload = Workload::start(configure_cluster("")).await;
     let cluster = &workload.cluster;
