@@ -9,7 +9,9 @@ No repetition returned the first call's changes.
 
 **Fix.** An undo with a key writes its result to the ledger in its own transaction. A request looks for that entry before it reads the snapshots, and again under the ledger's lock.
 
-**Rejected.** The tenant's catalog record, which holds the other calls' keys, cannot change atomically with the undo's commit.
+Another independent model showed that a repetition after a promotion reached the new branch, whose ledger lacks the entry. So a request without `Bunting-Branch-Id` first stores its branch in the tenant's record.
+
+**Rejected.** Keeping the result in the tenant's record, which cannot change atomically with the undo's commit.
 The entry omits the list of conflicts, because a database's owner can read the ledger but perhaps not those tables.
 
 **Cost.** One ledger row for each applied undo, also for one that reverses nothing, and two scans of the ledger. A controller of the previous release ignores the entry.

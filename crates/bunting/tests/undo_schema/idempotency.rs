@@ -52,4 +52,12 @@ async fn a_repetition_with_the_same_key_changes_nothing_and_returns_the_first_ch
     assert_eq!(query_i64(&client, "SELECT count(*) FROM users").await, 99);
     assert_eq!(send_undo("second", "apply").await, 1);
     assert_eq!(query_i64(&client, "SELECT count(*) FROM users").await, 100);
+
+    let copy = cluster.restore_branch(&main, until).await;
+    cluster
+        .run_command(&["branch", "promote", "shop", &copy.name])
+        .await;
+    assert_eq!(send_undo("first", "apply").await, 99);
+    let client = main.wait_for_connection().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM users").await, 0);
 }

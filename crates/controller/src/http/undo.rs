@@ -55,10 +55,18 @@ async fn undo_commits(
         .read_expected_tenant(&path.tenant, &request)
         .await?;
     let permit = Permit::acquire(tenant.id)?;
+    let branch = tenant.resolve_live_branch(&branch_name, &request)?;
+    let is_repeatable = idempotency.has_key() && body.mode == api::UndoMode::Apply;
+    // A repetition must reach this branch's ledger, also once another branch has the name.
+    if is_repeatable && request.expected.branch.is_none() {
+        controller
+            .update_once(&tenant, request, Some(branch), |_| Ok(()))
+            .await?;
+    }
     let undo = Undo {
         lease: HistoryLease::acquire(&controller.0, tenant.id).await,
         controller: controller.0,
-        branch: tenant.resolve_live_branch(&branch_name, &request)?,
+        branch,
         authority: request.authority,
         tenant,
         database: database.to_owned(),
@@ -71,8 +79,7 @@ async fn undo_commits(
             merges_columns: body.merge_columns,
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,
-            operation_id: (idempotency.has_key() && body.mode == api::UndoMode::Apply)
-                .then_some(request.operation.0),
+            operation_id: is_repeatable.then_some(request.operation.0),
         },
         mode: body.mode,
     };
