@@ -92,3 +92,20 @@ async fn a_sequence_without_a_column_skips_restored_keys_after_an_earlier_reset(
     )
     .await;
 }
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: nothing was changed, because of conflicts with later commits (rows: 2)"
+)]
+async fn a_row_that_moved_before_a_rewrite_is_one_conflict() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let tables = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1)
+        CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)";
+    run_transactions(&main, tables).await;
+    let undo = run_mistake(&main, "UPDATE t SET id = 2\nVACUUM FULL t").await;
+    run_transactions(&main, "DELETE FROM t; INSERT INTO t VALUES (1)").await;
+    let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
+    let message = failure.get_message();
+    assert!(message.contains("(rows: 1)"), "known issue: {message}");
+}
