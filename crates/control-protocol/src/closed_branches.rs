@@ -5,16 +5,18 @@
 //! Recording its fence reopens it. That is a compare-and-swap of the same record, so the names have
 //! then either been exchanged, or never will be.
 
-use crate::{Environment, error::Result, fences};
+use crate::{Environment, error::Result, fences, logs};
 use catalog::{BranchRecord, Refusal, TenantRecord};
-use futures::future::try_join_all;
-use std::{sync::Arc, time::Duration};
+use futures::future::{Either, join_all, select, try_join_all};
+use std::{pin::pin, sync::Arc, time::Duration};
 use types::BranchId;
 
 /// The time from the fence to the exchange, apart from catalog writes. Safety does not depend on it.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The exchange may wait for another write, and each may need a second attempt.
 const WRITES_PER_EXCHANGE: u32 = 4;
+/// Most exchanges precede this, so their clients call no log node.
+const ARCHIVE_CHECK_DELAY: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Fences those of the branches `ids` that are closed in `tenant`. Returns the check for the change
@@ -57,6 +59,41 @@ pub(crate) async fn wait_for_exchange(
         environment.sleep_for(POLL_INTERVAL).await;
     }
     None
+}
+
+/// A promotion archives a closed branch's log before the exchange, and that time must not count towards
+/// `EXCHANGE_TIMEOUT`. Returns `None` once those uploads have ended, or earlier a record in which branch `id`
+/// is renamed or reopened.
+pub async fn wait_for_archive(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    id: BranchId,
+) -> Option<Arc<TenantRecord>> {
+    let mut uploads = Vec::new();
+    for branch in tenant.iter_branches().filter(|it| it.is_closed()) {
+        uploads.push(async move {
+            environment.sleep_for(ARCHIVE_CHECK_DELAY).await;
+            fences::stop_and_fence(environment, tenant, branch, true).await?;
+            let head = logs::resolve_head(environment, tenant, branch).await?;
+            logs::archive_head(environment, &head).await
+        });
+    }
+    let wait_for_change = pin!(async {
+        loop {
+            let current = environment
+                .get_tenant(&tenant.name, POLL_INTERVAL)
+                .await
+                .ok()?;
+            if !has_stayed_closed(tenant, &current, id) {
+                return Some(current);
+            }
+            environment.sleep_for(POLL_INTERVAL).await;
+        }
+    });
+    match select(wait_for_change, join_all(uploads)).await {
+        Either::Left((current, _)) => current,
+        Either::Right(_) => None,
+    }
 }
 
 pub fn find_closed_branch(tenant: &TenantRecord, id: BranchId) -> Option<&BranchRecord> {

@@ -235,6 +235,27 @@ async fn promotion_and_deletion_succeed_behind_a_write_that_outlasts_their_job()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reconnecting_client_does_not_cancel_a_promotion_during_a_slow_log_upload() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    let faults = ["--method=PUT", "--prefix=log/", "--latency-ms=2500"];
+    cluster.inject_faults(&faults).await;
+    let reconnect_client = async {
+        loop {
+            let _ = try_connect(&main.url).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        _ = cluster.run_command(&["branch", "promote", "shop", "copy"]) => {}
+        () = reconnect_client => {}
+    }
+    let details = cluster.show_branch(&main).await;
+    assert_eq!(details["branch_id"], copy.json["branch_id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn closed_branch_admits_no_client_for_a_controller_of_the_earlier_release() {
     let builder = TestCluster::builder().with_arguments(["--controllers", "2"]);
     let mut cluster = builder.start_earlier_release().await;

@@ -24,7 +24,7 @@ use catalog::TenantRecord;
 use control_protocol::{
     Storage, assignments,
     calls::wait_until_down,
-    closed_branches::find_closed_branch,
+    closed_branches::{find_closed_branch, wait_for_archive},
     error::{Error, Result},
     fences,
     records::{RECORD_AGE_MAX, is_purging},
@@ -141,6 +141,9 @@ pub async fn open_branch(
     let lock = controller.promotion_locks.get_lock(id);
     let _guard = lock.attempt.lock().await;
     let tenant = controller.get_tenant(&tenant.name, RECORD_AGE_MAX).await?;
+    if let Some(current) = wait_for_archive(controller, &tenant, id).await {
+        return Ok(current);
+    }
     fences::record_fences(controller, &tenant, |it| it.id == id && it.is_closed()).await
 }
 
