@@ -15,6 +15,7 @@ destroyed disks that it knew, so that peers can still tell a removed node in an 
 Taking a missing `nodes/NAME` as evidence: a node's own registration erases it.
 
 **Cost.** One LIST in 5 s for each log node, and two PUTs for each fence of a lost log. The objects of a disk that never returns stay, at about 200 bytes each.
+An independent model showed that a store whose listings fail now counts as an outage for a node that rejoins. That stays: serving on the cluster record alone is this bug.
 A controller of the previous release stores none, so a listed disk still reads every tenant. The simulation runs only that path.
 
 **Tests.** `removed_log_nodes_are_fenced_with_an_earlier_cluster_record`, `removed_log_nodes_fence_the_log_of_a_purged_tenant` and
