@@ -7,7 +7,7 @@ waited for a reader, it dropped the index and kept the version row.
 
 **Cause.** Bookkeeping was searched only within a second of an event's commit, and a pause ended a migration even within one statement.
 
-**Fix.** An update of Prisma's table leads back to the preceding insert, and the schema changes in between are one migration. So are the commits of a concurrent index statement.
+**Fix.** An update of Prisma's table leads back to the preceding insert, and the steps that adjoin them are one migration. So are the commits of a concurrent index statement.
 
 **Failed attempt.** Searching the insert only before a sequence's first step. The slow step's own log had joined the previous migration to that sequence.
 

@@ -9,7 +9,7 @@
 **Fix.** Where several summaries change one table, a query follows the equally large commits in the change index, so it works on stored history too.
 
 **Rejected.** Adding every such commit near a migration. An application's job that runs all day would then be reversed back to the start of the hour.
-The batches must start with a listed one, have no gap, and end before a row of the tool.
+The batches must start with a listed one, have no gap, and end before a row of the tool. That was [not enough](bug-migration-includes-stopped-job.md).
 
 **Open.** A last batch that is too small to be an event is a [small commit](bug-history-incomplete-migrations.md). So are the batches of a table that was already routine.
 

@@ -21,7 +21,7 @@ pub(super) fn is_consecutive(left: &CommitSummary, right: &CommitSummary) -> boo
     right.time <= left.time + GAP_MAX + Duration::from_secs(wal_bytes / WAL_BYTES_PER_GAP_SECOND)
 }
 
-/// Sets `follows_gap` in `steps`, and omits the row changes that were committed during a slow step.
+/// Sets `follows_gap` in `steps`, and omits the commits of other sessions during a slow step.
 pub(super) async fn mark_gaps(
     index: ChangeIndex<'_>,
     summaries: &[CommitSummary],
@@ -58,23 +58,32 @@ pub(super) async fn mark_gaps(
 
 /// Returns the row changes that have a higher transaction ID than a slow step that commits later,
 /// which proves another session. Fast steps may overlap, because some tools use several sessions.
+/// A tool that writes its row first uses one session, so its last step excludes schema changes too.
 async fn list_concurrent_lsns(index: ChangeIndex<'_>, steps: &[Step]) -> Result<BTreeSet<Lsn>> {
+    use Bookkeeping::{Start, Truncation};
     let mut concurrent_lsns = BTreeSet::new();
-    for work in Vec::from_iter(steps.split(|step| step.bookkeeping.is_some())) {
-        let has_slow_step = work.iter().any(|it| it.time > work[0].time + GAP_MAX);
-        if !has_slow_step || !work.iter().any(Step::is_row_change) {
+    for run in Vec::from_iter(steps.chunk_by(|_, right| right.bookkeeping.is_none())) {
+        let has_first_row = matches!(run[0].bookkeeping, Some(Start | Truncation));
+        let work = &run[usize::from(run[0].bookkeeping.is_some())..];
+        let timed = if has_first_row { run } else { work };
+        let has_slow_step = timed.iter().any(|it| it.time > timed[0].time + GAP_MAX);
+        let has_candidate = has_first_row || work.iter().any(Step::is_row_change);
+        if work.len() < 2 || !has_slow_step || !has_candidate {
             continue;
         }
-        let lsns = Vec::from_iter(work.iter().map(|step| step.lsn));
+        let lsns = Vec::from_iter(timed.iter().map(|step| step.lsn));
         let xids = ignore_expired(index.read_full_xids(&lsns).await)?;
         for (step_index, step) in work.iter().enumerate() {
             let is_older = |other: &Step| xids.get(&other.lsn) <= xids.get(&step.lsn);
             let earlier = &work[..step_index];
-            let previous = earlier.iter().rfind(|it| is_older(it)).unwrap_or(&work[0]);
+            let follows_row = has_first_row && is_older(&run[0]);
+            let first = if follows_row { &run[0] } else { &work[0] };
+            let previous = earlier.iter().rfind(|it| is_older(it)).unwrap_or(first);
             if step.time > previous.time + GAP_MAX {
+                let excludes_all = follows_row && step_index + 1 == work.len();
                 let enclosed = earlier
                     .iter()
-                    .filter(|it| it.is_row_change() && !is_older(it));
+                    .filter(|it| (excludes_all || it.is_row_change()) && !is_older(it));
                 concurrent_lsns.extend(enclosed.map(|it| it.lsn));
             }
         }
@@ -107,13 +116,10 @@ async fn is_slow_step(
     let wal_bytes =
         step.time.duration_since(deadline).as_secs_f64() * WAL_BYTES_PER_GAP_SECOND as f64;
     let latest_start = Lsn(summary.start_lsn.0.saturating_sub(wal_bytes as u64)).max(previous.lsn);
-    let is_first_write_late = reader.find_boundary(start_lsn).await?.max_commit_time > deadline
-        || reader
-            .read_cursor(latest_start)
-            .await?
-            .counters
-            .next_full_xid
-            <= full_xid;
+    let counters = reader.read_cursor(latest_start).await?.counters;
+    let has_enough_log = counters.next_full_xid > full_xid;
+    let is_first_write_late =
+        !has_enough_log || reader.find_boundary(start_lsn).await?.max_commit_time > deadline;
     let chain = iter_chains(earlier).next_back().unwrap_or_default();
     let mut work = chain.iter().rev().take_while(|it| it.bookkeeping.is_none());
     let shares_table = |other: &Step| !other.tables.is_disjoint(&step.tables);
@@ -121,8 +127,17 @@ async fn is_slow_step(
         && find_bookkeeping(later) == previous.bookkeeping;
     Ok(if is_first_write_late {
         // A backfill, a validation and a concurrent index build can read for long before they write.
-        summary.catalog_rows.is_empty()
-            && (is_enclosed || work.any(|it| it.changes_schema && shares_table(it)))
+        let is_related = |it: &Step| {
+            (it.changes_schema && shares_table(it)) || (it.changes_column && has_enough_log)
+        };
+        let precedes_row = later
+            .get(1)
+            .is_some_and(|it| it.bookkeeping.is_some() && it.time <= step.time + GAP_MAX);
+        if summary.catalog_rows.is_empty() {
+            is_enclosed || work.any(is_related)
+        } else {
+            is_enclosed && precedes_row
+        }
     } else {
         // The start is unknown. Earlier row changes in other tables may be an application's.
         is_enclosed || work.any(|it| it.changes_schema || shares_table(it))

@@ -25,6 +25,8 @@ pub(super) struct Step {
     pub is_notable: bool,
     /// It has an event that is neither a delete nor an update.
     pub changes_schema: bool,
+    /// It changes the definition of a column, which an application rarely does.
+    pub changes_column: bool,
     /// The tables of its events.
     pub tables: BTreeSet<String>,
     /// The commits of its concurrent index statement, if it is part of one.
@@ -50,14 +52,12 @@ pub(super) fn find_bookkeeping(steps: &[Step]) -> Option<Bookkeeping> {
     steps.iter().find_map(|step| step.bookkeeping)
 }
 
-/// Joins the chains of one concurrent index statement, and those from a `Start` to its `Update`,
-/// however long that takes. A chain of row changes among the latter counts as an application's.
+/// Joins the chains of one concurrent index statement, and the chain of a `Start` to that of its
+/// `Update`, however long that takes. The chains between those two count as other sessions'.
 pub(super) fn join_chains(steps: &[Step]) -> Vec<Vec<Step>> {
-    let (mut chains, mut index, mut started_index) = (Vec::<Vec<Step>>::new(), 0, None);
+    let (mut chains, mut started_index) = (Vec::<Vec<Step>>::new(), None);
     for chain in iter_chains(steps) {
-        let is_running = find_bookkeeping(&steps[index..]) == Some(Bookkeeping::Update)
-            && !chain.iter().all(Step::is_row_change);
-        index += chain.len();
+        let is_running = find_bookkeeping(chain) == Some(Bookkeeping::Update);
         let lsns = BTreeSet::from_iter(chain.iter().flat_map(|step| &step.statement_lsns));
         let has_statement = |other: &Vec<Step>| other.iter().any(|step| lsns.contains(&step.lsn));
         let earlier_index = chains.iter().rposition(has_statement);

@@ -48,6 +48,7 @@ struct Search<'a> {
 fn add_event(step: &mut Step, event: &Event) {
     (step.lsn, step.time, step.is_notable) = (event.lsn, event.commit_time, true);
     step.changes_schema |= !matches!(&*event.kind, "delete" | "update");
+    step.changes_column |= event.kind.ends_with("_column");
     step.tables.extend(event.table.clone());
     if let Some(EventGroup::Migration { commits, .. }) = &event.group {
         step.statement_lsns.clone_from(commits);
@@ -184,8 +185,8 @@ impl Search<'_> {
         }
     }
 
-    /// Returns the batches of `backfill` if bookkeeping follows the last one, with no gap since the
-    /// first. An application's job continues after a migration.
+    /// Returns the batches of `backfill` if bookkeeping follows them, and if they follow the start of
+    /// that migration or are its only work. Others may be those of a job that the migration ended.
     async fn list_batches(
         &self,
         summaries: &[CommitSummary],
@@ -197,19 +198,31 @@ impl Search<'_> {
         if batches.iter().all(|batch| find_index(batch).is_ok()) {
             return Ok(Vec::new());
         }
-        let (first_lsn, last_lsn) = (batches[0].end_lsn, batches[batches.len() - 1].end_lsn);
-        let later = summaries.iter().filter(|it| it.end_lsn >= first_lsn);
-        let mut later = Vec::from_iter(later.take(COMMIT_COUNT_MAX).cloned());
-        merge_summaries(&mut later, &batches);
-        let sequence = later.chunk_by(is_consecutive).next().unwrap_or_default();
-        if sequence.len() < batches.len() {
+        let (first, last) = (&batches[0], &batches[batches.len() - 1]);
+        let first_index = summaries.partition_point(|it| it.end_lsn < first.end_lsn);
+        let near = &summaries[first_index.saturating_sub(COMMIT_COUNT_MAX)..];
+        let mut near = Vec::from_iter(near.iter().take(2 * COMMIT_COUNT_MAX).cloned());
+        merge_summaries(&mut near, &batches);
+        let sequence = near
+            .chunk_by(is_consecutive)
+            .rfind(|it| it[0].end_lsn <= first.end_lsn)
+            .unwrap_or_default();
+        if !(batches.len()..=COMMIT_COUNT_MAX).contains(&sequence.len()) {
             return Ok(Vec::new());
         }
         let steps = self.list_steps(sequence).await?;
-        let chain = iter_chains(&steps).next().unwrap_or_default();
-        let is_migration = chain
-            .iter()
-            .any(|it| it.lsn > last_lsn && it.bookkeeping.is_some());
+        let migration = iter_chains(&steps)
+            .flat_map(split_migrations)
+            .find(|steps| steps.iter().any(|it| it.lsn == first.end_lsn))
+            .unwrap_or_default();
+        let mut earlier = migration.iter().take_while(|it| it.lsn < first.end_lsn);
+        let mut later = migration.iter().skip_while(|it| it.lsn <= last.end_lsn);
+        let mut work = migration.iter().filter(|it| it.bookkeeping.is_none());
+        // A last batch that has a summary may be a migration's larger change of the job's table.
+        let is_only_work = find_index(last).is_err()
+            && work.all(|step| batches.iter().any(|it| it.end_lsn == step.lsn));
+        let is_migration = later.any(|it| it.bookkeeping.is_some())
+            && (is_only_work || earlier.any(|it| !it.is_row_change()));
         Ok(if is_migration { batches } else { Vec::new() })
     }
 

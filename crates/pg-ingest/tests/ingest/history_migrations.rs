@@ -209,8 +209,25 @@ async fn a_migration_includes_all_of_its_batches() {
 async fn a_job_that_continues_after_a_migration_is_no_part_of_it() {
     let batches = build_batches().replace(';', "; SELECT pg_sleep(0.1);");
     let script = format!("{batches} ALTER TABLE carts ADD a int; {INSERT_ROW} {batches}");
-    let get_hour = || types::Timestamp::now().0 / 3_600_000_000;
+    check_job_is_excluded(&script).await;
+}
+
+fn get_hour() -> impl PartialEq {
+    types::Timestamp::now().0 / 3_600_000_000
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_may_consist_of_batches() {
+    let script = format!("{} {INSERT_ROW}", build_batches());
     let (first_hour, events) = (get_hour(), list_events(&script).await);
+    assert!(
+        events[0] == "update public.users 60 migration=1/26" || get_hour() != first_hour,
+        "{events:?}"
+    );
+}
+
+async fn check_job_is_excluded(script: &str) {
+    let (first_hour, events) = (get_hour(), list_events(script).await);
     let expected = "add_column public.carts a migration=1/2".to_owned();
     // A new clock hour makes ten more batches events.
     assert!(
@@ -244,4 +261,114 @@ async fn a_squashed_migration_includes_all_of_its_rows() {
         ["drop_table public.carts migration=1/3"],
         "known issue: a squashed migration omits its further rows"
     );
+}
+
+async fn check_event(script: &str, expected: &str, message: &str) {
+    let events = list_events(script).await;
+    assert!(
+        events.iter().any(|event| event == expected),
+        "{message}: {events:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_ends_at_a_migration_is_no_part_of_it() {
+    let batches = build_batches().replace(';', "; SELECT pg_sleep(0.1);");
+    check_job_is_excluded(&format!(
+        "{batches} ALTER TABLE carts ADD a int; {INSERT_ROW}"
+    ))
+    .await;
+}
+
+/// The log is the same if the batches are those of a job that the migration ends.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a migration omits the batches before its schema changes")]
+async fn a_migration_starts_with_its_batches() {
+    let batches = build_batches();
+    check_event(
+        &format!("{batches} ALTER TABLE users DROP plan; {INSERT_ROW}"),
+        "drop_column public.users plan migration=26/27",
+        "known issue: a migration omits the batches before its schema changes",
+    )
+    .await;
+}
+
+fn build_prisma_migration(work: &str) -> String {
+    format!(
+        "INSERT INTO _prisma_migrations VALUES (1); {work};
+         UPDATE _prisma_migrations SET finished_at = now();"
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_prisma_migration_excludes_other_sessions() {
+    let create_trigger = "
+        CREATE FUNCTION create_receipt() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN CREATE TABLE receipt (); RETURN NULL; END';
+        CREATE TRIGGER t AFTER DELETE ON carts EXECUTE FUNCTION create_receipt();";
+    let migration = build_prisma_migration(
+        "SELECT pg_sleep(1.1); TRUNCATE clicks;
+         BEGIN; ALTER TABLE users ADD a int; SELECT pg_sleep(1.1); CALL wait_for_checkout(); COMMIT",
+    );
+    for setup in ["", create_trigger] {
+        let script = format!("{setup} {migration}");
+        check_event(&script, "add_column public.users a migration=2/3", &script).await;
+    }
+}
+
+/// The log is the same if another session drops the table.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a Prisma migration omits its steps between two gaps")]
+async fn a_prisma_migration_includes_its_step_between_two_gaps() {
+    check_event(
+        &build_prisma_migration(
+            "SELECT pg_sleep(1.1); DROP TABLE carts; SELECT pg_sleep(1.1); ALTER TABLE users ADD a int",
+        ),
+        "add_column public.users a migration=3/4",
+        "known issue: a Prisma migration omits its steps between two gaps",
+    )
+    .await;
+}
+
+/// Opens a transaction whose first write follows a commit that is over a second late.
+const LATE_BACKFILL: &str = "SELECT pg_sleep(1.1); INSERT INTO clicks VALUES (1);
+    BEGIN; UPDATE users SET plan = 1; CALL write_slowly();";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backfill_may_write_late_after_a_column_change_of_another_table() {
+    let script = format!("ALTER TABLE carts ADD a int; {LATE_BACKFILL} COMMIT; {INSERT_ROW}");
+    check_event(&script, "add_column public.carts a migration=1/3", &script).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_schema_change_between_two_truncations_may_write_late() {
+    let row = format!("BEGIN; TRUNCATE schema_migrations; {INSERT_ROW} COMMIT;");
+    let script = format!("{row} {LATE_BACKFILL} ALTER TABLE carts ADD a int; COMMIT; {row}");
+    check_event(&script, "add_column public.carts a migration=2/3", &script).await;
+}
+
+/// The log is the same if the delete is an application's.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a late first write splits a migration")]
+async fn a_migration_starts_with_its_delete_before_a_late_backfill() {
+    check_event(
+        &format!("DELETE FROM users WHERE id <= 500; {LATE_BACKFILL} COMMIT; {INSERT_ROW}"),
+        "delete public.users 500 migration=1/3",
+        "known issue: a late first write splits a migration",
+    )
+    .await;
+}
+
+/// The log is the same if the first schema change and the insert are those of other sessions.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a slow step without events splits a migration")]
+async fn a_migration_continues_after_a_slow_insert() {
+    check_event(
+        &format!(
+            "ALTER TABLE carts ADD a int; CALL write_slowly(); DROP TABLE users; {INSERT_ROW}"
+        ),
+        "add_column public.carts a migration=1/3",
+        "known issue: a slow step without events splits a migration",
+    )
+    .await;
 }
