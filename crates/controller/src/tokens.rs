@@ -68,8 +68,9 @@ pub async fn revoke_tokens(
         Ok(())
     });
     let tenant = update.await?;
-    let (result, ()) = tokio::join!(
+    let (result, (), ()) = tokio::join!(
         token_marks::store_revocation(controller, &tenant),
+        token_marks::notify_hosts(controller, &tenant),
         tokio::time::sleep(RECORD_AGE_MAX)
     );
     result.map_err(|error| {
