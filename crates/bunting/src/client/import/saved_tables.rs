@@ -216,7 +216,8 @@ impl SavedTables {
         if values.is_empty() {
             return Ok(());
         }
-        let script = "SELECT setval(item ->> 0, (item ->> 1)::bigint, (item ->> 2)::boolean) FROM json_array_elements(:'values') item";
+        // A single statement would keep a lock on every sequence.
+        let script = r"SELECT format('SELECT setval(%L, %L, %L)', item ->> 0, item ->> 1, item ->> 2) FROM json_array_elements(:'values') item \gexec";
         run_psql(
             target_url,
             script,

@@ -23,12 +23,13 @@ SELECT convert_from(convert(convert_to(coalesce(json_object_agg(c.oid, json_buil
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid WHERE NOT seqcycle AND relpersistence <> 't'";
 
 /// Advances each sequence that would issue its value in `sequences` again, and prints its name.
+/// Each has its own transaction, because the tenant's lock table may not hold a lock for all.
 const ADVANCE_SEQUENCES: &str = r"
 SET search_path = '';
 SELECT format('SELECT %1$L FROM %1$s WHERE CASE WHEN (last_value - %2$L::numeric) * %3$s + is_called::int <= 0 THEN setval(%1$L, %2$L) IS NOT NULL END',
   name, value, direction)
 FROM json_to_recordset(:'sequences') sequences (name text, direction int, value numeric)
-WHERE value IS NOT NULL AND to_regclass(name) IS NOT NULL AND ((pg_sequence_last_value(to_regclass(name)) - value) * direction >= 0) IS NOT TRUE \gexec";
+WHERE value IS NOT NULL AND to_regclass(name) IS NOT NULL \gexec";
 
 #[derive(Deserialize, Serialize)]
 struct Sequence {
@@ -114,4 +115,35 @@ async fn advance_sequences(url: &str, sequences: &[&Sequence]) -> anyhow::Result
     }
     let sequences = serde_json::to_string(sequences)?;
     query_lines(url, ADVANCE_SEQUENCES, &[("sequences", &sequences)]).await
+}
+
+#[cfg(test)]
+mod tests {
+    use stock_postgres::StockPostgres;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn advances_more_sequences_than_the_lock_table_holds() {
+        const SEQUENCE_COUNT: usize = 4000;
+        let server = StockPostgres::initialize(
+            "max_connections = 5\nmax_locks_per_transaction = 10\nfsync = off",
+        );
+        server.start();
+        server.run_sql(&format!(
+            r"SELECT 'CREATE SEQUENCE ids_' || n FROM generate_series(1, {SEQUENCE_COUNT}) n \gexec"
+        ));
+        let sequences = Vec::from_iter((1..=SEQUENCE_COUNT).map(|number| Sequence {
+            name: format!("public.ids_{number}"),
+            direction: 1,
+            value: Some(7),
+        }));
+        let sequences = Vec::from_iter(&sequences);
+        let host = server.get_socket_directory().display().to_string();
+        let url = format!("postgresql:///postgres?user=postgres&host={host}");
+        for expected_count in [SEQUENCE_COUNT, 0] {
+            let names = advance_sequences(&url, &sequences).await.unwrap();
+            assert_eq!(names.len(), expected_count);
+        }
+    }
 }
