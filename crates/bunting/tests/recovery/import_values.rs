@@ -324,7 +324,8 @@ async fn import_during_change(
            WHILE EXISTS (SELECT FROM pg_roles WHERE rolname = 'barrier') LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN true; END $$;
          CREATE TABLE filler (body text CHECK (public.wait_for_role())); INSERT INTO filler SELECT repeat('a', 1 << 20) FROM generate_series(1, 64);
          CREATE TYPE plan AS ENUM ('pro', 'max');
-         CREATE TABLE items (id serial, plan plan DEFAULT 'pro'); INSERT INTO items SELECT FROM generate_series(1, 9)",
+         CREATE TABLE items (id serial, plan plan DEFAULT 'pro', number int GENERATED ALWAYS AS IDENTITY);
+         CREATE SEQUENCE tickets OWNED BY items.plan; INSERT INTO items SELECT FROM generate_series(1, 9)",
     );
     let main = cluster.create_tenant(name).await;
     let client = connect_client(&main.url.replace("/app", "/postgres")).await;
@@ -335,8 +336,18 @@ async fn import_during_change(
             query_text(&client, sql).await != "0"
         })
         .await;
-        source.run_sql(&format!("\\c source\n{change}"));
+        let host = source.get_socket_directory().display().to_string();
+        let url = format!("postgres:///source?user=postgres&host={host}");
+        let (writer, observer) = tokio::join!(connect_client(&url), connect_client(&url));
+        let mut write = std::pin::pin!(query_rows(&writer, change));
+        let is_blocked = tokio::select! {
+            _ = &mut write => false,
+            _ = wait_for_blocked_session(&observer) => true,
+        };
         query_rows(&client, "DROP ROLE barrier").await;
+        if is_blocked {
+            write.await;
+        }
     };
     let mut command = cluster.build_command();
     command.args(["tenant", "import", name, "--database=app", "--from", &url]);
@@ -347,24 +358,27 @@ async fn import_during_change(
 async fn handles_a_change_outside_the_snapshot_while_it_copies_rows() {
     let cluster = TestCluster::start().await;
     let rename = "ALTER TYPE plan RENAME VALUE 'max' TO 'custom'; ALTER TYPE plan RENAME VALUE 'pro' TO 'max'";
-    let ((_, refusal), (main, output)) = tokio::join!(
+    let replace = "DROP SEQUENCE tickets; CREATE SEQUENCE tickets";
+    let recreate = "SET synchronous_commit = off; DROP TABLE items; CREATE TABLE items (id serial, number int GENERATED ALWAYS AS IDENTITY)";
+    let (renamed, replaced, recreated, reset) = tokio::join!(
         import_during_change(&cluster, "renamed", rename),
+        import_during_change(&cluster, "replaced", replace),
+        import_during_change(&cluster, "recreated", recreate),
         import_during_change(&cluster, "reset", "SELECT setval('items_id_seq', 1)")
     );
-    assert!(
-        !refusal.status.success()
-            && String::from_utf8_lossy(&refusal.stderr).contains("enum label"),
-        "{refusal:?}"
-    );
-    assert!(output.status.success(), "{output:?}");
-    assert_eq!(
-        query_text(
-            &main.connect_client().await,
-            "SELECT nextval('items_id_seq')"
-        )
-        .await,
-        "10"
-    );
+    for (_, refusal) in [renamed, replaced] {
+        assert!(
+            !refusal.status.success()
+                && String::from_utf8_lossy(&refusal.stderr).contains("enum label"),
+            "{refusal:?}"
+        );
+    }
+    for (main, output) in [recreated, reset] {
+        assert!(output.status.success(), "{output:?}");
+        let query = "SELECT (nextval('items_id_seq'), nextval('items_number_seq'))";
+        let client = main.connect_client().await;
+        assert_eq!(query_text(&client, query).await, "(10,10)");
+    }
 }
 
 #[tokio::test]

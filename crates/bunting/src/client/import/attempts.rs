@@ -41,14 +41,20 @@ pub fn check_table_versions(
             entry.format_name()
         );
     }
-    check_unlocked_objects([initial, current])
+    check_unlocked_objects([initial, current], None)
 }
 
 /// Fails if a definition has changed that the dump has from its snapshot, but by whose current version it reads values.
-pub fn check_unlocked_objects([initial, current]: [&ObjectVersions; 2]) -> anyhow::Result<()> {
+/// `locked` is from between `initial` and `current`, when the dump had its locks.
+pub fn check_unlocked_objects(
+    [initial, current]: [&ObjectVersions; 2],
+    locked: Option<&ObjectVersions>,
+) -> anyhow::Result<()> {
     for (id, hash) in &initial.unlocked_hashes {
         let is_unchanged = match current.unlocked_hashes.get(id) {
             Some(current_hash) => current_hash == hash,
+            // The DROP has waited for the end of the dump.
+            None if locked.is_some_and(|it| it.column_sequence_ids.contains(id)) => true,
             // Another sequence must not have taken the name of a dropped one.
             None => {
                 !initial.file_numbers.contains_key(id)

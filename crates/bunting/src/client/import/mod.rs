@@ -527,7 +527,7 @@ async fn copy_objects(
         anyhow::Ok(Some((
             archive,
             omissions,
-            current_versions.is_some(),
+            current_versions,
             checksums,
             notes,
         )))
@@ -561,16 +561,16 @@ async fn copy_objects(
             result => result.map_err(|error| source.encoding.add_hint(error))?,
         };
     }
-    let Some((archive, omissions, is_checked, checksums, mut notes)) = restored? else {
+    let Some((archive, omissions, locked_versions, checksums, mut notes)) = restored? else {
         return Ok(None);
     };
     let current = &match last_versions {
         Some(versions) => versions,
         None => read_object_versions(source_url).await?,
     };
-    check_unlocked_objects([versions, current])
+    check_unlocked_objects([versions, current], locked_versions.as_ref())
         .context("the copy may have wrong values; repeat the import")?;
-    if !is_checked {
+    if locked_versions.is_none() {
         source.check_inspected_objects(&archive, current)?;
         check_table_versions(&archive, [versions, current], saved_tables)
             .context("the copy may lack rows; allow the role in --from one more connection, and repeat the import")?;

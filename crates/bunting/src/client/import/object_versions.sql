@@ -11,6 +11,12 @@ SELECT json_build_object('access_hashes', coalesce(json_object_agg(id, hash), '{
   FROM tables
 ), 'file_numbers', (SELECT json_object_agg(id, relfilenode::bigint) FROM (
   SELECT id, relfilenode FROM tables WHERE NOT is_configuration UNION ALL SELECT oid, relfilenode FROM pg_class WHERE relkind = 'S') files
+), 'column_sequence_ids', ARRAY(
+  SELECT oid::bigint FROM pg_class WHERE relkind = 'S' INTERSECT (
+    SELECT refobjid::bigint FROM pg_depend JOIN pg_attrdef d ON (classid, objid) = (d.tableoid, d.oid)
+    WHERE refclassid = 'pg_catalog.pg_class'::regclass AND adrelid IN (SELECT id FROM tables)
+    UNION ALL SELECT objid::bigint FROM pg_depend
+    WHERE classid = 'pg_catalog.pg_class'::regclass AND refclassid = classid AND deptype = 'i' AND refobjid IN (SELECT id FROM tables))
 ), 'unlocked_hashes', (SELECT coalesce(json_object_agg(id, hashtext(definition)), '{}') FROM (
   SELECT oid, enumlabel::text FROM pg_enum
   UNION ALL SELECT c.oid, ROW(nspname, relname)::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace

@@ -29,6 +29,8 @@ pub struct ObjectVersions {
     pub file_numbers: BTreeMap<u32, u32>,
     /// Covers each enum label, the attributes of each composite type, and each sequence's name. No dump locks those.
     pub unlocked_hashes: BTreeMap<u32, i32>,
+    /// The sequences of column defaults and identity columns. Dropping one needs an exclusive lock on its table.
+    pub column_sequence_ids: BTreeSet<u32>,
 }
 
 /// An old server returns no field for a feature that it lacks.
