@@ -14,6 +14,8 @@ If a rewrite has expired, the rows that both branches have must be equal in a co
 The first version took a `USING` that keeps the type for an `UPDATE`, and an independent model that tested the recovery tools showed a partition returning unconverted.
 It is refused if the new branch's history shows such a conversion, and the old branch's shows none.
 
+This fix caused [several regressions](bug-diff-script-misreads-rewrites.md).
+
 **Rejected.**
 
 - Refusing after every rewrite, as for a recreated child. That refuses a plain `integer` to `bigint`.

@@ -8,26 +8,32 @@ use crate::repair::Repair;
 use crate::repair::added_columns::{describe_unknown_value, rejects_null};
 use crate::repair::catalog::{Column, list_columns};
 use crate::repair::input::TableChanges;
+use crate::spool::Spool;
 use crate::sql::join_list;
 use crate::table::{ColumnPair, Leaf, Table, TablePair, count_shared_columns};
+use crate::undo::Snapshots;
 use crate::undo::initial_values::{
-    InitialValue, describe_default, format_nullable, read_added_columns,
+    InitialValue, describe_default, format_nullable, load_copies, read_added_columns,
 };
+use crate::undo::lineage::Absence;
 use crate::undo::rewrites::{Rewrite, find_relation, list_rewrites};
 use crate::undo::sessions::open_session;
 use crate::{Branches, Comparison, DivergedHistory, Result, Session, Side, refuse_request};
 use api::ErrorCode;
 use std::cmp::Reverse;
+use std::sync::Arc;
 use types::RelationId;
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ValueChange {
+    /// No rewrite has converted the column.
+    Unaltered,
     Kept,
-    Changed,
     Unknown,
+    Changed,
 }
 
-use ValueChange::{Changed, Kept, Unknown};
+use ValueChange::{Changed, Kept, Unaltered, Unknown};
 
 /// Returns the first of `leaves` that existed where the branches diverged, and its file at that time.
 async fn find_shared_leaf<'a>(
@@ -133,12 +139,16 @@ pub(crate) async fn read_added_values(
                 continue;
             }
             Some(traced) => traced.value.clone(),
-            None if first_file == source.file => InitialValue::Constant(None),
+            None if first_file.file_number == source.file.file_number => {
+                InitialValue::Constant(None)
+            }
             None => read_common_value(new, source, &column).await?,
         };
         match value {
             InitialValue::Default => {}
-            InitialValue::Constant(None) if rejects_null(new, leaf.oid, &column).await? => {}
+            InitialValue::Constant(None)
+                if rejects_null(new, leaf.oid, &column).await?
+                    || is_filled_for_check(new, leaf, &column).await? => {}
             InitialValue::Constant(text) => {
                 repair
                     .added_values
@@ -158,114 +168,163 @@ pub(crate) async fn read_added_values(
     Ok(())
 }
 
-/// Without the history of a rewrite, only a value that all rows of `leaf` have shows what they got in `column`.
+/// Whether a check of `leaf` requires a value in `column` under some condition, and every row has one.
+async fn is_filled_for_check(session: &Session, leaf: &Leaf, column: &Column) -> Result<bool> {
+    let condition = format!("({} IS NOT NULL)", column.quoted_name);
+    let query = format!(
+        "SELECT coalesce(bool_and{condition}, false) FROM ONLY {} WHERE EXISTS (SELECT FROM pg_constraint
+           WHERE conrelid = $1 AND contype = 'c' AND strpos(pg_get_expr(conbin, conrelid), $2) > 0)",
+        leaf.name
+    );
+    Ok(session
+        .query_values(&query, &[&leaf.oid, &condition])
+        .await?[0])
+}
+
+/// Without the history of a rewrite, the rows of `leaf` may have a later `UPDATE` in `column`,
+/// and its default may be a later one. So the two must agree.
 async fn read_common_value(
     session: &Session,
     leaf: &Leaf,
     column: &Column,
 ) -> Result<InitialValue> {
-    let (_, volatility) = describe_default(session, leaf.oid, column).await?;
+    let (expression, volatility) = describe_default(session, leaf.oid, column).await?;
+    let condition = match &*volatility {
+        "n" => "count(*) = 0 OR count(value) < count(*)".to_owned(),
+        "v" => "count(DISTINCT value) = count(*)".to_owned(),
+        "i" => format!(
+            "bool_and(value IS NOT DISTINCT FROM ({expression})::{}::text) IS TRUE",
+            column.base_type
+        ),
+        _ => return Ok(InitialValue::Unknown),
+    };
     let query = format!(
-        "SELECT value FROM (SELECT {}::text COLLATE \"C\" AS value, count(*) FROM ONLY {} GROUP BY 1 ORDER BY 1 NULLS FIRST LIMIT 2) counts,
-           generate_series(1, least(count, 2))",
+        "SELECT {condition} FROM (SELECT {}::text COLLATE \"C\" AS value FROM ONLY {}) texts",
         column.quoted_name, leaf.name
     );
-    let texts: Vec<Option<String>> = session.query_values(&query, &[]).await?;
-    Ok(match (&texts[..], &*volatility) {
-        ([], "n") | ([None], _) => InitialValue::Constant(None),
-        ([first, second], _) if first == second => InitialValue::Constant(first.clone()),
-        ([] | [Some(_), ..], "v") => InitialValue::Default,
-        _ => InitialValue::Unknown,
+    Ok(if session.query_values(&query, &[]).await?[0] {
+        InitialValue::Default
+    } else {
+        InitialValue::Unknown
     })
 }
 
-/// Refuses if the type of column `index` of `table` was changed, unless that has kept the values of the other rows.
-/// `has_changed_value` says that the column differs in a row of both branches.
-pub(crate) async fn check_type_change(
+/// Refuses if the type of one of the columns `indexes` of `table` was changed, unless that has kept the values of the other rows.
+pub(crate) async fn check_type_changes(
     comparison: &Comparison<impl Branches>,
+    spool: &Arc<Spool>,
     table: &TablePair,
-    index: usize,
-    has_changed_value: bool,
+    indexes: Vec<usize>,
 ) -> Result<()> {
     let Comparison { old, new, .. } = comparison;
-    let column = &table.columns[index].old;
-    let Some((new_table, new_column)) = table.new.as_ref().zip(table.columns[index].new.as_ref())
-    else {
+    let Some(new_table) = &table.new else {
         return Ok(());
     };
-    let has_same_type = column.type_name == new_column.type_name;
     let is_rewritten = new_table
         .leaves
         .iter()
         .all(|new| table.old.leaves.iter().all(|old| old.file != new.file));
-    let is_altered = (!has_same_type || has_changed_value && is_rewritten)
-        && new_column.generation_expression.is_none()
-        && (table.old.oid, column.number) == (new_table.oid, new_column.number)
-        && Some(column.number) <= count_shared_columns(comparison, table.old.oid).await?;
-    if !is_altered {
-        return Ok(());
+    // The two branches can use one transaction ID for different changes.
+    let mut shared_columns = Vec::new();
+    if is_rewritten
+        && table.old.oid == new_table.oid
+        && !indexes.is_empty()
+        && let Some(ancestor) = comparison.get_ancestor_session().await?
+    {
+        shared_columns = list_columns(ancestor, new_table.oid).await?;
     }
     let keys = &table.columns[..table.key_orders.len()];
-    let pairs = Vec::from_iter(keys.iter().chain([&table.columns[index]]));
-    let sources = [
-        (old, table.old.format_source()),
-        (new, new_table.format_source()),
-    ];
-    let old_change = trace_conversions(comparison, Side::Old, &table.old, &pairs).await?;
-    let changes = (
-        old_change,
-        trace_conversions(comparison, Side::New, new_table, &pairs).await?,
-    );
-    let is_accepted = if has_same_type {
-        changes != (Kept, Changed)
-    } else {
-        changes == (Kept, Kept) || compare_values(sources, &pairs).await? == Kept
-    };
-    if is_accepted {
+    let (mut altered_columns, mut pair_lists) = (Vec::new(), Vec::new());
+    for index in indexes {
+        let pair = &table.columns[index];
+        let (column, Some(new_column)) = (&pair.old, &pair.new) else {
+            continue;
+        };
+        // `ALTER TYPE` always updates the column's row of `pg_attribute`, and `TRUNCATE` does not.
+        let may_be_converted = index >= keys.len()
+            && shared_columns
+                .iter()
+                .any(|it| it.number == new_column.number && it.version != new_column.version);
+        if (column.type_name != new_column.type_name || may_be_converted)
+            && new_column.generation_expression.is_none()
+            && (table.old.oid, column.number) == (new_table.oid, new_column.number)
+            && Some(column.number) <= count_shared_columns(comparison, table.old.oid).await?
+        {
+            altered_columns.push((column, new_column));
+            pair_lists.push(Vec::from_iter(keys.iter().chain([pair])));
+        }
+    }
+    if altered_columns.is_empty() {
         return Ok(());
     }
-    Err(refuse_request(format!(
-        "a script cannot restore the rows of {0}, because the other rows do not show that ALTER TABLE ... TYPE has kept the values \
-         of a column ({1} is {2} in branch {3:?}, and {4} in branch {5:?}); run the same ALTER TABLE in both branches first",
-        table.old.name,
-        column.quoted_name,
-        column.type_name,
-        old.branch,
-        new_column.type_name,
-        new.branch
-    )))
+    let old_changes =
+        trace_conversions(comparison, spool, Side::Old, &table.old, &pair_lists).await?;
+    let new_changes =
+        trace_conversions(comparison, spool, Side::New, new_table, &pair_lists).await?;
+    for (index, (column, new_column)) in altered_columns.into_iter().enumerate() {
+        let has_same_type = column.type_name == new_column.type_name;
+        let pairs = &pair_lists[index];
+        let sources = [
+            (old, table.old.format_source()),
+            (new, new_table.format_source()),
+        ];
+        let is_accepted = match (old_changes[index], new_changes[index]) {
+            (Unaltered | Kept, Unaltered | Kept) => true,
+            (Unaltered, Changed) => false,
+            // The same `USING` may have had no value to change in the old branch.
+            (Kept, Changed) if has_same_type => compare_values(sources, pairs).await? != Changed,
+            _ => has_same_type || compare_values(sources, pairs).await? == Kept,
+        };
+        if !is_accepted {
+            return Err(refuse_request(format!(
+                "a script cannot restore the rows of {0}, because the other rows do not show that ALTER TABLE ... TYPE has kept the values \
+                 of a column ({1} is {2} in branch {3:?}, and {4} in branch {5:?}); run the same ALTER TABLE in both branches first, \
+                 in one transaction with any UPDATE that was committed with it",
+                table.old.name,
+                column.quoted_name,
+                column.type_name,
+                old.branch,
+                new_column.type_name,
+                new.branch
+            )));
+        }
+    }
+    Ok(())
 }
 
-/// Returns what the `ALTER TYPE` statements in the history of `side` did to the values of the last of `pairs`.
+/// Returns what the `ALTER TYPE` statements in the history of `side` did to the values of the last column of each of `pair_lists`.
 async fn trace_conversions(
     comparison: &Comparison<impl Branches>,
+    spool: &Arc<Spool>,
     side: Side,
     table: &Table,
-    pairs: &[&ColumnPair],
-) -> Result<ValueChange> {
+    pair_lists: &[Vec<&ColumnPair>],
+) -> Result<Vec<ValueChange>> {
     let Some((leaf, first_file)) = find_shared_leaf(comparison, sort_by_size(table)).await? else {
-        return Ok(Unknown);
+        return Ok(vec![Unknown; pair_lists.len()]);
     };
+    let mut changes = vec![Unaltered; pair_lists.len()];
     if leaf.file == first_file {
-        return Ok(Kept);
+        return Ok(changes);
     }
     let Some((history, rewrites)) = trace_rewrites(comparison, side, leaf, first_file).await?
     else {
-        return Ok(Unknown);
+        return Ok(vec![Unknown; pair_lists.len()]);
     };
+    let snapshots = &*history.snapshots;
     let open_table = async |lsn| {
-        let session = open_session(&*history.snapshots, lsn).await?;
+        let session = open_session(snapshots, lsn).await?;
         let query = "SELECT CASE WHEN $2 THEN '' ELSE 'ONLY ' END || $1::oid::regclass";
         let source: String = session
             .query_values(query, &[&table.oid, &table.is_partitioned])
             .await?
             .remove(0);
         let columns = list_columns(&session, table.oid).await?;
-        Result::Ok((session, source, columns))
+        Result::Ok((source, columns))
     };
     for rewrite in rewrites {
         let commit = &rewrite.commit;
-        let ((before, old_source, old_columns), (after, new_source, new_columns)) =
+        let ((old_source, old_columns), (new_source, new_columns)) =
             tokio::try_join!(open_table(commit.before), open_table(commit.after))?;
         let find_pair = |pair: &&ColumnPair| {
             let number = pair.get_column(side)?.number;
@@ -277,29 +336,65 @@ async fn trace_conversions(
                 renamed_text: None,
             })
         };
-        let Some(pairs) = pairs.iter().map(find_pair).collect::<Option<Vec<_>>>() else {
-            return Ok(Unknown);
-        };
-        let ColumnPair { old, new, .. } = &pairs[pairs.len() - 1];
-        let has_same_type = new.iter().all(|new| new.type_name == old.type_name);
-        if has_same_type
-            && !rewrite
-                .list_converted_columns(&*history.snapshots)
-                .await?
-                .contains(&old.number)
-        {
-            continue;
-        }
-        let sources = [(&before, old_source), (&after, new_source)];
-        match compare_values(sources, &Vec::from_iter(&pairs)).await {
-            Ok(Kept) => {}
-            Ok(Unknown) if has_same_type => {}
-            // A cast can fail for a value of that time.
-            Err(error) if error.code == ErrorCode::InvalidValue => return Ok(Unknown),
-            result => return result,
+        let converted_numbers = rewrite.list_converted_columns(snapshots).await?;
+        for (pairs, total_change) in pair_lists.iter().zip(&mut changes) {
+            let Some(pairs) = pairs.iter().map(find_pair).collect::<Option<Vec<_>>>() else {
+                *total_change = Unknown.max(*total_change);
+                continue;
+            };
+            let pairs = Vec::from_iter(&pairs);
+            let ColumnPair { old, new, .. } = pairs[pairs.len() - 1];
+            let has_same_type = new.iter().all(|new| new.type_name == old.type_name);
+            if *total_change >= Unknown || has_same_type && !converted_numbers.contains(&old.number)
+            {
+                continue;
+            }
+            // A failed cast aborts the transaction of its session.
+            let (before, after) = tokio::try_join!(
+                open_session(snapshots, commit.before),
+                open_session(snapshots, commit.after)
+            )?;
+            let sources = [(&before, old_source.clone()), (&after, new_source.clone())];
+            let mut result = compare_values(sources, &pairs).await;
+            if matches!(result, Ok(Changed)) && !table.is_partitioned {
+                let sources = [(&before, old_source.clone()), (&after, new_source.clone())];
+                result = compare_copies(snapshots, spool, &rewrite, sources, &pairs).await;
+            }
+            *total_change = match result {
+                Ok(Unknown) if has_same_type => Kept,
+                // A cast can fail for a value of that time.
+                Err(error) if error.code == ErrorCode::InvalidValue => Unknown,
+                result => result?,
+            };
         }
     }
-    Ok(Kept)
+    Ok(changes)
+}
+
+/// Returns `Kept` if `sources` differ only in rows that other statements of the commit of `rewrite` wrote, and otherwise `Changed`.
+async fn compare_copies(
+    snapshots: &dyn Snapshots,
+    spool: &Arc<Spool>,
+    rewrite: &Rewrite,
+    [before, (after, new_source)]: [(&Session, String); 2],
+    pairs: &[&ColumnPair],
+) -> Result<ValueChange> {
+    let Some(_transaction) = load_copies(snapshots, spool, rewrite, after).await? else {
+        return Ok(Changed);
+    };
+    let query = "SELECT EXISTS (SELECT FROM copies WHERE next_tid = $1::text::tid)";
+    let untraceable_tid = Absence::Untraceable.format_tid();
+    if after.query_values(query, &[&untraceable_tid]).await?[0] {
+        return Ok(Changed);
+    }
+    let copies = format!(
+        "(SELECT * FROM {new_source} WHERE ctid IN (SELECT c.next_tid FROM copies c WHERE NOT c.is_written))"
+    );
+    match compare_values([before, (after, copies)], pairs).await {
+        Ok(Kept) => Ok(Kept),
+        Err(error) if error.code != ErrorCode::InvalidValue => Err(error),
+        _ => Ok(Changed),
+    }
 }
 
 /// Compares the last of `pairs` in the rows that two tables share, with the old value as a script

@@ -3,7 +3,7 @@
 //! Two snapshots cannot tell a mistake from an intended write. So the repair inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
-use crate::altered_columns::{check_type_change, read_added_values};
+use crate::altered_columns::{check_type_changes, read_added_values};
 use crate::changed_parents::{list_parent_changes, load_columns};
 use crate::large_objects::read_missing_objects;
 use crate::merge::Pair;
@@ -228,7 +228,6 @@ async fn spool_differences(
     };
     let (mut unrouted_rows, mut left_row_count) = (LineWriter::new(spool), 0);
     let mut has_restored_value = vec![false; table.columns.len()];
-    let mut has_changed_value = has_restored_value.clone();
     while let Some(pair) = differences.read_pair().await? {
         let (mut old, new) = match &pair {
             Pair::Missing(old) => (table.parse_row(old), None),
@@ -241,7 +240,6 @@ async fn spool_differences(
             for (index, pair) in table.columns.iter().enumerate() {
                 if pair.new.is_some() && old.values[index] != new.values[index] {
                     (old.values[index], is_left) = (new.values[index], true);
-                    has_changed_value[index] = true;
                 }
             }
             left_row_count += u64::from(is_left);
@@ -287,10 +285,9 @@ async fn spool_differences(
             .await?;
     }
     // With `overwrite`, every row gets its old value.
-    for (index, has_value) in has_restored_value.into_iter().enumerate() {
-        if has_value && !overwrites {
-            check_type_change(comparison, table, index, has_changed_value[index]).await?;
-        }
+    if !overwrites {
+        let indexes = Vec::from_iter((0..table.columns.len()).filter(|it| has_restored_value[*it]));
+        check_type_changes(comparison, spool, table, indexes).await?;
     }
     if let Some(new) = table.new.as_ref().filter(|new| new.is_partitioned) {
         let router = Router::prepare(&comparison.new, new, &columns).await?;

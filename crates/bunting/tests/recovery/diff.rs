@@ -380,36 +380,99 @@ async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
         ),
         ("ALTER total TYPE int USING total * 100", None),
         ("ADD number serial", Some("(1,12,4)")),
+        (
+            "ALTER total SET DEFAULT 1 & TRUNCATE $t & INSERT INTO $t VALUES (2, 5)",
+            Some("(1,12)"),
+        ),
+        (
+            "ALTER total TYPE int USING total * 100; DELETE FROM $t WHERE id > 1",
+            None,
+        ),
+        (
+            "ALTER total TYPE bigint USING total * (4 - id); DELETE FROM $t WHERE id = 2",
+            None,
+        ),
+        // `&` separates the statements of one transaction.
+        (
+            "ALTER id TYPE bigint & INSERT INTO $t VALUES (7, 7)",
+            Some("(1,12)"),
+        ),
+        (
+            "ALTER total TYPE bigint & UPDATE $t SET total = 9 WHERE id = 3",
+            Some("(1,12)"),
+        ),
+        (
+            "ALTER total TYPE bigint USING total * 100 & UPDATE $t SET total = 12 WHERE id = 3",
+            None,
+        ),
     ];
     for (index, (change, expected)) in cases.into_iter().enumerate() {
         let name = format!("t{index}");
-        let run_statements = async |statements: &str| {
+        let run_statements = async |branch, statements: &str| {
             for statement in statements.replace("$t", &name).split(';') {
-                run_sql(&main, statement).await;
+                run_sql(branch, &statement.replace('&', ";")).await;
             }
         };
-        run_statements("CREATE TABLE $t (id int PRIMARY KEY, total int); INSERT INTO $t SELECT generate_series(1, 3), 12").await;
+        run_statements(&main, "CREATE TABLE $t (id int PRIMARY KEY, total int); INSERT INTO $t SELECT generate_series(1, 3), 12").await;
         let old = cluster.create_branch(&main, &name).await;
-        run_statements(&format!(
+        run_statements(&main, &format!(
             "DELETE FROM $t WHERE id = 1; UPDATE $t SET total = 13 WHERE id = 2; ALTER TABLE $t {change}; INSERT INTO $t VALUES (4)"
         )).await;
         let arguments = ["diff", "shop", &name, "main", "--table", &name, "--sql"];
+        let query = format!("SELECT t::text FROM {name} t WHERE id = 1");
         let Some(expected) = expected else {
             let failure = cluster.expect_failure(&arguments).await;
             assert!(
                 failure.get_message().contains("total is integer"),
                 "{failure:?}"
             );
-            run_sql(&old, &format!("ALTER TABLE {name} {change}")).await;
+            run_statements(&old, &format!("ALTER TABLE $t {change}")).await;
             run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+            assert_eq!(
+                query_text(&main.connect_client().await, &query).await,
+                query_text(&old.connect_client().await, &query).await,
+                "{change}"
+            );
             continue;
         };
         run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
-        let query = format!("SELECT t::text FROM {name} t WHERE id = 1");
         assert_eq!(
             query_text(&main.connect_client().await, &query).await,
             expected,
             "{change}"
         );
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an UPDATE beside a cast counts as a conversion")]
+async fn restores_a_row_of_a_partitioned_table_that_one_commit_updated_and_widened() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(
+        &main,
+        "CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY LIST (id);
+        CREATE TABLE leaf PARTITION OF t DEFAULT; INSERT INTO t SELECT generate_series(1, 3), 12",
+    )
+    .await;
+    cluster.create_branch(&main, "old").await;
+    run_sql(
+        &main,
+        "ALTER TABLE t ALTER total TYPE bigint; UPDATE t SET total = 9 WHERE id = 3",
+    )
+    .await;
+    run_sql(&main, "DELETE FROM t WHERE id = 1").await;
+    let arguments = ["diff", "shop", "old", "main", "--table", "t", "--sql"];
+    let output = cluster
+        .build_command()
+        .args(arguments)
+        .output()
+        .await
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !stderr.contains("total is integer"),
+        "known issue: an UPDATE beside a cast counts as a conversion"
+    );
+    assert!(output.status.success(), "{stderr}");
 }

@@ -69,7 +69,14 @@ async fn converts_a_deleted_row_that_alone_would_have_changed() {
 async fn gives_no_later_default_to_a_deleted_row_of_a_remaining_table() {
     for (default, rewrite, is_refused) in [
         ("NULL", "", false),
-        ("30", "VACUUM FULL t", false),
+        ("7", "VACUUM FULL t", false),
+        // These two leave equal rows and catalogs.
+        ("30", "VACUUM FULL t", true),
+        (
+            "7",
+            "VACUUM FULL t; UPDATE t SET days = 30 WHERE id > 1",
+            true,
+        ),
         (
             "30",
             "VACUUM FULL t; UPDATE t SET days = 1 WHERE id = 2",
@@ -81,4 +88,55 @@ async fn gives_no_later_default_to_a_deleted_row_of_a_remaining_table() {
         );
         assert_deleted_row_follows_change(&change, is_refused).await;
     }
+}
+
+/// Returns the currency of a deleted row, after the other rows got `first_default`, then the later default, and `check`.
+async fn restore_checked_value(first_default: &str, check: &str) -> String {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12), (2, 12)",
+        &format!(
+            "DELETE FROM t WHERE id = 1; ALTER TABLE t ADD currency text {first_default}; UPDATE t SET currency = 'USD';
+             ALTER TABLE t ALTER currency SET DEFAULT 'USD', ADD CHECK ({check})"
+        ),
+    );
+    databases.run_sql("new", &build_script(&databases).await.unwrap());
+    databases.run_sql(
+        "new",
+        "SELECT coalesce(currency, 'NULL') FROM t WHERE id = 1",
+    )
+}
+
+#[tokio::test]
+async fn gives_the_default_to_a_deleted_row_whose_null_a_conditional_check_forbids() {
+    for (check, expected) in [
+        ("total IS NULL OR currency IS NOT NULL", "USD"),
+        ("currency <> ''", "NULL"),
+    ] {
+        assert_eq!(restore_checked_value("", check).await, expected);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a row with a forbidden first default is skipped")]
+async fn gives_the_default_to_a_deleted_row_whose_first_default_is_forbidden() {
+    assert_eq!(
+        restore_checked_value("DEFAULT ''", "currency <> ''").await,
+        "USD",
+        "known issue: a row with a forbidden first default is skipped"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored NULL misses a USING")]
+async fn converts_the_null_of_a_deleted_row() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1), (2)",
+        "DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER total TYPE bigint USING coalesce(total, 0)",
+    );
+    databases.run_sql("new", &build_script(&databases).await.unwrap());
+    let value_count = databases.run_sql("new", "SELECT count(total) FROM t");
+    assert_eq!(
+        value_count, "2",
+        "known issue: a restored NULL misses a USING"
+    );
 }
