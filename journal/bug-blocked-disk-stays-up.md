@@ -10,6 +10,7 @@
 Such a host also delays admissions, so that proxies ask a controller.
 
 **Failed attempt.** Only marking the host down. A failover needs a lookup, and the host still admitted every client of a cached route.
+Another independent model showed that a check which waited for a free thread counted as blocked. It is now timed from its start.
 
 **Rejected.** The log nodes' flag marks a node down whatever its peers report, so a stall of shared storage would stop every compute.
 An `fsync` in the check would detect a dead device earlier, but also takes long under a bulk load.

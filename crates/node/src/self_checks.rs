@@ -99,7 +99,13 @@ async fn watch_cache_disk(node: Node) {
 /// Reports a blocked check in intervals, so that a pause of this process counts as only one.
 async fn run_disk_check(node: &Node, directory_name: &str) -> Option<anyhow::Error> {
     let directory = node.data_directory.join(directory_name);
-    let mut check = tokio::task::spawn_blocking(move || check_directory(&directory));
+    let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
+    let mut check = tokio::task::spawn_blocking(move || {
+        drop(start_sender);
+        check_directory(&directory)
+    });
+    // A wait for a free thread is no stall of the disk.
+    let _ = start_receiver.await;
     loop {
         if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut check).await {
             node.update_condition(|condition| {
