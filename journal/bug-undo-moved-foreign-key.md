@@ -16,6 +16,7 @@ have kept their keys since. One pair of snapshots would not do, because applicat
 
 Requiring all columns would have refused every copy that drops or converts a column, which was reversed correctly before. The remaining
 columns outside the key are enough if they fit only one row of the old table. That also ends a false conflict for a dropped table.
+An independent model found that the first version refused a copy whose only distinctive column had another name. Such a column is now matched by its position.
 
 ## Cost
 

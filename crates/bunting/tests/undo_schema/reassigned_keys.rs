@@ -129,6 +129,9 @@ async fn the_children_of_a_copied_table_keep_their_parents() {
             USERS, ORDERS, Mistake(COPY), Mistake("ALTER TABLE copy ALTER id TYPE bigint, ALTER iban TYPE char(9)"), MOVE_KEY, RENAME,
             Mistake("UPDATE t SET name = ''"), ADD_ORDER, Undo("0..4"), OWN_PARENTS,
         ]),
+        ("renamed-columns", &[
+            USERS, ORDERS, Commit(COPY), Commit("ALTER TABLE copy RENAME name TO login; ALTER TABLE copy RENAME iban TO account"), MOVE_KEY, ADD_ORDER, Undo("0"), OWN_PARENTS,
+        ]),
         ("linked-successor", &[
             USERS, ORDERS, Commit("CREATE TABLE copy (id int PRIMARY KEY REFERENCES t); INSERT INTO copy VALUES (1), (2)"), MOVE_KEY, ADD_ORDER, Undo("0"), OWN_PARENTS,
         ]),

@@ -307,28 +307,42 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
 
     /// Returns the IDs of the `parents` whose row in the table `copy` can be a copy of no other row, although columns are
     /// missing or converted: the remaining ones outside the key are equal, and no other row here has those values.
-    async fn list_partial_copies(&self, copy: &Self, parents: &[Parent]) -> Result<Vec<i64>> {
-        let is_kept = |column: &&Column| {
-            let mut keys = self.key_columns.iter().chain(&copy.key_columns);
-            column.generation_expression.is_none()
-                && keys.all(|it| it.name != column.name)
-                && copy
-                    .columns
-                    .iter()
-                    .any(|it| it.name == column.name && it.base_type == column.base_type)
-        };
-        let names = Vec::from_iter(
-            self.columns
+    /// With `accepts_renames`, a missing column is compared with one that has its index and a new name.
+    async fn list_partial_copies(
+        &self,
+        copy: &Self,
+        parents: &[Parent],
+        accepts_renames: bool,
+    ) -> Result<Vec<i64>> {
+        let find_names = |(index, old): (usize, &Column)| {
+            let has_new_name = |new: &&Column| self.columns.iter().all(|it| it.name != new.name);
+            let renamed = copy
+                .columns
+                .get(index)
+                .filter(|new| accepts_renames && has_new_name(new));
+            let new = copy
+                .columns
                 .iter()
-                .filter(is_kept)
-                .map(|it| it.quoted_name.clone()),
-        );
+                .find(|it| it.name == old.name)
+                .or(renamed)?;
+            let mut keys = self.key_columns.iter().chain(&copy.key_columns);
+            let is_kept = old.generation_expression.is_none()
+                && keys.all(|it| it.name != old.name && it.name != new.name)
+                && old.base_type == new.base_type;
+            is_kept.then(|| (old.quoted_name.clone(), new.quoted_name.clone()))
+        };
+        let (names, new_names): (Vec<_>, Vec<_>) = self
+            .columns
+            .iter()
+            .enumerate()
+            .filter_map(find_names)
+            .unzip();
         if self.table.oid == copy.table.oid || names.is_empty() || parents.is_empty() {
             return Ok(Vec::new());
         }
         let versions = tokio::try_join!(
             self.read_versions(parents, &names),
-            copy.read_versions(parents, &names)
+            copy.read_versions(parents, &new_names)
         )?;
         let [old, new] = <[_; 2]>::from(versions).map(|versions| {
             let versions = versions
@@ -450,9 +464,11 @@ impl ParentCheck<'_, '_> {
         let mut is_same = self
             .compare_parents([Some(&earlier), Some(&later)], &parents)
             .await?;
-        parents.retain(|it| is_same.get(&it.id) == Some(&false));
-        let copied_ids = earlier.list_partial_copies(&later, &parents).await?;
-        is_same.extend(copied_ids.into_iter().map(|id| (id, true)));
+        for accepts_renames in [false, true] {
+            parents.retain(|it| is_same.get(&it.id) == Some(&false));
+            let copied_ids = earlier.list_partial_copies(&later, &parents, accepts_renames);
+            is_same.extend(copied_ids.await?.into_iter().map(|id| (id, true)));
+        }
         Ok(is_same)
     }
 
