@@ -140,3 +140,22 @@ async fn converts_the_null_of_a_deleted_row() {
         "known issue: a restored NULL misses a USING"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a row keeps its earlier label")]
+async fn gives_a_deleted_row_its_renamed_enum_label() {
+    let databases = Databases::create(
+        "CREATE TYPE state AS ENUM ('a', 'b'); CREATE TABLE t (id int PRIMARY KEY, state state);
+         INSERT INTO t VALUES (1, 'a'), (2, 'a')",
+        "DELETE FROM t WHERE id = 1; ALTER TYPE state RENAME VALUE 'a' TO 'z'",
+    );
+    let script = build_script(&databases).await;
+    databases.run_sql(
+        "new",
+        &script.expect("known issue: a row keeps its earlier label"),
+    );
+    assert_eq!(
+        databases.run_sql("new", "SELECT state FROM t WHERE id = 1"),
+        "z"
+    );
+}
