@@ -143,7 +143,13 @@ pub fn build_missed_fence(
     let term = Term::new(writer_generation, 0);
     let mut members = spec.configuration.iter_members();
     let is_unfenced = match state {
-        Some(state) => state.term < term,
+        Some(state) => {
+            let (known, current) = (&state.spec.configuration, &spec.configuration);
+            // The mark of a rotation or revocation only raises the generation. The vote installs it.
+            let lacks_mark = known.generation < current.generation
+                && known.iter_members().eq(current.iter_members());
+            state.term < term || lacks_mark
+        }
         None => writer_generation > 1 && members.any(|member| member.disk == disk),
     };
     is_unfenced.then(|| Request::new(spec, disk, Command::Vote { term }))

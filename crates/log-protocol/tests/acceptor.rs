@@ -159,3 +159,16 @@ fn an_idle_writer_has_no_timer() {
     assert_eq!(Some(acceptor.get_state().commit), writer.get_commit());
     assert_eq!(writer.get_deadline(), None);
 }
+
+#[test]
+fn missed_fence_installs_the_mark_of_a_revocation() {
+    let mut spec = build_spec();
+    let disk = spec.configuration.members[0].disk;
+    let mut state = log_protocol::AcceptorState::new(spec.clone());
+    state.term = types::Term::new(1, 1);
+    assert!(log_protocol::build_missed_fence(&spec, 1, disk, Some(&state)).is_none());
+    spec.configuration.generation += 1;
+    let request = log_protocol::build_missed_fence(&spec, 1, disk, Some(&state)).unwrap();
+    assert_eq!(request.generation, spec.configuration.generation);
+    assert_eq!(request.spec.as_deref(), Some(&spec));
+}
