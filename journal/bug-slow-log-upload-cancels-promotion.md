@@ -6,7 +6,10 @@
 
 **Cause.** A client's lookup presumes a promotion dead 2 s after its fence, and reopens the branch. The upload now lay within those 2 s.
 
-**Fix.** The lookup first waits for the uploads of the closed branches' logs itself, or for the exchange if that comes sooner.
+**Fix.** The lookup first waits for the upload of its branch's log itself, or for the exchange if that comes sooner.
+
+**Failed attempt.** Waiting for both closed branches. Another independent model showed that production then stayed closed for as long as the copy's compute needed to stop,
+40 to 92 s beside an uninterruptible query (`replaced_branch_reopens_while_the_promoted_compute_is_slow_to_stop`).
 
 **Rejected.** Adding the upload's timeout to the 2 s would close the branches for 10 s after every interrupted promotion.
 

@@ -7,7 +7,7 @@
 
 use crate::{Environment, error::Result, fences, logs};
 use catalog::{BranchRecord, Refusal, TenantRecord};
-use futures::future::{Either, join_all, select, try_join_all};
+use futures::future::{Either, select, try_join_all};
 use std::{pin::pin, sync::Arc, time::Duration};
 use types::BranchId;
 
@@ -62,22 +62,20 @@ pub(crate) async fn wait_for_exchange(
 }
 
 /// A promotion archives a closed branch's log before the exchange, and that time must not count towards
-/// `EXCHANGE_TIMEOUT`. Returns `None` once those uploads have ended, or earlier a record in which branch `id`
-/// is renamed or reopened.
+/// `EXCHANGE_TIMEOUT`. Returns `None` once the upload of branch `id` has ended, or earlier a record in
+/// which it is renamed or reopened.
 pub async fn wait_for_archive(
     environment: &impl Environment,
     tenant: &TenantRecord,
     id: BranchId,
 ) -> Option<Arc<TenantRecord>> {
-    let mut uploads = Vec::new();
-    for branch in tenant.iter_branches().filter(|it| it.is_closed()) {
-        uploads.push(async move {
-            environment.sleep_for(ARCHIVE_CHECK_DELAY).await;
-            fences::stop_and_fence(environment, tenant, branch, true).await?;
-            let head = logs::resolve_head(environment, tenant, branch).await?;
-            logs::archive_head(environment, &head).await
-        });
-    }
+    let branch = find_closed_branch(tenant, id)?;
+    let upload = pin!(async {
+        environment.sleep_for(ARCHIVE_CHECK_DELAY).await;
+        fences::stop_and_fence(environment, tenant, branch, true).await?;
+        let head = logs::resolve_head(environment, tenant, branch).await?;
+        logs::archive_head(environment, &head).await
+    });
     let wait_for_change = pin!(async {
         loop {
             let current = environment
@@ -90,7 +88,7 @@ pub async fn wait_for_archive(
             environment.sleep_for(POLL_INTERVAL).await;
         }
     });
-    match select(wait_for_change, join_all(uploads)).await {
+    match select(wait_for_change, upload).await {
         Either::Left((current, _)) => current,
         Either::Right(_) => None,
     }

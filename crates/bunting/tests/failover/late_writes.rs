@@ -2,7 +2,7 @@
 
 use catalog::BranchRecord;
 use std::time::Duration;
-use test_cluster::{TestCluster, query_i64, try_connect, wait_until};
+use test_cluster::{ProcessId, TestCluster, query_i64, try_connect, wait_until};
 use tokio::time::timeout;
 
 const INSERTION: &str = "INSERT INTO orders DEFAULT VALUES";
@@ -253,6 +253,44 @@ async fn reconnecting_client_does_not_cancel_a_promotion_during_a_slow_log_uploa
     }
     let details = cluster.show_branch(&main).await;
     assert_eq!(details["branch_id"], copy.json["branch_id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_branch_reopens_while_the_promoted_compute_is_slow_to_stop() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    client
+        .batch_execute("CREATE UNLOGGED TABLE carts (id int)")
+        .await
+        .unwrap();
+    let copy = cluster.create_branch(&main, "copy").await;
+    let (session, observer) = tokio::join!(copy.connect_client(), copy.connect_client());
+    let backend =
+        ProcessId::find(query_i64(&session, "SELECT pg_backend_pid()").await as i32).unwrap();
+    // PostgreSQL does not interrupt this comparison.
+    let comparison = "SELECT array_fill(1, '{2000000}') && array_fill(2, '{2000000}')";
+    tokio::spawn(async move { session.batch_execute(comparison).await });
+    crate::sessions::wait_for_row(
+        &observer,
+        "pg_stat_activity WHERE state = 'active' AND query_start < now() - interval '1 s'",
+    )
+    .await;
+    let promote = async {
+        let _ = cluster
+            .try_run(&["branch", "promote", "shop", "copy"])
+            .await;
+        std::future::pending().await
+    };
+    let reconnect = async {
+        wait_until("main is closed", async || client.is_closed()).await;
+        main.wait_for_connection().await;
+    };
+    tokio::select! {
+        () = promote => {}
+        () = reconnect => {}
+    }
+    assert!(backend.is_alive());
 }
 
 #[tokio::test(flavor = "multi_thread")]
