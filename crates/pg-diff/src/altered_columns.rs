@@ -8,20 +8,16 @@ use crate::repair::Repair;
 use crate::repair::added_columns::{describe_unknown_value, rejects_null};
 use crate::repair::catalog::{Column, list_columns};
 use crate::repair::input::TableChanges;
-use crate::spool::Spool;
 use crate::sql::join_list;
 use crate::table::{ColumnPair, Leaf, Table, TablePair, count_shared_columns};
-use crate::undo::Snapshots;
 use crate::undo::initial_values::{
-    InitialValue, describe_default, format_nullable, load_copies, read_added_columns,
+    InitialValue, describe_default, format_nullable, read_added_columns,
 };
-use crate::undo::lineage::Absence;
 use crate::undo::rewrites::{Rewrite, find_relation, list_rewrites};
 use crate::undo::sessions::open_session;
 use crate::{Branches, Comparison, DivergedHistory, Result, Session, Side, refuse_request};
 use api::ErrorCode;
 use std::cmp::Reverse;
-use std::sync::Arc;
 use types::RelationId;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,9 +142,7 @@ pub(crate) async fn read_added_values(
         };
         match value {
             InitialValue::Default => {}
-            InitialValue::Constant(None)
-                if rejects_null(new, leaf.oid, &column).await?
-                    || is_filled_for_check(new, leaf, &column).await? => {}
+            InitialValue::Constant(None) if rejects_null(new, leaf.oid, &column).await? => {}
             InitialValue::Constant(text) => {
                 repair
                     .added_values
@@ -166,19 +160,6 @@ pub(crate) async fn read_added_values(
         }
     }
     Ok(())
-}
-
-/// Whether a check of `leaf` requires a value in `column` under some condition, and every row has one.
-async fn is_filled_for_check(session: &Session, leaf: &Leaf, column: &Column) -> Result<bool> {
-    let condition = format!("({} IS NOT NULL)", column.quoted_name);
-    let query = format!(
-        "SELECT coalesce(bool_and{condition}, false) FROM ONLY {} WHERE EXISTS (SELECT FROM pg_constraint
-           WHERE conrelid = $1 AND contype = 'c' AND strpos(pg_get_expr(conbin, conrelid), $2) > 0)",
-        leaf.name
-    );
-    Ok(session
-        .query_values(&query, &[&leaf.oid, &condition])
-        .await?[0])
 }
 
 /// Without the history of a rewrite, the rows of `leaf` may have a later `UPDATE` in `column`,
@@ -212,7 +193,6 @@ async fn read_common_value(
 /// Refuses if the type of one of the columns `indexes` of `table` was changed, unless that has kept the values of the other rows.
 pub(crate) async fn check_type_changes(
     comparison: &Comparison<impl Branches>,
-    spool: &Arc<Spool>,
     table: &TablePair,
     indexes: Vec<usize>,
 ) -> Result<()> {
@@ -257,10 +237,8 @@ pub(crate) async fn check_type_changes(
     if altered_columns.is_empty() {
         return Ok(());
     }
-    let old_changes =
-        trace_conversions(comparison, spool, Side::Old, &table.old, &pair_lists).await?;
-    let new_changes =
-        trace_conversions(comparison, spool, Side::New, new_table, &pair_lists).await?;
+    let old_changes = trace_conversions(comparison, Side::Old, &table.old, &pair_lists).await?;
+    let new_changes = trace_conversions(comparison, Side::New, new_table, &pair_lists).await?;
     for (index, (column, new_column)) in altered_columns.into_iter().enumerate() {
         let has_same_type = column.type_name == new_column.type_name;
         let pairs = &pair_lists[index];
@@ -295,7 +273,6 @@ pub(crate) async fn check_type_changes(
 /// Returns what the `ALTER TYPE` statements in the history of `side` did to the values of the last column of each of `pair_lists`.
 async fn trace_conversions(
     comparison: &Comparison<impl Branches>,
-    spool: &Arc<Spool>,
     side: Side,
     table: &Table,
     pair_lists: &[Vec<&ColumnPair>],
@@ -355,12 +332,7 @@ async fn trace_conversions(
                 open_session(snapshots, commit.after)
             )?;
             let sources = [(&before, old_source.clone()), (&after, new_source.clone())];
-            let mut result = compare_values(sources, &pairs).await;
-            if matches!(result, Ok(Changed)) && !table.is_partitioned {
-                let sources = [(&before, old_source.clone()), (&after, new_source.clone())];
-                result = compare_copies(snapshots, spool, &rewrite, sources, &pairs).await;
-            }
-            *total_change = match result {
+            *total_change = match compare_values(sources, &pairs).await {
                 Ok(Unknown) if has_same_type => Kept,
                 // A cast can fail for a value of that time.
                 Err(error) if error.code == ErrorCode::InvalidValue => Unknown,
@@ -369,32 +341,6 @@ async fn trace_conversions(
         }
     }
     Ok(changes)
-}
-
-/// Returns `Kept` if `sources` differ only in rows that other statements of the commit of `rewrite` wrote, and otherwise `Changed`.
-async fn compare_copies(
-    snapshots: &dyn Snapshots,
-    spool: &Arc<Spool>,
-    rewrite: &Rewrite,
-    [before, (after, new_source)]: [(&Session, String); 2],
-    pairs: &[&ColumnPair],
-) -> Result<ValueChange> {
-    let Some(_transaction) = load_copies(snapshots, spool, rewrite, after).await? else {
-        return Ok(Changed);
-    };
-    let query = "SELECT EXISTS (SELECT FROM copies WHERE next_tid = $1::text::tid)";
-    let untraceable_tid = Absence::Untraceable.format_tid();
-    if after.query_values(query, &[&untraceable_tid]).await?[0] {
-        return Ok(Changed);
-    }
-    let copies = format!(
-        "(SELECT * FROM {new_source} WHERE ctid IN (SELECT c.next_tid FROM copies c WHERE NOT c.is_written))"
-    );
-    match compare_values([before, (after, copies)], pairs).await {
-        Ok(Kept) => Ok(Kept),
-        Err(error) if error.code != ErrorCode::InvalidValue => Err(error),
-        _ => Ok(Changed),
-    }
 }
 
 /// Compares the last of `pairs` in the rows that two tables share, with the old value as a script

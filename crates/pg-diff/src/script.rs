@@ -287,7 +287,7 @@ async fn spool_differences(
     // With `overwrite`, every row gets its old value.
     if !overwrites {
         let indexes = Vec::from_iter((0..table.columns.len()).filter(|it| has_restored_value[*it]));
-        check_type_changes(comparison, spool, table, indexes).await?;
+        check_type_changes(comparison, table, indexes).await?;
     }
     if let Some(new) = table.new.as_ref().filter(|new| new.is_partitioned) {
         let router = Router::prepare(&comparison.new, new, &columns).await?;

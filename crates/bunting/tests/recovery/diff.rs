@@ -394,12 +394,8 @@ async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
         ),
         // `&` separates the statements of one transaction.
         (
-            "ALTER id TYPE bigint & INSERT INTO $t VALUES (7, 7)",
-            Some("(1,12)"),
-        ),
-        (
-            "ALTER total TYPE bigint & UPDATE $t SET total = 9 WHERE id = 3",
-            Some("(1,12)"),
+            "ALTER total TYPE bigint USING total * (4 - id) & UPDATE $t SET id = id WHERE id = 2",
+            None,
         ),
         (
             "ALTER total TYPE bigint USING total * 100 & UPDATE $t SET total = 12 WHERE id = 3",
@@ -444,23 +440,18 @@ async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: an UPDATE beside a cast counts as a conversion")]
-async fn restores_a_row_of_a_partitioned_table_that_one_commit_updated_and_widened() {
+/// Asserts that a script restores a row that was deleted after `transactions`. `partitioning` ends the table's `CREATE TABLE`.
+async fn assert_row_restored_after(partitioning: &str, transactions: &[&str]) {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    run_sql(
-        &main,
-        "CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY LIST (id);
-        CREATE TABLE leaf PARTITION OF t DEFAULT; INSERT INTO t SELECT generate_series(1, 3), 12",
-    )
-    .await;
+    let setup = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, total int) {partitioning}; INSERT INTO t SELECT generate_series(1, 3), 12"
+    );
+    run_sql(&main, &setup).await;
     cluster.create_branch(&main, "old").await;
-    run_sql(
-        &main,
-        "ALTER TABLE t ALTER total TYPE bigint; UPDATE t SET total = 9 WHERE id = 3",
-    )
-    .await;
+    for transaction in transactions {
+        run_sql(&main, transaction).await;
+    }
     run_sql(&main, "DELETE FROM t WHERE id = 1").await;
     let arguments = ["diff", "shop", "old", "main", "--table", "t", "--sql"];
     let output = cluster
@@ -471,8 +462,57 @@ async fn restores_a_row_of_a_partitioned_table_that_one_commit_updated_and_widen
         .unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(
-        !stderr.contains("total is integer"),
-        "known issue: an UPDATE beside a cast counts as a conversion"
+        !stderr.contains("is integer in branch"),
+        "known issue: a type change that kept the values is refused"
     );
     assert!(output.status.success(), "{stderr}");
+    run_sql(&main, &String::from_utf8_lossy(&output.stdout)).await;
+    let query = "SELECT t::text FROM t WHERE id = 1";
+    assert_eq!(
+        query_text(&main.connect_client().await, query).await,
+        "(1,12)"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a type change that kept the values is refused")]
+async fn restores_a_row_of_a_table_that_one_commit_inserted_into_and_widened() {
+    assert_row_restored_after(
+        "",
+        &["ALTER TABLE t ALTER id TYPE bigint; INSERT INTO t VALUES (7, 7)"],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a type change that kept the values is refused")]
+async fn restores_a_row_of_a_table_that_one_commit_updated_and_widened() {
+    assert_row_restored_after(
+        "",
+        &["ALTER TABLE t ALTER total TYPE bigint; UPDATE t SET total = 9 WHERE id = 3"],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a type change that kept the values is refused")]
+async fn restores_a_row_of_a_partitioned_table_that_one_commit_updated_and_widened() {
+    assert_row_restored_after(
+        "PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF t DEFAULT",
+        &["ALTER TABLE t ALTER total TYPE bigint; UPDATE t SET total = 9 WHERE id = 3"],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a type change that kept the values is refused")]
+async fn restores_a_row_after_a_conversion_and_its_reversal() {
+    assert_row_restored_after(
+        "",
+        &[
+            "ALTER TABLE t ALTER total TYPE bigint USING total * 100",
+            "ALTER TABLE t ALTER total TYPE int USING total / 100",
+        ],
+    )
+    .await;
 }

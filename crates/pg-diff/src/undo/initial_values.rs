@@ -254,27 +254,6 @@ impl TableSnapshot {
     }
 }
 
-/// Begins a transaction in `after` whose table `copies` links the rows with their copies, unless none can be linked.
-pub(crate) async fn load_copies<'a>(
-    snapshots: &dyn Snapshots,
-    spool: &'a Arc<Spool>,
-    rewrite: &Rewrite,
-    after: &'a Session,
-) -> Result<Option<Transaction<'a>>> {
-    let PositionMap::Rows(positions) = rewrite.match_rows(snapshots, spool, false).await? else {
-        return Ok(None);
-    };
-    let mut transaction = Transaction::new(after, spool, false);
-    transaction.run_statement("BEGIN READ WRITE").await?;
-    transaction
-        .create_table("copies", "tid tid, next_tid tid, is_written bool")
-        .await?;
-    transaction
-        .load_rows("copies".to_owned(), &positions)
-        .await?;
-    Ok(Some(transaction))
-}
-
 /// A table directly before and after a rewrite.
 struct TableCopy<'a> {
     snapshots: &'a dyn Snapshots,
@@ -304,14 +283,22 @@ impl<'a> TableCopy<'a> {
         })
     }
 
+    /// Begins a transaction in `after` whose table `copies` links the rows with their copies, unless none can be linked.
     async fn load_copies(&self) -> Result<Option<Transaction<'_>>> {
-        load_copies(
-            self.snapshots,
-            self.spool,
-            self.rewrite,
-            &self.after.session,
-        )
-        .await
+        let after = &self.after;
+        let map = self.rewrite.match_rows(self.snapshots, self.spool, false);
+        let PositionMap::Rows(positions) = map.await? else {
+            return Ok(None);
+        };
+        let mut transaction = Transaction::new(&after.session, self.spool, false);
+        transaction.run_statement("BEGIN READ WRITE").await?;
+        transaction
+            .create_table("copies", "tid tid, next_tid tid, is_written bool")
+            .await?;
+        transaction
+            .load_rows("copies".to_owned(), &positions)
+            .await?;
+        Ok(Some(transaction))
     }
 
     /// Reads `column` in the copies of the rows that the commit did not write.
