@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for omitted batches](bug-migration-omits-batches.md) wrongly assumed that an application's job continues after a migration.
 
-**Fix.** Routine batches count only after a schema change or the tool's first row in the same migration, or as its only work.
+**Fix.** Routine batches count only after a schema change or the tool's first row in the same migration, or as its only work. That was [not enough](bug-migration-includes-job-after-truncate.md).
 
 **Cost.** A migration that starts with routine batches and then has another step omits them again. Its log is that of the stopped job.
 

@@ -29,6 +29,8 @@ pub(super) struct Step {
     pub changes_column: bool,
     /// The tables of its events.
     pub tables: BTreeSet<String>,
+    /// The tables that it creates or truncates.
+    pub empty_tables: BTreeSet<String>,
     /// The commits of its concurrent index statement, if it is part of one.
     pub statement_lsns: Vec<Lsn>,
     pub bookkeeping: Option<Bookkeeping>,
@@ -50,6 +52,16 @@ pub(super) fn iter_chains(steps: &[Step]) -> impl DoubleEndedIterator<Item = &[S
 
 pub(super) fn find_bookkeeping(steps: &[Step]) -> Option<Bookkeeping> {
     steps.iter().find_map(|step| step.bookkeeping)
+}
+
+/// Returns whether `steps` contain bookkeeping or a column change. An application's job makes other
+/// schema changes too, and may change the columns of a staging table that it creates or truncates.
+pub(super) fn contains_migration_start(steps: &[Step]) -> bool {
+    let empty_tables = BTreeSet::from_iter(steps.iter().flat_map(|step| &step.empty_tables));
+    steps.iter().any(|step| {
+        step.bookkeeping.is_some()
+            || (step.changes_column && step.tables.iter().any(|it| !empty_tables.contains(it)))
+    })
 }
 
 /// Joins the chains of one concurrent index statement, and the chain of a `Start` to that of its

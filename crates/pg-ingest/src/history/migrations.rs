@@ -5,7 +5,9 @@ use super::bookkeeping_tables::{RowOrder, get_row_order, list_bookkeeping_tables
 use super::catalogs::HeadCatalogs;
 use super::describe::Describer;
 use super::migration_gaps::{GAP_MAX, is_consecutive, mark_gaps};
-use super::migration_steps::{Bookkeeping, Step, iter_chains, join_chains, split_migrations};
+use super::migration_steps::{
+    Bookkeeping, Step, contains_migration_start, iter_chains, join_chains, split_migrations,
+};
 use super::summary::CommitSummary;
 use super::{get_second, ignore_expired};
 use crate::Result;
@@ -50,6 +52,9 @@ fn add_event(step: &mut Step, event: &Event) {
     step.changes_schema |= !matches!(&*event.kind, "delete" | "update");
     step.changes_column |= event.kind.ends_with("_column");
     step.tables.extend(event.table.clone());
+    if matches!(&*event.kind, "create_table" | "truncate") {
+        step.empty_tables.extend(event.table.clone());
+    }
     if let Some(EventGroup::Migration { commits, .. }) = &event.group {
         step.statement_lsns.clone_from(commits);
     }
@@ -215,14 +220,14 @@ impl Search<'_> {
             .flat_map(split_migrations)
             .find(|steps| steps.iter().any(|it| it.lsn == first.end_lsn))
             .unwrap_or_default();
-        let mut earlier = migration.iter().take_while(|it| it.lsn < first.end_lsn);
+        let earlier = &migration[..migration.partition_point(|it| it.lsn < first.end_lsn)];
         let mut later = migration.iter().skip_while(|it| it.lsn <= last.end_lsn);
         let mut work = migration.iter().filter(|it| it.bookkeeping.is_none());
         // A last batch that has a summary may be a migration's larger change of the job's table.
         let is_only_work = find_index(last).is_err()
             && work.all(|step| batches.iter().any(|it| it.end_lsn == step.lsn));
         let is_migration = later.any(|it| it.bookkeeping.is_some())
-            && (is_only_work || earlier.any(|it| !it.is_row_change()));
+            && (is_only_work || contains_migration_start(earlier));
         Ok(if is_migration { batches } else { Vec::new() })
     }
 

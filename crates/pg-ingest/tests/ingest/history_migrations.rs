@@ -280,6 +280,31 @@ async fn a_job_that_ends_at_a_migration_is_no_part_of_it() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_starts_with_schema_changes_is_no_part_of_a_migration() {
+    let batches = build_batches().replace(';', "; SELECT pg_sleep(0.1);");
+    check_job_is_excluded(&format!(
+        "TRUNCATE clicks; CREATE TEMPORARY TABLE ids (id int); ALTER TABLE ids ADD a int;
+         CREATE TABLE staging (id int); ALTER TABLE staging ADD PRIMARY KEY (id), ADD a int;
+         CREATE MATERIALIZED VIEW totals AS SELECT 1; REFRESH MATERIALIZED VIEW totals;
+         CREATE INDEX i ON users (id); {batches} ALTER TABLE carts ADD a int; {INSERT_ROW}"
+    ))
+    .await;
+}
+
+/// The log is the same if a job creates the table, and the migration ends that job.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a migration omits the batches before its column changes")]
+async fn a_migration_includes_its_batches_after_a_new_table() {
+    let batches = build_batches();
+    check_event(
+        &format!("CREATE TABLE plans (); {batches} ALTER TABLE users DROP plan; {INSERT_ROW}"),
+        "drop_column public.users plan migration=27/28",
+        "known issue: a migration omits the batches before its column changes",
+    )
+    .await;
+}
+
 /// The log is the same if the batches are those of a job that the migration ends.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a migration omits the batches before its schema changes")]
