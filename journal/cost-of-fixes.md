@@ -31,7 +31,7 @@ The same method, on another such machine. pgbench is `bunting bench pgbench --sc
 | pgbench tpcb-like, tps | 9,191 (8,631–9,237) | 3,978 (3,958–3,997) |
 
 In its two slower runs, a49a269 waited 15 and 19 s for the host's CPUs, against 2 to 5 s in the other four runs.
-[Term verification](bug-frozen-host-reads.md), measured alone, explains tpcb-like.
+[Term verification](bugs/frozen-host-reads.md), measured alone, explains tpcb-like.
 
 ## With the later fixes
 

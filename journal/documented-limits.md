@@ -19,7 +19,7 @@ So no prefix of the log holds those rows.
 
 ## The password of a tenant's role opens the source too
 
-It is the source's password, and an exact copy has the same roles. A copy's user [can no longer read its verifier](bug-copy-reveals-verifiers.md),
+It is the source's password, and an exact copy has the same roles. A copy's user [can no longer read its verifier](bugs/copy-reveals-verifiers.md),
 and a password that is set on the copy opens nothing else. The source cannot tell the application from someone who has been told the application's password.
 
 ## A rebooted log node beside a lost one stops new computes

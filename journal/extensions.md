@@ -26,7 +26,7 @@ now checks each plan's relations against the creating role.
 
 Not closed, and not tested: stable functions that check for a superuser themselves (`current_setting`,
 `pg_stat_get_activity`), and row security on a table that the creating role may select from. Scripts of stock trusted
-extensions run without the guard, as in PostgreSQL. [bug-extension-script-reads.md](bug-extension-script-reads.md) closes these.
+extensions run without the guard, as in PostgreSQL. [bugs/extension-script-reads.md](bugs/extension-script-reads.md) closes these.
 
 **A mistake.** The guard first chained its hooks once per session. A confined transaction restores the hooks that
 it found, which removed the guard for the rest of the session. It is now called from the permanent access hook,

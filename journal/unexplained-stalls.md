@@ -9,7 +9,7 @@ than the first ones, so they exclude no cause that needs their size.
 | [9.5 s](dense-at-size.md) and [12.7 s](standby-shards.md) beside a paused page node; [30 s of uploads after a split](dense-at-size.md) | `fault-test --rounds 2 --rate 300 --dense-rate 300 split-shards lose-page-replicas alternate-page-replicas` | The longest commit gap was 0.9 s, and none of 171 restores failed. Uploads and connections were not timed, so only the 12.7 s would have shown |
 | The [timeout of `bench migrations`](release-figures.md) | `bench migrations --rows 100000` | No hang. All phases took 269 s at a tenth of the default size, so the timeout of 200 s was too short |
 | A cancel breaks a temporary table with `ON COMMIT DELETE ROWS` | For 12 s, inserts into such a table with two indexes, and `pg_cancel_backend` every 0 to 10 ms | Reproduced: later inserts of that session fail with `could not read block`, 90 times on 15 and 103 on 18. **Stock PostgreSQL does the same**, 346 and 320 times, so it was left |
-| Spilled layers use up descriptors | | [Reproduced and fixed](bug-spill-files-use-all-descriptors.md) |
+| Spilled layers use up descriptors | | [Reproduced and fixed](bugs/spill-files-use-all-descriptors.md) |
 
 An independent model had seen no memory growth in a `verify` of 7.9 GB, and no queue on a busy row in two runs. [Both leads were run again](lost-machines-and-lock-queue.md).
 
