@@ -55,7 +55,7 @@ impl Catalog {
 
     /// Rewrites the record, so that no earlier write whose outcome is unknown can still take effect.
     /// Is refused only once the tenant's deletion is final.
-    pub async fn settle_writes(
+    pub async fn wait_for_writes(
         self: &Arc<Self>,
         tenant: &TenantRecord,
     ) -> Result<Arc<TenantRecord>, Error> {

@@ -314,8 +314,8 @@ impl Host {
         registry.largest_tenant.find_tenant(samples) == Some(tenant)
     }
 
-    pub fn has_neighbour(&self, tenant: TenantId) -> bool {
-        self.registry.lock().usage.has_neighbour(tenant)
+    pub fn has_other_tenant(&self, tenant: TenantId) -> bool {
+        self.registry.lock().usage.has_other_tenant(tenant)
     }
 
     /// Checks that `spec` assigns its branch to this host, and passes it to the branch's compute.

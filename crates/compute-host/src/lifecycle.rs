@@ -336,16 +336,16 @@ impl Run<'_> {
             };
             self.host.record_usage(key, sample);
             monitor.set_memory_score(self.host.uses_most_memory(key.tenant));
-            let has_neighbour = self.host.has_neighbour(key.tenant);
-            self.apply_rates(server, has_neighbour);
+            let has_other_tenant = self.host.has_other_tenant(key.tenant);
+            self.apply_rates(server, has_other_tenant);
             monitor
-                .set_idle_priority(has_neighbour && sample.is_busy())
+                .set_idle_priority(has_other_tenant && sample.is_busy())
                 .await;
         }
     }
 
     /// A limit of the tenant or of the host replaces the shared rate, even if it is higher.
-    fn apply_rates(&self, server: &Server, has_neighbour: bool) {
+    fn apply_rates(&self, server: &Server, has_other_tenant: bool) {
         let (options, spec) = (&self.host.options, self.compute.get_spec());
         let is_shared = |node| {
             self.host
@@ -364,11 +364,11 @@ impl Run<'_> {
             .iter()
             .flat_map(PageShard::iter_nodes);
         let log_limit = options.get_limits(&spec.settings).log_bytes_per_second;
-        let shares_log = log_limit.is_none() && (has_neighbour || log_nodes.any(is_shared));
+        let shares_log = log_limit.is_none() && (has_other_tenant || log_nodes.any(is_shared));
         let shared_log_rate = shares_log.then_some(options.shared_log_rate.as_u64());
         self.log.set_rate(log_limit.or(shared_log_rate), shares_log);
         let is_paced = spec.settings.page_reads_per_second.is_none()
-            && (has_neighbour || page_nodes.any(is_shared));
+            && (has_other_tenant || page_nodes.any(is_shared));
         metrics::counter!("bunting_compute_paced_samples_total", "resource" => "log")
             .increment(shares_log.into());
         metrics::counter!("bunting_compute_paced_samples_total", "resource" => "readahead")
@@ -390,7 +390,10 @@ impl Run<'_> {
                 self.log.update_spec(&spec);
                 if let Some(server) = server {
                     server.storage.update_spec(&spec);
-                    self.apply_rates(server, self.host.has_neighbour(spec.branch.log.key.tenant));
+                    self.apply_rates(
+                        server,
+                        self.host.has_other_tenant(spec.branch.log.key.tenant),
+                    );
                 }
                 specs
                     .changed()

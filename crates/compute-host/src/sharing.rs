@@ -84,7 +84,7 @@ impl UsageTable {
         entries.map(|(key, usage)| (key.tenant, usage.last_sample.memory_bytes))
     }
 
-    pub fn has_neighbour(&self, tenant: TenantId) -> bool {
+    pub fn has_other_tenant(&self, tenant: TenantId) -> bool {
         let mut others = self.0.iter().filter(|(key, _)| key.tenant != tenant);
         others.any(|(_, usage)| usage.last_sample.has_clients && !usage.last_sample.is_busy())
     }
@@ -218,8 +218,8 @@ mod tests {
         record_sample(&mut table, 1, 10, true);
         record_sample(&mut table, 2, 10, false);
         record_sample(&mut table, 3, 1000, true);
-        assert!(!table.has_neighbour(TenantId(1)));
-        assert!(table.has_neighbour(TenantId(3)));
+        assert!(!table.has_other_tenant(TenantId(1)));
+        assert!(table.has_other_tenant(TenantId(3)));
     }
 
     #[test]

@@ -261,7 +261,7 @@ pub async fn run_with_failover<T, F: Future<Output = Result<T>>>(
 }
 
 /// Plans the moves off draining nodes or, with `rebalances`, to the preferred ones.
-pub async fn plan_hand_over(
+pub async fn plan_assignment_moves(
     environment: &impl Environment,
     topology: &Topology,
     tenant: &TenantRecord,
@@ -287,7 +287,7 @@ pub async fn plan_hand_over(
     is_moving.then_some(HandOverPlan { shards, computes })
 }
 
-pub async fn hand_over(
+pub async fn move_assignments(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
     HandOverPlan { shards, computes }: HandOverPlan,

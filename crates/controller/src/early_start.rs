@@ -75,7 +75,7 @@ async fn remove_if_unpublished(
     id: BranchId,
 ) -> Result<()> {
     // A deleted tenant can be undeleted, so its record is written too.
-    match controller.catalog.settle_writes(draft).await {
+    match controller.catalog.wait_for_writes(draft).await {
         Ok(tenant) if tenant.branches.contains_key(&id) => Ok(()),
         Ok(_) | Err(catalog::Error::Refused(Refusal::UnknownTenant { .. })) => {
             purge::purge_unpublished_branch(controller, draft, draft.get_branch(id)?).await

@@ -93,7 +93,7 @@ impl Storage for Controller {
     }
 
     async fn read_retention(&self) -> Result<RetentionRecord> {
-        self.remember_cluster(self.catalog.get_cluster().await?);
+        self.cache_cluster_record(self.catalog.get_cluster().await?);
         Ok(self.cluster.lock().retention)
     }
 

@@ -48,7 +48,7 @@ pub async fn complete_urgent_work(
     // A fence must not wait for a catalog write.
     let result = complete_recorded_work(controller, tenant.clone(), now).await;
     // The write for which this job was stored may not have arrived yet.
-    let tenant = controller.catalog.settle_writes(&tenant).await?;
+    let tenant = controller.catalog.wait_for_writes(&tenant).await?;
     if tenant.is_deleted {
         // The repeated job completes the deletion.
         return Err(catalog::Refusal::Outdated.into());

@@ -293,15 +293,15 @@ async fn move_assignments(
 ) -> Result<bool> {
     let topology = controller.get_topology();
     let plan =
-        assignments::plan_hand_over(controller.as_ref(), &topology, &tenant, rebalances).await;
+        assignments::plan_assignment_moves(controller.as_ref(), &topology, &tenant, rebalances)
+            .await;
     let is_moving = plan.is_some();
     if let Some(plan) = plan {
         // A task of its own, because a later pass would not repeat the steps after the update.
         let controller = controller.clone();
-        let task =
-            tokio::spawn(
-                async move { assignments::hand_over(controller.as_ref(), tenant, plan).await },
-            );
+        let task = tokio::spawn(async move {
+            assignments::move_assignments(controller.as_ref(), tenant, plan).await
+        });
         tenant = task.await.map_err(Error::new_unavailable)??;
     }
     let hosts = tenant.iter_branches().map(|branch| &branch.compute_host);

@@ -44,7 +44,7 @@ pub fn request_pass(cluster: &mut ClusterRecord) {
 
 pub async fn refresh_cluster_record(controller: &Controller) -> Result<()> {
     let started_at = Instant::now();
-    controller.remember_cluster(controller.catalog.get_cluster().await?);
+    controller.cache_cluster_record(controller.catalog.get_cluster().await?);
     *controller.health.cluster_read_at.lock() = Some(started_at);
     Ok(())
 }

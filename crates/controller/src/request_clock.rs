@@ -17,7 +17,7 @@ use node::{Ping, Role};
 use std::{collections::BTreeSet, time::Duration};
 use types::{CLOCK_SKEW_MAX, Timestamp};
 
-pub const WITNESS_COUNT: usize = 3;
+pub const CLOCK_SOURCE_COUNT: usize = 3;
 /// A clock that differs by less agrees with this controller's.
 const AGREEMENT_TOLERANCE: Duration = Duration::from_millis(1);
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -61,7 +61,7 @@ impl Controller {
         let (own_time, origin) = (Timestamp::now(), self.get_monotonic_time());
         let topology = self.get_topology();
         let mut pings = FuturesUnordered::new();
-        for node in choose_witnesses(&topology) {
+        for node in select_clock_sources(&topology) {
             let address = &node.record.node.address;
             pings.push(
                 self.node
@@ -110,7 +110,7 @@ impl Controller {
                     .get_store_time_limit()
                     .is_none_or(|limit| limit < now)
         };
-        if log_times.len() == WITNESS_COUNT {
+        if log_times.len() == CLOCK_SOURCE_COUNT {
             clocks.swap_remove(0);
         }
         clocks.sort_by_key(|clock| clock.received_at);
@@ -124,12 +124,12 @@ impl Controller {
 }
 
 /// With three zones, chooses at most one node of each: a zone can share a wrong source of time.
-fn choose_witnesses(topology: &Topology) -> Vec<&NodeView> {
+fn select_clock_sources(topology: &Topology) -> Vec<&NodeView> {
     let list_nodes = || topology.iter_role(Role::LogNode);
     let mut zones = BTreeSet::from_iter(list_nodes().map(|node| &node.record.zone));
-    let has_few_zones = zones.len() < WITNESS_COUNT;
+    let has_few_zones = zones.len() < CLOCK_SOURCE_COUNT;
     list_nodes()
         .filter(|node| node.is_answering && (has_few_zones || zones.remove(&node.record.zone)))
-        .take(WITNESS_COUNT)
+        .take(CLOCK_SOURCE_COUNT)
         .collect()
 }

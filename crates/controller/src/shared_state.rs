@@ -67,7 +67,7 @@ impl Controller {
     }
 
     /// Keeps `cluster` unless a newer record is known.
-    pub fn remember_cluster(&self, cluster: ClusterRecord) {
+    pub fn cache_cluster_record(&self, cluster: ClusterRecord) {
         let mut known = self.cluster.lock();
         if cluster.version > known.version {
             *known = cluster;
@@ -100,7 +100,7 @@ impl Controller {
             }
         });
         let cluster = update.await?;
-        self.remember_cluster(cluster.clone());
+        self.cache_cluster_record(cluster.clone());
         if is_outdated.into_inner() {
             let message = "the cluster's record has changed since the request was made";
             return Err(Error::new(api::ErrorCode::PreconditionFailed, message));
@@ -109,7 +109,7 @@ impl Controller {
     }
 
     pub async fn update_cluster(&self, change: impl Fn(&mut ClusterRecord)) -> Result<()> {
-        self.remember_cluster(self.catalog.update_cluster(change).await?);
+        self.cache_cluster_record(self.catalog.update_cluster(change).await?);
         Ok(())
     }
 }

@@ -78,7 +78,7 @@ fn get_template(controller: &Controller, version: MajorVersion) -> Option<Templa
 }
 
 async fn build_template(controller: &Controller, postgres_version: MajorVersion) -> Result<()> {
-    controller.remember_cluster(controller.catalog.get_cluster().await?);
+    controller.cache_cluster_record(controller.catalog.get_cluster().await?);
     let topology = controller
         .get_topology()
         .restrict_to_version(postgres_version);

@@ -5,7 +5,7 @@ use catalog::{ClientRequest, Refusal, TenantRecord, TokenHash, TokenScope};
 use control_protocol::{
     error::{Error, Result},
     records::{READ_TIMEOUT, RECORD_AGE_MAX},
-    token_marks,
+    revocations,
 };
 use std::{pin::pin, sync::Arc, time::Instant};
 
@@ -69,8 +69,8 @@ pub async fn revoke_tokens(
     });
     let tenant = update.await?;
     let (result, (), ()) = tokio::join!(
-        token_marks::store_revocation(controller, &tenant),
-        token_marks::notify_hosts(controller, &tenant),
+        revocations::store_revocation(controller, &tenant),
+        revocations::notify_hosts(controller, &tenant),
         tokio::time::sleep(RECORD_AGE_MAX)
     );
     result.map_err(|error| {
@@ -92,7 +92,7 @@ pub async fn read_token_record(
         tokio::time::sleep(READ_TIMEOUT).await;
         let age_max = controller.health.get_token_age_max(own_name, request_time);
         let cached = controller.catalog.get_cached_tenant(name, age_max)?;
-        token_marks::confirm_tokens(controller, &cached)
+        revocations::confirm_tokens(controller, &cached)
             .await
             .then_some(cached)
     });

@@ -33,7 +33,7 @@ impl SegmentUsage {
         }
     }
 
-    pub fn note_entry(&mut self, batch_first_sector: u64, key: BranchKey, end_lsn: Lsn) {
+    pub fn record_entry(&mut self, batch_first_sector: u64, key: BranchKey, end_lsn: Lsn) {
         let get_segment = |sector| sector / self.segment_sectors;
         let last_segment = self
             .segments
@@ -83,7 +83,7 @@ impl Appender {
                 output.put_slice(encoded_state)
             });
         let sector = self.tail.get_open_sector();
-        self.usage.note_entry(sector, key, Lsn::ZERO);
+        self.usage.record_entry(sector, key, Lsn::ZERO);
         sector
     }
 
@@ -139,7 +139,7 @@ impl Appender {
             location: self.tail.append_entry(entry, write_body),
         };
         self.usage
-            .note_entry(self.tail.get_open_sector(), key, extent.end_lsn);
+            .record_entry(self.tail.get_open_sector(), key, extent.end_lsn);
         index.insert_extent(extent);
     }
 }

@@ -258,7 +258,7 @@ impl Replay {
                 let log = self.logs.entry(key).or_default();
                 log.index.retain_range(state.first_lsn..state.end.lsn);
                 (log.state, log.state_sector) = (Some(state), sector);
-                self.usage.note_entry(sector, key, Lsn::ZERO);
+                self.usage.record_entry(sector, key, Lsn::ZERO);
                 return Some(());
             }
             Entry::Commit { key, commit } => {
@@ -289,7 +289,7 @@ impl Replay {
             } => (key, start_lsn, end_lsn),
         };
         (start_lsn <= end_lsn).then_some(())?;
-        self.usage.note_entry(sector, key, end_lsn);
+        self.usage.record_entry(sector, key, end_lsn);
         self.logs
             .entry(key)
             .or_default()

@@ -3,9 +3,9 @@
 use crate::exactness::{KEYLESS, PARTITIONS, USERS};
 use crate::scenario::{Action, Action::*, check_scenarios};
 
-const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
-const DELETE_ALL: Action = Mistake("DELETE FROM t");
-const KEEP_ONE_ROW: Action = Mistake("DELETE FROM t WHERE id < 3");
+const DELETE: Action = TargetCommit("DELETE FROM t WHERE id = 1");
+const DELETE_ALL: Action = TargetCommit("DELETE FROM t");
+const KEEP_ONE_ROW: Action = TargetCommit("DELETE FROM t WHERE id < 3");
 const ADD_COLUMN: Action =
     Commit("ALTER TABLE t ADD added int DEFAULT 30; ALTER TABLE t ALTER added SET DEFAULT 7");
 const WIDEN: Action = Commit("ALTER TABLE t ALTER added TYPE bigint");
@@ -44,7 +44,7 @@ async fn a_restored_row_gets_no_default_that_was_set_later() {
             "truncated",
             &[
                 USERS,
-                Mistake("TRUNCATE t"),
+                TargetCommit("TRUNCATE t"),
                 LATER_DEFAULT,
                 UNDO,
                 Expect(QUERY, "NULL"),
@@ -76,7 +76,7 @@ async fn a_restored_row_gets_no_default_that_was_set_later() {
             "recreated-partition",
             &[
                 PARTITIONS,
-                Mistake("DROP TABLE low"),
+                TargetCommit("DROP TABLE low"),
                 LATER_DEFAULT,
                 UNDO,
                 Expect(QUERY, "NULL"),
@@ -86,7 +86,7 @@ async fn a_restored_row_gets_no_default_that_was_set_later() {
             "rewritten-sibling",
             &[
                 PARTITIONS,
-                Mistake("DROP TABLE low"),
+                TargetCommit("DROP TABLE low"),
                 ADD_COLUMN,
                 Commit("VACUUM FULL t"),
                 UNDO,
@@ -100,7 +100,7 @@ async fn a_restored_row_gets_no_default_that_was_set_later() {
                 DELETE,
                 ADD_COLUMN,
                 Commit("CREATE TABLE u AS SELECT"),
-                Mistake("DELETE FROM u; DROP TABLE t"),
+                TargetCommit("DELETE FROM u; DROP TABLE t"),
                 Undo("0,1"),
                 Expect(QUERY, "30"),
             ],
@@ -111,7 +111,7 @@ async fn a_restored_row_gets_no_default_that_was_set_later() {
                 USERS,
                 DELETE,
                 Commit("ALTER TABLE t ADD added int DEFAULT 30"),
-                Mistake("ALTER TABLE t DROP added"),
+                TargetCommit("ALTER TABLE t DROP added"),
                 Undo("1"),
                 UNDO,
                 HAS_ONE_VALUE,
@@ -165,7 +165,7 @@ async fn a_restored_row_gets_the_value_of_a_column_that_was_added_in_a_rewrite()
             Commit("ALTER TABLE t ADD added int NOT NULL DEFAULT 30, ADD a serial; ALTER TABLE t ALTER added DROP DEFAULT; ALTER TABLE t ADD b serial"), UNDO, HAS_ONE_VALUE,
         ]),
         ("in-period", &[
-            USERS, Mistake("DELETE FROM t\nALTER TABLE t ADD added int DEFAULT 30\nVACUUM FULL t\nALTER TABLE t ALTER added SET DEFAULT 7"),
+            USERS, TargetCommit("DELETE FROM t\nALTER TABLE t ADD added int DEFAULT 30\nVACUUM FULL t\nALTER TABLE t ALTER added SET DEFAULT 7"),
             Undo("0 --only delete"), Expect(QUERY, "30"),
         ]),
     ]).await;
@@ -200,7 +200,7 @@ async fn a_restored_row_gets_the_converted_value_of_an_added_column() {
 
 #[tokio::test]
 async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
-    const EMPTY_PARTITION: Action = Mistake("DELETE FROM low");
+    const EMPTY_PARTITION: Action = TargetCommit("DELETE FROM low");
     const SECOND_ROW: Action = Commit("INSERT INTO t VALUES (14)");
     const REQUIRE_VALUE: Action = Commit(
         "ALTER TABLE t ADD added int, ALTER added SET DEFAULT 7; UPDATE t SET added = 7; ALTER TABLE t ADD CHECK (added IS NOT NULL AND added > 0)",
@@ -220,16 +220,16 @@ async fn a_restored_row_gets_no_guess_where_no_copy_shows_its_value() {
         ]),
         ("compound-check", &[USERS, DELETE, REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
         ("dropped-default", &[
-            PARTITIONS, Mistake("DROP TABLE low"), Commit("ALTER TABLE t ADD added int DEFAULT 30 NOT NULL; ALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "30"),
+            PARTITIONS, TargetCommit("DROP TABLE low"), Commit("ALTER TABLE t ADD added int DEFAULT 30 NOT NULL; ALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "30"),
         ]),
         ("detached", &[
-            PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION low"), Commit("ALTER TABLE t ADD other int, ALTER other SET DEFAULT 7"), ADD_COLUMN, Commit("VACUUM FULL t"),
+            PARTITIONS, TargetCommit("ALTER TABLE t DETACH PARTITION low"), Commit("ALTER TABLE t ADD other int, ALTER other SET DEFAULT 7"), ADD_COLUMN, Commit("VACUUM FULL t"),
             UNDO, Expect("SELECT other, added FROM low WHERE id = 1", "NULL|30"),
         ]),
         ("detached-converted", &[
-            PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION low"), ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE bigint USING added * 100"), Refuse("0", "irreversible", "no row shows"),
+            PARTITIONS, TargetCommit("ALTER TABLE t DETACH PARTITION low"), ADD_COLUMN, Commit("ALTER TABLE t ALTER added TYPE bigint USING added * 100"), Refuse("0", "irreversible", "no row shows"),
         ]),
-        ("checked-partition", &[PARTITIONS, Mistake("DROP TABLE low"), REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
+        ("checked-partition", &[PARTITIONS, TargetCommit("DROP TABLE low"), REQUIRE_VALUE, UNDO, Expect(QUERY, "7")]),
     ]).await;
 }
 
@@ -239,7 +239,7 @@ async fn a_restored_row_gets_the_initial_value_under_indirect_definitions() {
     const FUNCTION: Action = Commit(
         "CREATE FUNCTION create_token(seed float DEFAULT random()) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN seed; END'",
     );
-    const EMPTY_CHILD: Action = Mistake("DELETE FROM c");
+    const EMPTY_CHILD: Action = TargetCommit("DELETE FROM c");
     check_scenarios(&[
         ("savepoint", &[
             USERS, DELETE_ALL, Commit("BEGIN; SAVEPOINT s; ALTER TABLE t ADD added int DEFAULT 30; RELEASE s; ALTER TABLE t ADD number serial; COMMIT"), UNDO, Expect(QUERY, "30"),
@@ -254,7 +254,7 @@ async fn a_restored_row_gets_the_initial_value_under_indirect_definitions() {
             USERS, FUNCTION, DELETE_ALL, Commit("ALTER TABLE t ADD added text DEFAULT create_token(1), ADD number serial\nALTER TABLE t ALTER added DROP DEFAULT"), UNDO, Expect(QUERY, "1"),
         ]),
         ("empty-parent", &[
-            USERS, CHILD, Commit("CREATE TABLE d () INHERITS (t); INSERT INTO d VALUES (8)"), Mistake("DELETE FROM t WHERE id < 8"), ADD_COLUMN, WIDEN,
+            USERS, CHILD, Commit("CREATE TABLE d () INHERITS (t); INSERT INTO d VALUES (8)"), TargetCommit("DELETE FROM t WHERE id < 8"), ADD_COLUMN, WIDEN,
             UNDO, Expect("SELECT DISTINCT added FROM t", "30"),
         ]),
         ("negated-check", &[

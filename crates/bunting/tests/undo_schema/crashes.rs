@@ -1,6 +1,6 @@
 //! An apply that is interrupted is complete or absent, is safe to repeat, and leaves nothing behind.
 
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{Branch, TestCluster, query_i64, query_rows, wait_until};
 
 /// `readings` has no key, so only the ledger keeps a repetition from duplicating its rows. The index
@@ -57,7 +57,7 @@ async fn interrupted_apply_is_atomic_and_repeatable() {
     run_transactions(&main, SCHEMA).await;
     for target in ["controller-1", "postgres", "compute-1"] {
         for races_with_commit in [false, true] {
-            let undo = run_mistake(&main, MISTAKE).await;
+            let undo = run_target_commits(&main, MISTAKE).await;
             let client = main.connect_client().await;
             query_rows(&client, "SELECT pg_advisory_lock(1)").await;
             let interrupt = async {
@@ -96,7 +96,7 @@ async fn interrupted_apply_is_atomic_and_repeatable() {
     }
 
     // This preview never ends, so its snapshot compute runs when the controller is killed.
-    let undo = run_mistake(&main, MISTAKE).await;
+    let undo = run_target_commits(&main, MISTAKE).await;
     let sleep = "CREATE OR REPLACE FUNCTION wait_for_lock(value int) RETURNS int IMMUTABLE \
         LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3600); END'";
     run_transactions(&main, sleep).await;
@@ -123,7 +123,7 @@ async fn a_period_without_until_ends_at_an_attempt_that_could_not_write() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id").await;
-    let undo = &run_mistake(&main, "DELETE FROM t").await[..6];
+    let undo = &run_target_commits(&main, "DELETE FROM t").await[..6];
     cluster.kill_node("controller-1");
     let failure = run_undo(&cluster, undo, &["--apply"]).await.unwrap_err();
     assert_eq!(failure.get_code(), "unavailable", "{failure:?}");

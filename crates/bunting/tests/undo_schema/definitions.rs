@@ -1,6 +1,6 @@
 //! The reversal of DDL. The oracle is `pg_dump` of a twin branch that gets only the later commits.
 
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use futures::StreamExt;
 use test_cluster::{Branch, TestCluster, query_rows, query_text};
 use tokio::process::Command;
@@ -185,7 +185,7 @@ pub async fn check_reversals(cluster: &TestCluster, main: &Branch, cases: &[(&st
     let check_case = async |(index, (mistake, later)): (usize, &(&str, &str))| {
         let branch = cluster.create_branch(main, &format!("case-{index}")).await;
         let twin = cluster.create_branch(main, &format!("twin-{index}")).await;
-        let undo = run_mistake(&branch, mistake).await;
+        let undo = run_target_commits(&branch, mistake).await;
         tokio::join!(
             run_transactions(&branch, later),
             run_transactions(&twin, later)
@@ -219,7 +219,7 @@ async fn refuses_other_ddl_by_name_and_changes_nothing() {
     let check_case = async |index: usize| {
         let (mistake, later, code, message) = REFUSED[index];
         let branch = cluster.create_branch(&main, &format!("case-{index}")).await;
-        let undo = run_mistake(&branch, mistake).await;
+        let undo = run_target_commits(&branch, mistake).await;
         run_transactions(&branch, later).await;
         let expected = dump_branch(&branch).await;
         let failure = run_undo(&cluster, &undo, &["--apply", "--skip-conflicts"])
@@ -247,7 +247,7 @@ async fn refuses_other_ddl_by_name_and_changes_nothing() {
         url: main.url.replace("/app", "/postgres"),
         ..main.clone()
     };
-    let undo = run_mistake(&maintenance, "DROP DATABASE app").await;
+    let undo = run_target_commits(&maintenance, "DROP DATABASE app").await;
     let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
     assert!(
         failure.get_message().contains("drop database app"),
@@ -271,7 +271,7 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
     let (cluster, main) = start_cluster().await;
     let (client, expected) = (main.connect_client().await, dump_branch(&main).await);
 
-    let undo = run_mistake(
+    let undo = run_target_commits(
         &main,
         r#"DROP SCHEMA billing CASCADE; DROP TABLE users, "Blog Posts" CASCADE"#,
     )
@@ -307,14 +307,14 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
         "1"
     );
 
-    let undo = run_mistake(&main, "DROP TABLE users CASCADE").await;
+    let undo = run_target_commits(&main, "DROP TABLE users CASCADE").await;
     run_undo(&cluster, &undo, &["--table", "users", "--apply"])
         .await
         .unwrap();
     assert_dumps_equal(&dump_branch(&main).await, &expected, "--table users");
 
     // Two commits with another between them.
-    let undo = run_mistake(
+    let undo = run_target_commits(
         &main,
         "DROP TABLE tickets\nUPDATE audit SET title = title\nDROP TABLE events",
     )
@@ -332,7 +332,7 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
     assert_eq!(cluster.run_command(&arguments).await["commit_count"], 2);
     assert_dumps_equal(&dump_branch(&main).await, &expected, "two commits");
 
-    let undo = run_mistake(
+    let undo = run_target_commits(
         &main,
         "DROP SCHEMA billing CASCADE; DROP MATERIALIZED VIEW constants",
     )
@@ -380,9 +380,9 @@ async fn a_restored_row_refers_to_the_table_that_earlier_undos_have_recreated() 
         "CREATE TABLE a (); CREATE TABLE t AS SELECT 'a'::regclass AS relation",
     )
     .await;
-    let undo_delete = run_mistake(&main, "DELETE FROM t").await;
+    let undo_delete = run_target_commits(&main, "DELETE FROM t").await;
     for _ in 0..2 {
-        let undo_drop = run_mistake(&main, "DROP TABLE a").await;
+        let undo_drop = run_target_commits(&main, "DROP TABLE a").await;
         run_undo(&cluster, &undo_drop, &["--apply"]).await.unwrap();
     }
     run_undo(&cluster, &undo_delete, &["--apply"])

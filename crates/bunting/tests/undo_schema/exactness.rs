@@ -14,7 +14,7 @@ pub const ORDERS: Action = Commit(
     "CREATE TABLE orders (id int PRIMARY KEY, user_id int REFERENCES t ON DELETE CASCADE); INSERT INTO orders VALUES (7, 1)",
 );
 pub const OWNERS: &str = "SELECT o.id, name FROM orders o JOIN t ON t.id = user_id";
-pub const DROP_IBAN: Action = Mistake("ALTER TABLE t DROP iban");
+pub const DROP_IBAN: Action = TargetCommit("ALTER TABLE t DROP iban");
 const REUSE_KEYS: &str =
     "UPDATE t SET id = 4 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')";
 pub const ORIGINAL_USERS: Action = Expect("TABLE t", "1|ann|A 2|bob|B 3|cy|C");
@@ -27,7 +27,7 @@ async fn a_repetition_without_until_keeps_later_commits() {
             "same-request",
             &[
                 USERS,
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Undo("0.. --table t"),
                 Commit("INSERT INTO t VALUES (4)"),
                 Undo("0.. --table t"),
@@ -40,7 +40,7 @@ async fn a_repetition_without_until_keeps_later_commits() {
             "failed-attempt",
             &[
                 USERS,
-                Mistake("DELETE FROM t WHERE id = 1\nALTER TABLE t ADD CHECK (id > 1)"),
+                TargetCommit("DELETE FROM t WHERE id = 1\nALTER TABLE t ADD CHECK (id > 1)"),
                 Conflict("0.. --only delete"),
                 Commit("ALTER TABLE t DROP CONSTRAINT t_id_check\nDELETE FROM t"),
                 Undo("0.. --only delete"),
@@ -51,7 +51,7 @@ async fn a_repetition_without_until_keeps_later_commits() {
             "empty-period",
             &[
                 USERS,
-                Mistake(""),
+                TargetCommit(""),
                 Undo("0.."),
                 Commit("DELETE FROM t"),
                 Undo("0.."),
@@ -63,9 +63,9 @@ async fn a_repetition_without_until_keeps_later_commits() {
             &[
                 USERS,
                 KEYLESS,
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Undo("0.. --only delete"),
-                Mistake("UPDATE t SET name = '' WHERE id = 1"),
+                TargetCommit("UPDATE t SET name = '' WHERE id = 1"),
                 Undo("0.. --only delete"),
                 Undo("0..1 --only delete --skip-conflicts"),
                 Expect("SELECT id FROM t", "1 2 3"),
@@ -79,33 +79,33 @@ async fn a_repetition_without_until_keeps_later_commits() {
 async fn a_selection_reverses_no_other_change() {
     check_scenarios(&[
         ("other-schema", &[
-            USERS, Commit("CREATE SCHEMA eu; CREATE TABLE eu.t (id int)"), Mistake("DROP TABLE t\nINSERT INTO eu.t VALUES (1)"),
+            USERS, Commit("CREATE SCHEMA eu; CREATE TABLE eu.t (id int)"), TargetCommit("DROP TABLE t\nINSERT INTO eu.t VALUES (1)"),
             Undo("0 --table t"), ORIGINAL_USERS, Expect("TABLE eu.t", "1"),
         ]),
         ("new-partition", &[
-            PARTITIONS, Mistake("INSERT INTO t VALUES (9)\nCREATE TABLE rest PARTITION OF t DEFAULT\nUPDATE t SET id = 21 WHERE id = 1"),
+            PARTITIONS, TargetCommit("INSERT INTO t VALUES (9)\nCREATE TABLE rest PARTITION OF t DEFAULT\nUPDATE t SET id = 21 WHERE id = 1"),
             Undo("0 --only insert"), Expect("SELECT id FROM t", "13 2 21"), Undo("0 --only update"), Expect("SELECT id FROM t", "1 13 2"),
         ]),
         ("rewritten-partition", &[
-            PARTITIONS, Mistake("UPDATE t SET id = 11 WHERE id = 1\nVACUUM FULL high"),
+            PARTITIONS, TargetCommit("UPDATE t SET id = 11 WHERE id = 1\nVACUUM FULL high"),
             Refuse("0 --only delete", "irreversible", "rows moved"), Refuse("0 --table low", "irreversible", "rows moved"),
             Undo("0"), Expect("SELECT id FROM t", "1 13 2"),
         ]),
         ("skipped-move", &[
-            PARTITIONS, Mistake("UPDATE t SET id = 11 WHERE id = 1\nVACUUM FULL t"), Commit("UPDATE t SET n = 0"),
+            PARTITIONS, TargetCommit("UPDATE t SET id = 11 WHERE id = 1\nVACUUM FULL t"), Commit("UPDATE t SET n = 0"),
             Refuse("0", "irreversible", "rows moved"),
         ]),
         ("rewritten-table", &[
-            USERS, KEYLESS, Mistake("INSERT INTO t VALUES (9); UPDATE t SET id = 4 WHERE id = 1\nVACUUM FULL t"),
+            USERS, KEYLESS, TargetCommit("INSERT INTO t VALUES (9); UPDATE t SET id = 4 WHERE id = 1\nVACUUM FULL t"),
             Undo("0 --only insert"), Expect("SELECT id FROM t", "2 3 4"), Undo("0"), ORIGINAL_USERS,
         ]),
         ("volatile-column", &[
-            USERS, Mistake("UPDATE t SET name = '' WHERE id = 1\nALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()"),
+            USERS, TargetCommit("UPDATE t SET name = '' WHERE id = 1\nALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()"),
             Commit("CREATE TABLE links AS SELECT token FROM t"), Undo("0 --only update"),
             Expect("SELECT name FROM t JOIN links USING (token)", "ann bob cy"),
         ]),
         ("set-logged", &[
-            USERS, Commit("ALTER TABLE t SET UNLOGGED"), Mistake("ALTER TABLE t SET LOGGED"),
+            USERS, Commit("ALTER TABLE t SET UNLOGGED"), TargetCommit("ALTER TABLE t SET LOGGED"),
             Refuse("0 --only insert", "irreversible", "was unlogged"),
         ]),
     ]).await;
@@ -118,7 +118,7 @@ async fn a_column_that_was_added_since_keeps_its_values() {
             "replaced-rows",
             &[
                 USERS,
-                Mistake("DELETE FROM t; INSERT INTO t VALUES (1), (2)"),
+                TargetCommit("DELETE FROM t; INSERT INTO t VALUES (1), (2)"),
                 Commit(
                     "ALTER TABLE t ADD days int DEFAULT 30; UPDATE t SET days = NULL WHERE id = 1",
                 ),
@@ -130,7 +130,7 @@ async fn a_column_that_was_added_since_keeps_its_values() {
             "moved-row",
             &[
                 PARTITIONS,
-                Mistake("UPDATE t SET id = 11 WHERE id = 1"),
+                TargetCommit("UPDATE t SET id = 11 WHERE id = 1"),
                 Commit("ALTER TABLE t ADD days int, ALTER days SET DEFAULT 30"),
                 Undo("0"),
                 Expect("SELECT days FROM t WHERE id = 1", "NULL"),
@@ -140,7 +140,7 @@ async fn a_column_that_was_added_since_keeps_its_values() {
             "copied-rows",
             &[
                 USERS,
-                Mistake("UPDATE t SET name = ''"),
+                TargetCommit("UPDATE t SET name = ''"),
                 Commit("UPDATE t SET name = '' WHERE id = 1\nALTER TABLE t ADD number serial"),
                 Undo("0 --skip-conflicts"),
                 Expect("SELECT number, name FROM t", "1|bob 2|cy 3|"),
@@ -150,7 +150,7 @@ async fn a_column_that_was_added_since_keeps_its_values() {
             "later-child",
             &[
                 USERS,
-                Mistake("ALTER TABLE t ADD note text"),
+                TargetCommit("ALTER TABLE t ADD note text"),
                 Commit(
                     "CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (5, '', '', 'x')",
                 ),
@@ -165,7 +165,7 @@ async fn a_column_that_was_added_since_keeps_its_values() {
 async fn dropped_values_return_to_their_own_rows() {
     check_scenarios(&[
         ("earlier-step", &[
-            USERS, Mistake("UPDATE t SET name = '' WHERE id = 3; ALTER TABLE t DROP iban"), Commit(REUSE_KEYS), Mistake("DELETE FROM t WHERE id = 4; UPDATE t SET name = ''"), Undo("0,1"), FOLLOWED_USERS,
+            USERS, TargetCommit("UPDATE t SET name = '' WHERE id = 3; ALTER TABLE t DROP iban"), Commit(REUSE_KEYS), TargetCommit("DELETE FROM t WHERE id = 4; UPDATE t SET name = ''"), Undo("0,1"), FOLLOWED_USERS,
         ]),
         ("concurrent", &[USERS, DROP_IBAN, UndoDuring("0", REUSE_KEYS), FOLLOWED_USERS]),
         ("script", &[USERS, DROP_IBAN, RefuseScript("0 --skip-conflicts", REUSE_KEYS, "rows were written")]),
@@ -179,18 +179,18 @@ async fn dropped_values_return_to_their_own_rows() {
             Refuse("0", "irreversible", "cannot be followed"),
         ]),
         ("key-column", &[
-            USERS, Mistake("ALTER TABLE t DROP id"), Commit("CREATE INDEX names ON t (name DESC); CLUSTER t USING names"),
+            USERS, TargetCommit("ALTER TABLE t DROP id"), Commit("CREATE INDEX names ON t (name DESC); CLUSTER t USING names"),
             Undo("0"), Expect("SELECT id, name FROM t", "1|ann 2|bob 3|cy"),
         ]),
         ("replaced-key", &[
-            USERS, Mistake("UPDATE t SET iban = ''"),
+            USERS, TargetCommit("UPDATE t SET iban = ''"),
             Commit("DELETE FROM t WHERE id = 1; ALTER TABLE t DROP id, ADD PRIMARY KEY (name)\nVACUUM FULL t"),
             Undo("0 --skip-conflicts"), Expect("TABLE t", "bob|B cy|C"),
         ]),
         ("domains", &[
             Commit("CREATE DOMAIN rate AS int DEFAULT 19; CREATE DOMAIN code AS text NOT NULL DEFAULT 'x'
                 CREATE TABLE t (id int, rate rate, code code); INSERT INTO t VALUES (1, 7, 'a'), (2, NULL, 'b')"),
-            Mistake("ALTER TABLE t DROP rate, DROP code"), Commit("INSERT INTO t VALUES (3)"),
+            TargetCommit("ALTER TABLE t DROP rate, DROP code"), Commit("INSERT INTO t VALUES (3)"),
             Undo("0"), Expect("TABLE t", "1|7|a 2|NULL|b 3|NULL|x"),
         ]),
     ]).await;
@@ -204,34 +204,34 @@ async fn several_undos_add_up() {
          SELECT id, commits, table_oid, kind, has_restored_rows, '{}' FROM entries WHERE NOT isempty(commits)",
     );
     check_scenarios(&[
-        ("earlier-format", &[USERS, KEYLESS, Mistake("DELETE FROM t WHERE id = 1"), Mistake("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"), Undo("1"), USE_EARLIER_FORMAT,
+        ("earlier-format", &[USERS, KEYLESS, TargetCommit("DELETE FROM t WHERE id = 1"), TargetCommit("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"), Undo("1"), USE_EARLIER_FORMAT,
             Undo("1"), Refuse("0", "irreversible", "earlier Bunting version"), Expect("TABLE t", "2|bob|B 3|cy|C")]),
         ("reversed-undo", &[
-            USERS, Mistake("UPDATE t SET name = ''; INSERT INTO t VALUES (4)"), Mistake(""), Undo("0.."), Undo("1.."),
+            USERS, TargetCommit("UPDATE t SET name = ''; INSERT INTO t VALUES (4)"), TargetCommit(""), Undo("0.."), Undo("1.."),
             Commit("UPDATE t SET name = '' WHERE id = 3"), Undo("0.. --skip-conflicts"), Expect("TABLE t", "1|ann|A 2|bob|B 3||C"),
         ]),
-        ("moved-row", &[PARTITIONS, Mistake("UPDATE t SET id = 11 WHERE id = 1"), Undo("0 --only update"), Expect("TABLE t", "13|3 1|1 2|2")]),
-        ("recreated-column", &[USERS, Mistake("DELETE FROM t WHERE id = 1"), DROP_IBAN, Undo("1"), Undo("0"), ORIGINAL_USERS]),
+        ("moved-row", &[PARTITIONS, TargetCommit("UPDATE t SET id = 11 WHERE id = 1"), Undo("0 --only update"), Expect("TABLE t", "13|3 1|1 2|2")]),
+        ("recreated-column", &[USERS, TargetCommit("DELETE FROM t WHERE id = 1"), DROP_IBAN, Undo("1"), Undo("0"), ORIGINAL_USERS]),
         ("large-objects", &[
             Commit("CREATE TABLE a AS SELECT lo_create(101) AS body; CREATE TABLE b AS SELECT lo_create(102) AS body"),
-            Mistake("DELETE FROM a RETURNING lo_unlink(body); DELETE FROM b RETURNING lo_unlink(body)"),
+            TargetCommit("DELETE FROM a RETURNING lo_unlink(body); DELETE FROM b RETURNING lo_unlink(body)"),
             Undo("0 --table a"), Undo("0"), Undo("0"), Expect("SELECT oid FROM pg_largeobject_metadata", "101 102"),
         ]),
         ("updates-first", &[
-            USERS, Mistake("UPDATE t SET name = '' WHERE id = 1; ALTER TABLE t DROP iban"), Undo("0 --only update"), Undo("0"), Undo("0"), ORIGINAL_USERS,
+            USERS, TargetCommit("UPDATE t SET name = '' WHERE id = 1; ALTER TABLE t DROP iban"), Undo("0 --only update"), Undo("0"), Undo("0"), ORIGINAL_USERS,
         ]),
         ("deletes-first", &[
-            USERS, Mistake("DELETE FROM t WHERE id = 1; ALTER TABLE t DROP iban"), Mistake(""), Undo("0 --only delete"),
+            USERS, TargetCommit("DELETE FROM t WHERE id = 1; ALTER TABLE t DROP iban"), TargetCommit(""), Undo("0 --only delete"),
             Refuse("0", "irreversible", "reverse that undo"), Undo("1.."), Undo("0"), ORIGINAL_USERS,
         ]),
         ("one-partition", &[
-            PARTITIONS, Mistake("UPDATE t SET id = 10 + id % 10, n = 0"), Undo("0 --table low"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2"),
+            PARTITIONS, TargetCommit("UPDATE t SET id = 10 + id % 10, n = 0"), Undo("0 --table low"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2"),
         ]),
         ("renamed-table", &[
-            USERS, Mistake("DROP TABLE t"), Undo("0"), Commit("ALTER TABLE t RENAME TO done; CREATE TABLE t (LIKE done)"), Undo("0"), Expect("TABLE t", ""),
+            USERS, TargetCommit("DROP TABLE t"), Undo("0"), Commit("ALTER TABLE t RENAME TO done; CREATE TABLE t (LIKE done)"), Undo("0"), Expect("TABLE t", ""),
         ]),
         ("recreated-twice", &[
-            USERS, KEYLESS, Mistake("DROP TABLE t"), Undo("0"), Mistake("DROP TABLE t"), Undo("1"), Undo("0"), ORIGINAL_USERS,
+            USERS, KEYLESS, TargetCommit("DROP TABLE t"), Undo("0"), TargetCommit("DROP TABLE t"), Undo("1"), Undo("0"), ORIGINAL_USERS,
         ]),
     ]).await;
 }
@@ -244,7 +244,7 @@ async fn a_row_is_followed_through_its_restoration() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake("DELETE FROM t WHERE id = 1"),
+                TargetCommit("DELETE FROM t WHERE id = 1"),
                 Undo("1"),
                 Undo("0"),
                 ORIGINAL_USERS,
@@ -256,7 +256,7 @@ async fn a_row_is_followed_through_its_restoration() {
                 USERS,
                 KEYLESS,
                 DROP_IBAN,
-                Mistake("TRUNCATE t"),
+                TargetCommit("TRUNCATE t"),
                 Undo("1"),
                 Commit(REUSE_KEYS),
                 Undo("0"),
@@ -267,8 +267,8 @@ async fn a_row_is_followed_through_its_restoration() {
             "restored-update",
             &[
                 USERS,
-                Mistake("UPDATE t SET name = ''"),
-                Mistake("DELETE FROM t"),
+                TargetCommit("UPDATE t SET name = ''"),
+                TargetCommit("DELETE FROM t"),
                 Undo("1"),
                 Undo("0 --merge-columns"),
                 ORIGINAL_USERS,
@@ -279,7 +279,7 @@ async fn a_row_is_followed_through_its_restoration() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Commit("INSERT INTO t VALUES (2, 'new')"),
                 Undo("1 --skip-conflicts"),
                 Undo("0"),
@@ -291,7 +291,7 @@ async fn a_row_is_followed_through_its_restoration() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake(REUSE_KEYS),
+                TargetCommit(REUSE_KEYS),
                 Undo("1"),
                 Refuse("0", "irreversible", "cannot be followed"),
             ],
@@ -301,7 +301,7 @@ async fn a_row_is_followed_through_its_restoration() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake("DROP TABLE t"),
+                TargetCommit("DROP TABLE t"),
                 Undo("1"),
                 Refuse("0", "irreversible", "has replaced it"),
             ],
@@ -311,10 +311,10 @@ async fn a_row_is_followed_through_its_restoration() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake("DELETE FROM t WHERE id = 1"),
-                Mistake(""),
+                TargetCommit("DELETE FROM t WHERE id = 1"),
+                TargetCommit(""),
                 Undo("1"),
-                Mistake(""),
+                TargetCommit(""),
                 Undo("2.."),
                 Undo("3.."),
                 Undo("0"),
@@ -330,7 +330,7 @@ async fn rows_return_to_their_own_database_and_unit() {
     const PRICES: Action = Commit(
         "CREATE TABLE t (id int, a int); ALTER TABLE t ADD b int DEFAULT 5; INSERT INTO t VALUES (1, 5), (2, 5)",
     );
-    const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
+    const DELETE: Action = TargetCommit("DELETE FROM t WHERE id = 1");
     check_scenarios(&[
         (
             "later-grant",
@@ -366,7 +366,7 @@ async fn rows_return_to_their_own_database_and_unit() {
             "same-commit",
             &[
                 PRICES,
-                Mistake(
+                TargetCommit(
                     "DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER a TYPE numeric USING a * 100",
                 ),
                 Undo("0 --only delete --skip-conflicts"),
@@ -380,7 +380,7 @@ async fn rows_return_to_their_own_database_and_unit() {
                 UseDatabase("a"),
                 USERS,
                 DELETE,
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 UseDatabase("app"),
                 Commit("ALTER DATABASE a RENAME TO c"),
                 Undo("1 --database c"),
@@ -396,14 +396,15 @@ async fn rows_return_to_their_own_database_and_unit() {
 
 #[tokio::test]
 async fn a_row_that_reuses_a_key_is_another_row() {
-    const REPLACE: Action = Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')");
+    const REPLACE: Action =
+        TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')");
     const DEFERRED_ORDERS: Action = Commit(
         "CREATE TABLE orders (id int, user_id int REFERENCES t INITIALLY DEFERRED); INSERT INTO orders VALUES (7, 1), (8, 2)",
     );
     const LATER_ORDER: Action = Commit("INSERT INTO orders VALUES (8, 1)");
     check_scenarios(&[
         ("merged-columns", &[
-            USERS, Mistake("UPDATE t SET name = 'new'"), UndoDuring("0 --merge-columns --skip-conflicts",
+            USERS, TargetCommit("UPDATE t SET name = 'new'"), UndoDuring("0 --merge-columns --skip-conflicts",
             "UPDATE t SET iban = 'D' WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 'new')"),
             Expect("TABLE t", "1|ann|D 2|new|NULL 3|cy|C"),
         ]),
@@ -411,29 +412,29 @@ async fn a_row_that_reuses_a_key_is_another_row() {
         ("older-child", &[USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET id = id + 1"), Undo("0"), Expect(OWNERS, "8|ann 9|bob")]),
         ("redirected-child", &[USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET user_id = 1"), Conflict("0")]),
         ("inserted-child", &[
-            USERS, DEFERRED_ORDERS, REPLACE, Mistake("INSERT INTO orders VALUES (9, 1)"), Commit("UPDATE orders SET id = id + 1"), Conflict("0..1 --table t"),
+            USERS, DEFERRED_ORDERS, REPLACE, TargetCommit("INSERT INTO orders VALUES (9, 1)"), Commit("UPDATE orders SET id = id + 1"), Conflict("0..1 --table t"),
         ]),
         ("restored-child", &[
-            USERS, ORDERS, REPLACE, LATER_ORDER, Mistake("DELETE FROM orders"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "8|new"),
+            USERS, ORDERS, REPLACE, LATER_ORDER, TargetCommit("DELETE FROM orders"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "8|new"),
         ]),
-        ("removed-parent", &[USERS, ORDERS, REPLACE, LATER_ORDER, Mistake("DELETE FROM t"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "7|ann")]),
+        ("removed-parent", &[USERS, ORDERS, REPLACE, LATER_ORDER, TargetCommit("DELETE FROM t"), Undo("0,1 --skip-conflicts"), Expect(OWNERS, "7|ann")]),
         ("updated-parent", &[
-            USERS, ORDERS, Mistake("UPDATE t SET name = ''"), LATER_ORDER, Mistake("DELETE FROM t"), Undo("0,1"), Expect(OWNERS, "7|ann 8|ann"),
+            USERS, ORDERS, TargetCommit("UPDATE t SET name = ''"), LATER_ORDER, TargetCommit("DELETE FROM t"), Undo("0,1"), Expect(OWNERS, "7|ann 8|ann"),
         ]),
         ("returned-key", &[
-            USERS, ORDERS, Mistake("UPDATE t SET id = 4 WHERE id = 2; INSERT INTO t VALUES (2, 'new')"),
+            USERS, ORDERS, TargetCommit("UPDATE t SET id = 4 WHERE id = 2; INSERT INTO t VALUES (2, 'new')"),
             Commit("INSERT INTO orders VALUES (8, 2)"), Undo("0 --skip-conflicts"), Expect(OWNERS, "7|ann 8|new"),
         ]),
         ("skipped-child", &[
-            USERS, ORDERS, REPLACE, Mistake("INSERT INTO orders VALUES (8, 1)"),
+            USERS, ORDERS, REPLACE, TargetCommit("INSERT INTO orders VALUES (8, 1)"),
             Commit("CREATE TABLE items (id int REFERENCES orders); INSERT INTO items VALUES (8)"), Undo("0..1 --skip-conflicts"), Expect(OWNERS, "8|new"),
         ]),
         ("reloaded-child", &[
-            USERS, ORDERS, Mistake("TRUNCATE t, orders; INSERT INTO t VALUES (1, 'new'); INSERT INTO orders VALUES (7, 1)"),
+            USERS, ORDERS, TargetCommit("TRUNCATE t, orders; INSERT INTO t VALUES (1, 'new'); INSERT INTO orders VALUES (7, 1)"),
             Undo("0"), Expect(OWNERS, "7|ann"),
         ]),
         ("dropped-foreign-key", &[
-            USERS, ORDERS, Mistake("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey; TRUNCATE t, orders"),
+            USERS, ORDERS, TargetCommit("ALTER TABLE orders DROP CONSTRAINT orders_user_id_fkey; TRUNCATE t, orders"),
             Commit("INSERT INTO t VALUES (1, 'new')"), Refuse("0", "conflict", "orders_user_id_fkey"),
         ]),
     ]).await;
@@ -442,7 +443,7 @@ async fn a_row_that_reuses_a_key_is_another_row() {
 #[tokio::test]
 async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_parent() {
     const MORE_ORDERS: Action = Commit("INSERT INTO orders VALUES (8, 2), (9, 3)");
-    const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
+    const DELETE_ORDERS: Action = TargetCommit("DELETE FROM orders");
     const UPDATE_USERS: Action = Commit("UPDATE t SET name = upper(name)");
     check_scenarios(&[
         ("reused-keys", &[
@@ -451,7 +452,7 @@ async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_pare
             Undo("0"), Expect(OWNERS, "7|ANN 8|bob 9|CY"),
         ]),
         ("exchanged-keys", &[
-            USERS, ORDERS, MORE_ORDERS, Mistake("UPDATE orders SET user_id = NULL"),
+            USERS, ORDERS, MORE_ORDERS, TargetCommit("UPDATE orders SET user_id = NULL"),
             UndoDuring("0 --skip-conflicts", "LOCK orders; UPDATE t SET id = id + 10 WHERE id < 3; UPDATE t SET id = 13 - id WHERE id > 3"),
             Expect(OWNERS, "9|cy"),
         ]),
@@ -460,7 +461,7 @@ async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_pare
             Undo("0"), Expect("TABLE orders", "7|1"),
         ]),
         ("restored-parent", &[
-            USERS, ORDERS, MORE_ORDERS, Mistake("DELETE FROM t"), Commit("INSERT INTO t VALUES (2, 'new')"), Undo("0 --table t --skip-conflicts"),
+            USERS, ORDERS, MORE_ORDERS, TargetCommit("DELETE FROM t"), Commit("INSERT INTO t VALUES (2, 'new')"), Undo("0 --table t --skip-conflicts"),
             UPDATE_USERS, Undo("0 --table orders --skip-conflicts"), Expect(OWNERS, "7|ANN 9|CY"),
         ]),
         ("released-value", &[
@@ -478,30 +479,30 @@ async fn a_restored_child_does_not_refer_to_a_later_row_with_the_key_of_its_pare
 async fn values_survive_their_text_or_are_refused() {
     check_scenarios(&[
         ("xml", &[
-            Commit(r#"CREATE TABLE t AS SELECT xml '<?xml version="1.0"?><a/>' AS document"#), Mistake("DELETE FROM t"), Undo("0"),
+            Commit(r#"CREATE TABLE t AS SELECT xml '<?xml version="1.0"?><a/>' AS document"#), TargetCommit("DELETE FROM t"), Undo("0"),
             Expect("SELECT document::text FROM t", r#"<?xml version="1.0"?><a/>"#),
         ]),
         ("tsquery", &[
             USERS, Commit("ALTER TABLE t ADD query tsquery DEFAULT 'a'::tsquery && ('b'::tsquery && 'c'); UPDATE t SET query = plainto_tsquery('the a1 b1') WHERE id = 1"),
-            Mistake("UPDATE t SET name = ''; DELETE FROM t WHERE id = 1"), Undo("0"), Expect("SELECT name FROM t", "ann bob cy"),
-            Mistake("DELETE FROM t"), Refuse("1", "irreversible", "column query"),
+            TargetCommit("UPDATE t SET name = ''; DELETE FROM t WHERE id = 1"), Undo("0"), Expect("SELECT name FROM t", "ann bob cy"),
+            TargetCommit("DELETE FROM t"), Refuse("1", "irreversible", "column query"),
         ]),
         ("euc-jp", &[
             Commit("CREATE DATABASE a ENCODING EUC_JP LOCALE 'C' TEMPLATE template0"), UseDatabase("a"), USERS,
-            Mistake("DELETE FROM t"), Undo("0 --database a"), ORIGINAL_USERS,
-            Commit(r"UPDATE t SET name = convert_from('\x8ff3fd', 'EUC_JP')"), Mistake("DELETE FROM t"),
+            TargetCommit("DELETE FROM t"), Undo("0 --database a"), ORIGINAL_USERS,
+            Commit(r"UPDATE t SET name = convert_from('\x8ff3fd', 'EUC_JP')"), TargetCommit("DELETE FROM t"),
             Refuse("1 --database a", "irreversible", "column name"),
         ]),
         ("sql-ascii", &[
             Commit("CREATE DATABASE a ENCODING SQL_ASCII LOCALE 'C' TEMPLATE template0"), UseDatabase("a"), USERS,
-            Commit(r"UPDATE t SET name = convert_from('\xe9', 'SQL_ASCII')"), Mistake("DELETE FROM t"),
+            Commit(r"UPDATE t SET name = convert_from('\xe9', 'SQL_ASCII')"), TargetCommit("DELETE FROM t"),
             Refuse("0 --database a", "irreversible", "no text in UTF-8"),
         ]),
         ("row-type", &[
             USERS, Commit("CREATE TABLE versions AS SELECT ARRAY[t] AS rows FROM t"), DROP_IBAN, Refuse("0", "irreversible", "column rows"),
         ]),
         ("exchanged-labels", &[
-            Commit("CREATE TYPE size AS ENUM ('a', 'b'); CREATE TABLE t AS SELECT size 'a'"), Mistake("DROP TABLE t"),
+            Commit("CREATE TYPE size AS ENUM ('a', 'b'); CREATE TABLE t AS SELECT size 'a'"), TargetCommit("DROP TABLE t"),
             Commit("ALTER TYPE size RENAME VALUE 'a' TO 'c'; ALTER TYPE size RENAME VALUE 'b' TO 'a'"), Refuse("0", "irreversible", "column size"),
         ]),
     ]).await;
@@ -514,15 +515,15 @@ async fn definitions_return_whole_or_are_refused() {
     );
     check_scenarios(&[
         ("renamed-grantee", &[
-            USERS, Commit("CREATE ROLE staff; GRANT SELECT ON t TO staff"), Mistake("DROP TABLE t"),
+            USERS, Commit("CREATE ROLE staff; GRANT SELECT ON t TO staff"), TargetCommit("DROP TABLE t"),
             Commit("ALTER ROLE staff RENAME TO payroll; CREATE ROLE staff"), Refuse("0", "conflict", "another role"),
         ]),
         ("identity-kind", &[
-            Commit("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY)"), Mistake("ALTER TABLE t ALTER id SET GENERATED BY DEFAULT"),
+            Commit("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY)"), TargetCommit("ALTER TABLE t ALTER id SET GENERATED BY DEFAULT"),
             Refuse("0", "irreversible", "attidentity"),
         ]),
         ("index-options", &[
-            USERS, INDEX, Mistake("DROP INDEX names; CREATE INDEX names ON t (lower(name))"), Undo("0"),
+            USERS, INDEX, TargetCommit("DROP INDEX names; CREATE INDEX names ON t (lower(name))"), Undo("0"),
             Expect("SELECT obj_description(attrelid), attstattarget FROM pg_attribute WHERE attrelid = 'names'::regclass", "x|5"),
         ]),
         ("always-trigger", &[
@@ -533,7 +534,7 @@ async fn definitions_return_whole_or_are_refused() {
         ]),
         ("inherited-columns", &[
             USERS, Commit("ALTER TABLE t ADD CHECK (id > 0); CREATE TABLE child (name text) INHERITS (t); INSERT INTO child VALUES (5, 'e', 'E')"),
-            Mistake("DROP TABLE child"), Undo("0"),
+            TargetCommit("DROP TABLE child"), Undo("0"),
             Commit("ALTER TABLE t DROP name, DROP iban, DROP CONSTRAINT t_id_check; UPDATE child SET id = 0"), Expect("TABLE child", "0|e"),
         ]),
     ]).await;
@@ -545,35 +546,35 @@ async fn later_definitions_are_no_conflict() {
         ("unqualified-function", &[
             USERS, Commit("CREATE FUNCTION get_minimum() RETURNS int RETURN 0
                 CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 > get_minimum()'; ALTER TABLE t ADD CHECK (is_valid(id))"),
-            Mistake("DROP TABLE t"), Undo("0"), ORIGINAL_USERS,
+            TargetCommit("DROP TABLE t"), Undo("0"), ORIGINAL_USERS,
         ]),
         ("orphan", &[
             USERS, Commit("CREATE TABLE posts AS SELECT 9 AS id; ALTER TABLE posts ADD FOREIGN KEY (id) REFERENCES t NOT VALID"),
-            Mistake("DROP TABLE posts"), Undo("0"), Expect("TABLE posts", "9"),
+            TargetCommit("DROP TABLE posts"), Undo("0"), Expect("TABLE posts", "9"),
         ]),
         ("referenced-partition", &[
-            PARTITIONS, ORDERS, Mistake("DELETE FROM orders; ALTER TABLE t DETACH PARTITION low; DROP TABLE low"), Undo("0"), Expect("TABLE orders", "7|1"),
+            PARTITIONS, ORDERS, TargetCommit("DELETE FROM orders; ALTER TABLE t DETACH PARTITION low; DROP TABLE low"), Undo("0"), Expect("TABLE orders", "7|1"),
         ]),
         ("extended-parent", &[
-            PARTITIONS, Mistake("DROP TABLE low"), Commit("ALTER TABLE t ADD days int NOT NULL DEFAULT 30 CHECK (days > 0)\nALTER TABLE t ALTER days SET DEFAULT 7"),
+            PARTITIONS, TargetCommit("DROP TABLE low"), Commit("ALTER TABLE t ADD days int NOT NULL DEFAULT 30 CHECK (days > 0)\nALTER TABLE t ALTER days SET DEFAULT 7"),
             Undo("0"), Commit("INSERT INTO low VALUES (3)"), Expect("SELECT id, days FROM low", "1|30 2|30 3|7"),
         ]),
         ("later-partition", &[
-            PARTITIONS, Commit("ALTER TABLE t ALTER n SET NOT NULL, ALTER n SET DEFAULT 5"), Mistake("ALTER TABLE t DROP n"),
+            PARTITIONS, Commit("ALTER TABLE t ALTER n SET NOT NULL, ALTER n SET DEFAULT 5"), TargetCommit("ALTER TABLE t DROP n"),
             Commit("CREATE TABLE rest PARTITION OF t DEFAULT; INSERT INTO t VALUES (21)"), Undo("0"), Expect("SELECT n FROM t", "1 2 3 5"),
         ]),
         ("identity-column", &[
-            USERS, Commit("ALTER TABLE t ADD number int GENERATED ALWAYS AS IDENTITY UNIQUE"), Mistake("ALTER TABLE t DROP number"),
+            USERS, Commit("ALTER TABLE t ADD number int GENERATED ALWAYS AS IDENTITY UNIQUE"), TargetCommit("ALTER TABLE t DROP number"),
             Commit("INSERT INTO t VALUES (4), (5)"), Undo("0"), Expect("SELECT id, least(number, 4) FROM t", "1|1 2|2 3|3 4|4 5|4"),
         ]),
         ("backfill", &[
-            USERS, Mistake("ALTER TABLE t ADD login text; CREATE TABLE logins (name text); UPDATE t SET iban = '' WHERE id = 1"),
-            Commit("CREATE TABLE other ()"), Mistake("UPDATE t SET login = name, name = NULL; INSERT INTO logins VALUES ('a')"),
+            USERS, TargetCommit("ALTER TABLE t ADD login text; CREATE TABLE logins (name text); UPDATE t SET iban = '' WHERE id = 1"),
+            Commit("CREATE TABLE other ()"), TargetCommit("UPDATE t SET login = name, name = NULL; INSERT INTO logins VALUES ('a')"),
             Undo("0,1"), ORIGINAL_USERS,
         ]),
         ("write-before-backfill", &[
-            USERS, Mistake("ALTER TABLE t ADD login text; UPDATE t SET iban = '' WHERE id = 1"),
-            Commit("UPDATE t SET login = 'own' WHERE id = 2"), Mistake("UPDATE t SET login = name WHERE id = 3"),
+            USERS, TargetCommit("ALTER TABLE t ADD login text; UPDATE t SET iban = '' WHERE id = 1"),
+            Commit("UPDATE t SET login = 'own' WHERE id = 2"), TargetCommit("UPDATE t SET login = name WHERE id = 3"),
             Refuse("0,1", "conflict", "written column login"),
         ]),
     ]).await;
@@ -589,9 +590,9 @@ async fn a_sequence_repeats_no_value() {
             "used-in-period",
             &[
                 SERIAL,
-                Mistake("INSERT INTO t DEFAULT VALUES"),
-                Mistake(FILL),
-                Mistake("DROP TABLE t"),
+                TargetCommit("INSERT INTO t DEFAULT VALUES"),
+                TargetCommit(FILL),
+                TargetCommit("DROP TABLE t"),
                 Undo("0..2"),
                 IS_ADVANCED,
             ],
@@ -601,7 +602,7 @@ async fn a_sequence_repeats_no_value() {
             &[
                 SERIAL,
                 Commit(FILL),
-                Mistake("DELETE FROM t; SELECT setval('t_id_seq', 1, false)"),
+                TargetCommit("DELETE FROM t; SELECT setval('t_id_seq', 1, false)"),
                 Undo("0"),
                 IS_ADVANCED,
             ],
@@ -612,7 +613,7 @@ async fn a_sequence_repeats_no_value() {
                 SERIAL,
                 Commit(FILL),
                 Commit("ALTER SEQUENCE t_id_seq RESTART; SELECT nextval('t_id_seq')"),
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Undo("0"),
                 IS_ADVANCED,
             ],
@@ -623,7 +624,7 @@ async fn a_sequence_repeats_no_value() {
                 SERIAL,
                 Commit("SELECT setval('t_id_seq', 5000); INSERT INTO t DEFAULT VALUES"),
                 Commit("ALTER SEQUENCE t_id_seq RESTART; SELECT nextval('t_id_seq')"),
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Undo("0"),
                 Expect("SELECT nextval('t_id_seq')", "5002"),
             ],
@@ -634,7 +635,7 @@ async fn a_sequence_repeats_no_value() {
                 SERIAL,
                 Commit(FILL),
                 Commit("INSERT INTO t VALUES (1000000)"),
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Undo("0"),
                 IS_ADVANCED,
             ],
@@ -653,25 +654,25 @@ async fn cascades_are_reversed_without_the_other_commits_of_the_period() {
         ("two-levels", &[
             USERS, ORDERS, POSTS,
             Commit("CREATE TABLE items (id int REFERENCES orders ON DELETE CASCADE); INSERT INTO orders VALUES (8, 3); INSERT INTO items VALUES (7), (8)"),
-            Mistake("DELETE FROM t WHERE id = 1\nDELETE FROM orders; UPDATE posts SET n = 1 WHERE id = 3; INSERT INTO t VALUES (4)\nDELETE FROM t WHERE id = 2"),
+            TargetCommit("DELETE FROM t WHERE id = 1\nDELETE FROM orders; UPDATE posts SET n = 1 WHERE id = 3; INSERT INTO t VALUES (4)\nDELETE FROM t WHERE id = 2"),
             CASCADE, CASCADE, Expect("SELECT id FROM t", "1 2 3 4"), Expect("TABLE orders; TABLE items", "7 7|1"), Expect("TABLE posts", "1|1|0 2|2|0 3|3|1"),
             Undo("0"), ORIGINAL_USERS, Expect("TABLE items", "7 8"), Expect("TABLE posts", "1|1|0 2|2|0 3|3|0"),
         ]),
         ("written-in-period", &[
-            USERS, POSTS, Mistake("DELETE FROM t WHERE id = 1\nUPDATE posts SET n = 1 WHERE id < 3; INSERT INTO posts VALUES (4, 3, 0)\nDELETE FROM t"),
+            USERS, POSTS, TargetCommit("DELETE FROM t WHERE id = 1\nUPDATE posts SET n = 1 WHERE id < 3; INSERT INTO posts VALUES (4, 3, 0)\nDELETE FROM t"),
             Undo("0 --table t --only delete --cascade --skip-conflicts"), ORIGINAL_USERS, Expect("TABLE posts", "1|NULL|1 2|NULL|1 3|3|0 4|NULL|0"),
         ]),
         ("several-steps", &[
             USERS, POSTS, Commit("CREATE TABLE items (id int REFERENCES t ON DELETE CASCADE, n int); INSERT INTO items VALUES (1, 0)"),
-            Mistake("UPDATE items SET n = 1; UPDATE posts SET n = 1"), Commit("INSERT INTO t VALUES (4)"), Mistake("DELETE FROM t WHERE id = 1"),
+            TargetCommit("UPDATE items SET n = 1; UPDATE posts SET n = 1"), Commit("INSERT INTO t VALUES (4)"), TargetCommit("DELETE FROM t WHERE id = 1"),
             Undo("0,1 --table t --only delete --cascade"), Expect("TABLE posts", "1|1|1 2|2|1 3|3|1"), Undo("0,1 --table items"), Expect("TABLE items", "1|0"),
         ]),
         ("own-table", &[
             PARTITIONS, Commit("UPDATE t SET n = 1; ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES t ON DELETE SET NULL"),
-            Mistake("DELETE FROM t WHERE id = 1\nINSERT INTO t VALUES (4)"), CASCADE, Expect("TABLE t", "13|1 1|1 2|1 4|NULL"),
+            TargetCommit("DELETE FROM t WHERE id = 1\nINSERT INTO t VALUES (4)"), CASCADE, Expect("TABLE t", "13|1 1|1 2|1 4|NULL"),
         ]),
         ("rewritten-child", &[
-            USERS, ORDERS, Mistake("DELETE FROM t\nVACUUM FULL orders"),
+            USERS, ORDERS, TargetCommit("DELETE FROM t\nVACUUM FULL orders"),
             Refuse("0 --table t --only delete --cascade", "irreversible", "the cascades to public.orders"), Refuse("0 --cascade", "invalid_value", "needs --table"),
         ]),
     ]).await;
@@ -679,7 +680,7 @@ async fn cascades_are_reversed_without_the_other_commits_of_the_period() {
 
 #[tokio::test]
 async fn only_a_copy_continues_a_row_in_a_new_file() {
-    const INSERT: Action = Mistake("INSERT INTO t VALUES (4)");
+    const INSERT: Action = TargetCommit("INSERT INTO t VALUES (4)");
     const SKIP: Action = Undo("0 --skip-conflicts");
     const IS_KEPT: Action = Expect("SELECT id, price FROM t", "4|30");
     const REFUSE: Action = Refuse("0", "irreversible", "cannot be followed");
@@ -691,7 +692,7 @@ async fn only_a_copy_continues_a_row_in_a_new_file() {
             USERS, DROP_IBAN, Commit("ALTER TABLE t ALTER name SET NOT NULL; TRUNCATE t; INSERT INTO t VALUES (1, 'new')"), Undo("0"), Expect("TABLE t", "1|new|NULL"),
         ]),
         ("reinsertion", &[USERS, DROP_IBAN, Commit("CREATE TEMP TABLE kept AS TABLE t; TRUNCATE t; INSERT INTO t TABLE kept"), REFUSE]),
-        ("permuted-keys", &[USERS, Mistake("ALTER TABLE t DROP name, DROP iban"), Commit("ALTER TABLE t ALTER id TYPE int8 USING id % 3 + 1"), REFUSE]),
+        ("permuted-keys", &[USERS, TargetCommit("ALTER TABLE t DROP name, DROP iban"), Commit("ALTER TABLE t ALTER id TYPE int8 USING id % 3 + 1"), REFUSE]),
         ("two-rewrites", &[
             USERS, Commit("INSERT INTO t SELECT n, repeat(md5(n::text), n % 50), n FROM generate_series(4, 3000) n
                 UPDATE t SET name = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n) WHERE id % 1000 = 0"), DROP_IBAN,
@@ -699,7 +700,7 @@ async fn only_a_copy_continues_a_row_in_a_new_file() {
             Undo("0"), Expect("SELECT count(*) FROM t WHERE iban = id::text", "2997"),
         ]),
         ("renamed-column", &[
-            USERS, Mistake("DELETE FROM t WHERE id = 1"), Commit("BEGIN; SAVEPOINT s; ALTER TABLE t RENAME name TO title; RELEASE s; ALTER TABLE t ADD number serial; COMMIT"),
+            USERS, TargetCommit("DELETE FROM t WHERE id = 1"), Commit("BEGIN; SAVEPOINT s; ALTER TABLE t RENAME name TO title; RELEASE s; ALTER TABLE t ADD number serial; COMMIT"),
             Undo("0"), Expect("SELECT title FROM t", "ann bob cy"),
         ]),
     ]).await;
@@ -707,24 +708,24 @@ async fn only_a_copy_continues_a_row_in_a_new_file() {
 
 #[tokio::test]
 async fn a_restored_child_table_has_the_columns_of_its_parent() {
-    const DROP_LOW: Action = Mistake("DROP TABLE low");
+    const DROP_LOW: Action = TargetCommit("DROP TABLE low");
     const REFUSE: Action = Refuse("0", "conflict", "replaced or altered column n");
     check_scenarios(&[
         ("reused-name", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t RENAME n TO amount; ALTER TABLE t ADD n int"), REFUSE]),
-        ("converted", &[PARTITIONS, Mistake("ALTER TABLE t DETACH PARTITION high"), Commit("ALTER TABLE t ALTER n TYPE int USING n * 100"), REFUSE]),
+        ("converted", &[PARTITIONS, TargetCommit("ALTER TABLE t DETACH PARTITION high"), Commit("ALTER TABLE t ALTER n TYPE int USING n * 100"), REFUSE]),
         ("not-converted", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5\nVACUUM FULL t"), Undo("0"), Expect("TABLE low", "1|1 2|2")]),
         ("truncated", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET DEFAULT 5; TRUNCATE high"), Undo("0"), Expect("TABLE t", "1|1 2|2")]),
         ("truncated-converted", &[PARTITIONS, DROP_LOW, Commit("TRUNCATE high; ALTER TABLE t ALTER n TYPE int USING n * 100; TRUNCATE high"), REFUSE]),
         ("not-null", &[PARTITIONS, DROP_LOW, Commit("ALTER TABLE t ALTER n SET NOT NULL"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
-        ("recreated", &[PARTITIONS, DROP_LOW, Mistake("ALTER TABLE t DROP n"), Undo("1"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
+        ("recreated", &[PARTITIONS, DROP_LOW, TargetCommit("ALTER TABLE t DROP n"), Undo("1"), Undo("0"), Expect("TABLE t", "13|3 1|1 2|2")]),
         ("domain", &[
             Commit("CREATE DOMAIN label AS text; CREATE TABLE t AS SELECT 1 AS id, label 'a'; CREATE TABLE child (label label) INHERITS (t)"),
-            Mistake("ALTER TABLE t DROP label"), Undo("0"), Expect("TABLE t", "1|a"),
+            TargetCommit("ALTER TABLE t DROP label"), Undo("0"), Expect("TABLE t", "1|a"),
         ]),
         ("other-owner", &[
             USERS, Commit("CREATE ROLE other; GRANT other TO owner; GRANT CREATE ON SCHEMA public TO other
                 CREATE TABLE child (name text) INHERITS (t); ALTER TABLE child OWNER TO other"),
-            Mistake("DROP TABLE child"), Commit("REVOKE other FROM owner"), Undo("0"),
+            TargetCommit("DROP TABLE child"), Commit("REVOKE other FROM owner"), Undo("0"),
             Commit("LOCK t; SELECT information_schema.bunting_mark_inherited('child', '{name}', '{}')"),
             Expect("SELECT attname FROM pg_attribute WHERE attrelid = 'child'::regclass AND attnum > 0 AND attislocal", "name"),
         ]),
@@ -748,7 +749,7 @@ async fn a_row_that_a_rewriting_commit_wrote_is_not_identified_by_its_values() {
             Undo("0"), Expect("TABLE t", "1|A|A 2|BOB|B 3|CY|C 4|NULL|NULL"),
         ]),
         ("merged", &[
-            USERS, Mistake("UPDATE t SET name = ''"), Commit("ALTER TABLE t ADD number serial; UPDATE t SET iban = id"),
+            USERS, TargetCommit("UPDATE t SET name = ''"), Commit("ALTER TABLE t ADD number serial; UPDATE t SET iban = id"),
             Undo("0 --merge-columns"), Expect("SELECT name, iban FROM t", "ann|1 bob|2 cy|3"),
         ]),
     ]).await;
@@ -757,21 +758,21 @@ async fn a_row_that_a_rewriting_commit_wrote_is_not_identified_by_its_values() {
 #[tokio::test]
 async fn a_parent_is_never_identified_by_its_key_alone() {
     const REPLACE_USER: &str = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new')";
-    const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
+    const DELETE_ORDERS: Action = TargetCommit("DELETE FROM orders");
     const UPDATE_USERS: Action = Commit("UPDATE t SET name = upper(name)");
     const CASCADE: Action = Undo("0 --table t --only delete --cascade --skip-conflicts");
-    const DROP_REFERENCE: Action = Mistake("ALTER TABLE orders DROP user_id");
+    const DROP_REFERENCE: Action = TargetCommit("ALTER TABLE orders DROP user_id");
     check_scenarios(&[
         ("cascade", &[
-            USERS, ORDERS, Mistake("DELETE FROM t WHERE id = 2\nDELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'ann', 'A'); INSERT INTO orders VALUES (8, 1)"),
+            USERS, ORDERS, TargetCommit("DELETE FROM t WHERE id = 2\nDELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'ann', 'A'); INSERT INTO orders VALUES (8, 1)"),
             CASCADE, CASCADE, ORIGINAL_USERS, Expect(OWNERS, "8|ann"),
         ]),
         ("replaced-in-step", &[
-            USERS, ORDERS, Mistake(REPLACE_USER), Conflict("0 --table orders"), Conflict("0 --only delete"),
+            USERS, ORDERS, TargetCommit(REPLACE_USER), Conflict("0 --table orders"), Conflict("0 --only delete"),
             Undo("0 --table t"), UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN"),
         ]),
-        ("reinserted-in-step", &[USERS, ORDERS, Mistake("DELETE FROM t; INSERT INTO t VALUES (1, 'ann', 'A')"), UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN")]),
-        ("dropped-table", &[USERS, ORDERS, Mistake("DROP TABLE orders"), Commit(REPLACE_USER), Conflict("0")]),
+        ("reinserted-in-step", &[USERS, ORDERS, TargetCommit("DELETE FROM t; INSERT INTO t VALUES (1, 'ann', 'A')"), UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN")]),
+        ("dropped-table", &[USERS, ORDERS, TargetCommit("DROP TABLE orders"), Commit(REPLACE_USER), Conflict("0")]),
         ("dropped-column", &[USERS, ORDERS, DROP_REFERENCE, RefuseScript("0", REPLACE_USER, "key of its parent"), Refuse("0", "conflict", "key of its parent")]),
         ("updated-parent", &[USERS, ORDERS, DROP_REFERENCE, UPDATE_USERS, Undo("0"), Expect(OWNERS, "7|ANN")]),
         ("script", &[USERS, ORDERS, DELETE_ORDERS, RefuseScript("0", REPLACE_USER, "another row has the key")]),
@@ -798,7 +799,7 @@ async fn rows_with_more_than_800_columns_return_whole() {
         "SELECT count(*), count(o) FROM t LEFT JOIN original o ON o.to_jsonb = to_jsonb(t)",
         "3|3",
     );
-    const REPLACE: Action = Mistake(
+    const REPLACE: Action = TargetCommit(
         "DELETE FROM t WHERE id < 3 RETURNING lo_unlink(body); INSERT INTO t VALUES (2); UPDATE t SET c820 = 0",
     );
     check_scenarios(&[
@@ -810,7 +811,7 @@ async fn rows_with_more_than_800_columns_return_whole() {
                 ORDERS,
                 REPLACE,
                 Commit("CREATE TABLE other ()"),
-                Mistake("UPDATE t SET c1 = 0"),
+                TargetCommit("UPDATE t SET c1 = 0"),
                 Undo("0,1 --merge-columns"),
                 IS_ORIGINAL,
             ],

@@ -2,7 +2,7 @@
 
 use crate::scenario::{Action, Action::*, check_scenarios};
 
-const DELETE_ALL: Action = Mistake("DELETE FROM t");
+const DELETE_ALL: Action = TargetCommit("DELETE FROM t");
 
 #[tokio::test]
 async fn expressions_are_evaluated_with_the_settings_of_the_tenant() {
@@ -16,12 +16,12 @@ async fn expressions_are_evaluated_with_the_settings_of_the_tenant() {
     check_scenarios(&[
         ("converted-timestamp", &[
             DATABASE_ZONE, Commit("CREATE TABLE t (id int PRIMARY KEY, at timestamp); INSERT INTO t SELECT generate_series(1, 3), '2026-01-01 20:00'"),
-            Mistake("DELETE FROM t WHERE id = 1; UPDATE t SET at = now() WHERE id = 2"),
+            TargetCommit("DELETE FROM t WHERE id = 1; UPDATE t SET at = now() WHERE id = 2"),
             Commit("SET timezone = 'UTC'; ALTER TABLE t ALTER at TYPE timestamptz; ALTER TABLE t ADD CHECK (current_setting('TimeZone') <> 'UTC') NOT VALID"),
             Undo("0"), Expect("SELECT count(*) FROM t WHERE at = '2026-01-01 20:00Z'", "3"),
         ]),
-        ("database-zone", &[DATABASE_ZONE, DAYS, DELETE_ALL, Undo("0"), IS_LOCAL_DAY, Mistake("UPDATE t SET at = now()"), Undo("1"), IS_LOCAL_DAY]),
-        ("dropped-table", &[DATABASE_ZONE, DAYS, Mistake("DROP TABLE t"), Undo("0"), IS_LOCAL_DAY, Mistake("ALTER TABLE t DROP day"), Undo("1"), IS_LOCAL_DAY]),
+        ("database-zone", &[DATABASE_ZONE, DAYS, DELETE_ALL, Undo("0"), IS_LOCAL_DAY, TargetCommit("UPDATE t SET at = now()"), Undo("1"), IS_LOCAL_DAY]),
+        ("dropped-table", &[DATABASE_ZONE, DAYS, TargetCommit("DROP TABLE t"), Undo("0"), IS_LOCAL_DAY, TargetCommit("ALTER TABLE t DROP day"), Undo("1"), IS_LOCAL_DAY]),
         ("role-zone", &[
             Commit("ALTER DATABASE app SET timezone = 'America/Lima'; ALTER ROLE owner SET timezone = 'Asia/Tokyo'"), DAYS,
             Commit("ALTER TABLE t ADD CHECK (at::date = '2020-01-02')"), DELETE_ALL, Undo("0"), IS_LOCAL_DAY,
@@ -37,7 +37,7 @@ async fn expressions_are_evaluated_with_the_settings_of_the_tenant() {
             DELETE_ALL, Commit("DROP TEXT SEARCH CONFIGURATION own"), Undo("0"), Expect("SELECT day FROM t", "2020-01-01"),
         ]),
         ("session-zone", &[
-            DAYS, Commit("SET timezone = 'Asia/Tokyo'; UPDATE t SET at = at"), Mistake("UPDATE t SET at = now()"), DELETE_ALL,
+            DAYS, Commit("SET timezone = 'Asia/Tokyo'; UPDATE t SET at = at"), TargetCommit("UPDATE t SET at = now()"), DELETE_ALL,
             Refuse("0..1", "irreversible", "generated column day"),
         ]),
     ]).await;
@@ -55,8 +55,8 @@ async fn rows_return_that_are_older_than_a_check() {
     const CHECKS: &str = "SELECT conrelid::regclass, convalidated, obj_description(oid) FROM pg_constraint WHERE conname = 'positive'";
     check_scenarios(&[
         ("deleted", &[ROWS, CHECK, DELETE_ALL, Undo("0"), ORIGINAL_ROWS, Expect(CHECKS, "t|f|kept")]),
-        ("updated", &[ROWS, CHECK, Mistake("UPDATE t SET n = 5"), Undo("0"), ORIGINAL_ROWS]),
-        ("dropped-column", &[ROWS, CHECK, Mistake("ALTER TABLE t DROP note"), Undo("0"), ORIGINAL_ROWS]),
+        ("updated", &[ROWS, CHECK, TargetCommit("UPDATE t SET n = 5"), Undo("0"), ORIGINAL_ROWS]),
+        ("dropped-column", &[ROWS, CHECK, TargetCommit("ALTER TABLE t DROP note"), Undo("0"), ORIGINAL_ROWS]),
         ("later-check", &[ROWS, DELETE_ALL, CHECK, Conflict("0")]),
         ("partitions", &[
             Commit("CREATE TABLE t (id int, n int) PARTITION BY LIST (id); CREATE TABLE a PARTITION OF t FOR VALUES IN (1)
@@ -73,7 +73,7 @@ async fn a_domain_column_returns_with_the_routines_that_read_it() {
         ("domain-routine", &[
             Commit("CREATE DOMAIN code AS text NOT NULL DEFAULT 'x'; CREATE TABLE t (id int, code code); INSERT INTO t VALUES (1, 'a')
                 CREATE FUNCTION get_code() RETURNS text BEGIN ATOMIC SELECT code::text FROM t; END; CREATE FUNCTION get_upper() RETURNS text RETURN upper(get_code())"),
-            Mistake("ALTER TABLE t DROP code CASCADE"), Undo("0"), Expect("SELECT get_upper()", "A"),
+            TargetCommit("ALTER TABLE t DROP code CASCADE"), Undo("0"), Expect("SELECT get_upper()", "A"),
         ]),
     ]).await;
 }
@@ -87,16 +87,16 @@ async fn only_an_old_version_is_exempt_from_its_own_check() {
     check_scenarios(&[
         ("moved-casts", &[
             Commit("CREATE TABLE t AS SELECT unnest('{a,b}'::varchar(9)[]) AS state; ALTER TABLE t ADD CHECK (state IN ('c', 'd')) NOT VALID"),
-            Mistake("DELETE FROM t WHERE state = 'a'"), Mistake("DELETE FROM t"), Undo("1"), Undo("0"), Expect("TABLE t", "a b"),
+            TargetCommit("DELETE FROM t WHERE state = 'a'"), TargetCommit("DELETE FROM t"), Undo("1"), Undo("0"), Expect("TABLE t", "a b"),
         ]),
-        ("merged", &[TABLE, Mistake("UPDATE t SET spent = 0"), Commit("UPDATE t SET credit = 2 WHERE id = 1"),
+        ("merged", &[TABLE, TargetCommit("UPDATE t SET spent = 0"), Commit("UPDATE t SET credit = 2 WHERE id = 1"),
             Undo("0 --merge-columns --skip-conflicts"), Expect("TABLE t", "1|0|2 2|5|0 3|5|0")]),
         ("same-name", &[
-            TABLE, Mistake("DELETE FROM t WHERE id = 1"),
+            TABLE, TargetCommit("DELETE FROM t WHERE id = 1"),
             Commit("ALTER TABLE t DROP CONSTRAINT covered, ADD CONSTRAINT covered CHECK (spent < 2) NOT VALID"), Conflict("0"),
         ]),
         ("added-again", &[
-            TABLE, Mistake("DELETE FROM t WHERE id = 2"), Mistake("DELETE FROM t WHERE id = 3"), Undo("1"),
+            TABLE, TargetCommit("DELETE FROM t WHERE id = 2"), TargetCommit("DELETE FROM t WHERE id = 3"), Undo("1"),
             Commit("ALTER TABLE t RENAME spent TO amount"), Undo("0"), Expect("SELECT id FROM t", "1 2 3"),
         ]),
     ]).await;
@@ -111,7 +111,7 @@ async fn a_recreated_generated_column_has_its_old_values() {
     );
     const REFUSE: Action = Refuse("0", "irreversible", "generated column day");
     const SET_ZONE: Action = Commit("ALTER ROLE owner SET TimeZone = 'Asia/Tokyo'");
-    const DROP_DAY: Action = Mistake("ALTER TABLE t DROP day");
+    const DROP_DAY: Action = TargetCommit("ALTER TABLE t DROP day");
     check_scenarios(&[
         ("other-zone", &[
             TABLE, DROP_DAY, Commit("ALTER TABLE t RENAME time TO sold_at; INSERT INTO t VALUES ('2026-01-05 01:00')"), REFUSE, SET_ZONE,
@@ -129,18 +129,18 @@ async fn a_check_that_an_undo_has_added_again_is_the_same_check() {
     const TABLE: Action = Commit(
         "CREATE TABLE t AS SELECT unnest('{a,b}'::varchar(9)[]) AS state; CREATE TABLE child () INHERITS (t)",
     );
-    const ADD_CHECK: Action = Mistake(
+    const ADD_CHECK: Action = TargetCommit(
         "ALTER TABLE t ADD CONSTRAINT known CHECK (state IN ('c', 'd')) NOT VALID; COMMENT ON CONSTRAINT known ON t IS 'old'",
     );
-    const DELETE: Action = Mistake("DELETE FROM t");
+    const DELETE: Action = TargetCommit("DELETE FROM t");
     const QUERY: &str = "SELECT conname, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = 't'::regclass";
     check_scenarios(&[
         ("added", &[TABLE, ADD_CHECK, DELETE, Undo("1"), DELETE, Undo("2"), Undo("0"), Undo("0"), Expect(QUERY, "")]),
         ("renamed", &[
-            TABLE, ADD_CHECK, Mistake("ALTER TABLE t RENAME CONSTRAINT known TO listed; COMMENT ON CONSTRAINT listed ON t IS 'new'"),
+            TABLE, ADD_CHECK, TargetCommit("ALTER TABLE t RENAME CONSTRAINT known TO listed; COMMENT ON CONSTRAINT listed ON t IS 'new'"),
             DELETE, Undo("2"), Undo("1"), Expect(QUERY, "known|old"),
         ]),
-        ("reversed-undo", &[TABLE, ADD_CHECK, DELETE, Mistake(""), Undo("1"), Undo("2.."), Expect("TABLE t", ""), Expect(QUERY, "known|old")]),
+        ("reversed-undo", &[TABLE, ADD_CHECK, DELETE, TargetCommit(""), Undo("1"), Undo("2.."), Expect("TABLE t", ""), Expect(QUERY, "known|old")]),
         ("replaced", &[
             TABLE, ADD_CHECK, DELETE, Undo("1"), Commit("ALTER TABLE t DROP CONSTRAINT known, ADD CONSTRAINT known CHECK (state IN ('c', 'd')) NOT VALID"), Conflict("0"),
         ]),
@@ -166,7 +166,7 @@ async fn an_expression_whose_text_parses_to_another_tree_is_recreated() {
             &[
                 TABLE,
                 DEPENDENTS,
-                Mistake("DROP TABLE t CASCADE; DROP FUNCTION is_known, is_true"),
+                TargetCommit("DROP TABLE t CASCADE; DROP FUNCTION is_known, is_true"),
                 Undo("0"),
                 HAS_ROW,
                 Expect("TABLE v", "t"),
@@ -176,7 +176,7 @@ async fn an_expression_whose_text_parses_to_another_tree_is_recreated() {
             "partition",
             &[
                 TABLE,
-                Mistake("DROP TABLE part"),
+                TargetCommit("DROP TABLE part"),
                 Undo("0"),
                 HAS_ROW,
                 Expect(

@@ -1,6 +1,6 @@
 //! An undo with an `Idempotency-Key` commits at most once.
 
-use crate::{run_mistake, run_transactions};
+use crate::{run_target_commits, run_transactions};
 use serde_json::{Value, json};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
@@ -11,7 +11,7 @@ async fn a_repetition_with_the_same_key_changes_nothing_and_returns_the_first_ch
     let schema = "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE)
         INSERT INTO users SELECT id, id FROM generate_series(1, 100) id";
     run_transactions(&main, schema).await;
-    let [.., since, _, until] = &run_mistake(&main, "DELETE FROM users").await[..] else {
+    let [.., since, _, until] = &run_target_commits(&main, "DELETE FROM users").await[..] else {
         unreachable!()
     };
     run_transactions(&main, "INSERT INTO users VALUES (101, '7')").await;

@@ -1,7 +1,7 @@
 //! Expected failures. The README describes each.
 
 use crate::scenario::{Action::*, check_known_issues};
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 #[tokio::test]
@@ -12,7 +12,7 @@ async fn a_repetition_on_another_machine_keeps_the_end_of_an_attempt_that_could_
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id").await;
-    let undo = &run_mistake(&main, "DELETE FROM t").await[..6];
+    let undo = &run_target_commits(&main, "DELETE FROM t").await[..6];
     cluster.kill_node("controller-1");
     run_undo(&cluster, undo, &["--apply"]).await.unwrap_err();
     cluster.start_node("controller-1").await;
@@ -36,7 +36,7 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
         "SELECT lo_from_bytea(101, 'a'), lo_from_bytea(102, 'b')",
     )
     .await;
-    let undo = run_mistake(&main, "SELECT lo_put(101, 0, 'c')").await;
+    let undo = run_target_commits(&main, "SELECT lo_put(101, 0, 'c')").await;
     let reader = main.connect_client().await;
     query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
     let query =
@@ -63,7 +63,7 @@ async fn a_restarted_sequence_skips_restored_keys_beside_other_rows() {
         Commit(
             "ALTER SEQUENCE t_id_seq RESTART\nALTER SEQUENCE t_id_seq CACHE 1\nSELECT nextval('t_id_seq')",
         ),
-        Mistake("DELETE FROM t WHERE id > 5100"),
+        TargetCommit("DELETE FROM t WHERE id > 5100"),
         Undo("0"),
         Expect("SELECT nextval('t_id_seq')", "5201"),
     ];
@@ -82,7 +82,7 @@ async fn a_sequence_without_a_column_skips_restored_keys_after_an_earlier_reset(
             "CREATE SEQUENCE ids; CREATE TABLE t AS SELECT nextval('ids') AS id FROM generate_series(1, 200)",
         ),
         Commit("ALTER TABLE t ADD PRIMARY KEY (id); SELECT setval('ids', 1)"),
-        Mistake("DELETE FROM t"),
+        TargetCommit("DELETE FROM t"),
         Undo("0"),
         Expect("SELECT nextval('ids') > 200", "t"),
     ];
@@ -103,7 +103,7 @@ async fn a_row_that_moved_before_a_rewrite_is_one_conflict() {
     let tables = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1)
         CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)";
     run_transactions(&main, tables).await;
-    let undo = run_mistake(&main, "UPDATE t SET id = 2\nVACUUM FULL t").await;
+    let undo = run_target_commits(&main, "UPDATE t SET id = 2\nVACUUM FULL t").await;
     run_transactions(&main, "DELETE FROM t; INSERT INTO t VALUES (1)").await;
     let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
     let message = failure.get_message();

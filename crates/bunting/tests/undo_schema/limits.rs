@@ -1,7 +1,7 @@
 //! An undo beside a long transaction, a full connection pool and a busy table.
 
 use crate::scenario::{Action, Action::*, check_scenarios};
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use futures::future::join_all;
 use test_cluster::{Branch, TestCluster, query_rows, query_text, try_connect};
 use types::changes::COMMIT_COUNT_MAX;
@@ -13,7 +13,7 @@ async fn a_lock_timeout_ends_a_schema_undo() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, SCHEMA).await;
-    let undo = run_mistake(&main, "ALTER TABLE users DROP email").await;
+    let undo = run_target_commits(&main, "ALTER TABLE users DROP email").await;
     let reader = main.connect_client().await;
     query_rows(&reader, "BEGIN; TABLE users").await;
     let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
@@ -37,7 +37,7 @@ async fn recovery_commands_need_no_connection_of_the_tenant() {
     )
     .await;
     cluster.create_branch(&main, "copy").await;
-    let undo = run_mistake(&main, "DELETE FROM users; DELETE FROM views").await;
+    let undo = run_target_commits(&main, "DELETE FROM users; DELETE FROM views").await;
     let mut pool = Vec::new();
     for _ in 0..5 {
         pool.push(main.wait_for_connection().await);
@@ -56,7 +56,7 @@ async fn an_unlinked_large_object_returns_beside_a_reader_of_another() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, "SELECT lo_from_bytea(101, 'a'), lo_create(102)").await;
-    let undo = run_mistake(&main, "SELECT lo_unlink(101)").await;
+    let undo = run_target_commits(&main, "SELECT lo_unlink(101)").await;
     let reader = main.connect_client().await;
     query_rows(&reader, "BEGIN; SELECT lo_get(102)").await;
     run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
@@ -88,8 +88,8 @@ async fn commits_that_are_not_reversed_count_toward_no_limit() {
         &format!("{SCHEMA}; CREATE TABLE views AS TABLE users"),
     )
     .await;
-    let undo_drop = run_mistake(&main, "ALTER TABLE views DROP email").await;
-    let undo_delete = run_mistake(&main, "DELETE FROM users; UPDATE views SET id = 2").await;
+    let undo_drop = run_target_commits(&main, "ALTER TABLE views DROP email").await;
+    let undo_delete = run_target_commits(&main, "DELETE FROM users; UPDATE views SET id = 2").await;
     exceed_commit_limit(&main).await;
     run_transactions(
         &main,
@@ -117,8 +117,8 @@ async fn restores_rows_of_the_maximum_width() {
          'CREATE TABLE t AS SELECT ' || string_agg(value || ' AS c' || n, ', ') FROM generate_series(1, column_count) n); END $$",
     );
     const MAXIMUM_COUNT: Action = Commit("CALL create_table(1600, '1::int2')");
-    const UPDATE: Action = Mistake("UPDATE t SET c1 = 0");
-    const DELETE: Action = Mistake("DELETE FROM t");
+    const UPDATE: Action = TargetCommit("UPDATE t SET c1 = 0");
+    const DELETE: Action = TargetCommit("DELETE FROM t");
     const IS_RESTORED: Action = Expect("SELECT c1, c600 FROM t", "1|1");
     check_scenarios(&[
         (

@@ -31,7 +31,7 @@ async fn run_transactions(branch: &Branch, sql: &str) {
 }
 
 /// Like `run_transactions`, and returns the `bunting` arguments that undo those transactions.
-async fn run_mistake(branch: &Branch, sql: &str) -> Vec<String> {
+async fn run_target_commits(branch: &Branch, sql: &str) -> Vec<String> {
     branch.wait_for_connection().await;
     let since = get_current_time();
     run_transactions(branch, sql).await;

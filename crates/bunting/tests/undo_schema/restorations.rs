@@ -2,17 +2,17 @@
 
 use crate::exactness::{DROP_IBAN, KEYLESS, ORDERS, ORIGINAL_USERS, OWNERS, PARTITIONS, USERS};
 use crate::scenario::{Action, Action::*, check_scenarios};
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_text};
 
 const REPLACE_USER: &str = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'N')";
 /// Leaves the entries that the earlier release writes.
 const REMOVE_LISTS: Action =
-    Mistake("DELETE FROM information_schema.bunting_undo WHERE kind IS NOT NULL");
+    TargetCommit("DELETE FROM information_schema.bunting_undo WHERE kind IS NOT NULL");
 
 #[tokio::test]
 async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
-    const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
+    const DELETE: Action = TargetCommit("DELETE FROM t WHERE id = 1");
     const REFUSE: Action = Refuse("0", "irreversible", "cannot be followed");
     check_scenarios(&[
         (
@@ -20,7 +20,7 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1)"),
+                TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1)"),
                 Undo("1"),
                 REFUSE,
             ],
@@ -31,7 +31,7 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
                 USERS,
                 Commit("UPDATE t SET name = ''"),
                 DROP_IBAN,
-                Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4"),
+                TargetCommit("UPDATE t SET id = -id; UPDATE t SET id = id + 4"),
                 Undo("1"),
                 REMOVE_LISTS,
                 REFUSE,
@@ -42,7 +42,7 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
             &[
                 USERS,
                 DROP_IBAN,
-                Mistake("DELETE FROM t"),
+                TargetCommit("DELETE FROM t"),
                 Commit("INSERT INTO t VALUES (1, 'ann')"),
                 Undo("1 --skip-conflicts"),
                 DELETE,
@@ -55,7 +55,7 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
             "earlier-replacement",
             &[
                 USERS,
-                Mistake(REPLACE_USER),
+                TargetCommit(REPLACE_USER),
                 DROP_IBAN,
                 Undo("0"),
                 Refuse("1", "irreversible", "cannot be followed"),
@@ -69,7 +69,7 @@ async fn a_row_that_an_undo_restored_gets_no_dropped_value_of_another() {
 async fn a_restored_row_gets_no_later_value_of_the_row_that_replaced_it() {
     let actions = &[
         USERS,
-        Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'A')"),
+        TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'A')"),
         Commit("UPDATE t SET iban = 'N' WHERE id = 1"),
         Conflict("0 --merge-columns"),
     ];
@@ -80,7 +80,7 @@ async fn a_restored_row_gets_no_later_value_of_the_row_that_replaced_it() {
 async fn a_merge_deletes_no_later_value_of_an_added_column() {
     let actions = &[
         USERS,
-        Mistake("INSERT INTO t VALUES (4), (5), (6)"),
+        TargetCommit("INSERT INTO t VALUES (4), (5), (6)"),
         Commit(
             "ALTER TABLE t ADD days int DEFAULT 4, ADD note text\nUPDATE t SET days = nullif(id, 6)",
         ),
@@ -88,7 +88,7 @@ async fn a_merge_deletes_no_later_value_of_an_added_column() {
         Undo("0 --merge-columns --skip-conflicts"),
         Expect("SELECT id FROM t", "1 2 3 5"),
     ];
-    const INSERT: Action = Mistake("INSERT INTO t VALUES (4), (5)");
+    const INSERT: Action = TargetCommit("INSERT INTO t VALUES (4), (5)");
     const LATER_DEFAULT: Action = Commit(
         "ALTER TABLE t ALTER days SET DEFAULT 7; UPDATE t SET days = CASE id WHEN 5 THEN 7 ELSE days END",
     );
@@ -124,22 +124,22 @@ async fn a_merge_deletes_no_later_value_of_an_added_column() {
 
 #[tokio::test]
 async fn a_child_passes_to_no_other_parent() {
-    const DELETE_ORDERS: Action = Mistake("DELETE FROM orders");
+    const DELETE_ORDERS: Action = TargetCommit("DELETE FROM orders");
     const DEFERRED_ORDERS: Action = Commit(
         "CREATE TABLE orders (id int, user_id int REFERENCES t INITIALLY DEFERRED); INSERT INTO orders VALUES (7, 1)",
     );
-    const REPLACE: Action = Mistake(REPLACE_USER);
+    const REPLACE: Action = TargetCommit(REPLACE_USER);
     check_scenarios(&[
         ("reassigned-child", &[USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET user_id = 2\nUPDATE orders SET user_id = 1"), Conflict("0")]),
         ("updated-child", &[
             USERS, DEFERRED_ORDERS, REPLACE, Commit("UPDATE orders SET id = 8\nUPDATE orders SET id = 9"), Undo("0"), Expect(OWNERS, "9|ann"),
         ]),
         ("reversed-child", &[
-            USERS, DEFERRED_ORDERS, Commit("ALTER TABLE orders ADD note text"), REPLACE, Mistake("UPDATE orders SET note = ''"),
+            USERS, DEFERRED_ORDERS, Commit("ALTER TABLE orders ADD note text"), REPLACE, TargetCommit("UPDATE orders SET note = ''"),
             Undo("0..1"), Expect(OWNERS, "7|ann"),
         ]),
         ("skipped-predecessor", &[
-            USERS, DEFERRED_ORDERS, Mistake("DELETE FROM t WHERE id = 2; UPDATE t SET id = 2 WHERE id = 1; UPDATE orders SET user_id = 2"),
+            USERS, DEFERRED_ORDERS, TargetCommit("DELETE FROM t WHERE id = 2; UPDATE t SET id = 2 WHERE id = 1; UPDATE orders SET user_id = 2"),
             Commit("ALTER TABLE t ADD CHECK (name <> 'bob')"), Undo("0 --skip-conflicts"), Expect("TABLE orders", "7|1"),
         ]),
         ("other-columns", &[
@@ -157,14 +157,14 @@ async fn a_child_passes_to_no_other_parent() {
         ]),
         ("earlier-replacement", &[USERS, REPLACE, ORDERS, DELETE_ORDERS, Undo("0"), Conflict("1")]),
         ("reversed-undo", &[
-            USERS, ORDERS, REPLACE, Mistake("INSERT INTO orders VALUES (8, 1)"), Mistake(""), Undo("0..1"), Mistake(""),
+            USERS, ORDERS, REPLACE, TargetCommit("INSERT INTO orders VALUES (8, 1)"), TargetCommit(""), Undo("0..1"), TargetCommit(""),
             Conflict("2..3 --table orders"), Undo("2..3"), Expect(OWNERS, "8|new"),
         ]),
         ("partly-reversed-period", &[
-            USERS, ORDERS, Mistake("UPDATE t SET name = '' WHERE id = 3"), REPLACE, Undo("0"), Conflict("0..1 --table orders"),
+            USERS, ORDERS, TargetCommit("UPDATE t SET name = '' WHERE id = 3"), REPLACE, Undo("0"), Conflict("0..1 --table orders"),
         ]),
         ("partly-reversed-table", &[
-            PARTITIONS, ORDERS, Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 9); UPDATE high SET n = 0"),
+            PARTITIONS, ORDERS, TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 9); UPDATE high SET n = 0"),
             Undo("0 --table high"), Conflict("0 --table orders"),
         ]),
     ]).await;
@@ -172,7 +172,7 @@ async fn a_child_passes_to_no_other_parent() {
 
 #[tokio::test]
 async fn a_repetition_after_a_merge_and_its_reversal_detects_the_later_write() {
-    const CLEAR_NAMES: Action = Mistake("UPDATE t SET name = ''");
+    const CLEAR_NAMES: Action = TargetCommit("UPDATE t SET name = ''");
     const WRITE_AGAIN: Action = Commit("UPDATE t SET iban = 'N' WHERE id = 1");
     check_scenarios(&[
         (
@@ -181,7 +181,7 @@ async fn a_repetition_after_a_merge_and_its_reversal_detects_the_later_write() {
                 USERS,
                 CLEAR_NAMES,
                 WRITE_AGAIN,
-                Mistake(""),
+                TargetCommit(""),
                 Undo("0 --merge-columns"),
                 Undo("1.."),
                 Conflict("0"),
@@ -192,9 +192,9 @@ async fn a_repetition_after_a_merge_and_its_reversal_detects_the_later_write() {
             &[
                 USERS,
                 CLEAR_NAMES,
-                Mistake(""),
+                TargetCommit(""),
                 Undo("0"),
-                Mistake(""),
+                TargetCommit(""),
                 WRITE_AGAIN,
                 Undo("1..2 --merge-columns"),
                 Conflict("0"),
@@ -206,8 +206,8 @@ async fn a_repetition_after_a_merge_and_its_reversal_detects_the_later_write() {
 
 #[tokio::test]
 async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() {
-    const REPLACE: Action = Mistake(REPLACE_USER);
-    const MARK: Action = Mistake("");
+    const REPLACE: Action = TargetCommit(REPLACE_USER);
+    const MARK: Action = TargetCommit("");
     const UNDO: Action = Undo("0");
     check_scenarios(&[
         (
@@ -233,7 +233,7 @@ async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() 
                 REPLACE,
                 MARK,
                 UNDO,
-                Mistake("VACUUM FULL t"),
+                TargetCommit("VACUUM FULL t"),
                 ORDERS,
                 Conflict("1..2"),
             ],
@@ -242,7 +242,7 @@ async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() 
             "merged-reversal",
             &[
                 USERS,
-                Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'A')"),
+                TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'new', 'A')"),
                 MARK,
                 UNDO,
                 MARK,
@@ -259,7 +259,7 @@ async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() 
                 UNDO,
                 MARK,
                 ORDERS,
-                Mistake("DELETE FROM orders"),
+                TargetCommit("DELETE FROM orders"),
                 Undo("1..2"),
                 Conflict("3"),
             ],
@@ -268,7 +268,7 @@ async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() 
             "skipped-reversal",
             &[
                 USERS,
-                Mistake("DELETE FROM t WHERE id < 3; INSERT INTO t VALUES (1, 'new', 'N')"),
+                TargetCommit("DELETE FROM t WHERE id < 3; INSERT INTO t VALUES (1, 'new', 'N')"),
                 DROP_IBAN,
                 MARK,
                 UNDO,
@@ -282,7 +282,7 @@ async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() 
             "unlisted-reload",
             &[
                 USERS,
-                Mistake("TRUNCATE t; INSERT INTO t VALUES (1)"),
+                TargetCommit("TRUNCATE t; INSERT INTO t VALUES (1)"),
                 MARK,
                 UNDO,
                 REMOVE_LISTS,
@@ -294,7 +294,7 @@ async fn the_reversal_of_an_undo_that_replaced_a_row_keeps_its_later_children() 
             "unlisted-update",
             &[
                 USERS,
-                Mistake("UPDATE t SET name = ''\nVACUUM FULL t"),
+                TargetCommit("UPDATE t SET name = ''\nVACUUM FULL t"),
                 MARK,
                 UNDO,
                 REMOVE_LISTS,
@@ -332,9 +332,9 @@ async fn the_log_shows_which_rows_an_undo_of_the_earlier_release_has_replaced() 
     let mut cases = Vec::new();
     // Each undo but the first reverses the previous one.
     for (branch, undo_count, expected) in [(main, 1, "ann new"), (copy, 2, "new bob")] {
-        let mut undo = run_mistake(&branch, writes).await;
+        let mut undo = run_target_commits(&branch, writes).await;
         for _ in 0..undo_count {
-            let mut reversal = run_mistake(&branch, "").await;
+            let mut reversal = run_target_commits(&branch, "").await;
             run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
             *reversal.last_mut().unwrap() = test_cluster::get_current_time().to_string();
             undo = reversal;
@@ -357,10 +357,10 @@ async fn the_log_shows_which_rows_an_undo_of_the_earlier_release_has_replaced() 
 
 #[tokio::test]
 async fn an_undo_can_be_repeated_after_its_reversal() {
-    const WRITE: Action = Mistake(
+    const WRITE: Action = TargetCommit(
         "DELETE FROM t WHERE id = 3; UPDATE t SET name = ''; INSERT INTO t VALUES (4), (4)",
     );
-    const MARK: Action = Mistake("");
+    const MARK: Action = TargetCommit("");
     check_scenarios(&[
         (
             "keyless-repetition",
@@ -392,7 +392,7 @@ async fn an_undo_can_be_repeated_after_its_reversal() {
             "skipped-row",
             &[
                 USERS,
-                Mistake("UPDATE t SET name = ''"),
+                TargetCommit("UPDATE t SET name = ''"),
                 Commit("UPDATE t SET iban = 'N' WHERE id = 1"),
                 MARK,
                 Undo("0 --skip-conflicts"),
@@ -408,15 +408,15 @@ async fn an_undo_can_be_repeated_after_its_reversal() {
 
 #[tokio::test]
 async fn a_row_that_moved_to_another_partition_is_one_row() {
-    const MOVE: Action = Mistake("UPDATE t SET id = 11 WHERE id = 1");
-    const DROP: Action = Mistake("ALTER TABLE t DROP n");
-    const MARK: Action = Mistake("");
+    const MOVE: Action = TargetCommit("UPDATE t SET id = 11 WHERE id = 1");
+    const DROP: Action = TargetCommit("ALTER TABLE t DROP n");
+    const MARK: Action = TargetCommit("");
     const UNDO: Action = Undo("0");
     check_scenarios(&[
         ("dropped-value", &[PARTITIONS, MOVE, DROP, UNDO, Conflict("1")]),
         ("unlisted-move", &[PARTITIONS, MOVE, DROP, UNDO, REMOVE_LISTS, Conflict("1")]),
         ("no-move", &[
-            PARTITIONS, Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (11, 9)"), DROP, UNDO, Undo("1"),
+            PARTITIONS, TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (11, 9)"), DROP, UNDO, Undo("1"),
             Expect("SELECT * FROM t WHERE id > 1", "13|3 2|2"),
         ]),
         ("reversed-move", &[
@@ -425,24 +425,24 @@ async fn a_row_that_moved_to_another_partition_is_one_row() {
         ]),
         ("skipped-half", &[PARTITIONS, MOVE, MARK, UNDO, MARK, Commit("UPDATE t SET n = 0"), Refuse("1..2", "irreversible", "rows moved")]),
         ("moved-copy", &[
-            PARTITIONS, Mistake("ALTER TABLE t ADD spare float8 DEFAULT random(); ALTER TABLE t DROP spare"), MOVE,
+            PARTITIONS, TargetCommit("ALTER TABLE t ADD spare float8 DEFAULT random(); ALTER TABLE t DROP spare"), MOVE,
             Commit("UPDATE t SET n = 0 WHERE id = 11"), Refuse("0..1", "irreversible", "rows moved"),
         ]),
-        ("rewrite-before-undo", &[PARTITIONS, MOVE, Mistake("VACUUM FULL t"), UNDO, MARK, Refuse("1..2 --only delete", "irreversible", "rows moved")]),
+        ("rewrite-before-undo", &[PARTITIONS, MOVE, TargetCommit("VACUUM FULL t"), UNDO, MARK, Refuse("1..2 --only delete", "irreversible", "rows moved")]),
         ("rewrite-in-mistake", &[
-            PARTITIONS, MOVE, Mistake("VACUUM FULL t"), MARK, Undo("0..1"), MARK, Refuse("2..3 --only delete", "irreversible", "rows moved"),
+            PARTITIONS, MOVE, TargetCommit("VACUUM FULL t"), MARK, Undo("0..1"), MARK, Refuse("2..3 --only delete", "irreversible", "rows moved"),
         ]),
         ("exchanged-partitions", &[
-            PARTITIONS, Mistake("UPDATE t SET id = 14 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 13; UPDATE t SET id = 13 WHERE id = 14\nVACUUM FULL t"),
+            PARTITIONS, TargetCommit("UPDATE t SET id = 14 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 13; UPDATE t SET id = 13 WHERE id = 14\nVACUUM FULL t"),
             MARK, UNDO, MARK, Refuse("1..2 --table low", "irreversible", "rows moved"), Undo("1..2"), Expect("TABLE t", "13|1 1|3 2|2"),
         ]),
         ("moved-by-reversal", &[PARTITIONS, MOVE, MARK, UNDO, MARK, DROP, Undo("1..2"), Conflict("3")]),
         ("reversed-without-move", &[
-            PARTITIONS, DROP, Mistake("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (15)"), MARK, Undo("1"), MARK, Undo("2..3"), Undo("3.."), UNDO,
+            PARTITIONS, DROP, TargetCommit("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (15)"), MARK, Undo("1"), MARK, Undo("2..3"), Undo("3.."), UNDO,
             Expect("TABLE t", "13|3 1|1 2|2"),
         ]),
         ("moved-after-truncation", &[
-            PARTITIONS, Mistake("TRUNCATE t\nINSERT INTO t VALUES (5)\nUPDATE t SET id = 15"), Undo("0 --only delete"), Expect("SELECT id FROM t", "1 13 15 2"),
+            PARTITIONS, TargetCommit("TRUNCATE t\nINSERT INTO t VALUES (5)\nUPDATE t SET id = 15"), Undo("0 --only delete"), Expect("SELECT id FROM t", "1 13 15 2"),
         ]),
         ("kept-parent", &[
             PARTITIONS,
@@ -456,7 +456,7 @@ async fn a_row_that_moved_to_another_partition_is_one_row() {
 #[tokio::test]
 async fn a_later_cluster_of_a_created_table_is_no_conflict() {
     let actions = &[
-        Mistake("CREATE TABLE t (id int PRIMARY KEY)"),
+        TargetCommit("CREATE TABLE t (id int PRIMARY KEY)"),
         Commit("CLUSTER t USING t_pkey"),
         Undo("0"),
     ];
@@ -465,11 +465,11 @@ async fn a_later_cluster_of_a_created_table_is_no_conflict() {
 
 #[tokio::test]
 async fn a_write_between_named_commits_conflicts_with_each_earlier_change() {
-    const CLEAR_NAME: Action = Mistake("UPDATE t SET name = '' WHERE id = 1");
+    const CLEAR_NAME: Action = TargetCommit("UPDATE t SET name = '' WHERE id = 1");
     const SEPARATE: Action = Commit("INSERT INTO t VALUES (4)");
     const WRITE_NAME: Action = Commit("UPDATE t SET name = 'new' WHERE id = 1");
     const ADD_COUNT: Action = Commit("ALTER TABLE t ADD n int DEFAULT 0");
-    const INCREMENT: Action = Mistake("UPDATE t SET n = n + 1 WHERE id = 1");
+    const INCREMENT: Action = TargetCommit("UPDATE t SET n = n + 1 WHERE id = 1");
     const KEPT_NAME: Action = Expect("SELECT name FROM t WHERE id = 1", "new");
     check_scenarios(&[
         (
@@ -493,7 +493,7 @@ async fn a_write_between_named_commits_conflicts_with_each_earlier_change() {
                 ADD_COUNT,
                 CLEAR_NAME,
                 SEPARATE,
-                Mistake("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"),
+                TargetCommit("DELETE FROM t WHERE id = 2; ALTER TABLE t DROP iban"),
                 WRITE_NAME,
                 INCREMENT,
                 Undo("0,1,2 --skip-conflicts"),
@@ -520,7 +520,7 @@ async fn a_write_between_named_commits_conflicts_with_each_earlier_change() {
 
 #[tokio::test]
 async fn a_row_that_an_undo_deleted_and_inserted_is_one_row() {
-    const MARK: Action = Mistake("");
+    const MARK: Action = TargetCommit("");
     const UNDO: Action = Undo("0");
     check_scenarios(&[
         (
@@ -529,7 +529,7 @@ async fn a_row_that_an_undo_deleted_and_inserted_is_one_row() {
                 USERS,
                 Commit("UPDATE t SET name = ''"),
                 DROP_IBAN,
-                Mistake(
+                TargetCommit(
                     "UPDATE t SET id = -id; UPDATE t SET id = id + 4; DELETE FROM t WHERE id = 2",
                 ),
                 Undo("1"),
@@ -542,7 +542,7 @@ async fn a_row_that_an_undo_deleted_and_inserted_is_one_row() {
             &[
                 USERS,
                 Commit("ALTER TABLE t ADD UNIQUE (iban) DEFERRABLE"),
-                Mistake("UPDATE t SET iban = translate(iban, 'AB', 'BA')"),
+                TargetCommit("UPDATE t SET iban = translate(iban, 'AB', 'BA')"),
                 MARK,
                 UNDO,
                 MARK,
@@ -555,7 +555,7 @@ async fn a_row_that_an_undo_deleted_and_inserted_is_one_row() {
             "exchanged-keys",
             &[
                 USERS,
-                Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4"),
+                TargetCommit("UPDATE t SET id = -id; UPDATE t SET id = id + 4"),
                 MARK,
                 UNDO,
                 MARK,
@@ -568,7 +568,7 @@ async fn a_row_that_an_undo_deleted_and_inserted_is_one_row() {
             &[
                 USERS,
                 Commit("ALTER TABLE t ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 9)"),
-                Mistake("UPDATE t SET id = DEFAULT WHERE id = 1"),
+                TargetCommit("UPDATE t SET id = DEFAULT WHERE id = 1"),
                 MARK,
                 UNDO,
                 MARK,

@@ -1,6 +1,6 @@
 //! An undo keeps the history that it needs.
 
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 #[tokio::test]
@@ -8,9 +8,9 @@ async fn an_accepted_undo_completes_after_its_commits_have_left_the_window() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id, 2 AS n").await;
-    let undo = run_mistake(&main, "ALTER TABLE t DROP n").await;
-    let later = run_mistake(&main, "UPDATE t SET id = 3").await;
-    let empty_period = run_mistake(&main, "").await;
+    let undo = run_target_commits(&main, "ALTER TABLE t DROP n").await;
+    let later = run_target_commits(&main, "UPDATE t SET id = 3").await;
+    let empty_period = run_target_commits(&main, "").await;
     // This creates the ledger.
     run_undo(&cluster, &later, &["--sql"]).await.unwrap();
     let client = main.connect_client().await;

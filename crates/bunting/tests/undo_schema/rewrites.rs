@@ -8,7 +8,7 @@ const REFUSE: Action = Refuse("0", "irreversible", "cannot be followed");
 
 #[tokio::test]
 async fn a_later_rewrite_gives_no_row_the_values_of_another() {
-    const DROP_N: Action = Mistake("ALTER TABLE t DROP n");
+    const DROP_N: Action = TargetCommit("ALTER TABLE t DROP n");
     check_scenarios(&[
         ("moved-before", &[PARTITIONS, DROP_N, Commit("UPDATE t SET id = 11 WHERE id = 1; INSERT INTO t VALUES (1); ALTER TABLE t ADD a serial"), REFUSE]),
         ("moved-after", &[PARTITIONS, DROP_N, Commit("ALTER TABLE t ADD a serial; UPDATE t SET id = 11 WHERE id = 1; INSERT INTO t VALUES (5)"), REFUSE]),
@@ -32,7 +32,7 @@ async fn a_later_rewrite_gives_no_row_the_values_of_another() {
             Commit("ALTER TABLE t ADD a serial; TRUNCATE t; INSERT INTO t SELECT generate_series(1, 3); ALTER TABLE t ALTER name TYPE char(9)"), REFUSE,
         ]),
         ("dropped-staging-table", &[
-            USERS, Commit("CREATE TABLE staging AS SELECT 4"), Mistake("INSERT INTO t VALUES (4)"),
+            USERS, Commit("CREATE TABLE staging AS SELECT 4"), TargetCommit("INSERT INTO t VALUES (4)"),
             Commit("TRUNCATE t; INSERT INTO t TABLE staging; ALTER TABLE t ADD a int; TRUNCATE staging; DROP TABLE staging"), Conflict("0"),
         ]),
         ("unlogged-between", &[
@@ -51,7 +51,8 @@ async fn a_later_rewrite_gives_no_row_the_values_of_another() {
 
 #[tokio::test]
 async fn a_row_that_a_named_rewrite_changed_is_reversed_whole_or_refused() {
-    const CHANGE_KEY: Action = Mistake("UPDATE t SET id = 4 WHERE id = 1; CLUSTER t USING t_pkey");
+    const CHANGE_KEY: Action =
+        TargetCommit("UPDATE t SET id = 4 WHERE id = 1; CLUSTER t USING t_pkey");
     const REFUSE: Action = Refuse("0", "irreversible", "both rewrote the table");
     check_scenarios(&[
         (
@@ -88,7 +89,9 @@ async fn a_row_that_a_named_rewrite_changed_is_reversed_whole_or_refused() {
             &[
                 USERS,
                 Commit("UPDATE t SET iban = NULL"),
-                Mistake("UPDATE t SET id = -id; UPDATE t SET id = id + 4; CLUSTER t USING t_pkey"),
+                TargetCommit(
+                    "UPDATE t SET id = -id; UPDATE t SET id = id + 4; CLUSTER t USING t_pkey",
+                ),
                 Commit("UPDATE t SET iban = name"),
                 Refuse(
                     "0 --merge-columns",
@@ -158,7 +161,7 @@ async fn a_synchronized_scan_is_followed_only_if_its_start_is_known() {
 
 #[tokio::test]
 async fn a_restored_row_gets_the_value_of_an_added_column_after_a_rewrite() {
-    const DELETE: Action = Mistake("DELETE FROM t WHERE id = 1");
+    const DELETE: Action = TargetCommit("DELETE FROM t WHERE id = 1");
     const ADD_COLUMN: Action =
         Commit("ALTER TABLE t ADD days int DEFAULT 30; ALTER TABLE t ALTER days SET DEFAULT 7");
     const QUERY: &str = "SELECT days FROM t WHERE id = 1";

@@ -1,7 +1,7 @@
 //! Runs sequences of commits and undos, each on its own branch.
 
 use crate::definitions::dump_branch;
-use crate::{run_mistake, run_transactions, run_undo};
+use crate::{run_target_commits, run_transactions, run_undo};
 use futures::{FutureExt, StreamExt};
 use serde_json::Value;
 use std::panic::AssertUnwindSafe;
@@ -14,7 +14,7 @@ const CONCURRENT_SCENARIO_COUNT: usize = 4;
 /// of the second, and `0,1` the commits of both.
 pub enum Action {
     Commit(&'static str),
-    Mistake(&'static str),
+    TargetCommit(&'static str),
     Undo(&'static str),
     /// The arguments, and a transaction that commits once the undo waits for it.
     UndoDuring(&'static str, &'static str),
@@ -42,21 +42,21 @@ impl ScenarioRunner<'_> {
     async fn request_undo(&self, arguments: &str, flags: &str) -> Result<Value, CommandFailure> {
         let mut words = arguments.split(' ');
         let selection = words.next().unwrap();
-        let get_mistake = |index: &str| &self.mistakes[index.parse::<usize>().unwrap()];
+        let get_target_commit = |index: &str| &self.mistakes[index.parse::<usize>().unwrap()];
         let mut undo = self.mistakes[0][..4].to_vec();
         if selection.contains(',') {
             for index in selection.split(',') {
                 let mut command = vec!["history", "--all-commits"];
-                command.extend(get_mistake(index)[1..].iter().map(String::as_str));
+                command.extend(get_target_commit(index)[1..].iter().map(String::as_str));
                 let history = self.cluster.run_command(&command).await;
                 let lsn = history["events"][0]["lsn"].as_str().unwrap();
                 undo.push(format!("--commit={lsn}"));
             }
         } else {
             let (first, last) = selection.split_once("..").unwrap_or((selection, selection));
-            undo.extend_from_slice(&get_mistake(first)[4..6]);
+            undo.extend_from_slice(&get_target_commit(first)[4..6]);
             if !last.is_empty() {
-                undo.extend_from_slice(&get_mistake(last)[6..]);
+                undo.extend_from_slice(&get_target_commit(last)[6..]);
             }
         }
         let flags = Vec::from_iter(words.chain(flags.split(' ')));
@@ -67,7 +67,7 @@ impl ScenarioRunner<'_> {
         let (branch, name) = (&self.branch, &self.branch.name);
         match *action {
             Action::Commit(sql) => run_transactions(branch, sql).await,
-            Action::Mistake(sql) => self.mistakes.push(run_mistake(branch, sql).await),
+            Action::TargetCommit(sql) => self.mistakes.push(run_target_commits(branch, sql).await),
             Action::Undo(arguments) => {
                 self.request_undo(arguments, "--apply").await.expect(name);
             }

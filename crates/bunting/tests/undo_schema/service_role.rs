@@ -1,6 +1,6 @@
 //! What the service role can do, and what a tenant cannot obtain from it.
 
-use crate::{run_mistake, run_undo};
+use crate::{run_target_commits, run_undo};
 use test_cluster::{TestCluster, query_rows, query_text, try_connect};
 
 const SCHEMA: &str = "
@@ -33,7 +33,7 @@ async fn service_role_reaches_every_table_and_leaks_no_privilege() {
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
     query_rows(&client, SCHEMA).await;
-    let undo = run_mistake(&main, "DELETE FROM documents WHERE id > 4").await;
+    let undo = run_target_commits(&main, "DELETE FROM documents WHERE id > 4").await;
     query_rows(&client, DATABASE_SETTINGS).await;
     if test_cluster::get_test_version() >= types::MajorVersion::V18 {
         query_rows(&client, "ALTER DATABASE app SET transaction_timeout = 1").await;
@@ -156,7 +156,7 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
              INSERT INTO t VALUES (1)"
         );
         query_rows(&client, &create_table).await;
-        let undo = run_mistake(&main, "DELETE FROM t").await;
+        let undo = run_target_commits(&main, "DELETE FROM t").await;
         let failure = run_undo(&cluster, &undo, &["--apply"])
             .await
             .expect_err(expression);
@@ -200,7 +200,7 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
 
     // The default of a column that was added since reaches only the sequences of the table's owner.
     query_rows(&client, "INSERT INTO copies VALUES (1)").await;
-    let undo = run_mistake(&main, "DELETE FROM copies").await;
+    let undo = run_target_commits(&main, "DELETE FROM copies").await;
     let add_column = "ALTER TABLE copies ADD number int NOT NULL,
         ALTER number SET DEFAULT run_command('SELECT')::int * nextval('secrets_id_seq'); RESET ROLE";
     query_rows(&client, add_column).await;

@@ -1,7 +1,7 @@
 //! Definitions that PostgreSQL 15 lacks.
 
 use crate::scenario::{Action, Action::*, list_failures};
-use crate::{definitions::check_reversals, run_mistake, run_undo};
+use crate::{definitions::check_reversals, run_target_commits, run_undo};
 use test_cluster::{MajorVersion::V18, TestCluster, query_rows};
 
 const SCHEMA: &str = "
@@ -64,7 +64,7 @@ async fn reverses_or_refuses_each_new_kind_of_definition() {
         let branch = cluster
             .create_branch(&main, &format!("refused-{index}"))
             .await;
-        let undo = run_mistake(&branch, mistake).await;
+        let undo = run_target_commits(&branch, mistake).await;
         let failure = run_undo(&cluster, &undo, &["--apply"])
             .await
             .expect_err(mistake);
@@ -91,17 +91,17 @@ async fn restores_inherited_constraints_and_the_tables_of_extensions() {
         ("not-null-name", &[
             Commit("CREATE TABLE t (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE rest (id int CONSTRAINT own NOT NULL)
                 ALTER TABLE t ATTACH PARTITION rest DEFAULT"),
-            Mistake("ALTER TABLE t ALTER id DROP NOT NULL"), Undo("0"),
+            TargetCommit("ALTER TABLE t ALTER id DROP NOT NULL"), Undo("0"),
             Expect("SELECT conislocal, coninhcount FROM pg_constraint WHERE conname = 'own'", "f|1"),
         ]),
         ("recreated-extension", &[
-            Commit(POSTGIS), CHANGE_SYSTEMS, Mistake("DROP EXTENSION postgis; CREATE EXTENSION postgis"), Undo("0"),
+            Commit(POSTGIS), CHANGE_SYSTEMS, TargetCommit("DROP EXTENSION postgis; CREATE EXTENSION postgis"), Undo("0"),
             Expect("SELECT auth_name FROM spatial_ref_sys WHERE srid IN (2000, 2001)", "own"),
         ]),
-        ("written-extension", &[Mistake(POSTGIS), CHANGE_SYSTEMS, Refuse("0", "conflict", "table of an extension")]),
+        ("written-extension", &[TargetCommit(POSTGIS), CHANGE_SYSTEMS, Refuse("0", "conflict", "table of an extension")]),
         ("boxes", &[
             Commit(POSTGIS), Commit("CREATE TABLE t AS SELECT n, st_makeenvelope(1.0 / n, 1, 2, 2)::box2d FROM unnest('{2,7}'::float8[]) n"),
-            Mistake("DELETE FROM t WHERE n = 2"), Undo("0"), Mistake("DELETE FROM t"), Refuse("1", "irreversible", "box2d"),
+            TargetCommit("DELETE FROM t WHERE n = 2"), Undo("0"), TargetCommit("DELETE FROM t"), Refuse("1", "irreversible", "box2d"),
         ]),
     ]).await;
     assert!(failures.is_empty(), "failed scenarios: {failures:?}");

@@ -1,6 +1,6 @@
 //! Decides from the replies to pings whether a node can do its work. No I/O.
 
-use crate::request_clock::WITNESS_COUNT;
+use crate::request_clock::CLOCK_SOURCE_COUNT;
 use node::{DISK_STALL_SECONDS_MIN, NodeRecord, NodeStatus, Role};
 use std::{
     collections::BTreeMap,
@@ -223,7 +223,7 @@ impl Observations {
             let offset = node.clock_offset.0.midpoint(node.clock_offset.1);
             zones.entry(&node.record.zone).or_default().push(offset);
         }
-        if zones.len() < WITNESS_COUNT {
+        if zones.len() < CLOCK_SOURCE_COUNT {
             return zones.into_values().flatten().collect();
         }
         zones.into_values().filter_map(find_lower_median).collect()

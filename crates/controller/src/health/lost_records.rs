@@ -40,7 +40,7 @@ async fn restore_record(controller: &Controller, record: &NodeRecord) -> anyhow:
     let status = client
         .call_with_timeout(address, &Ping, PING_TIMEOUT_MAX)
         .await?;
-    controller.remember_cluster(controller.catalog.get_cluster().await?);
+    controller.cache_cluster_record(controller.catalog.get_cluster().await?);
     let is_destroyed = has_destroyed_disk(&controller.cluster.lock(), record);
     if status.record == *record && !is_destroyed {
         tracing::warn!(

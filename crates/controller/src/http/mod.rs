@@ -127,7 +127,7 @@ async fn load_cluster_record(
     request: axum::extract::Request,
 ) -> Result<axum::extract::Request> {
     if controller.cluster.lock().version == 0 {
-        controller.remember_cluster(controller.catalog.get_cluster().await?);
+        controller.cache_cluster_record(controller.catalog.get_cluster().await?);
     }
     Ok(request)
 }

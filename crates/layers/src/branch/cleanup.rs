@@ -111,7 +111,7 @@ impl BranchCore {
             let replacement = match &epoch.thinned_to {
                 _ if pins.is_empty() => None,
                 Some(previous_pins) if previous_pins.len() < 2 * pins.len() => continue,
-                _ => match self.thin_epoch(epoch, pins).await {
+                _ => match self.prune_epoch(epoch, pins).await {
                     Ok(thinned) => Some(thinned),
                     Err(error) => {
                         result = Err(error);
@@ -152,7 +152,7 @@ impl BranchCore {
         Ok(())
     }
 
-    async fn thin_epoch(self: &Arc<Self>, epoch: &Epoch, pins: &[Lsn]) -> Result<Epoch> {
+    async fn prune_epoch(self: &Arc<Self>, epoch: &Epoch, pins: &[Lsn]) -> Result<Epoch> {
         let lsns = LsnRange::new(epoch.start_lsn, pins[pins.len() - 1]);
         let mut inputs = epoch.history.clone();
         inputs.retain(|run| run.lsns.floor < lsns.ceiling);

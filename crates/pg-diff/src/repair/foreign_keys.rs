@@ -53,7 +53,7 @@ impl<'a> Side<'a> {
     }
 
     /// Returns `None` if `select` does for each table.
-    fn unite_queries(&self, select: impl Fn(&Target) -> Option<String>) -> Option<String> {
+    fn build_union(&self, select: impl Fn(&Target) -> Option<String>) -> Option<String> {
         let queries = self.targets.iter().filter_map(|target| select(target));
         let union = join_with("\n  UNION ALL ", queries);
         (!union.is_empty()).then(|| format!("({union})"))
@@ -61,7 +61,7 @@ impl<'a> Side<'a> {
 
     /// Selects the planned rows that get a key which they do not have now.
     fn select_added(&self) -> Option<String> {
-        self.unite_queries(|target| {
+        self.build_union(|target| {
             let (keys, plan, table) = (self.format_keys("p"), &target.plan, &target.table.name);
             let is_same_key = self.format_is_same_key(target);
             (target.has_deletes() || self.may_update_key(target)).then(|| {
@@ -83,7 +83,7 @@ impl<'a> Side<'a> {
 
     /// Selects the old keys of the changes `s` that removed one, if they and their plan `p` satisfy `condition`.
     fn select_old_keys(&self, condition: &str) -> Option<String> {
-        self.unite_queries(|target| {
+        self.build_union(|target| {
             let names = self.definition.columns.iter();
             let columns: Vec<_> = names
                 .map(|name| target.find_column(name))
@@ -105,7 +105,7 @@ impl<'a> Side<'a> {
     }
 
     fn select_old_versions(&self) -> Option<String> {
-        self.unite_queries(|it| {
+        self.build_union(|it| {
             Some(format!(
                 "SELECT id, old_version FROM {} WHERE old_version IS NOT NULL",
                 it.staging
@@ -115,7 +115,7 @@ impl<'a> Side<'a> {
 
     /// Selects the current rows that are deleted or get another key.
     fn select_removed(&self) -> Option<String> {
-        self.unite_queries(|target| {
+        self.build_union(|target| {
             let (keys, plan, table) = (self.format_keys("t"), &target.plan, &target.table.name);
             let is_same_key = self.format_is_same_key(target);
             (target.has_inserts() || self.may_update_key(target)).then(|| format!(
@@ -310,7 +310,7 @@ pub(super) fn select_restored_references(key: &ForeignKey, targets: &[Target]) -
         Side::new(&key.parent, targets),
     );
     let (children, parents) = (child.select_added()?, parent.select_added()?);
-    let steps = parent.unite_queries(|target| {
+    let steps = parent.build_union(|target| {
         let key_step = if target.batches.len() > 1 { "key_step" } else { "NULL" };
         Some(format!(
             "SELECT id, coalesce({key_step}, id >> {STEP_SHIFT}) AS step_index FROM {} WHERE old_version IS NOT NULL",

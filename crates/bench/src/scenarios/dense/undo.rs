@@ -12,7 +12,7 @@ use crate::scenarios::main_job::get_latency;
 
 const BULK_ROW_COUNT: i64 = 1_000_000;
 
-struct Mistake {
+struct TargetCommit {
     name: &'static str,
     table: &'static str,
     /// The statement up to its `WHERE`.
@@ -24,12 +24,12 @@ struct Mistake {
 }
 
 impl Tenant<'_> {
-    fn choose_scattered_delete(&self, name: &'static str) -> Mistake {
+    fn choose_scattered_delete(&self, name: &'static str) -> TargetCommit {
         let payment_count = self.ledger.count_initial_payments();
         let row_count = SELECTED_ROW_COUNT.min(payment_count);
         let sequences =
             rand::seq::index::sample(&mut rand::rng(), payment_count as usize, row_count as usize);
-        Mistake {
+        TargetCommit {
             name,
             table: "payments",
             statement: "DELETE FROM payments",
@@ -44,7 +44,7 @@ impl Tenant<'_> {
 
     pub(super) async fn measure_scattered_undo(&self) -> anyhow::Result<Figures> {
         let delete = self.choose_scattered_delete("scattered");
-        let update = Mistake {
+        let update = TargetCommit {
             statement: "UPDATE payments SET amount = amount + 1",
             ..self.choose_scattered_delete("scattered_update")
         };
@@ -54,7 +54,7 @@ impl Tenant<'_> {
     }
 
     pub(super) async fn measure_long_transaction_undo(&self) -> anyhow::Result<Figures> {
-        self.measure_undo(Mistake {
+        self.measure_undo(TargetCommit {
             open_duration: self.options.open_duration,
             ..self.choose_scattered_delete("long_transaction")
         })
@@ -62,7 +62,7 @@ impl Tenant<'_> {
     }
 
     pub(super) async fn measure_cold_undo(&self) -> anyhow::Result<Figures> {
-        self.measure_undo(Mistake {
+        self.measure_undo(TargetCommit {
             empties_page_nodes: true,
             ..self.choose_scattered_delete("cold")
         })
@@ -75,7 +75,7 @@ impl Tenant<'_> {
             ("bulk_delete", "DELETE FROM usage_counters"),
             ("bulk_update", "UPDATE usage_counters SET value = -1"),
         ] {
-            let mistake = Mistake {
+            let mistake = TargetCommit {
                 name,
                 table: "usage_counters",
                 statement,
@@ -88,8 +88,8 @@ impl Tenant<'_> {
         Ok(figures)
     }
 
-    async fn measure_undo(&self, mistake: Mistake) -> anyhow::Result<Figures> {
-        let Mistake {
+    async fn measure_undo(&self, mistake: TargetCommit) -> anyhow::Result<Figures> {
+        let TargetCommit {
             name,
             table,
             statement,

@@ -1,6 +1,6 @@
 //! Transactions that commit while an undo runs.
 
-use super::{Mistake, read_state};
+use super::{TargetCommit, read_state};
 use crate::{run_for_text, run_sql};
 use test_cluster::{TestCluster, query_i64, wait_until};
 
@@ -68,7 +68,7 @@ async fn finds_a_conflict_that_commits_while_it_waits_for_a_lock() {
         ),
     ] {
         run_sql(&main, setup).await;
-        let mistake = Mistake::commit(&main, mistake).await;
+        let mistake = TargetCommit::commit(&main, mistake).await;
         let script = run_for_text(&cluster, &mistake.list_arguments(&["--sql"])).await;
         writer
             .batch_execute(&format!("BEGIN; {concurrent}"))

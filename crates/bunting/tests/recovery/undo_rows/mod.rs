@@ -59,9 +59,9 @@ fn summarize_result(result: &Value) -> String {
 }
 
 /// The arguments of an undo of the commits that one script made.
-struct Mistake(Vec<String>);
+struct TargetCommit(Vec<String>);
 
-impl Mistake {
+impl TargetCommit {
     async fn commit(branch: &Branch, sql: &str) -> Self {
         let since = get_current_time();
         run_sql(branch, sql).await;
@@ -93,7 +93,7 @@ impl Mistake {
 async fn check_undo(
     cluster: &TestCluster,
     main: &Branch,
-    mistake: &Mistake,
+    mistake: &TargetCommit,
     case: &Case,
     expected: &str,
 ) {
@@ -153,7 +153,7 @@ async fn check_cases_on(cluster: &TestCluster, cases: &[Case]) {
             None => read_state(&main, case.query).await,
         };
         assert_ne!(expected, "", "{}", case.name);
-        let mistake = Mistake::commit(&main, case.mistake).await;
+        let mistake = TargetCommit::commit(&main, case.mistake).await;
         for statement in case.later.split(";;") {
             run_sql(&main, statement).await;
         }

@@ -1,6 +1,6 @@
 //! Mistakes without conflicts, in schemas that make a naive repair wrong.
 
-use super::{Case, Mistake, check_cases};
+use super::{Case, TargetCommit, check_cases};
 use crate::run_sql;
 use test_cluster::TestCluster;
 
@@ -239,7 +239,7 @@ async fn refuses_a_range_of_references_and_adds_no_history_event() {
     let main = cluster.create_tenant("shop").await;
     let setup = "CREATE TYPE span AS RANGE (subtype = regclass); CREATE TABLE t AS SELECT '[pg_class,)'::span AS relations";
     run_sql(&main, setup).await;
-    let mistake = Mistake::commit(&main, "TRUNCATE t").await;
+    let mistake = TargetCommit::commit(&main, "TRUNCATE t").await;
     let list_events = async || cluster.run_command(&["history", "shop"]).await["events"].take();
     let events = list_events().await;
     assert!(events[0].is_object(), "{events}");

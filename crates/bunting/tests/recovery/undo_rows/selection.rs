@@ -1,6 +1,6 @@
 //! Which commits, tables and kinds of change an undo covers.
 
-use super::{Case, Mistake, check_cases, check_undo, read_state};
+use super::{Case, TargetCommit, check_cases, check_undo, read_state};
 use crate::{list_fields, run_sql};
 use test_cluster::TestCluster;
 
@@ -60,7 +60,7 @@ async fn keeps_the_commits_between_the_named_ones() {
             .await;
         let mut lsns = list_fields(&history["events"], "lsn");
         lsns.dedup();
-        let mistake = Mistake(
+        let mistake = TargetCommit(
             ["undo", name, "--commit", &lsns[0], "--commit", &lsns[2]]
                 .map(str::to_owned)
                 .into(),
@@ -86,8 +86,8 @@ async fn restores_a_row_without_a_key_once() {
     )
     .await;
     let read_notes = || read_state(&main, "SELECT note FROM t");
-    let mistake = Mistake::commit(&main, "DELETE FROM t").await;
-    let insertion = Mistake::commit(&main, "INSERT INTO t VALUES (1, 'c')").await;
+    let mistake = TargetCommit::commit(&main, "DELETE FROM t").await;
+    let insertion = TargetCommit::commit(&main, "INSERT INTO t VALUES (1, 'c')").await;
     let skip = &["--skip-conflicts"];
     assert_eq!(
         mistake.apply_undo(&cluster, skip).await,
@@ -95,12 +95,12 @@ async fn restores_a_row_without_a_key_once() {
     );
 
     // A period that overlaps the reversed commit.
-    let both = Mistake([&mistake.0[..3], &insertion.0[3..]].concat());
+    let both = TargetCommit([&mistake.0[..3], &insertion.0[3..]].concat());
     assert_eq!(
         both.apply_undo(&cluster, skip).await,
         "t+0~0-1 conflict_count=2"
     );
-    let start = Mistake::commit(&main, "").await;
+    let start = TargetCommit::commit(&main, "").await;
     assert_eq!(
         mistake.apply_undo(&cluster, &[]).await,
         "t+1~0-0 already_reversed_row_count=1"
@@ -112,7 +112,7 @@ async fn restores_a_row_without_a_key_once() {
     assert_eq!(read_notes().await, "a b");
 
     // The undo of an undo. Its period has no end, so the first request ends it.
-    let undos = Mistake(start.0[..3].to_vec());
+    let undos = TargetCommit(start.0[..3].to_vec());
     assert_eq!(undos.apply_undo(&cluster, &[]).await, "t+0~0-1");
     assert_eq!(
         undos.apply_undo(&cluster, &[]).await,
@@ -132,9 +132,9 @@ async fn restores_a_row_without_a_key_once() {
             ADD size int GENERATED ALWAYS AS (length(note)) STORED",
     )
     .await;
-    let mistake = Mistake::commit(&main, "ALTER TABLE t DROP note CASCADE").await;
-    let start = Mistake::commit(&main, "").await;
-    for commits in [&mistake, &Mistake(start.0[..3].to_vec()), &mistake] {
+    let mistake = TargetCommit::commit(&main, "ALTER TABLE t DROP note CASCADE").await;
+    let start = TargetCommit::commit(&main, "").await;
+    for commits in [&mistake, &TargetCommit(start.0[..3].to_vec()), &mistake] {
         commits.apply_undo(&cluster, &[]).await;
     }
     assert_eq!(read_notes().await, "a b");

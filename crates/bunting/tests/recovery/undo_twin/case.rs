@@ -265,7 +265,7 @@ pub async fn check_case(
     let is_merged = |id: &RowId| {
         record.changes[id]
             .last()
-            .is_some_and(|change| !change.is_mistake)
+            .is_some_and(|change| !change.is_target)
     };
     vec![
         ("reversed rows", reversed_rows.len()),

@@ -8,7 +8,7 @@ use super::schema::{GENERATED_COLUMN, Schema, Table};
 
 /// Combines the consecutive changes of the mistake, and those of the other commits.
 pub fn list_net_changes(changes: &[RowChange]) -> Vec<RowChange> {
-    let runs = changes.chunk_by(|left, right| left.is_mistake == right.is_mistake);
+    let runs = changes.chunk_by(|left, right| left.is_target == right.is_target);
     runs.map(|run| RowChange {
         new: run[run.len() - 1].new.clone(),
         partition_oids: [
@@ -30,26 +30,26 @@ pub fn list_changed_columns<'a>(old: &'a Row, new: &'a Row) -> impl Iterator<Ite
 /// of its own unless it can be merged. It then remains, like a change of another commit.
 pub fn separate_overwritten_changes(schema: &Schema, record: &mut Record, merges_columns: bool) {
     for (id, changes) in &mut record.changes {
-        let Some(last) = changes.iter().rposition(|change| change.is_mistake) else {
+        let Some(last) = changes.iter().rposition(|change| change.is_target) else {
             continue;
         };
         let table = &schema.tables[id.table_index];
         let Some(start) = (0..last).rfind(|&index| {
-            (index == 0 || !changes[index - 1].is_mistake)
+            (index == 0 || !changes[index - 1].is_target)
                 && reverse_changes(table, &changes[index..=last], merges_columns).is_err()
         }) else {
             continue;
         };
         let end = (start..last)
-            .find(|&index| !changes[index].is_mistake)
+            .find(|&index| !changes[index].is_target)
             .unwrap();
         for change in list_net_changes(&changes[..end]) {
-            if change.is_mistake && change.old != change.new {
+            if change.is_target && change.old != change.new {
                 record.separate_conflicts.push(*id);
             }
         }
         for change in &mut changes[..end] {
-            change.is_separated = std::mem::take(&mut change.is_mistake);
+            change.is_separated = std::mem::take(&mut change.is_target);
         }
     }
 }
@@ -65,9 +65,9 @@ fn reverse_changes(
     let mut row = changes[changes.len() - 1].new.clone();
     let mut is_written_again = false;
     for change in list_net_changes(changes).into_iter().rev() {
-        is_written_again |= !change.is_mistake;
-        merges_columns &= change.is_mistake || change.is_traceable;
-        if !change.is_mistake || change.old == change.new {
+        is_written_again |= !change.is_target;
+        merges_columns &= change.is_target || change.is_traceable;
+        if !change.is_target || change.old == change.new {
             continue;
         }
         if !is_written_again {
@@ -107,7 +107,7 @@ fn list_replacements(schema: &Schema, record: &Record) -> Vec<[RowId; 2]> {
         let get_table_key = |row: &Row| (id.table_index, get_key(Some(row), &table.key_columns));
         let mistakes = changes
             .iter()
-            .filter(|change| (change.is_mistake || change.is_separated) && table.has_key);
+            .filter(|change| (change.is_target || change.is_separated) && table.has_key);
         let keys = mistakes
             .clone()
             .flat_map(|change| [&change.old, &change.new])
@@ -134,7 +134,7 @@ fn is_separated_replacement(
     [deleted, inserted]: &[RowId; 2],
 ) -> bool {
     let columns = &schema.tables[deleted.table_index].key_columns;
-    let first = record.changes[deleted].iter().find(|it| it.is_mistake);
+    let first = record.changes[deleted].iter().find(|it| it.is_target);
     let last = record.changes[inserted].iter().rfind(|it| it.is_separated);
     first.zip(last).is_some_and(|(first, last)| {
         get_key(first.old.as_ref(), columns) == get_key(last.new.as_ref(), columns)

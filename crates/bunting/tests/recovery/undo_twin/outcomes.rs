@@ -59,7 +59,7 @@ impl Outcomes<'_> {
             Vec::from_iter(changes.filter(|it| {
                 get_key(it.old.as_ref(), columns) != get_key(it.new.as_ref(), columns)
             }));
-        let index = earlier.iter().take_while(|it| !it.is_mistake).count();
+        let index = earlier.iter().take_while(|it| !it.is_target).count();
         let later = earlier.split_off(index);
         [earlier, later]
     }
@@ -89,7 +89,7 @@ impl Outcomes<'_> {
         let get_literals =
             |row: &Row| Vec::from_iter(columns.iter().map(|column| row[column].clone()));
         let removes_key = |change: &RowChange| {
-            change.is_mistake
+            change.is_target
                 && get_key(change.old.as_ref(), columns).as_ref() == Some(key)
                 && change.old.as_ref().map(get_literals) != change.new.as_ref().map(get_literals)
         };
@@ -113,7 +113,7 @@ impl Outcomes<'_> {
             }
             let first_change = self.record.changes[&child_id]
                 .iter()
-                .find(|it| it.is_mistake)
+                .find(|it| it.is_target)
                 .unwrap();
             values.iter().all(lacks_key) && first_change.old_parents.contains(&(*id, key.clone()))
         })
@@ -132,7 +132,7 @@ impl Outcomes<'_> {
             (id.table_index, old_key) == (index, key)
                 && !has_key(current.get(id))
                 && changes.any(|it| {
-                    !it.is_mistake
+                    !it.is_target
                         && has_key(it.old.as_ref())
                         && !has_key(it.new.as_ref())
                         && current.values().all(|row| Some(row) != it.old.as_ref())

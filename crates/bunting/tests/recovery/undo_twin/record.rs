@@ -105,7 +105,7 @@ fn format_row(row: Option<&Row>) -> String {
 
 #[derive(Clone)]
 pub struct RowChange {
-    pub is_mistake: bool,
+    pub is_target: bool,
     /// A change of the mistake that `separate_overwritten_changes` has left in place.
     pub is_separated: bool,
     pub old: Option<Row>,
@@ -143,13 +143,13 @@ impl Record {
         }
     }
 
-    pub fn add_commit(&mut self, schema: &Schema, snapshot: Snapshot, is_mistake: bool) {
+    pub fn add_commit(&mut self, schema: &Schema, snapshot: Snapshot, is_target: bool) {
         for id in self.current.list_all_ids(&snapshot) {
             if self.current.writer_ids.get(&id) != snapshot.writer_ids.get(&id) {
                 let partition_oids =
                     [&self.current, &snapshot].map(|it| it.partition_oids.get(&id).cloned());
                 self.changes.entry(id).or_default().push(RowChange {
-                    is_mistake,
+                    is_target,
                     is_separated: false,
                     old: self.current.rows.get(&id).cloned(),
                     new: snapshot.rows.get(&id).cloned(),

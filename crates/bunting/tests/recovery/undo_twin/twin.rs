@@ -11,7 +11,7 @@ use super::schema::{GENERATED_COLUMN, Schema};
 fn format_row_changes(table: &str, tag: u64, changes: &[RowChange], is_skipped: bool) -> String {
     let mut sql = String::new();
     for change in list_net_changes(changes) {
-        if change.is_mistake && !is_skipped {
+        if change.is_target && !is_skipped {
             continue;
         }
         match (&change.old, &change.new) {

@@ -14,7 +14,7 @@ const INITIAL_INSERTS_PER_TABLE: usize = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Writer {
-    Mistake,
+    TargetCommit,
     Other,
 }
 
@@ -113,8 +113,11 @@ impl<'a> Workload<'a> {
     async fn commit_transaction(&mut self, writer: Writer) {
         self.run_sql(writer, "COMMIT").await;
         let snapshot = self.read_snapshot(writer).await;
-        self.record
-            .add_commit(self.generator.schema, snapshot, writer == Writer::Mistake);
+        self.record.add_commit(
+            self.generator.schema,
+            snapshot,
+            writer == Writer::TargetCommit,
+        );
     }
 
     async fn commit_other_transactions(&mut self, count_max: usize) {
@@ -148,22 +151,22 @@ impl<'a> Workload<'a> {
         let commit_count = self.generator.random.random_range(1..=3);
         let mut period = Vec::new();
         for index in 0..commit_count {
-            self.begin_transaction(Writer::Mistake).await;
-            self.run_statements(Writer::Mistake).await;
+            self.begin_transaction(Writer::TargetCommit).await;
+            self.run_statements(Writer::TargetCommit).await;
             if index == 0 || is_interleaved {
                 self.commit_other_transactions(2).await;
             }
             if self.generator.random.random_bool(0.05) {
                 let sql = format!("TRUNCATE {} CASCADE", self.generator.choose_table().name);
-                self.run_statement(Writer::Mistake, &sql).await;
+                self.run_statement(Writer::TargetCommit, &sql).await;
             }
-            self.run_statements(Writer::Mistake).await;
+            self.run_statements(Writer::TargetCommit).await;
             let sql = format!("DELETE FROM {MARKER_TABLE} WHERE tag = {}", index + 1);
-            self.run_sql(Writer::Mistake, &sql).await;
+            self.run_sql(Writer::TargetCommit, &sql).await;
             if index == 0 {
                 period.push(format!("--since={}", get_current_time()));
             }
-            self.commit_transaction(Writer::Mistake).await;
+            self.commit_transaction(Writer::TargetCommit).await;
             self.rewrite_table().await;
         }
         period.push(format!("--until={}", get_current_time()));

@@ -131,9 +131,9 @@ impl Controller {
         }
         self.set_draining_nodes(std::slice::from_ref(&branch.compute_host));
         if let Some(plan) =
-            assignments::plan_hand_over(self, &self.get_topology(), record, false).await
+            assignments::plan_assignment_moves(self, &self.get_topology(), record, false).await
         {
-            let record = assignments::hand_over(self, record.clone(), plan).await?;
+            let record = assignments::move_assignments(self, record.clone(), plan).await?;
             self.check_source_revocation(&record, branch)?;
             self.world.record_event("hand-over", branch.id);
         }

@@ -4,7 +4,7 @@ use super::Controller;
 use catalog::{BranchRecord, OperationId, PasswordSeed, Refusal, TenantRecord, TokenScope};
 use control_protocol::{
     RecordChange, Storage, closed_branches::fence_closed_branches, computes, error::Result, fences,
-    token_marks,
+    revocations,
 };
 use std::{
     sync::{Arc, mpsc},
@@ -159,8 +159,8 @@ impl Controller {
             record.revoke_tokens();
             Ok(())
         });
-        token_marks::store_revocation(self, &*update.await?).await?;
-        if token_marks::confirm_tokens(self, record).await {
+        revocations::store_revocation(self, &*update.await?).await?;
+        if revocations::confirm_tokens(self, record).await {
             let violation = format!(
                 "the revoked tokens of catalog version {} are accepted",
                 record.version
