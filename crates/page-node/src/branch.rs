@@ -48,7 +48,7 @@ pub(crate) struct Branch {
     /// Why ingest makes no progress. Waiters fail at once unless the kind is `Unavailable`.
     pub failure: watch::Sender<Option<rpc::Error>>,
     pub closed: CancellationToken,
-    pub repair_lock: tokio::sync::Mutex<()>,
+    pub rebuild_lock: tokio::sync::Mutex<()>,
     pub status_loads: StatusLoads,
     activity: Mutex<Activity>,
 }
@@ -108,7 +108,7 @@ impl Branch {
             demand: watch::Sender::default(),
             failure: watch::Sender::default(),
             closed: CancellationToken::new(),
-            repair_lock: tokio::sync::Mutex::default(),
+            rebuild_lock: tokio::sync::Mutex::default(),
             status_loads: StatusLoads::default(),
             activity: Mutex::new(Activity {
                 has_task: false,

@@ -21,7 +21,7 @@ pub(crate) async fn resolve_changes(
     let branch = open_first_shard(&registry, &request.spec, lsn).await?;
     let log = LineageLog(&branch);
     branch
-        .run_with_repair(|| branch.reader.resolve_changes(query, lsn, &log))
+        .run_with_rebuild(|| branch.reader.resolve_changes(query, lsn, &log))
         .await
 }
 
@@ -34,7 +34,7 @@ pub(crate) async fn list_changed_blocks(
     branch.wait_until_readable(lsn).await?;
     let (reader, log) = (&branch.reader, LineageLog(&branch));
     branch
-        .run_with_repair(|| reader.list_changed_blocks(relation, after, lsn, &log))
+        .run_with_rebuild(|| reader.list_changed_blocks(relation, after, lsn, &log))
         .await
 }
 
@@ -46,7 +46,7 @@ pub(crate) async fn find_unchanged_pages(
     let branch = registry.get_branch(request.key, request.shard)?;
     branch.wait_until_readable(lsn).await?;
     branch
-        .run_with_repair(|| branch.reader.find_unchanged_pages(ranges, after, lsn))
+        .run_with_rebuild(|| branch.reader.find_unchanged_pages(ranges, after, lsn))
         .await
 }
 

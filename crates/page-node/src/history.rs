@@ -44,7 +44,7 @@ pub(crate) async fn list_events(
         .await?;
     let log = LineageLog(&branch);
     branch
-        .run_with_repair(|| {
+        .run_with_rebuild(|| {
             branch
                 .reader
                 .list_events(&filter, through_lsn, &pages, &log)
@@ -66,7 +66,7 @@ pub(crate) async fn get_activity(
     let branch = open_first_shard(&registry, &spec, through_lsn).await?;
     let log = LineageLog(&branch);
     branch
-        .run_with_repair(|| {
+        .run_with_rebuild(|| {
             branch
                 .reader
                 .read_activity(since, until, interval_count_max, through_lsn, &log)

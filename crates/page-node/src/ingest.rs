@@ -14,7 +14,7 @@ use types::{Lsn, ShardId, Timestamp};
 /// Bounds how long ingest of a backlog overlooks a change of demand.
 const PIPELINED_CHUNKS_MAX: usize = 32;
 const TRANSIENT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Damage can be repaired, by a request or by an operator, so ingest tries again after that too.
+/// Damage can be rebuilt, by a request or by an operator, so ingest tries again after that too.
 const PERMANENT_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run_branch(branch: Arc<Branch>) {
@@ -27,7 +27,7 @@ pub(crate) async fn run_branch(branch: Arc<Branch>) {
         () = crate::standby::close_when_replaced(&branch) => false,
         () = ingest_until_fenced(&branch) => true,
         () = flush_until_fenced(&branch) => true,
-        never = branch.repair_compaction_inputs() => match never {},
+        never = branch.rebuild_compaction_inputs() => match never {},
     };
     // Deleting a branch closes its layers too, which must not close the tenant's other branches.
     if is_fenced && !branch.closed.is_cancelled() {
@@ -241,7 +241,7 @@ async fn ingest_chunks(branch: &Arc<Branch>, log: &mut LogReader) -> rpc::Result
                     .wait_until_readable(branch.identity.start.lsn)
                     .await?;
                 branch
-                    .run_with_repair(|| Ingester::open(branch.reader.clone()))
+                    .run_with_rebuild(|| Ingester::open(branch.reader.clone()))
                     .await?
             }
         };
@@ -264,7 +264,7 @@ async fn ingest_chunks(branch: &Arc<Branch>, log: &mut LogReader) -> rpc::Result
             .await
         {
             Ok(ingester) => ingester,
-            Err(error) => return branch.repair_damage(error).await,
+            Err(error) => return branch.rebuild_damaged_run(error).await,
         };
         ingested_bytes.increment(ingester.get_lsn().bytes_since(start_lsn));
         branch.record_use();

@@ -17,7 +17,7 @@ pub(crate) async fn list_past_sequences(
             .reader
             .list_past_sequences(range.after, range.through_lsn)
     };
-    branch.run_with_repair(list).await
+    branch.run_with_rebuild(list).await
 }
 
 pub(crate) async fn find_transaction_start(
@@ -28,7 +28,7 @@ pub(crate) async fn find_transaction_start(
     branch.wait_until_readable(range.through_lsn).await?;
     let reader = &branch.reader;
     let find = || reader.find_transaction_start(full_xid, range.after, range.through_lsn);
-    branch.run_with_repair(find).await
+    branch.run_with_rebuild(find).await
 }
 
 pub(crate) async fn get_sequence_extrema(
@@ -42,7 +42,7 @@ pub(crate) async fn get_sequence_extrema(
             .reader
             .read_sequence_extrema(&files, range.after, range.through_lsn)
     };
-    branch.run_with_repair(read).await
+    branch.run_with_rebuild(read).await
 }
 
 pub(crate) async fn list_past_names(
@@ -62,5 +62,5 @@ pub(crate) async fn list_past_names(
             range.through_lsn,
         )
     };
-    branch.run_with_repair(list).await
+    branch.run_with_rebuild(list).await
 }

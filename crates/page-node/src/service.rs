@@ -83,7 +83,7 @@ async fn get_boot_state(registry: Arc<BranchRegistry>, request: GetBootState) ->
         branch.wait_until_readable(lsn).await?;
         branch.start_boot_prefetch(lsn);
         branch
-            .run_with_repair(|| branch.reader.read_boot_state(lsn))
+            .run_with_rebuild(|| branch.reader.read_boot_state(lsn))
             .await
     };
     query_instances(&registry, &spec, get_first_shard(&spec), read_boot_state).await
@@ -97,7 +97,7 @@ async fn get_logical_size(registry: Arc<BranchRegistry>, request: GetLogicalSize
         let boundary = branch.reader.find_boundary(lsn).await?;
         branch.reader.read_boot_state(boundary.lsn).await
     };
-    let state = branch.run_with_repair(read_state).await?;
+    let state = branch.run_with_rebuild(read_state).await?;
     let forks = state.databases.iter().flat_map(|files| &files.forks);
     Ok(forks
         .map(|fork| u64::from(fork.block_count) * PAGE_BYTES as u64)
@@ -161,7 +161,7 @@ async fn get_pages(registry: Arc<BranchRegistry>, request: GetPages) -> Result<B
         },
         None => {
             branch
-                .run_with_repair(|| read_pages(MissPolicy::Download))
+                .run_with_rebuild(|| read_pages(MissPolicy::Download))
                 .await?
         }
     };
@@ -241,14 +241,14 @@ async fn search_cut(branch: BranchLease, request: &FindCut) -> Result<LogPoint> 
     };
     branch.wait_until_readable(lsn).await?;
     let estimate = branch
-        .run_with_repair(|| branch.reader.estimate_cut(time, lsn))
+        .run_with_rebuild(|| branch.reader.estimate_cut(time, lsn))
         .await?;
     if expects_boot {
         // A boot at the cut reads almost the same blocks as one at the estimate.
         branch.start_restore_prefetch(estimate);
     }
     branch
-        .run_with_repair(|| branch.reader.refine_cut(time, estimate))
+        .run_with_rebuild(|| branch.reader.refine_cut(time, estimate))
         .await
 }
 
@@ -262,7 +262,7 @@ async fn resolve_lsn(registry: Arc<BranchRegistry>, request: ResolveLsn) -> Resu
     let branch = registry.open_branch(&spec, get_first_shard(&spec)).await?;
     branch.wait_until_readable(lsn).await?;
     branch
-        .run_with_repair(|| branch.reader.find_boundary(lsn))
+        .run_with_rebuild(|| branch.reader.find_boundary(lsn))
         .await
 }
 
@@ -292,10 +292,10 @@ async fn collect_garbage(registry: Arc<BranchRegistry>, request: CollectGarbage)
             .collect_garbage(request.horizon.lsn, &request.pins)
             .await?)
     };
-    branch.run_with_repair(collect).await
+    branch.run_with_rebuild(collect).await
 }
 
-/// Damage that this finds is reported, and then repaired while the archive still covers it.
+/// Damage that this finds is reported, and then rebuilt while the archive still covers it.
 async fn verify_branch(
     registry: Arc<BranchRegistry>,
     request: VerifyBranch,
@@ -308,10 +308,10 @@ async fn verify_branch(
         .map_err(convert_error)?;
     tokio::spawn(async move {
         for run in report.damaged_runs {
-            if let Err(error) = branch.repair_run(run).await
+            if let Err(error) = branch.rebuild_run(run).await
                 && error.kind != rpc::ErrorKind::Superseded
             {
-                tracing::error!(key = %branch.identity.key, ?run, %error, "cannot repair a run");
+                tracing::error!(key = %branch.identity.key, ?run, %error, "cannot rebuild a run");
             }
         }
     });

@@ -23,7 +23,7 @@ const BUCKET_SHIFTS: [u32; 6] = [20, 28, 36, 44, 52, 63];
 const ENTRY_BYTES: usize = 16;
 
 /// Without an entry, because it expired, the search would read the whole record index. It ends once
-/// it has passed both limits: an entry leads to within one chunk's length of the cut, but a repair
+/// it has passed both limits: an entry leads to within one chunk's length of the cut, but a rebuild
 /// may have split that chunk into any number of smaller ones.
 const CHUNK_READS_MAX: usize = 64;
 const SEARCHED_WAL_BYTES_MAX: u64 = 2 * CHUNK_WAL_BYTES;

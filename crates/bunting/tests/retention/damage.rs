@@ -49,8 +49,8 @@ async fn damaged_and_missing_layers_are_reported_and_rebuilt_from_the_archive() 
         problems.contains(&format!("layers/{}", database.infix)),
         "{problems}"
     );
-    let is_repaired = async || cluster.try_run(&["verify", "ledger"]).await.is_ok();
-    wait_until("verify has triggered the repair", is_repaired).await;
+    let is_rebuilt = async || cluster.try_run(&["verify", "ledger"]).await.is_ok();
+    wait_until("verify has triggered the rebuild", is_rebuilt).await;
     database.check_restores(&cluster, times.clone()).await;
 
     // This time reads find the damage.

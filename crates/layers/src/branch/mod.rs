@@ -16,7 +16,7 @@ mod orphans;
 mod past_values;
 mod publish;
 mod read;
-mod repair;
+mod rebuild;
 mod run_upload;
 mod standby;
 
@@ -43,7 +43,7 @@ use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 
 pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
 pub use read::MissPolicy;
-pub use repair::{Rebuild, VerifyReport};
+pub use rebuild::{Rebuild, VerifyReport};
 pub use standby::JoinOutcome;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -102,7 +102,7 @@ pub(crate) struct BranchCore {
     sealed_lock: tokio::sync::Mutex<()>,
     /// Shared by garbage collections and resumed expiries, and held exclusively by a [`Rebuild`].
     horizon_lock: Arc<tokio::sync::RwLock<()>>,
-    verifications: repair::Verifications,
+    verifications: rebuild::Verifications,
     readahead: Mutex<ReadaheadDetector>,
     activity: Mutex<Option<Box<activity::Activity>>>,
     cancellation: CancellationToken,

@@ -188,7 +188,7 @@ async fn finds_the_cut_among_hundreds_of_small_chunks() {
         );
         branch.ingest_wal(log.take_wal()).await;
     }
-    // An estimate is this far off if a repair has split the chunk that its entry describes.
+    // An estimate is this far off if a rebuild has split the chunk that its entry describes.
     let cut = branch
         .get_reader()
         .refine_cut(first.max_commit_time, log.point.lsn);

@@ -9,9 +9,9 @@ use rpc::ErrorKind;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// A run whose damage persists, because the object store corrupts its replacements, stops there.
-const REPAIRS_PER_OPERATION_MAX: usize = 1024;
+const REBUILDS_PER_OPERATION_MAX: usize = 1024;
 /// Longer than a failed compaction job waits for its retry.
-const COMPACTION_REPAIR_INTERVAL: Duration = Duration::from_secs(10);
+const COMPACTION_REBUILD_INTERVAL: Duration = Duration::from_secs(10);
 
 enum RebuildError {
     Read(pg_ingest::Error),
@@ -25,34 +25,34 @@ impl<E: Into<pg_ingest::Error>> From<E> for RebuildError {
 }
 
 impl Branch {
-    /// Runs `operation` again after each damaged run that it meets and that can be repaired.
-    pub async fn run_with_repair<T, F>(
+    /// Runs `operation` again after each damaged run that it meets and that can be rebuilt.
+    pub async fn run_with_rebuild<T, F>(
         self: &Arc<Self>,
         operation: impl Fn() -> F,
     ) -> rpc::Result<T>
     where
         F: Future<Output = pg_ingest::Result<T>>,
     {
-        for _ in 0..REPAIRS_PER_OPERATION_MAX {
+        for _ in 0..REBUILDS_PER_OPERATION_MAX {
             match operation().await {
                 Ok(value) => return Ok(value),
-                Err(error) => Box::pin(self.repair_damage(error)).await?,
+                Err(error) => Box::pin(self.rebuild_damaged_run(error)).await?,
             }
         }
         operation().await.map_err(convert_error)
     }
 
-    /// Succeeds if `error` names a damaged run of the lineage, and that run is now repaired.
-    pub async fn repair_damage(self: &Arc<Self>, error: pg_ingest::Error) -> rpc::Result<()> {
+    /// Succeeds if `error` names a damaged run of the lineage, and that run is now rebuilt.
+    pub async fn rebuild_damaged_run(self: &Arc<Self>, error: pg_ingest::Error) -> rpc::Result<()> {
         let Some((owner, run)) = self.find_damaged_run(&error) else {
             return Err(convert_error(error));
         };
         if self.is_standby() {
-            // The owner has deleted the run or repairs it. Either way, a later manifest replaces it.
+            // The owner has deleted the run or rebuilds it. Either way, a later manifest replaces it.
             return Err(ErrorKind::Unavailable.with_message(error));
         }
-        tracing::warn!(%error, "repairing a damaged run");
-        owner.repair_run(run).await.map_err(|cause| {
+        tracing::warn!(%error, "rebuilding a damaged run");
+        owner.rebuild_run(run).await.map_err(|cause| {
             let kind = match cause.kind {
                 ErrorKind::Unavailable | ErrorKind::Superseded => cause.kind,
                 _ => ErrorKind::Corrupt,
@@ -62,13 +62,13 @@ impl Branch {
     }
 
     /// Never returns. A damaged run that only compaction reads would otherwise block its merge.
-    pub async fn repair_compaction_inputs(self: &Arc<Self>) -> Infallible {
+    pub async fn rebuild_compaction_inputs(self: &Arc<Self>) -> Infallible {
         loop {
             let error = self.layers.wait_for_damage().await;
-            if let Err(error) = self.repair_damage(error.into()).await {
+            if let Err(error) = self.rebuild_damaged_run(error.into()).await {
                 tracing::error!(key = %self.identity.key, %error, "compaction is blocked");
             }
-            tokio::time::sleep(COMPACTION_REPAIR_INTERVAL).await;
+            tokio::time::sleep(COMPACTION_REBUILD_INTERVAL).await;
         }
     }
 
@@ -83,7 +83,7 @@ impl Branch {
     }
 
     /// A rebuild reads older runs, so those of them that are damaged too are rebuilt first.
-    pub async fn repair_run(self: &Arc<Self>, run: RunId) -> rpc::Result<()> {
+    pub async fn rebuild_run(self: &Arc<Self>, run: RunId) -> rpc::Result<()> {
         let count_outcome = |outcome| {
             count_damage();
             metrics::counter!("bunting_page_repairs_total", "outcome" => outcome).increment(1)
@@ -91,7 +91,7 @@ impl Branch {
         let mut pending = vec![(self.clone(), run)];
         while let Some((owner, run)) = pending.last().cloned() {
             let is_new = |(_, run): &(_, RunId)| pending.iter().all(|(_, other)| other != run);
-            let error = match owner.rebuild_run(run).await {
+            let error = match owner.replace_run(run).await {
                 Ok(()) => {
                     count_outcome("repaired");
                     pending.pop();
@@ -118,9 +118,9 @@ impl Branch {
     }
 
     /// Concurrent calls for one run rebuild it once: the others find it replaced.
-    async fn rebuild_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
+    async fn replace_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
         let lease = self.acquire_lease().map_err(RebuildError::Other)?;
-        let _guard = lease.repair_lock.lock().await;
+        let _guard = lease.rebuild_lock.lock().await;
         self.wait_until_readable(self.identity.start.lsn)
             .await
             .map_err(RebuildError::Other)?;

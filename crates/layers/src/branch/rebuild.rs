@@ -151,7 +151,7 @@ impl Branch {
         Ok(report)
     }
 
-    /// Repairs the run `id`. Returns `None` if it was recomputed from other runs or is no longer
+    /// Rebuilds the run `id`. Returns `None` if it was recomputed from other runs or is no longer
     /// needed, a [`Rebuild`] if it needs the log, and an error if it is irreplaceable.
     pub async fn begin_rebuild(&self, id: RunId) -> Result<Option<Rebuild>> {
         self.core.check_writable()?;
