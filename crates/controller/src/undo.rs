@@ -283,7 +283,7 @@ impl Undo {
         let mut result = match read_applied_result(&target, &self.options).await? {
             Some(result) => result,
             None => {
-                let mut plan = Plan::read(
+                let mut plan = Plan::read_changes(
                     &snapshots,
                     &target,
                     steps,
@@ -294,7 +294,8 @@ impl Undo {
                 .await?;
                 plan.set_open_period(open_period);
                 snapshots.databases.lock().clear();
-                plan.execute(&snapshots, target, self.mode, output).await?
+                plan.execute_transaction(&snapshots, target, self.mode, output)
+                    .await?
             }
         };
         result.commit_count = commit_count;

@@ -3,11 +3,11 @@
 //! The catalog keeps neither a `USING` expression nor, after a rewrite, an added column's first default.
 //! The evidence is the rows directly before and after each rewrite, or else those that both branches have.
 
+use crate::executor::Executor;
+use crate::executor::added_columns::{describe_unknown_value, rejects_null};
+use crate::executor::catalog::{Column, list_columns};
+use crate::executor::input::TableChanges;
 use crate::merge::{KeyOrder, Merge, Pair, format_text_order};
-use crate::repair::Repair;
-use crate::repair::added_columns::{describe_unknown_value, rejects_null};
-use crate::repair::catalog::{Column, list_columns};
-use crate::repair::input::TableChanges;
 use crate::sql::join_list;
 use crate::table::{ColumnPair, Leaf, Table, TablePair, count_shared_columns};
 use crate::undo::initial_values::{
@@ -68,12 +68,12 @@ async fn trace_rewrites<'a>(
     Ok((last_file == Some(leaf.file)).then_some((history, rewrites)))
 }
 
-/// Adds the values for the rows that `changes` inserts to `repair.added_values`. Refuses an unknown one.
+/// Adds the values for the rows that `changes` inserts to `executor.added_values`. Refuses an unknown one.
 pub(crate) async fn read_added_values(
     comparison: &Comparison<impl Branches>,
     table: &TablePair,
     changes: &TableChanges,
-    repair: &mut Repair,
+    executor: &mut Executor,
 ) -> Result<()> {
     let Comparison { old, new, .. } = comparison;
     let has_missing_rows = changes.batches[0].changes.delete_count > 0;
@@ -112,7 +112,7 @@ pub(crate) async fn read_added_values(
             trace_rewrites(comparison, Side::New, source, first_file).await?
     {
         let is_selected = |number| source_columns.iter().any(|it| it.number == number);
-        let (snapshots, spool, start) = (&*history.snapshots, &repair.spool, history.start);
+        let (snapshots, spool, start) = (&*history.snapshots, &executor.spool, history.start);
         traced_columns = read_added_columns(
             snapshots,
             spool,
@@ -129,7 +129,7 @@ pub(crate) async fn read_added_values(
             .find(|it| it.column.number == column.number);
         let value = match traced {
             _ if column.has_missing_value => {
-                repair
+                executor
                     .added_values
                     .insert((leaf.oid, column.name), column.initial_value);
                 continue;
@@ -144,7 +144,7 @@ pub(crate) async fn read_added_values(
             InitialValue::Default => {}
             InitialValue::Constant(None) if rejects_null(new, leaf.oid, &column).await? => {}
             InitialValue::Constant(text) => {
-                repair
+                executor
                     .added_values
                     .insert((leaf.oid, column.name), format_nullable(&text));
             }

@@ -1,7 +1,7 @@
 //! Checks that a script stores the old values. PostgreSQL rounds a number or truncates a time on input
 //! without an error, and the text of some values does not represent them exactly.
 
-use crate::repair::catalog::Column;
+use crate::executor::catalog::Column;
 use crate::table::{ColumnPair, Table, TablePair};
 use crate::undo::references::{ColumnTypes, LOSSY_VALUE_PREFIX};
 use crate::{Result, Session, refuse_request};

@@ -3,7 +3,7 @@
 //! The catalog keeps neither a `USING` expression nor an earlier default. The only evidence is a table of the
 //! same hierarchy that was not rewritten: its values were not converted, and it still has its `attmissingval`.
 
-use crate::repair::catalog::{Column, list_columns};
+use crate::executor::catalog::{Column, list_columns};
 use crate::table::{Table, find_new_name, match_columns};
 use crate::{Branches, Comparison, Result, Session, refuse_request};
 use serde::Deserialize;

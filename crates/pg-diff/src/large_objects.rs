@@ -1,7 +1,7 @@
 //! Reads the large objects that a script's values refer to, and that the new branch lacks.
 
-use crate::repair::large_objects::{LargeObjects, SELECT_STATEMENT};
-use crate::repair::transaction::spool_query;
+use crate::executor::large_objects::{LargeObjects, SELECT_STATEMENT};
+use crate::executor::transaction::spool_query;
 use crate::spool::Spool;
 use crate::sql::join_with;
 use crate::{Branches, Comparison, Result, Session, Side};
@@ -155,7 +155,7 @@ async fn list_missing_objects(
     Ok(oids)
 }
 
-/// The repair reports a conflict for a missing object whose OID another one has.
+/// The executor reports a conflict for a missing object whose OID another one has.
 pub(crate) async fn read_missing_objects(
     comparison: &Comparison<impl Branches>,
     oids: Vec<u32>,

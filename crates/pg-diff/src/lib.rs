@@ -2,20 +2,20 @@
 //!
 //! A `Comparison` lists the differences of schemas, and of rows by primary key. It merges two sorted
 //! `COPY` streams from one read-only snapshot each, so memory does not grow with the tables. Its script
-//! and the module `undo` share the module `repair`, which puts rows back.
+//! and the module `undo` share the module `executor`, which puts rows back.
 
 mod altered_columns;
 mod candidates;
 mod changed_parents;
 mod conversion;
 mod deparsed_sql;
+mod executor;
 mod inherited_values;
 mod large_objects;
 mod merge;
 mod names;
 mod output;
 mod renamed_objects;
-mod repair;
 mod routing;
 mod rows;
 mod schema;
@@ -206,12 +206,12 @@ impl<B: Branches> Comparison<B> {
     }
 
     async fn write_script(self, output: &mut Output) -> Result<DiffSummary> {
-        let (repair, tables) = script::build_repair(&self).await?;
+        let (executor, tables) = script::build_executor(&self).await?;
         drop((self.old, self.new, self.ancestor, self.histories));
         let session = self.branches.open_scratch_session().await?;
         let header = script::format_header(&self.request);
-        let result = repair
-            .execute(&session, UndoMode::Sql, &header, output)
+        let result = executor
+            .execute_transaction(&session, UndoMode::Sql, &header, output)
             .await?;
         Ok(DiffSummary {
             schema_difference_count: 0,

@@ -1,8 +1,8 @@
 //! Finds the partition of the new branch that accepts an old row. The new branch evaluates its partition
 //! constraints itself, because they can refer to its own OIDs, types, functions and columns.
 
-use crate::repair::catalog::list_columns;
-use crate::repair::input::{Identity, SourceColumn};
+use crate::executor::catalog::list_columns;
+use crate::executor::input::{Identity, SourceColumn};
 use crate::sql::{decode_field, format_literal, join_list};
 use crate::table::{Leaf, Table};
 use crate::{Result, Session};

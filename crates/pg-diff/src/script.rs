@@ -1,16 +1,16 @@
-//! Turns the differences of tables into a repair of the new branch.
+//! Turns the differences of tables into changes that the executor applies to the new branch.
 //!
-//! Two snapshots cannot tell a mistake from an intended write. So the repair inserts the missing rows
+//! Two snapshots cannot tell a mistake from an intended write. So the executor inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
 use crate::altered_columns::{check_type_changes, read_added_values};
 use crate::changed_parents::{list_parent_changes, load_columns};
-use crate::large_objects::read_missing_objects;
-use crate::merge::Pair;
-use crate::repair::Repair;
-use crate::repair::input::{
+use crate::executor::Executor;
+use crate::executor::input::{
     Batch, ChangeWriter, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
 };
+use crate::large_objects::read_missing_objects;
+use crate::merge::Pair;
 use crate::routing::Router;
 use crate::rows::Differences;
 use crate::spool::{LineWriter, Spool};
@@ -59,10 +59,10 @@ pub(crate) fn check_column_names(new_branch: &str, table: &TablePair) -> Result<
     Ok(())
 }
 
-pub(crate) async fn build_repair(
+pub(crate) async fn build_executor(
     comparison: &Comparison<impl Branches>,
-) -> Result<(Repair, Vec<TableSummary>)> {
-    let mut repair = Repair::new(Options {
+) -> Result<(Executor, Vec<TableSummary>)> {
+    let mut executor = Executor::new(Options {
         merges_columns: true,
         skips_conflicts: true,
         ..Options::default()
@@ -74,7 +74,7 @@ pub(crate) async fn build_repair(
         let (summary, leaves) = spool_differences(
             comparison,
             table,
-            &repair.spool,
+            &executor.spool,
             &mut next_id,
             &mut object_oids,
         )
@@ -93,8 +93,8 @@ pub(crate) async fn build_repair(
                 }
                 _ => sources.insert(name.clone(), old),
             };
-            read_added_values(comparison, table, &changes, &mut repair).await?;
-            repair.tables.insert(Identity::Name(name), changes);
+            read_added_values(comparison, table, &changes, &mut executor).await?;
+            executor.tables.insert(Identity::Name(name), changes);
         }
         let list_oids = |leaves: Vec<&Leaf>| {
             Vec::from_iter(leaves.iter().map(|leaf| leaf.oid).chain([table.old.oid]))
@@ -105,7 +105,7 @@ pub(crate) async fn build_repair(
             continue;
         };
         for leaf in &table.old.leaves {
-            let has_rows = repair
+            let has_rows = executor
                 .tables
                 .contains_key(&Identity::Name(leaf.name.clone()));
             if has_rows && new.leaves.iter().all(|new| new.name != leaf.name) {
@@ -133,7 +133,7 @@ pub(crate) async fn build_repair(
         let oids = Vec::from_iter(missing_tables.iter().copied());
         let parent_changes = list_parent_changes(comparison, &oids).await?;
         let ancestor = comparison.get_ancestor_session();
-        repair.schema_reversals = definitions::plan_restoration(
+        executor.schema_reversals = definitions::plan_restoration(
             old,
             new,
             ancestor,
@@ -143,9 +143,9 @@ pub(crate) async fn build_repair(
         )
         .await?;
     }
-    repair.large_objects =
-        read_missing_objects(comparison, Vec::from_iter(object_oids), &repair.spool).await?;
-    Ok((repair, summaries))
+    executor.large_objects =
+        read_missing_objects(comparison, Vec::from_iter(object_oids), &executor.spool).await?;
+    Ok((executor, summaries))
 }
 
 /// The changes of one table, by the name of their leaf in the new branch, which may lack that leaf.

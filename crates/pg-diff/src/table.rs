@@ -1,8 +1,8 @@
 //! A table's columns in both branches, and the queries that read its rows in key order.
 
+use crate::executor::catalog::{Column, list_columns};
 use crate::merge::{KeyOrder, Row, format_text_order};
 use crate::names::report_missing_table;
-use crate::repair::catalog::{Column, list_columns};
 use crate::sql::join_list;
 use crate::{Branches, Comparison, Result, Session, refuse_request};
 use serde::Deserialize;

@@ -9,7 +9,7 @@ use super::lineage::{Absence, CommitPages, Cut, read_write_counts};
 use super::rewrites::{find_relation, list_rewrites};
 use super::sessions::open_session;
 use crate::Result;
-use crate::repair::ledger::{EarlierUndo, list_earlier_undos};
+use crate::executor::ledger::{EarlierUndo, list_earlier_undos};
 use api::ErrorCode;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;

@@ -2,8 +2,8 @@
 
 use super::net::NetChange;
 use super::versions::select_by_position;
-use crate::repair::large_objects::{LargeObjects, SELECT_STATEMENT, SELECT_VERSION};
-use crate::repair::transaction::spool_query;
+use crate::executor::large_objects::{LargeObjects, SELECT_STATEMENT, SELECT_VERSION};
+use crate::executor::transaction::spool_query;
 use crate::spool::Spool;
 use crate::sql::join_with;
 use crate::{Result, Session};

@@ -11,7 +11,7 @@ use super::rewrites::list_rewrites;
 use super::sessions::open_session;
 use super::versions::format_tid;
 use crate::Result;
-use crate::repair::ledger::EarlierUndo;
+use crate::executor::ledger::EarlierUndo;
 use crate::spool::{Extent, LineWriter, Spool};
 use api::ErrorCode;
 use std::collections::HashSet;

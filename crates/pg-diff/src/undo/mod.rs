@@ -1,7 +1,7 @@
 //! Reverses the net row changes of some commits, and keeps those of all others.
 //!
 //! The log says which row versions the commits removed and added. PostgreSQL reads them by `ctid` in
-//! the snapshots before and after the commits, and a `Repair` exchanges them in the current database.
+//! the snapshots before and after the commits, and an `Executor` exchanges them in the current database.
 
 mod cascades;
 mod copy_order;
@@ -20,11 +20,11 @@ pub(crate) mod sessions;
 pub(crate) mod step;
 pub(crate) mod versions;
 
-pub use crate::repair::applied_requests::read_applied_result;
-pub use crate::repair::ledger::OpenPeriod;
+pub use crate::executor::applied_requests::read_applied_result;
+pub use crate::executor::ledger::OpenPeriod;
 pub use lineage::Cut;
 
-use crate::repair::Repair;
+use crate::executor::Executor;
 use crate::{Output, Result, Session, names};
 use api::{ApiError, ErrorCode, RowChangeKind, UndoMode, UndoResult};
 use futures::future::BoxFuture;
@@ -37,7 +37,7 @@ use types::history::WriteCounts;
 use types::sequences::SequenceExtrema;
 use types::{Lsn, RelationId};
 
-/// A superuser must run this in a database before `Plan::execute` or a script runs there.
+/// A superuser must run this in a database before `Plan::execute_transaction` or a script runs there.
 pub const SETUP_SQL: &str = include_str!("setup.sql");
 
 const SCRIPT_HEADER: &str = "\
@@ -58,7 +58,7 @@ pub struct Step {
     /// The end of the last commit record.
     pub after: Lsn,
     pub has_catalog_changes: bool,
-    /// Those of the repaired database, in log order.
+    /// Those of the target database, in log order.
     pub commits: Vec<Commit>,
     /// By file number: the operations on unselected tables that `commits` lack.
     pub omitted_files: HashMap<u32, WriteCounts>,
@@ -96,11 +96,11 @@ pub struct Options {
 }
 
 /// The rows that the steps changed, as they were before and after.
-pub struct Plan(Repair);
+pub struct Plan(Executor);
 
 impl Plan {
     /// `steps` are in log order. A table that they do not know by its name is looked up at `head`.
-    pub async fn read(
+    pub async fn read_changes(
         snapshots: &impl Snapshots,
         now: &Session,
         steps: Vec<Step>,
@@ -109,7 +109,7 @@ impl Plan {
         output: &mut Output,
     ) -> Result<Self> {
         let mut reader = StepReader {
-            repair: Repair::new(options)?,
+            executor: Executor::new(options)?,
             output,
             selection: None,
             left_out_ids: HashMap::new(),
@@ -118,14 +118,14 @@ impl Plan {
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
         };
-        reader.repair.reports_progress = true;
-        let ledger = reader.repair.ledger.get_or_insert_default();
+        reader.executor.reports_progress = true;
+        let ledger = reader.executor.ledger.get_or_insert_default();
         ledger.commits = steps.iter().map(|step| step.before..step.after).collect();
         ledger.reversed_keys = ledger.list_reversed_keys(now).await?;
         let first_lsn = steps.first().map_or(head, |step| step.before);
         for (step_index, step) in steps.into_iter().enumerate().rev() {
             let pools = [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));
-            let names = &reader.repair.options.tables;
+            let names = &reader.executor.options.tables;
             if reader.selection.is_none() && !names.is_empty() {
                 let other_pools = [first_lsn, head].map(|lsn| SessionPool::new(snapshots, lsn));
                 reader.selection = Some(select_tables([&pools, &other_pools], names).await?);
@@ -133,12 +133,12 @@ impl Plan {
             reader.read_step(&pools, step, step_index as u64).await?;
         }
         reader.record_left_out_changes()?;
-        for reversal in &mut reader.repair.schema_reversals {
+        for reversal in &mut reader.executor.schema_reversals {
             reversal.follow_recreated_checks(now).await?;
         }
-        let ledger = reader.repair.ledger.get_or_insert_default();
+        let ledger = reader.executor.ledger.get_or_insert_default();
         ledger.selected_oids = reader.selection;
-        Ok(Self(reader.repair))
+        Ok(Self(reader.executor))
     }
 
     /// Makes the undo record where it has ended a period for which the request has no `until`.
@@ -147,7 +147,7 @@ impl Plan {
     }
 
     /// Only `UndoMode::Apply` commits. The other modes run the same transaction and roll it back.
-    pub async fn execute(
+    pub async fn execute_transaction(
         self,
         snapshots: &dyn Snapshots,
         now: Session,

@@ -1,7 +1,7 @@
 //! Reads `regclass` and similar values as OIDs, so that they refer to the same object after a rename,
 //! and marks the values that their text does not represent exactly.
 
-use crate::repair::catalog::Column;
+use crate::executor::catalog::Column;
 use crate::sql::{format_is_identical, join_list, join_with};
 use crate::{Result, Session};
 use api::ErrorCode;

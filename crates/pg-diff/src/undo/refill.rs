@@ -4,12 +4,12 @@ use super::Snapshots;
 use super::net::NetChange;
 use super::versions::{VersionReader, format_tid, split_line};
 use crate::Result;
-use crate::repair::input::{ChangeWriter, Changes, HEADER_FIELD_COUNT, REFILL_BIT};
+use crate::executor::input::{ChangeWriter, Changes, HEADER_FIELD_COUNT, REFILL_BIT};
 use crate::sql::NULL_FIELD;
 use std::collections::HashSet;
 
 impl<S: Snapshots> VersionReader<'_, S> {
-    /// Covers the rows that `step_changes` leave alone. `repair/tracing.rs` finds their current versions.
+    /// Covers the rows that `step_changes` leave alone. `executor/tracing.rs` finds their current versions.
     pub async fn read_dropped_values(
         &self,
         step_changes: &[NetChange],

@@ -9,7 +9,7 @@ use super::lineage::{Absence, CommitPages, Cut, PositionMap, write_successor};
 use super::reloads::{Inserts, classify_inserts, has_transient_relation};
 use super::sessions::open_session;
 use super::versions::split_line;
-use crate::repair::catalog::{Column, list_columns};
+use crate::executor::catalog::{Column, list_columns};
 use crate::spool::{LineWriter, Spool};
 use crate::sql::join_list;
 use crate::{Result, Session};

@@ -1,4 +1,4 @@
-//! Adds the changes of one step to a repair.
+//! Adds the changes of one step to the executor.
 
 use super::cascades::{CascadeSelection, check_trigger_writes, list_dependent_tables};
 use super::definitions::{self, SchemaReversal};
@@ -9,14 +9,14 @@ use super::rewrites::find_relation;
 use super::sessions::SessionPool;
 use super::versions::{Source, VersionReader, format_tid, select_by_position};
 use super::{Cut, Snapshots, Step, refuse_reversal};
-use crate::repair::Repair;
-use crate::repair::catalog::{Column, list_columns};
-use crate::repair::input::{
+use crate::executor::Executor;
+use crate::executor::catalog::{Column, list_columns};
+use crate::executor::input::{
     Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
 };
-use crate::repair::ledger::{LEDGER, list_earlier_undos};
-use crate::repair::report::add_counts;
-use crate::repair::{invalid_checks, roles, sequences};
+use crate::executor::ledger::{LEDGER, list_earlier_undos};
+use crate::executor::report::add_counts;
+use crate::executor::{invalid_checks, roles, sequences};
 use crate::{Output, Result};
 use api::{ErrorCode, UndoTable};
 use serde::Deserialize;
@@ -60,7 +60,7 @@ impl Table {
 
 /// Reads steps from the newest to the oldest.
 pub(super) struct StepReader<'a> {
-    pub repair: Repair,
+    pub executor: Executor,
     pub output: &'a Output,
     /// The OIDs of the selected tables, or `None` for all.
     pub selection: Option<HashSet<u32>>,
@@ -228,16 +228,16 @@ pub(crate) fn refuse_moves(table: &str) -> api::ApiError {
 }
 
 impl StepReader<'_> {
-    /// Tells the repair which changes of a partition it lacks, so that they do not count as reversed.
+    /// Tells the executor which changes of a partition it lacks, so that they do not count as reversed.
     pub fn record_left_out_changes(&mut self) -> Result<()> {
-        for (identity, history) in &mut self.repair.histories {
+        for (identity, history) in &mut self.executor.histories {
             history.left_out_ids = self.left_out_ids.remove(&history.oid).unwrap_or_default();
             if let Some(selection) = self.cascades.remove(&history.oid) {
                 history.cascade_conflict_ids = Some(selection.conflict_ids);
                 continue;
             }
             // Another undo could join such a change with a move, under the ID of only one of them.
-            let table = &self.repair.tables[identity];
+            let table = &self.executor.tables[identity];
             let is_in_other_step = |id: &u64| {
                 table
                     .batches
@@ -288,9 +288,9 @@ impl StepReader<'_> {
         if step.has_catalog_changes {
             let (before, after) = acquire_sessions().await?;
             // `--only` selects a kind of row change, and so no schema change.
-            let no_tables = self.repair.options.only.map(|_| HashSet::new());
+            let no_tables = self.executor.options.only.map(|_| HashSet::new());
             let table_oids = no_tables.as_ref().or(self.selection.as_ref());
-            let reversed_keys = &self.repair.ledger.get_or_insert_default().reversed_keys;
+            let reversed_keys = &self.executor.ledger.get_or_insert_default().reversed_keys;
             let (earlier, mut reversal) =
                 definitions::plan_reversal(&before, &after, table_oids, step_index, reversed_keys)
                     .await?;
@@ -301,11 +301,11 @@ impl StepReader<'_> {
                     .read_last_values(&before, pools[0].snapshots, cuts.clone())
                     .await?;
             }
-            self.repair
+            self.executor
                 .role_names
                 .extend(roles::list_names(&before, &reversal.list_dropped_oids()).await?);
             reversal
-                .read_later_digests(pools[0].snapshots, &self.repair.histories)
+                .read_later_digests(pools[0].snapshots, &self.executor.histories)
                 .await?;
             for reversal in earlier.iter().chain([&reversal]) {
                 self.register_objects(reversal);
@@ -315,7 +315,7 @@ impl StepReader<'_> {
             }
             self.add_schema_reversal(reversal);
         }
-        let includes_cascades = self.repair.options.includes_cascades;
+        let includes_cascades = self.executor.options.includes_cascades;
         if includes_cascades {
             let oids = Vec::from_iter(self.selection.iter().flatten().copied());
             for (pool, tables) in pools.iter().zip([&before_tables, &after_tables]) {
@@ -325,7 +325,7 @@ impl StepReader<'_> {
                     .await?;
                 for oid in dependent_oids {
                     // A later step may have read all changes of a selected table.
-                    if !self.repair.tables.contains_key(&Identity::Number(oid)) {
+                    if !self.executor.tables.contains_key(&Identity::Number(oid)) {
                         self.cascades.entry(oid).or_default();
                     }
                 }
@@ -338,7 +338,7 @@ impl StepReader<'_> {
                 roots.insert(table.filenode, table.root_oid);
                 selected_files.extend(self.is_selected(table.oid).then_some(table.filenode));
                 if table.root_oid != table.oid
-                    && (self.repair.options.only.is_some() || !self.is_selected(table.oid))
+                    && (self.executor.options.only.is_some() || !self.is_selected(table.oid))
                 {
                     partly_selected_roots.insert(table.root_oid);
                 }
@@ -363,7 +363,7 @@ impl StepReader<'_> {
                 if partly_selected_roots.contains(root_oid) {
                     return Err(refuse_moves(root_name));
                 }
-                self.repair.unpaired_moves.insert((*root_oid, step_index));
+                self.executor.unpaired_moves.insert((*root_oid, step_index));
             }
         }
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
@@ -415,7 +415,7 @@ impl StepReader<'_> {
                     if partly_selected_roots.contains(&table.root_oid) {
                         return Err(refuse_moves(&table.root_name));
                     }
-                    self.repair
+                    self.executor
                         .unpaired_moves
                         .insert((table.root_oid, step_index));
                 }
@@ -454,7 +454,7 @@ impl StepReader<'_> {
                     .await?
                     .query_values(&query, &[])
                     .await?;
-                self.repair
+                self.executor
                     .ledger
                     .get_or_insert_default()
                     .named_entry_ids
@@ -484,7 +484,7 @@ impl StepReader<'_> {
                 }
             }
         }
-        let mut batches = self.repair.tables.values().flat_map(|it| &it.batches);
+        let mut batches = self.executor.tables.values().flat_map(|it| &it.batches);
         if batches.any(|it| it.step_index == step_index && it.changes.delete_count > 0) {
             let (before, after) = acquire_sessions().await?;
             let restarted = sequences::list_restarted(
@@ -494,20 +494,20 @@ impl StepReader<'_> {
                 start.lsn..end.lsn,
             )
             .await?;
-            self.repair.restarted_sequences.extend(restarted);
+            self.executor.restarted_sequences.extend(restarted);
         }
         if !object_oids.is_empty() {
             let (before, after) = acquire_sessions().await?;
             let oids = Vec::from_iter(object_oids.iter().copied());
-            self.repair
+            self.executor
                 .role_names
                 .extend(roles::list_names(&before, &oids).await?);
-            let objects = self.repair.large_objects.get_or_insert_default();
+            let objects = self.executor.large_objects.get_or_insert_default();
             large_objects::read_objects(
                 [&before, &after],
                 step_index,
                 &object_oids,
-                &self.repair.spool,
+                &self.executor.spool,
                 objects,
             )
             .await?;
@@ -518,8 +518,8 @@ impl StepReader<'_> {
     /// Records the tables and columns that `reversal` drops or recreates.
     fn register_objects(&mut self, reversal: &SchemaReversal) {
         for oid in &reversal.dropped_tables {
-            self.repair.tables.remove(&Identity::Number(*oid));
-            self.repair.histories.remove(&Identity::Number(*oid));
+            self.executor.tables.remove(&Identity::Number(*oid));
+            self.executor.histories.remove(&Identity::Number(*oid));
         }
         for table in &reversal.recreated_tables {
             self.recreated_tables.insert(table.oid, table.name.clone());
@@ -531,12 +531,12 @@ impl StepReader<'_> {
     }
 
     fn add_schema_reversal(&mut self, reversal: SchemaReversal) {
-        let result = &mut self.repair.initial_result;
+        let result = &mut self.executor.initial_result;
         result
             .left_out_schema_changes
             .extend_from_slice(&reversal.left_out);
         if !reversal.descriptions.is_empty() {
-            self.repair.schema_reversals.push(reversal);
+            self.executor.schema_reversals.push(reversal);
         }
     }
 
@@ -554,7 +554,7 @@ impl StepReader<'_> {
             updated: counts.updated_row_count,
             deleted: counts.inserted_row_count,
         };
-        add_counts(&mut self.repair.initial_result.left_out, counts);
+        add_counts(&mut self.executor.initial_result.left_out, counts);
         Ok(())
     }
 
@@ -601,7 +601,7 @@ impl StepReader<'_> {
             left_out_ids.extend(may_be_read.then_some(id_base + change.id));
             false
         });
-        add_counts(&mut self.repair.initial_result.left_out, counts);
+        add_counts(&mut self.executor.initial_result.left_out, counts);
         Ok(())
     }
 
@@ -648,7 +648,7 @@ impl StepReader<'_> {
             Source::describe_table(&versions.pools[side], name, &columns, present_columns)
         };
         let reader = VersionReader {
-            spool: &self.repair.spool,
+            spool: &self.executor.spool,
             output: self.output,
             columns: &columns,
             old: describe_source(0, &old_columns).await?,
@@ -689,7 +689,7 @@ impl StepReader<'_> {
         if changes.count_rows() > 0 {
             let recreated_name = self.recreated_tables.get(&table.oid).cloned();
             let identity = recreated_name.map_or(Identity::Number(table.oid), Identity::Name);
-            let history = self.repair.histories.entry(identity.clone()).or_default();
+            let history = self.executor.histories.entry(identity.clone()).or_default();
             (history.oid, history.root_oid) = (table.oid, table.root_oid);
             let before = versions.pools[0].acquire_session().await?;
             history.steps.push(StepHistory {
@@ -701,10 +701,14 @@ impl StepReader<'_> {
                 has_only_refills: net_changes.is_empty() && !versions.has_other_file(),
                 has_moves: net_changes.iter().any(|it| it.other_filenode.is_some()),
             });
-            let entry = self.repair.tables.entry(identity).or_insert(TableChanges {
-                last_name: table.name.clone(),
-                batches: Vec::new(),
-            });
+            let entry = self
+                .executor
+                .tables
+                .entry(identity)
+                .or_insert(TableChanges {
+                    last_name: table.name.clone(),
+                    batches: Vec::new(),
+                });
             let new_filenode = versions.tables[1].as_ref().map(|table| table.filenode);
             entry.batches.push(Batch {
                 step_index,

@@ -6,10 +6,10 @@
 use super::changes::Change;
 use super::execution::LIST_PARTITIONS;
 use super::{SchemaReversal, report_conflict};
-use crate::repair::added_columns::{format_partition_value, read_sibling_columns};
-use crate::repair::catalog::{Column, list_columns};
-use crate::repair::recreated_columns::find_current_number;
-use crate::repair::transaction::Transaction;
+use crate::executor::added_columns::{format_partition_value, read_sibling_columns};
+use crate::executor::catalog::{Column, list_columns};
+use crate::executor::recreated_columns::find_current_number;
+use crate::executor::transaction::Transaction;
 use crate::undo::rewrites::{find_relation, list_rewrites};
 use crate::undo::sessions::open_session;
 use crate::undo::{Cut, Snapshots};

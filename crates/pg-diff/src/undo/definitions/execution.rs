@@ -1,4 +1,4 @@
-//! Runs schema reversals in a repair's transaction, and verifies their result.
+//! Runs schema reversals in the executor's transaction, and verifies their result.
 //!
 //! A definition names other objects as they were called before its step. Those that were renamed since
 //! get that name again until the end of the transaction, so each name resolves to the original object.
@@ -9,8 +9,8 @@ use super::entries::{Address, Entry, HAS_OID, list_entries};
 use super::objects::{Name, Names, find_object, list_objects};
 use super::{SchemaReversal, refuse_changes};
 use crate::deparsed_sql::preserve_expressions;
-use crate::repair::suppress_triggers;
-use crate::repair::transaction::Transaction;
+use crate::executor::suppress_triggers;
+use crate::executor::transaction::Transaction;
 use crate::sql::format_literal;
 use crate::{Result, Session};
 use api::{ApiError, ErrorCode};

@@ -4,10 +4,10 @@ use super::changes::Change;
 use super::entries::{Address, list_entries};
 use super::objects::list_objects;
 use super::{SchemaReversal, report_conflict};
-use crate::repair::catalog::list_columns;
-use crate::repair::recreated_columns::find_current_number;
-use crate::repair::recreated_objects::find_new_oid;
-use crate::repair::transaction::Transaction;
+use crate::executor::catalog::list_columns;
+use crate::executor::recreated_columns::find_current_number;
+use crate::executor::recreated_objects::find_new_oid;
+use crate::executor::transaction::Transaction;
 use crate::{Result, Session};
 use std::collections::HashSet;
 

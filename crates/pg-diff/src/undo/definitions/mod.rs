@@ -19,8 +19,8 @@ pub use adaptations::ParentChanges;
 pub(crate) use execution::{SchemaExecution, report_conflict};
 
 use super::{Cut, Snapshots, refuse_reversal, sessions::open_session};
-use crate::repair::input::{Identity, TableHistory};
-use crate::repair::{recreated_columns, recreated_objects};
+use crate::executor::input::{Identity, TableHistory};
+use crate::executor::{recreated_columns, recreated_objects};
 use crate::{Result, Session};
 use api::ApiError;
 use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};

@@ -2,7 +2,7 @@
 
 use super::SchemaReversal;
 use super::changes::Change;
-use crate::repair::transaction::Transaction;
+use crate::executor::transaction::Transaction;
 use crate::sql::format_literal;
 use crate::{Result, Session};
 use serde::Deserialize;

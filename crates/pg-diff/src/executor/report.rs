@@ -1,4 +1,4 @@
-//! Counts a repair's actions and lists its conflicts.
+//! Counts the executor's actions and lists its conflicts.
 
 use super::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use super::input::{HEADER_FIELD_COUNT, TableChanges, TableHistory};

@@ -1,6 +1,6 @@
-//! Runs the statements of a repair and records them, so that a script is the same transaction.
+//! Runs the statements of the executor and records them, so that a script is the same transaction.
 //!
-//! No statement's text depends on the rows of the repaired database: a script that runs later finds
+//! No statement's text depends on the rows of the target database: a script that runs later finds
 //! the conflicts of that time.
 
 use super::privileges::Elevation;

@@ -1,6 +1,6 @@
 //! Keeps a recreated foreign key from attaching the children of one row to another that gets its key back.
 //!
-//! `replacements.rs` needs the foreign key and both rows in the repaired database. Here the steps may have dropped
+//! `replacements.rs` needs the foreign key and both rows in the target database. Here the steps may have dropped
 //! the parent's table, so the snapshots tell which keys they had given to other rows.
 
 use super::catalog::{Column, ForeignKey};

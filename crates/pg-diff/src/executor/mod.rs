@@ -1,6 +1,6 @@
 //! Reverses row changes in one transaction that fires no trigger.
 //!
-//! All work is done by set-based statements over temporary tables of the repaired database, so that
+//! All work is done by set-based statements over temporary tables of the target database, so that
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
 pub(crate) mod added_columns;
@@ -74,7 +74,7 @@ SELECT FROM set_config('search_path', format('pg_catalog, %s, pg_temp', coalesce
 /// spilled. They are allocated on use. A script's session may be unable to set this.
 const SET_TEMP_BUFFERS: &str = "SET temp_buffers = '512MB'";
 
-pub(crate) struct Repair {
+pub(crate) struct Executor {
     pub spool: Arc<Spool>,
     pub options: Options,
     /// Newest step first.
@@ -97,7 +97,7 @@ pub(crate) struct Repair {
     pub initial_result: UndoResult,
 }
 
-impl Repair {
+impl Executor {
     pub fn new(options: Options) -> Result<Self> {
         Ok(Self {
             spool: Spool::create()?,
@@ -117,7 +117,7 @@ impl Repair {
     }
 
     /// `script_header` is the comment that a script starts with.
-    pub async fn execute(
+    pub async fn execute_transaction(
         &self,
         session: &Session,
         mode: UndoMode,

@@ -17,7 +17,7 @@ use super::replacements::REPLACEMENTS;
 use super::target::Target;
 use super::transaction::Transaction;
 use super::wide_tables::format_assignments;
-use super::{Repair, ledger, plan};
+use super::{Executor, ledger, plan};
 use crate::spool::{LineWriter, Spool};
 use crate::sql::{continue_list, join_list};
 use crate::undo::lineage::{Absence, Cut, PositionMap, RowTracer};
@@ -56,20 +56,20 @@ pub(super) struct Tracing<'a> {
 }
 
 impl<'a> Tracing<'a> {
-    /// Reads most of the log that the repair needs, before that locks any table.
+    /// Reads most of the log that the executor needs, before that locks any table.
     pub async fn read_log(
-        repair: &'a Repair,
+        executor: &'a Executor,
         snapshots: &'a dyn Snapshots,
         session: &Session,
     ) -> Result<Self> {
         let mut tracing = Self {
             snapshots,
-            spool: &repair.spool,
-            selects_kind: repair.options.only.is_some(),
-            ledger: repair.ledger.as_ref(),
+            spool: &executor.spool,
+            selects_kind: executor.options.only.is_some(),
+            ledger: executor.ledger.as_ref(),
             tracers: HashMap::new(),
             step_maps: HashMap::new(),
-            refilled_oids: repair
+            refilled_oids: executor
                 .histories
                 .values()
                 .filter(|it| it.is_refilled())
@@ -80,20 +80,20 @@ impl<'a> Tracing<'a> {
             unlinked_oids: BTreeSet::new(),
         };
         let (mut steps, mut step_reads, mut head_reads) = (Vec::new(), Vec::new(), Vec::new());
-        for (identity, history) in &repair.histories {
+        for (identity, history) in &executor.histories {
             if matches!(identity, Identity::Name(_)) {
                 let undos = ledger::list_earlier_undos(session, history.oid).await?;
                 tracing.saved_undos.insert(history.oid, undos);
             }
         }
-        for (identity, history) in &repair.histories {
-            for (batch, step) in repair.tables[identity].batches.iter().zip(&history.steps) {
+        for (identity, history) in &executor.histories {
+            for (batch, step) in executor.tables[identity].batches.iter().zip(&history.steps) {
                 if step.may_copy_rows(batch) {
                     steps.push((history.oid, batch.step_index));
                     step_reads.push(tracing.read_step_maps(session, history.oid, step));
                 }
             }
-            if history.is_refilled() || repair.options.merges_columns {
+            if history.is_refilled() || executor.options.merges_columns {
                 head_reads.push(tracing.advance_to_head(session, history, None));
             }
         }

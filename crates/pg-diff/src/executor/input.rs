@@ -1,4 +1,4 @@
-//! The row changes that a repair reverses.
+//! The row changes that the executor reverses.
 //!
 //! A change is one line in the text format of `COPY`: its ID, the `ctid` and `xmin` of the *old*
 //! version, which comes back, the same of the *new* version, which goes, and then the old and the new
@@ -20,7 +20,7 @@ pub(crate) const STEP_SHIFT: u32 = 53;
 /// Marks a change that only fills recreated columns, which no later commit can have written.
 pub(crate) const REFILL_BIT: u64 = 1 << 52;
 
-/// Identifies a table or a column in the repaired database.
+/// Identifies a table or a column in the target database.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Identity<Number> {
     /// An OID or an `attnum`. The object may have been renamed or dropped since.
@@ -100,7 +100,7 @@ impl TableHistory {
     }
 }
 
-/// Spooled changes, and what a repair must know about them without reading them.
+/// Spooled changes, and what the executor must know about them without reading them.
 #[derive(Default)]
 pub(crate) struct Changes {
     pub extents: Vec<Extent>,

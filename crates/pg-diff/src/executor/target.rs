@@ -1,4 +1,4 @@
-//! A table of the repaired database, matched with the changes to reverse in it.
+//! A table of the target database, matched with the changes to reverse in it.
 
 use super::catalog::{self, Column, Index, Sequence, Table};
 use super::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableHistory};
@@ -301,7 +301,7 @@ impl<'a> Target<'a> {
     }
 
     /// Whether some change has no old version. The next two methods also describe the changes, and
-    /// not the repair's actions.
+    /// not the executor's actions.
     pub fn has_inserts(&self) -> bool {
         self.sum_counts(|changes| changes.insert_count) > 0
     }

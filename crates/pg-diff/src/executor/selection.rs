@@ -1,9 +1,9 @@
-//! Selects the staged changes that a repair reverses.
+//! Selects the staged changes that the executor reverses.
 
 use super::input::REFILL_BIT;
 use super::target::Target;
 use super::transaction::Transaction;
-use super::{Repair, large_objects, recreated_columns, replacement_halves, report};
+use super::{Executor, large_objects, recreated_columns, replacement_halves, report};
 use crate::Result;
 use crate::sql::{format_literal, join_list};
 use api::{RowChangeKind, UndoResult, UndoTable};
@@ -45,7 +45,7 @@ impl StagedSet<'_> {
     }
 }
 
-impl Repair {
+impl Executor {
     /// The large objects come last, because their selection follows that of the rows.
     pub(super) fn list_staged_sets<'a>(&self, targets: &'a [Target]) -> Vec<StagedSet<'a>> {
         let only = self.options.only.map(report::format_kind_literal);
