@@ -7,7 +7,7 @@ CONDA_POSTGRESQL ?= $(if $(filter 0,$(shell id -u)),/var/cache/bunting,$(TOOLS))
 # The binary finds PostgreSQL in both of these directories.
 POSTGRESQL_18 := $(if $(filter 0,$(shell id -u)),/var/cache,$(HOME)/.cache)/bunting/postgresql-18
 # The tests whose subject differs between major versions, and the main faults. `test` repeats them on 18.
-VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_schema)$$/) \
+VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_scenarios|undo_schema)$$/) \
 	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade)
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.
 HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)

@@ -24,6 +24,7 @@ mod nodes;
 mod operator;
 mod seaweedfs;
 mod sql;
+pub mod undo;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

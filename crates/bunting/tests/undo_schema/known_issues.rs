@@ -1,6 +1,5 @@
 //! Expected failures. The README describes each.
 
-use crate::scenario::{Action::*, check_known_issues};
 use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
@@ -52,45 +51,6 @@ async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
         result.is_some(),
         "known issue: an undo locks all large objects"
     );
-}
-
-#[tokio::test]
-#[should_panic(expected = r#"known issue: ["earlier-restart"]"#)]
-async fn a_restarted_sequence_skips_restored_keys_beside_other_rows() {
-    let actions = &[
-        Commit("CREATE TABLE t (id serial PRIMARY KEY); SELECT setval('t_id_seq', 5000)"),
-        Commit("INSERT INTO t SELECT FROM generate_series(1, 200)"),
-        Commit(
-            "ALTER SEQUENCE t_id_seq RESTART\nALTER SEQUENCE t_id_seq CACHE 1\nSELECT nextval('t_id_seq')",
-        ),
-        TargetCommit("DELETE FROM t WHERE id > 5100"),
-        Undo("0"),
-        Expect("SELECT nextval('t_id_seq')", "5201"),
-    ];
-    check_known_issues(
-        "failed: earlier-restart: SELECT nextval",
-        &[("earlier-restart", actions)],
-    )
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = r#"known issue: ["earlier-reset"]"#)]
-async fn a_sequence_without_a_column_skips_restored_keys_after_an_earlier_reset() {
-    let actions = &[
-        Commit(
-            "CREATE SEQUENCE ids; CREATE TABLE t AS SELECT nextval('ids') AS id FROM generate_series(1, 200)",
-        ),
-        Commit("ALTER TABLE t ADD PRIMARY KEY (id); SELECT setval('ids', 1)"),
-        TargetCommit("DELETE FROM t"),
-        Undo("0"),
-        Expect("SELECT nextval('ids') > 200", "t"),
-    ];
-    check_known_issues(
-        "failed: earlier-reset: SELECT nextval",
-        &[("earlier-reset", actions)],
-    )
-    .await;
 }
 
 #[tokio::test]

@@ -1,6 +1,5 @@
 //! An undo beside a long transaction, a full connection pool and a busy table.
 
-use crate::scenario::{Action, Action::*, check_scenarios};
 use crate::{run_target_commits, run_transactions, run_undo};
 use futures::future::join_all;
 use test_cluster::{Branch, TestCluster, query_rows, query_text, try_connect};
@@ -108,54 +107,4 @@ async fn commits_that_are_not_reversed_count_toward_no_limit() {
         query_rows(&main.connect_client().await, query).await,
         [["1", "a"], ["3", "a"]]
     );
-}
-
-#[tokio::test]
-async fn restores_rows_of_the_maximum_width() {
-    const CREATE: Action = Commit(
-        "CREATE PROCEDURE create_table(column_count int, value text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE (SELECT \
-         'CREATE TABLE t AS SELECT ' || string_agg(value || ' AS c' || n, ', ') FROM generate_series(1, column_count) n); END $$",
-    );
-    const MAXIMUM_COUNT: Action = Commit("CALL create_table(1600, '1::int2')");
-    const UPDATE: Action = TargetCommit("UPDATE t SET c1 = 0");
-    const DELETE: Action = TargetCommit("DELETE FROM t");
-    const IS_RESTORED: Action = Expect("SELECT c1, c600 FROM t", "1|1");
-    check_scenarios(&[
-        (
-            "columns",
-            &[CREATE, MAXIMUM_COUNT, DELETE, Undo("0"), IS_RESTORED],
-        ),
-        (
-            "traced-columns",
-            &[
-                CREATE,
-                MAXIMUM_COUNT,
-                UPDATE,
-                Commit("VACUUM FULL t"),
-                Undo("0"),
-                IS_RESTORED,
-            ],
-        ),
-        (
-            "half-block",
-            &[
-                CREATE,
-                Commit("CALL create_table(600, '1::float8')"),
-                UPDATE,
-                Undo("0"),
-                IS_RESTORED,
-            ],
-        ),
-        (
-            "whole-block",
-            &[
-                CREATE,
-                Commit("CALL create_table(1017, '1::float8')"),
-                DELETE,
-                Undo("0"),
-                IS_RESTORED,
-            ],
-        ),
-    ])
-    .await;
 }
