@@ -22,6 +22,10 @@ pub struct Node {
     pub compute_cpu_percent: Option<u32>,
     /// On a compute host that has answered, its major versions of PostgreSQL.
     pub postgres_versions: Option<Vec<u32>>,
+    /// The version of the node's program at its last answer. Programs of format version 2 report none.
+    pub program_version: Option<String>,
+    /// The highest format version that this program supports.
+    pub format_version: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -41,6 +45,11 @@ pub struct NodeList {
     /// False only if each log has three confirmed members that are up, in as many zones as possible.
     /// Take a log node out of service only then.
     pub is_repair_pending: bool,
+    /// The cluster's format version. It rises for good once every node supports a higher one.
+    pub format_version: Option<u16>,
+    /// The nodes that keep it from rising: those with an earlier program, and those that are down.
+    #[serde(default)]
+    pub outdated_nodes: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

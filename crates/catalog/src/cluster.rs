@@ -1,20 +1,20 @@
 //! The cluster's own record. It changes rarely, and no request of a tenant writes it.
 
-use crate::{Catalog, Error, RetentionRecord, store::STORE_TIMEOUT, version_1};
+use crate::{
+    Catalog, Error, RetentionRecord,
+    encoding::{StoredRecord, decode_record, encode_record},
+    store::STORE_TIMEOUT,
+    version_1, version_2,
+};
 use object_client::{CasOutcome, Version};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Instant,
 };
-use types::{DiskId, Incarnation, MajorVersion, TemplateInfo, Timestamp, envelope::Format};
+use types::{DiskId, Incarnation, MajorVersion, TemplateInfo, Timestamp};
 
 const KEY: &str = "catalog/cluster";
-const FORMAT: Format = Format {
-    name: "cluster record",
-    magic: *b"BCLU",
-    version: 2,
-};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
@@ -32,6 +32,13 @@ pub struct ClusterRecord {
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,
     pub retention: RetentionRecord,
+}
+
+impl StoredRecord for ClusterRecord {
+    const NAME: &str = "cluster record";
+    const MAGIC: [u8; 4] = *b"BCLU";
+    type Version1 = version_1::ClusterRecord;
+    type Version2 = version_2::ClusterRecord;
 }
 
 impl ClusterRecord {
@@ -68,7 +75,7 @@ impl Catalog {
                 let seconds = Timestamp::now().duration_since(Timestamp::ZERO).as_secs();
                 record.version = record.version.max(seconds << u32::BITS);
             }
-            let bytes = FORMAT.encode(&record).into();
+            let bytes = encode_record(&record, self.format.get_version())?.into();
             let outcome = self
                 .objects
                 .compare_and_swap(KEY, version.as_ref(), bytes)
@@ -109,9 +116,7 @@ impl Catalog {
             }
             return Ok((record, None));
         };
-        let record = FORMAT
-            .decode_or_migrate::<version_1::ClusterRecord, _>(&object.bytes)
-            .map_err(|error| Error::new_corrupt_record(KEY, error))?;
+        let record = decode_record(KEY, &object.bytes, &self.format)?;
         Ok((record, Some(object.version)))
     }
 }

@@ -37,7 +37,6 @@ pub struct TenantRecord {
     pub tokens: BTreeMap<TokenHash, TokenScope>,
     /// Incremented by a revocation, so that no request derives a revoked token again.
     pub token_generation: u32,
-    #[serde(with = "crate::stored_settings")]
     pub settings: ComputeSettings,
     pub page_shards: Vec<PageShard>,
     /// The latest horizon time of any branch. No earlier instant is restorable.

@@ -3,10 +3,11 @@
 use crate::{
     ClusterRecord, OperationId, Refusal, TenantRecord,
     archived_head::SuggestedHeads,
+    encoding::{StoredRecord, decode_record, encode_record},
     newest_versions::{PendingVersions, TenantVersion},
     stored::{self, Entry},
     update::UpdateQueues,
-    version_1,
+    version_1, version_2,
 };
 use futures::future::{Either, select, try_join_all};
 use object_client::{CasOutcome, ObjectClient, RetryCondition, Version};
@@ -18,7 +19,7 @@ use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
-use types::{TenantId, Timestamp, envelope::Format};
+use types::{ClusterFormat, FormatVersion, TenantId, Timestamp};
 
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(8);
 const LAST_READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,11 +29,6 @@ const VERSION_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const CACHED_BRANCHES_MAX: u64 = 500_000;
 const DELETING_PREFIX: &str = "catalog/deleting/";
 const DELETED_PREFIX: &str = "catalog/deleted/";
-const DELETED_FORMAT: Format = Format {
-    name: "deleted tenant",
-    magic: *b"BDEL",
-    version: 2,
-};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -43,6 +39,8 @@ pub enum Error {
     Unavailable(String),
     #[error("catalog object {key} is unreadable: {reason}")]
     Corrupt { key: String, reason: String },
+    #[error("this change needs format version {0}; `bunting node list` shows the nodes to upgrade")]
+    NeedsFormat(FormatVersion),
 }
 
 impl Error {
@@ -112,13 +110,21 @@ impl Weighter<String, Snapshot> for BranchCountWeighter {
 }
 
 /// The last record of a deleted tenant, kept until its logs and objects are gone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeletedTenant {
     pub record: Arc<TenantRecord>,
     pub deleted_at: Timestamp,
 }
 
+impl StoredRecord for DeletedTenant {
+    const NAME: &str = "deleted tenant";
+    const MAGIC: [u8; 4] = *b"BDEL";
+    type Version1 = version_1::DeletedTenant;
+    type Version2 = version_2::DeletedTenant;
+}
+
 pub struct Catalog {
+    pub(crate) format: ClusterFormat,
     pub(crate) suggested_heads: SuggestedHeads,
     pub(crate) objects: ObjectClient,
     pub(crate) update_queues: UpdateQueues,
@@ -132,8 +138,14 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Writes the newest format, so a node that changes records uses `with_format`.
     pub fn new(objects: &ObjectClient) -> Arc<Self> {
+        Self::with_format(objects, ClusterFormat::new(FormatVersion::NEWEST))
+    }
+
+    pub fn with_format(objects: &ObjectClient, format: ClusterFormat) -> Arc<Self> {
         Arc::new(Self {
+            format,
             objects: objects.with_slow_writes(STORE_TIMEOUT),
             update_queues: UpdateQueues::default(),
             suggested_heads: SuggestedHeads::default(),
@@ -332,10 +344,11 @@ impl Catalog {
             else {
                 return Ok(());
             };
-            let deleted = DELETED_FORMAT.encode(&DeletedTenant {
+            let deleted = DeletedTenant {
                 record: record.clone(),
                 deleted_at: Timestamp::now(),
-            });
+            };
+            let deleted = encode_record(&deleted, self.format.get_version())?;
             self.objects
                 .put_object(&get_deleted_key(record.id), deleted.into())
                 .await?;
@@ -362,12 +375,8 @@ impl Catalog {
     pub async fn get_deleted_tenant(&self, id: TenantId) -> Result<Option<DeletedTenant>, Error> {
         let key = get_deleted_key(id);
         let object = self.objects.get_object(&key).await?;
-        let decoded = object.map(|object| {
-            DELETED_FORMAT.decode_or_migrate::<version_1::DeletedTenant, _>(&object.bytes)
-        });
-        decoded
-            .transpose()
-            .map_err(|error| Error::new_corrupt_record(&key, error))
+        let decoded = object.map(|object| decode_record(&key, &object.bytes, &self.format));
+        decoded.transpose()
     }
 
     pub async fn remove_deleted_tenant(&self, tenant: &TenantRecord) -> Result<(), Error> {
@@ -432,7 +441,10 @@ impl Catalog {
     async fn fetch_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
         let (key, observed_at) = (stored::get_tenant_key(name), Instant::now());
         let stored = match self.objects.get_object(&key).await? {
-            Some(object) => Some((Entry::decode(&key, &object.bytes)?, object.version)),
+            Some(object) => Some((
+                Entry::decode(&key, &object.bytes, &self.format)?,
+                object.version,
+            )),
             None => None,
         };
         Ok(Snapshot {
@@ -460,12 +472,12 @@ impl Catalog {
         is_current: RetryCondition<'_>,
     ) -> Result<CasOutcome, Error> {
         let key = stored::get_tenant_key(name);
-        let bytes = entry.encode(rand::random()).into();
+        let bytes = entry.encode(rand::random(), self.format.get_version())?;
         let expected = expected.stored.as_ref().map(|(_, version)| version);
         let observed_at = Instant::now();
         let outcome = self
             .objects
-            .compare_and_swap_while(&key, expected, bytes, is_current)
+            .compare_and_swap_while(&key, expected, bytes.into(), is_current)
             .await?;
         if let CasOutcome::Written(version) = &outcome {
             if let Entry::Tenant(record) = &entry {

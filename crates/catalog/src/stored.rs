@@ -3,24 +3,23 @@
 //! The key of a name is never deleted, because a delayed DELETE could remove a later tenant of
 //! that name. A deleted tenant leaves a tombstone instead.
 
-use crate::{Error, OperationId, TenantRecord, version_1};
+use crate::{
+    Error, OperationId, TenantRecord,
+    encoding::{StoredRecord, decode_record, encode_record},
+    version_1, version_2,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use types::envelope::Format;
+use types::{ClusterFormat, FormatVersion};
 
 pub(crate) const TENANT_PREFIX: &str = "catalog/tenants/";
 
 /// A tombstone is smaller than this and a record is larger, so a listing tells them apart.
 pub(crate) const TOMBSTONE_BYTES_MAX: u64 = 64;
 
-const TENANT_FORMAT: Format = Format {
-    name: "tenant record",
-    magic: *b"BTEN",
-    version: 2,
-};
 const COMPRESSION_LEVEL: i32 = 1;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
     /// The next tenant of the name inherits `deletion`, so a repetition of it cannot delete that one.
     Tombstone {
@@ -31,11 +30,18 @@ pub(crate) enum Entry {
 }
 
 /// The body of a tenant's key.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Write {
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Write {
     /// Makes the bytes of each write distinct, also between two equal changes.
-    pub id: u64,
-    pub entry: Entry,
+    id: u64,
+    entry: Entry,
+}
+
+impl StoredRecord for Write {
+    const NAME: &str = "tenant record";
+    const MAGIC: [u8; 4] = *b"BTEN";
+    type Version1 = version_1::Write;
+    type Version2 = version_2::Write;
 }
 
 impl Entry {
@@ -46,21 +52,24 @@ impl Entry {
         }
     }
 
-    pub(crate) fn encode(&self, write_id: u64) -> Vec<u8> {
-        let envelope = TENANT_FORMAT.encode(&Write {
+    pub(crate) fn encode(&self, write_id: u64, version: FormatVersion) -> Result<Vec<u8>, Error> {
+        let version = match self {
+            // Field names would not fit in `TOMBSTONE_BYTES_MAX`.
+            Self::Tombstone { .. } => FormatVersion::V2,
+            Self::Tenant(_) => version,
+        };
+        let write = Write {
             id: write_id,
             entry: self.clone(),
-        });
-        zstd::bulk::compress(&envelope, COMPRESSION_LEVEL).expect("compression cannot fail")
+        };
+        let envelope = encode_record(&write, version)?;
+        Ok(zstd::bulk::compress(&envelope, COMPRESSION_LEVEL).expect("compression cannot fail"))
     }
 
-    pub(crate) fn decode(key: &str, bytes: &[u8]) -> Result<Self, Error> {
+    pub(crate) fn decode(key: &str, bytes: &[u8], format: &ClusterFormat) -> Result<Self, Error> {
         let envelope =
             zstd::decode_all(bytes).map_err(|error| Error::new_corrupt_record(key, error))?;
-        let decoded = TENANT_FORMAT.decode_or_migrate::<version_1::Write, Write>(&envelope);
-        Ok(decoded
-            .map_err(|error| Error::new_corrupt_record(key, error))?
-            .entry)
+        Ok(decode_record::<Write>(key, &envelope, format)?.entry)
     }
 }
 
@@ -78,6 +87,7 @@ mod tests {
             version: 0xf1e2_d3c4_b5a6_9788,
             deletion: Some(OperationId(0xfedc_ba98_7654_3210)),
         };
-        assert!(tombstone.encode(0xf00d_cafe_1357_9bdf).len() as u64 <= TOMBSTONE_BYTES_MAX);
+        let bytes = tombstone.encode(0xf00d_cafe_1357_9bdf, FormatVersion::NEWEST);
+        assert!(bytes.unwrap().len() as u64 <= TOMBSTONE_BYTES_MAX);
     }
 }

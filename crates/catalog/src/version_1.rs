@@ -1,18 +1,17 @@
-//! The records of format version 1, and their conversion to the current ones. No I/O.
+//! The records of format version 1, and their conversion to those of version 2. No I/O.
 //!
 //! The encoding is positional, so these definitions must not change. Before changing a type that
 //! they import, copy it here; the fixture test fails otherwise.
 
-use crate::{Authority, BranchState, Horizon, OperationId, TokenHash, TokenScope, stored};
-use serde::Deserialize;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
+use crate::{
+    Authority, OperationId, TokenHash, TokenScope,
+    version_2::{self, BranchState, ComputeSettings, Horizon, LogConfiguration},
 };
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
 use types::{
-    BranchId, DiskId, Incarnation, LogConfiguration, LogPoint, MajorVersion, NodeAddress, Password,
-    TemplateId, TemplateInfo, TenantId, Timestamp,
+    BranchId, DiskId, Incarnation, LogPoint, MajorVersion, NodeAddress, Password, TemplateId,
+    TemplateInfo, TenantId, Timestamp,
 };
 
 #[derive(Deserialize)]
@@ -62,19 +61,6 @@ struct OwnerCredentials {
 }
 
 #[derive(Deserialize)]
-struct ComputeSettings {
-    shared_buffers_bytes: Option<u64>,
-    disk_budget_bytes: Option<u64>,
-    memory_limit_bytes: Option<u64>,
-    cpu_limit_millicores: Option<u32>,
-    max_connections: Option<u32>,
-    log_bytes_per_second: Option<u64>,
-    page_reads_per_second: Option<u64>,
-    idle_timeout: Option<Duration>,
-    early_lock_release: Option<bool>,
-}
-
-#[derive(Deserialize)]
 struct PageShard {
     node: NodeAddress,
     assignment_generation: u32,
@@ -111,28 +97,28 @@ pub struct ClusterRecord {
     lost_log_nodes: BTreeMap<String, Timestamp>,
 }
 
-impl From<Write> for stored::Write {
+impl From<Write> for version_2::Write {
     fn from(Write { id, entry }: Write) -> Self {
         let entry = match entry {
             Entry::Tombstone { version, deletion } => {
-                stored::Entry::Tombstone { version, deletion }
+                version_2::Entry::Tombstone { version, deletion }
             }
-            Entry::Tenant(record) => stored::Entry::Tenant(Arc::new((*record).into())),
+            Entry::Tenant(record) => version_2::Entry::Tenant(Box::new((*record).into())),
         };
         Self { id, entry }
     }
 }
 
-impl From<DeletedTenant> for crate::DeletedTenant {
+impl From<DeletedTenant> for version_2::DeletedTenant {
     fn from(old: DeletedTenant) -> Self {
         Self {
-            record: Arc::new(old.record.into()),
+            record: old.record.into(),
             deleted_at: old.deleted_at,
         }
     }
 }
 
-impl From<TenantRecord> for crate::TenantRecord {
+impl From<TenantRecord> for version_2::TenantRecord {
     fn from(old: TenantRecord) -> Self {
         let branches = old.branches.into_iter();
         let token_hashes = old.token_hashes.into_iter();
@@ -150,34 +136,16 @@ impl From<TenantRecord> for crate::TenantRecord {
                 .map(|hash| (hash, TokenScope::Tenant))
                 .collect(),
             token_generation: old.token_generation,
-            settings: old.settings.into(),
+            settings: old.settings,
             page_shards: old.page_shards.into_iter().map(Into::into).collect(),
             horizon_time: old.horizon_time,
-            branches: branches
-                .map(|(id, branch)| (id, Arc::new(branch.into())))
-                .collect(),
+            branches: branches.map(|(id, branch)| (id, branch.into())).collect(),
             recent_operations: old.recent_operations,
         }
     }
 }
 
-impl From<ComputeSettings> for types::ComputeSettings {
-    fn from(old: ComputeSettings) -> Self {
-        Self {
-            shared_buffers_bytes: old.shared_buffers_bytes,
-            disk_budget_bytes: old.disk_budget_bytes,
-            memory_limit_bytes: old.memory_limit_bytes,
-            cpu_limit_millicores: old.cpu_limit_millicores,
-            max_connections: old.max_connections,
-            log_bytes_per_second: old.log_bytes_per_second,
-            page_reads_per_second: old.page_reads_per_second,
-            idle_timeout: old.idle_timeout,
-            early_lock_release: old.early_lock_release,
-        }
-    }
-}
-
-impl From<PageShard> for types::PageShard {
+impl From<PageShard> for version_2::PageShard {
     fn from(old: PageShard) -> Self {
         Self {
             node: old.node,
@@ -187,7 +155,7 @@ impl From<PageShard> for types::PageShard {
     }
 }
 
-impl From<BranchRecord> for crate::BranchRecord {
+impl From<BranchRecord> for version_2::BranchRecord {
     fn from(old: BranchRecord) -> Self {
         Self {
             id: old.id,
@@ -215,7 +183,7 @@ impl From<BranchRecord> for crate::BranchRecord {
     }
 }
 
-impl From<ClusterRecord> for crate::ClusterRecord {
+impl From<ClusterRecord> for version_2::ClusterRecord {
     fn from(old: ClusterRecord) -> Self {
         Self {
             version: old.version,

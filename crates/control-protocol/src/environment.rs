@@ -39,6 +39,8 @@ pub trait Clock {
 /// What this controller last learned about the cluster, which may be outdated.
 pub trait ClusterView {
     fn get_topology(&self) -> Topology;
+    /// Never exceeds the cluster's version.
+    fn get_format_version(&self) -> types::FormatVersion;
     /// `inspect` must not call the environment.
     fn inspect_cluster<T>(&self, inspect: impl FnOnce(&ClusterRecord) -> T) -> T;
     /// An entry may be forgotten at any time.

@@ -74,6 +74,7 @@ impl From<catalog::Error> for Error {
             catalog::Error::Refused(refusal) => refusal.into(),
             catalog::Error::Unavailable(_) => Self::new_unavailable(error),
             catalog::Error::Corrupt { .. } => Self::new(ErrorCode::Internal, error),
+            catalog::Error::NeedsFormat(_) => Self::new_invalid_value(error),
         }
     }
 }

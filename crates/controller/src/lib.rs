@@ -14,6 +14,7 @@ mod diff;
 mod dns;
 mod early_start;
 mod environment;
+mod format_version;
 mod health;
 mod history_leases;
 mod http;
@@ -136,7 +137,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         started_at: Instant::now(),
         repair_rate: environment::RepairRate::new(options.log_repair_rate),
         options,
-        catalog: Catalog::new(&node.objects),
+        catalog: Catalog::with_format(&node.objects, node.format.clone()),
         logs: log_client::LogClient::new(node.client.clone()),
         health: Health::default(),
         archive_ends: Default::default(),

@@ -59,7 +59,8 @@ pub fn list_nodes(controller: &Controller) -> Vec<api::Node> {
 
 fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) -> api::Node {
     let status = controller.health.get_status(&node.record.node.name);
-    let has_replicas = !node.is_down && status.is_some_and(|it| it.condition.has_state_replicas);
+    let condition = status.as_ref().map(|status| &status.condition);
+    let has_replicas = !node.is_down && condition.is_some_and(|it| it.has_state_replicas);
     let is_drained = node.is_draining
         && !has_replicas
         && repair_status::is_pass_complete(controller, topology.compute_repair_hash());
@@ -80,6 +81,8 @@ fn describe_node(controller: &Controller, topology: &Topology, node: &NodeView) 
         compute_cpu_percent: (node.record.role == Role::ComputeHost)
             .then_some(node.compute_cpu_percent),
         postgres_versions: node.postgres_versions.clone(),
+        program_version: condition.and_then(|it| it.program_version.clone()),
+        format_version: condition.map(|it| it.format_version_max.0),
     }
 }
 

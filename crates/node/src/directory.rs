@@ -99,6 +99,16 @@ impl NodeDirectory {
         Ok(())
     }
 
+    /// Returns every node that was registered during the call.
+    pub(crate) async fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeRecord>> {
+        let _guard = self.refreshed_at.lock().await;
+        self.read_records().await?;
+        if let Some(key) = self.state.lock().damaged_keys.first() {
+            anyhow::bail!("{key} is damaged");
+        }
+        Ok(self.get_known_nodes())
+    }
+
     async fn run_listing(&self, refreshed_at: &mut Option<Instant>) {
         let started_at = Instant::now();
         let result = self.read_records().await;

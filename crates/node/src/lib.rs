@@ -1,8 +1,10 @@
 //! What every server role shares: options, registration, pings, telemetry and shutdown.
 
 mod directory;
+mod format_upgrade;
 mod heartbeat_history;
 mod host_label;
+mod identity_object;
 mod memory;
 mod options;
 mod pending_uploads;
@@ -23,6 +25,7 @@ mod tls;
 
 pub use directory::NodeDirectory;
 pub use host_label::{HostLabel, HostLabelKey, TenantHash};
+pub use identity_object::{StoreId, create_store_identity};
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use pending_uploads::replace_file;
@@ -32,7 +35,6 @@ pub use record::{Condition, NodeRecord, NodeStatus, Ping, PingPeer, ReadMetrics,
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use self_checks::DISK_STALL_SECONDS_MIN;
 pub use silence::wait_for_silence;
-pub use store_identity::{StoreId, create_store_identity};
 pub use store_probe::{GetStoreLocation, SetStoreProbe};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
@@ -56,7 +58,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use tokio_util::sync::CancellationToken;
-use types::{DiskId, NodeAddress, TenantId, Timestamp};
+use types::{ClusterFormat, DiskId, FormatVersion, NodeAddress, TenantId, Timestamp};
 
 const LOCK_FILE_NAME: &str = "node.lock";
 /// The subdirectories in which some role deletes files at its start.
@@ -73,6 +75,7 @@ pub struct Node {
     pub data_directory: PathBuf,
     pub client: rpc::Client,
     pub credentials: rpc::Credentials,
+    pub format: ClusterFormat,
     pub host_labels: HostLabelKey,
     pub objects: ObjectClient,
     pub directory: NodeDirectory,
@@ -95,8 +98,10 @@ impl Node {
     /// Sets up logging and metrics, locks the data directory and binds the listeners.
     pub async fn start(role: Role, options: NodeOptions) -> anyhow::Result<Self> {
         init_logging(options.log_format);
+        let format = ClusterFormat::new(FormatVersion::V2);
         let credentials = rpc::Credentials::from_secret(options.cluster_secret.expose_value())?
             .with_loopback_encryption(options.encrypt_loopback)
+            .with_format(format.clone())
             .with_zone(&options.zone);
         let (data_directory, lock_file) = lock_data_directory(&options.data_directory)?;
         let listener = bind_listener(options.listen)?;
@@ -117,9 +122,11 @@ impl Node {
         };
         let claim = store_claim::StoreClaim::from_secret(options.cluster_secret.expose_value());
         let (objects, store_id, store_gates) =
-            store_identity::connect_store(prober, claim, role, &data_directory)?;
+            store_identity::connect_store(prober, claim, role, &data_directory, &format)?;
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let condition = Condition {
+            program_version: Some(env!("CARGO_PKG_VERSION").to_owned()),
+            format_version_max: FormatVersion::NEWEST,
             machine: options.machine.unwrap_or_else(|| host.to_owned()),
             ..Condition::default()
         };
@@ -134,6 +141,7 @@ impl Node {
             directory: NodeDirectory::new(objects.clone(), client.clone()),
             client,
             credentials,
+            format,
             host_labels: HostLabelKey::from_secret(options.cluster_secret.expose_value()),
             objects,
             shutdown: watch_signals()?,
@@ -150,6 +158,7 @@ impl Node {
         };
         if role == Role::Controller {
             tasks::spawn_critical_loop("the store's clock", node.clone().watch_store_clock());
+            tasks::spawn_critical_task("the format upgrade", node.clone().upgrade_format());
         }
         node.resume_pending_uploads();
         Ok(node)

@@ -1,7 +1,7 @@
 //! What a node says about itself, in the object store and in reply to a ping.
 
 use serde::{Deserialize, Serialize};
-use types::{DiskId, Incarnation, NodeAddress, TenantId, Timestamp};
+use types::{DiskId, FormatVersion, Incarnation, NodeAddress, TenantId, Timestamp};
 
 rpc::define_requests! { Ping => NodeStatus, PingPeer => bool, ReadMetrics => String }
 
@@ -67,6 +67,12 @@ pub struct NodeStatus {
 /// What a role reports about itself, such as faults that do not keep it from answering pings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
+    /// What `bunting --version` prints. Programs of format version 2 report none.
+    #[serde(default)]
+    pub program_version: Option<String>,
+    /// The highest format version that the node's program supports.
+    #[serde(default)]
+    pub format_version_max: FormatVersion,
     /// The value of `--machine`.
     #[serde(default)]
     pub machine: String,

@@ -3,7 +3,7 @@
 //! The controllers extend a history of heartbeats in the store, and each node with state keeps the last one on its
 //! disk. Histories are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
 
-use crate::{Role, heartbeat_history::History, store_claim, store_identity::StoreId};
+use crate::{Role, StoreId, heartbeat_history::History, store_claim};
 use anyhow::bail;
 use object_client::{CasOutcome, ObjectClient, Version};
 use std::{

@@ -6,13 +6,13 @@
 //! and a peer has confirmed that the store is no copy. A node without an ID relies on the claims.
 
 use crate::{
-    Role,
+    Role, format_upgrade,
+    identity_object::{Identity, OutdatedProgram, StoreId, read_identity},
     store_claim::StoreClaim,
     store_heartbeat::{check_heartbeat, track_heartbeats},
     store_probe::{Evidence, StoreProber},
 };
 use anyhow::{Context, bail, ensure};
-use futures::future::try_join_all;
 use object_client::{ObjectClient, ObjectStoreOptions};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -23,20 +23,19 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
-use types::envelope::Format;
+use types::{ClusterFormat, FormatVersion, envelope::Format};
 
-const PREFIX: &str = "identity";
 const FILE_NAME: &str = "store.identity";
 const HEARTBEAT_FILE_NAME: &str = "store.heartbeat";
-const OBJECT_FORMAT: Format = Format {
-    name: "store identity",
-    magic: *b"BSID",
-    version: 1,
-};
 const FILE_FORMAT: Format = Format {
     name: "verified store",
     magic: *b"BSVF",
+    version: 2,
+};
+/// Programs of format version 2 read only this one. With the other, they wait for the store, and then exit.
+const POSITIONAL_FILE_FORMAT: Format = Format {
     version: 1,
+    ..FILE_FORMAT
 };
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const BACKGROUND_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -44,13 +43,32 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Until then, a peer that has just accepted a copy by mistake can notice this node, and exit.
 const CONFLICTS_UNTIL_EXIT: u32 = 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct StoreId(u64);
-
 #[derive(Serialize, Deserialize)]
 struct VerifiedStore {
     id: StoreId,
     location: String,
+    format_version: FormatVersion,
+}
+
+impl VerifiedStore {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        FILE_FORMAT.decode_named(bytes).ok().or_else(|| {
+            let (id, location) = POSITIONAL_FILE_FORMAT.decode(bytes).ok()?;
+            Some(Self {
+                id,
+                location,
+                format_version: FormatVersion::V2,
+            })
+        })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        if self.format_version == FormatVersion::V2 {
+            POSITIONAL_FILE_FORMAT.encode(&(self.id, &self.location))
+        } else {
+            FILE_FORMAT.encode_named(self)
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -80,6 +98,7 @@ struct Verification {
     role: Role,
     expected: Option<StoreId>,
     path: PathBuf,
+    format: ClusterFormat,
 }
 
 pub fn format_location(options: &ObjectStoreOptions) -> String {
@@ -97,19 +116,28 @@ pub fn format_location(options: &ObjectStoreOptions) -> String {
 
 /// Returns a client whose requests wait until the store is verified, and the store's ID from then
 /// on. The process exits if the store is another cluster's, or a copy that its peers do not use.
+/// Keeps `format` current.
 pub fn connect_store(
     prober: StoreProber,
     claim: StoreClaim,
     role: Role,
     data_directory: &Path,
+    format: &ClusterFormat,
 ) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>, StoreGates)> {
     let path = data_directory.join(FILE_NAME);
     let stored: Option<VerifiedStore> = match std::fs::read(&path) {
-        // A crash can tear the file. The node then verifies the store as at its first start.
-        Ok(bytes) => FILE_FORMAT.decode(&bytes).ok(),
+        // With a damaged file, the node verifies the store as at its first start.
+        Ok(bytes) => VerifiedStore::decode(&bytes),
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
         Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
     };
+    let stored_version = stored.as_ref().map(|stored| stored.format_version);
+    let stored_version = stored_version.unwrap_or_default();
+    ensure!(
+        stored_version <= FormatVersion::NEWEST,
+        OutdatedProgram(stored_version)
+    );
+    format.raise_version(stored_version);
     let expected = stored.as_ref().map(|stored| stored.id);
     let known_id = stored
         .filter(|stored| stored.location == prober.location)
@@ -144,6 +172,7 @@ pub fn connect_store(
         role,
         expected,
         path,
+        format: format.clone(),
     };
     tasks::spawn_critical_task("store verification", async move {
         let open_gate = |id| {
@@ -152,10 +181,17 @@ pub fn connect_store(
             verification.gates.write_gate.send_replace(true);
         };
         let verify = async {
-            match known_id {
-                Some(id) => verification.verify_known_store(id).await,
-                None => verification.verify_store(open_gate).await,
-            }
+            let (id, remembered_version) = match known_id {
+                Some(id) => {
+                    verification.verify_known_store(id).await?;
+                    (id, stored_version)
+                }
+                None => verification.verify_store(open_gate).await?,
+            };
+            verification
+                .track_format_version(id, remembered_version)
+                .await;
+            Ok(())
         };
         let result = tokio::try_join!(
             verify,
@@ -163,6 +199,10 @@ pub fn connect_store(
             verification.detect_moved_cluster(known_id.is_some())
         );
         if let Err(error) = result {
+            if error.is::<OutdatedProgram>() {
+                tracing::error!("refusing {}: {error}", verification.prober.location);
+                std::process::exit(1);
+            }
             tracing::error!(
                 "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
                 verification.prober.location,
@@ -176,7 +216,10 @@ pub fn connect_store(
 
 enum Decision {
     Wait(String),
-    Accept { id: StoreId, is_confirmed: bool },
+    Accept {
+        identity: Identity,
+        is_confirmed: bool,
+    },
 }
 
 impl Verification {
@@ -184,7 +227,9 @@ impl Verification {
         let objects = &self.prober.objects;
         let heartbeat_path = &self.path.with_file_name(HEARTBEAT_FILE_NAME);
         let check_store = || async move {
-            read_identity(objects, self.expected, false).await?;
+            if let Some(identity) = read_identity(objects, self.expected, false).await? {
+                self.format.raise_version(identity.format_version);
+            }
             check_heartbeat(objects, heartbeat_path, id).await
         };
         while let Err(error) = check_store().await {
@@ -253,11 +298,37 @@ impl Verification {
         }
     }
 
-    async fn verify_store(&self, open_gate: impl FnOnce(StoreId)) -> anyhow::Result<()> {
+    /// Returns once the file has the newest version. The store is polled only until then.
+    async fn track_format_version(&self, id: StoreId, mut remembered_version: FormatVersion) {
+        while remembered_version < FormatVersion::NEWEST {
+            if self.format.get_version() > remembered_version {
+                remembered_version = self.remember_store(id).await;
+                continue;
+            }
+            sleep(format_upgrade::POLL_INTERVAL).await;
+            if let Ok(Some(identity)) = read_identity(&self.prober.objects, Some(id), false).await {
+                self.format.raise_version(identity.format_version);
+            }
+        }
+    }
+
+    /// Returns the store's ID, and a format version that the file has.
+    async fn verify_store(
+        &self,
+        open_gate: impl FnOnce(StoreId),
+    ) -> anyhow::Result<(StoreId, FormatVersion)> {
         let mut warned_at = Instant::now();
-        let (id, mut is_confirmed) = loop {
+        let (
+            Identity {
+                id, format_version, ..
+            },
+            mut is_confirmed,
+        ) = loop {
             let reason = match self.examine_store().await {
-                Ok(Decision::Accept { id, is_confirmed }) => break (id, is_confirmed),
+                Ok(Decision::Accept {
+                    identity,
+                    is_confirmed,
+                }) => break (identity, is_confirmed),
                 Ok(Decision::Wait(reason)) => reason,
                 Err(error) => match error.downcast::<object_client::Error>()? {
                     // The new flags name a missing or forbidden bucket.
@@ -273,6 +344,7 @@ impl Verification {
             }
             sleep(RETRY_DELAY).await;
         };
+        self.format.raise_version(format_version);
         // A restart repeats the comparison for a new location that no peer has confirmed.
         if is_confirmed || self.expected.is_none() {
             self.remember_store(id).await;
@@ -285,7 +357,7 @@ impl Verification {
                 self.remember_store(id).await;
             }
         }
-        Ok(())
+        Ok((id, format_version))
     }
 
     async fn examine_store(&self) -> anyhow::Result<Decision> {
@@ -298,11 +370,16 @@ impl Verification {
                     .to_owned(),
             ));
         }
-        let Some(id) = read_identity(objects, self.expected, is_controller).await? else {
+        let Some(identity) = read_identity(objects, self.expected, is_controller).await? else {
             return Ok(Decision::Wait("no controller has started on it".to_owned()));
         };
         let evidence = self.compare_with_peers().await?;
-        check_heartbeat(objects, &self.path.with_file_name(HEARTBEAT_FILE_NAME), id).await?;
+        check_heartbeat(
+            objects,
+            &self.path.with_file_name(HEARTBEAT_FILE_NAME),
+            identity.id,
+        )
+        .await?;
         let is_confirmed = match evidence {
             Evidence::SameStore => true,
             Evidence::Unsupported => false,
@@ -320,7 +397,10 @@ impl Verification {
             }
         };
         self.claim.write_claim(objects).await?;
-        Ok(Decision::Accept { id, is_confirmed })
+        Ok(Decision::Accept {
+            identity,
+            is_confirmed,
+        })
     }
 
     async fn compare_with_peers(&self) -> anyhow::Result<Evidence> {
@@ -330,65 +410,20 @@ impl Verification {
         }
     }
 
-    async fn remember_store(&self, id: StoreId) {
-        let location = self.prober.location.clone();
-        let bytes = FILE_FORMAT.encode(&VerifiedStore { id, location });
-        if let Err(error) = tokio::fs::write(&self.path, bytes).await {
+    /// Returns the format version that it has tried to store.
+    async fn remember_store(&self, id: StoreId) -> FormatVersion {
+        let store = VerifiedStore {
+            id,
+            location: self.prober.location.clone(),
+            format_version: self.format.get_version(),
+        };
+        if let Err(error) = crate::replace_file(self.path.clone(), store.encode()).await {
             tracing::warn!(%error, "cannot write {}", self.path.display());
         }
+        store.format_version
     }
 }
 
 fn format_conflict(peer: &str) -> String {
     format!("{peer}, and one is a copy of the other")
-}
-
-/// Gives the store an ID unless it has one, so that other nodes can register before a controller starts.
-pub async fn create_store_identity(objects: &ObjectClient) -> anyhow::Result<()> {
-    while read_identity(objects, None, true).await?.is_none() {}
-    Ok(())
-}
-
-/// Returns `None` unless every partition holds the ID. With `may_create`, writes missing objects.
-async fn read_identity(
-    objects: &ObjectClient,
-    expected: Option<StoreId>,
-    may_create: bool,
-) -> anyhow::Result<Option<StoreId>> {
-    let mut unreachable = objects.list_objects(PREFIX).await?;
-    let (mut id, mut missing_keys) = (expected, Vec::new());
-    let keys = objects.choose_partition_keys(PREFIX);
-    let stored = try_join_all(keys.iter().map(|key| objects.get_object(key))).await?;
-    for (key, object) in keys.into_iter().zip(stored) {
-        let Some(object) = object else {
-            missing_keys.push(key);
-            continue;
-        };
-        let found = OBJECT_FORMAT.decode(&object.bytes)?;
-        ensure!(
-            *id.get_or_insert(found) == found,
-            "it belongs to another cluster"
-        );
-        unreachable.retain(|object| object.key != key);
-    }
-    ensure!(
-        unreachable.is_empty(),
-        "the number or the order of its endpoints has changed, or --s3-spread-layers has"
-    );
-    let Some(key) = missing_keys.first() else {
-        return Ok(id);
-    };
-    ensure!(expected.is_none(), "it lacks this cluster's object {key}");
-    if may_create {
-        let bytes = OBJECT_FORMAT.encode(&id.unwrap_or(StoreId(rand::random())));
-        // The first object decides between controllers, and the next read shows which one wrote it.
-        if id.is_none() {
-            missing_keys.truncate(1);
-        }
-        let writes = missing_keys
-            .iter()
-            .map(|key| objects.compare_and_swap(key, None, bytes.clone().into()));
-        try_join_all(writes).await?;
-    }
-    Ok(None)
 }

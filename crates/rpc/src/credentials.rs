@@ -4,6 +4,7 @@ use crate::{ErrorKind, Result};
 use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
 use std::sync::Arc;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use types::{ClusterFormat, FormatVersion};
 
 const SECRET_BYTES_MIN: usize = 16;
 const TLS_SERVER_NAME: &str = "node.bunting.invalid";
@@ -21,6 +22,7 @@ pub struct Credentials {
     pub(crate) encrypts_loopback: bool,
     /// A hash of the zone's name.
     pub(crate) zone_id: [u8; 8],
+    pub(crate) format: ClusterFormat,
 }
 
 impl Credentials {
@@ -40,6 +42,7 @@ impl Credentials {
             acceptor,
             encrypts_loopback: false,
             zone_id: [0; 8],
+            format: ClusterFormat::new(FormatVersion::V2),
         })
     }
 
@@ -52,6 +55,12 @@ impl Credentials {
     /// Lets both ends of each connection tell whether they share a zone.
     pub fn with_zone(mut self, zone: &str) -> Self {
         self.zone_id = blake3::hash(zone.as_bytes()).as_bytes().as_chunks().0[0];
+        self
+    }
+
+    /// Refuses each peer that does not support the version that `format` has at its handshake.
+    pub fn with_format(mut self, format: ClusterFormat) -> Self {
+        self.format = format;
         self
     }
 

@@ -9,6 +9,7 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
+use types::FormatVersion;
 
 /// An authenticated byte stream: `Left` is cleartext on loopback, `Right` is TLS.
 /// TLS buffers its output, so call `flush` after writing.
@@ -20,6 +21,8 @@ const PROTOCOL_VERSION: u8 = b'2';
 const RELEASE_0_1_PROTOCOL_VERSION: u8 = b'1';
 const UPGRADE_ADVICE: &str = "0.1.0 cannot share a cluster with a later version: stop every node, and start all with the new binary";
 const EMPTY_REQUEST: [u8; 12] = [0; 12];
+/// Precedes the format version in a nonce. Programs of version 2 have random bytes there.
+const FORMAT_MARKER: [u8; 6] = *b"FORMAT";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel closes a connection whose peer acknowledges nothing for this long.
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -188,7 +191,7 @@ async fn connect_with_version(
 
 /// Each side sends a nonce and then a MAC of its role and both nonces. The MAC also covers the
 /// TLS session's exported key material, so a proof cannot be relayed to another session. A nonce
-/// starts with its sender's zone ID.
+/// starts with its sender's zone ID, `FORMAT_MARKER` and highest format version.
 async fn exchange_proofs(
     stream: &mut Stream,
     credentials: &Credentials,
@@ -201,13 +204,27 @@ async fn exchange_proofs(
         blake3::keyed_hash(&credentials.challenge_key, &input)
     };
     let mut own_nonce: [u8; 32] = rand::random();
-    own_nonce[..credentials.zone_id.len()].copy_from_slice(&credentials.zone_id);
+    let own_version = FormatVersion::NEWEST.0.to_le_bytes();
+    let prefix = [&credentials.zone_id[..], &FORMAT_MARKER, &own_version].concat();
+    own_nonce[..prefix.len()].copy_from_slice(&prefix);
     let peer_nonce = exchange_values(stream, &own_nonce).await?;
     let own_proof = compute_proof(own_role, &own_nonce, &peer_nonce);
     let peer_proof = exchange_values(stream, own_proof.as_bytes()).await?;
     // `blake3::Hash` compares in constant time.
     if compute_proof(peer_role, &peer_nonce, &own_nonce) != peer_proof {
-        Err(io::Error::other("the peer has a different cluster secret"))
+        return Err(io::Error::other("the peer has a different cluster secret"));
+    }
+    let peer_version = peer_nonce[credentials.zone_id.len()..]
+        .strip_prefix(&FORMAT_MARKER)
+        .and_then(<[u8]>::first_chunk)
+        .map_or(FormatVersion::V2, |bytes| {
+            FormatVersion(u16::from_le_bytes(*bytes))
+        });
+    let cluster_version = credentials.format.get_version();
+    if peer_version < cluster_version {
+        Err(io::Error::other(format!(
+            "the peer supports only format version {peer_version}, and the cluster has {cluster_version}; start it with the new binary"
+        )))
     } else if peer_nonce.starts_with(&credentials.zone_id) {
         Ok(PeerZone::Same)
     } else {

@@ -5,6 +5,7 @@ pub mod changes;
 pub mod coverage;
 pub mod encoding;
 pub mod envelope;
+mod format_version;
 mod frame;
 pub mod history;
 pub mod host_load;
@@ -22,6 +23,7 @@ pub mod template;
 mod time;
 mod transactions;
 
+pub use format_version::{ClusterFormat, FormatVersion};
 pub use frame::{
     FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError, Payload, decompress_frames,
 };

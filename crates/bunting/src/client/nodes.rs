@@ -54,12 +54,7 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
     match command {
         NodeCommand::List(service) => {
             let list: api::NodeList = service.connect_service()?.get_resource(&["nodes"]).await?;
-            let note = if list.is_repair_pending {
-                "\nRepair is in progress: keep the log nodes running"
-            } else {
-                ""
-            };
-            output.print_result(&list, || format_nodes(&list.nodes) + note)
+            output.print_result(&list, || format_node_list(&list))
         }
         NodeCommand::Drain(call) => call.run_command(output, drain_node).await,
         NodeCommand::Undrain(call) => delete(call, &["drain"]).await,
@@ -116,6 +111,24 @@ fn print_node(node: api::Node, output: Output) -> anyhow::Result<()> {
     output.print_result(&node, || format_nodes(std::slice::from_ref(&node)))
 }
 
+fn format_node_list(list: &api::NodeList) -> String {
+    let mut lines = vec![format_nodes(&list.nodes)];
+    lines.extend(
+        list.format_version
+            .map(|it| format!("Cluster format version: {it}")),
+    );
+    if !list.outdated_nodes.is_empty() {
+        lines.push(format!(
+            "It rises once these nodes run the new binary or are removed: {}",
+            list.outdated_nodes.join(", ")
+        ));
+    }
+    if list.is_repair_pending {
+        lines.push("Repair is in progress: keep the log nodes running".to_owned());
+    }
+    lines.join("\n")
+}
+
 fn format_nodes(nodes: &[api::Node]) -> String {
     let rows = nodes.iter().map(|node| {
         let state = format!("{:?}", node.state).to_lowercase();
@@ -131,6 +144,10 @@ fn format_nodes(nodes: &[api::Node]) -> String {
                 .map_or(String::new(), |percent| format!("{percent}%")),
             &versions.map(u32::to_string).collect::<Vec<_>>().join(","),
             &node.address,
+            &node.program_version.clone().unwrap_or_default(),
+            &node
+                .format_version
+                .map_or(String::new(), |it| it.to_string()),
         ]
         .map(String::clone)
     });
@@ -144,6 +161,8 @@ fn format_nodes(nodes: &[api::Node]) -> String {
             "CPU",
             "POSTGRESQL",
             "ADDRESS",
+            "VERSION",
+            "FORMAT",
         ],
         rows,
     )

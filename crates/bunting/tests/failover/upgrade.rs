@@ -1,42 +1,54 @@
-//! A rolling upgrade from the previous release.
+//! Rolling upgrades from the previous release, and the rise of the cluster's format version.
 
-use crate::workload::{Workload, configure_cluster, wait_for_three_log_copies};
-use test_cluster::{get_binary_path, get_current_time};
+use crate::workload::{
+    Workload, configure_cluster, wait_for_node_state, wait_for_three_log_copies,
+};
+use serde_json::{Value, json};
+use test_cluster::{
+    TestCluster, get_binary_path, get_current_time, get_earlier_binary_path, wait_until,
+};
+use types::FormatVersion;
 
-/// Roles alternate, so that each calls both earlier and later versions.
-const UPGRADE_ORDER: [&str; 10] = [
-    "log-1",
-    "page-1",
-    "controller-1",
-    "compute-1",
-    "log-2",
-    "proxy-1",
-    "compute-2",
-    "page-2",
-    "controller-2",
-    "log-3",
-];
+async fn list_nodes(cluster: &TestCluster) -> Value {
+    cluster.run_command(&["node", "list"]).await
+}
 
-#[tokio::test(flavor = "multi_thread")]
-async fn rolling_upgrade_keeps_every_commit_and_restores_exactly() {
+async fn wait_for_rise(cluster: &TestCluster) {
+    wait_until("the format version has risen", async || {
+        list_nodes(cluster).await["format_version"] == FormatVersion::NEWEST.0
+    })
+    .await;
+}
+
+async fn restart_with_current_binary(cluster: &TestCluster, name: &str) {
+    cluster.stop_node(name).await;
+    cluster.start_node(name).await;
+    let executable = std::fs::read_link(format!("/proc/{}/exe", cluster.get_process(name).pid));
+    assert_eq!(
+        executable.unwrap(),
+        get_binary_path().canonicalize().unwrap()
+    );
+}
+
+/// The last node of `order` is no compute host, so the same sessions commit before and after the rise.
+async fn check_rolling_upgrade(order: &str) {
     let cluster =
         configure_cluster("--log-nodes 3 --page-nodes 2 --compute-hosts 2 --controllers 2")
             .start_earlier_release()
             .await;
     let mut workload = Workload::create(cluster).await;
     workload.check_new_commits().await;
-    let time_before_upgrade = get_current_time();
+    let mut times = vec![get_current_time()];
     workload.cluster.set_binary(get_binary_path());
     let cluster = &workload.cluster;
-    for name in UPGRADE_ORDER {
+    for name in order.split(' ') {
         let load = workload.start_load().await;
-        cluster.stop_node(name).await;
-        cluster.start_node(name).await;
-        let executable = std::fs::read_link(format!("/proc/{}/exe", cluster.get_process(name).pid));
-        assert_eq!(
-            executable.unwrap(),
-            get_binary_path().canonicalize().unwrap()
-        );
+        restart_with_current_binary(cluster, name).await;
+        if order.ends_with(name) {
+            times.push(get_current_time());
+            wait_for_rise(cluster).await;
+            times.push(get_current_time());
+        }
         if name.starts_with("compute") {
             // A compute host's restart ends its sessions.
             let _ = load.stop_writers().await;
@@ -48,5 +60,117 @@ async fn rolling_upgrade_keeps_every_commit_and_restores_exactly() {
         workload.check_branch().await;
         workload.check_new_commits().await;
     }
-    workload.check_restore(time_before_upgrade).await;
+    for time in times {
+        workload.check_restore(time).await;
+    }
+    cluster.run_command(&["verify", "ledger"]).await;
+}
+
+/// Each role calls both earlier and later versions.
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_keeps_every_commit_and_restores_exactly() {
+    check_rolling_upgrade(
+        "log-1 page-1 controller-1 compute-1 log-2 proxy-1 compute-2 page-2 controller-2 log-3",
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_can_begin_with_the_controllers() {
+    check_rolling_upgrade(
+        "controller-1 controller-2 proxy-1 compute-1 compute-2 log-1 log-2 log-3 page-1 page-2",
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_can_end_with_the_controllers() {
+    check_rolling_upgrade(
+        "page-1 page-2 log-1 log-2 log-3 compute-1 compute-2 proxy-1 controller-1 controller-2",
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_node_keeps_the_earlier_release_usable_until_its_removal() {
+    let builder = configure_cluster("--page-nodes 2");
+    let mut workload = Workload::create(builder.start_earlier_release().await).await;
+    workload.cluster.stop_node("page-2").await;
+    workload.cluster.set_binary(get_binary_path());
+    let names = "controller-1 log-1 log-2 log-3 page-1 compute-1 proxy-1";
+    for name in names.split(' ') {
+        restart_with_current_binary(&workload.cluster, name).await;
+    }
+    wait_until("only page-2 is outdated", async || {
+        list_nodes(&workload.cluster).await["outdated_nodes"] == json!(["page-2"])
+    })
+    .await;
+    workload.check_new_commits().await;
+    let list = list_nodes(&workload.cluster).await;
+    assert_eq!(list["format_version"], 2);
+    assert_eq!(list["nodes"][0]["format_version"], FormatVersion::NEWEST.0);
+    assert_eq!(
+        list["nodes"][0]["program_version"],
+        env!("CARGO_PKG_VERSION")
+    );
+
+    // Everything that the current binary has written so far is readable for the earlier one.
+    for binary in [get_earlier_binary_path(), get_binary_path()] {
+        workload.cluster.set_binary(binary);
+        for name in names.split(' ') {
+            workload.cluster.stop_node(name).await;
+            workload.cluster.start_node(name).await;
+        }
+        workload.check_branch().await;
+        workload.check_new_commits().await;
+    }
+    let cluster = &workload.cluster;
+    wait_for_node_state(cluster, "page-2", "down").await;
+    cluster.run_command(&["node", "remove", "page-2"]).await;
+    wait_for_rise(cluster).await;
+    assert_eq!(list_nodes(cluster).await["outdated_nodes"], json!([]));
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_role_of_the_earlier_release_exits_after_the_rise() {
+    let mut workload = Workload::create(TestCluster::builder().start_earlier_release().await).await;
+    workload.cluster.upgrade_all_nodes().await;
+    wait_for_rise(&workload.cluster).await;
+    workload.check_new_commits().await;
+    for name in ["log-1", "page-1", "compute-1", "proxy-1", "controller-1"] {
+        let cluster = &mut workload.cluster;
+        cluster.stop_node(name).await;
+        cluster.set_binary(get_earlier_binary_path());
+        // The command succeeds if the node listens before it has read the store.
+        let _ = cluster.try_run(&["node", "start", name]).await;
+        wait_until(&format!("{name} has exited"), async || {
+            cluster.get_node(name).pid.is_none()
+        })
+        .await;
+        let log = cluster.read_log(name);
+        assert!(log.contains("which this release cannot read"), "{log}");
+        cluster.set_binary(get_binary_path());
+        cluster.start_node(name).await;
+    }
+    workload.check_branch().await;
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_cluster_has_the_newest_version_and_keeps_it_without_the_store() {
+    let cluster = TestCluster::start().await;
+    assert_eq!(
+        list_nodes(&cluster).await["format_version"],
+        FormatVersion::NEWEST.0
+    );
+    cluster.stop_node("controller-1").await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=identity"])
+        .await;
+    cluster.start_node("controller-1").await;
+    assert_eq!(
+        list_nodes(&cluster).await["format_version"],
+        FormatVersion::NEWEST.0
+    );
 }

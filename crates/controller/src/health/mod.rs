@@ -127,6 +127,10 @@ impl Health {
 }
 
 impl ClusterView for Controller {
+    fn get_format_version(&self) -> types::FormatVersion {
+        self.node.format.get_version()
+    }
+
     fn inspect_cluster<T>(&self, inspect: impl FnOnce(&catalog::ClusterRecord) -> T) -> T {
         inspect(&self.cluster.lock())
     }
@@ -248,7 +252,10 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
             .await;
         let status = response.ok().filter(|status| {
             let is_own_store = |id| controller.node.get_store_id() == Some(id);
-            status.record.node == target && status.store_id.is_none_or(is_own_store)
+            status.record.node == target
+                && status.store_id.is_none_or(is_own_store)
+                // The connection may predate the rise of the version.
+                && status.condition.format_version_max >= controller.get_format_version()
         });
         match record_ping(
             &mut controller.health.nodes.lock(),

@@ -5,9 +5,10 @@ use super::{
     extract::{NodePath, Operator},
     preconditions::PreconditionHeaders,
 };
-use crate::{nodes, repair, repair_status};
+use crate::{format_version, nodes, repair, repair_status};
 use axum::Json;
 use control_protocol::error::Result;
+use types::FormatVersion;
 use utoipa_axum::routes;
 
 pub fn build_routes() -> Routes {
@@ -26,6 +27,8 @@ async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
     Json(api::NodeList {
         nodes: nodes::list_nodes(&controller),
         is_repair_pending,
+        format_version: Some(controller.node.format.get_version().0),
+        outdated_nodes: format_version::list_outdated_nodes(&controller, FormatVersion::NEWEST),
     })
 }
 

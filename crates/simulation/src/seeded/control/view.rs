@@ -121,6 +121,10 @@ impl Controller {
 }
 
 impl ClusterView for Controller {
+    fn get_format_version(&self) -> types::FormatVersion {
+        types::FormatVersion::NEWEST
+    }
+
     fn get_topology(&self) -> Topology {
         let mut view = self.view.borrow_mut();
         if self.world.get_time() >= view.next_ping_at {
