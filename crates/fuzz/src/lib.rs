@@ -1,9 +1,10 @@
-//! Fuzz targets for the parsers of WAL, deltas, frames, TLS records and stored objects.
+//! Fuzz targets for the parsers of WAL, deltas, provenance, frames, TLS records and stored objects.
 //!
 //! `tests/mutations.rs` runs each target on seeded mutations, and `scripts/fuzz` runs it under
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
 
 mod frames;
+mod provenance;
 mod redo;
 mod wal;
 
@@ -34,7 +35,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 7] = [
+const TARGETS: [Target; 8] = [
     Target {
         name: "wal",
         check_properties: wal::check_stream,
@@ -52,6 +53,12 @@ const TARGETS: [Target; 7] = [
         check_properties: redo::check_delta,
         fixed_allocation_bytes: PAGE_BUFFER_BYTES,
         build_seeds: redo::build_delta_seeds,
+    },
+    Target {
+        name: "provenance",
+        check_properties: provenance::check_record,
+        fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
+        build_seeds: provenance::build_seeds,
     },
     Target {
         name: "frame",

@@ -60,6 +60,11 @@ fn applies_or_rejects_mutated_deltas() {
 }
 
 #[test]
+fn decodes_or_rejects_mutated_provenance() {
+    check_target("provenance");
+}
+
+#[test]
 fn decodes_or_rejects_mutated_frames() {
     check_target("frame");
 }

@@ -201,7 +201,7 @@ fn is_needed_by_all_shards(record: &Record) -> bool {
             false
         }
         (Transaction, None) => !is_end_without_catalog_changes(record, pg_abi::XLOG_XACT_COMMIT),
-        (_, None) => true,
+        (_, None) => !record.is_provenance(),
     }
 }
 

@@ -33,6 +33,7 @@ mod owner_login;
 mod prefetch;
 mod privileges;
 mod process;
+mod provenance;
 mod report;
 mod self_test;
 mod sequences;
@@ -70,6 +71,7 @@ extern "C" fn _PG_init() {
     invalidations::install_hooks();
     prefetch::install_hooks();
     privileges::install_hooks();
+    provenance::install_hooks();
     utility::install_hooks();
     verifiers::install_hooks();
     settings::lock_settings();

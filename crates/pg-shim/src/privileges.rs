@@ -108,7 +108,7 @@ unsafe extern "C" fn check_object_access(
     access: ObjectAccessType,
     catalog: u32,
     object: u32,
-    _column: c_int,
+    column: c_int,
     _argument: *mut c_void,
 ) {
     // SAFETY: PostgreSQL calls the hook inside a transaction. A rename is not yet visible then.
@@ -117,6 +117,7 @@ unsafe extern "C" fn check_object_access(
             crate::commit::record_function_call(object);
         }
         crate::extensions::check_object_access(access, catalog, object);
+        crate::provenance::record_object_access(access, catalog, object, column);
         let report = match (access, catalog) {
             (OAT_POST_CREATE, crate::abi::RelationRelationId) => {
                 return crate::collations::check_relation(object, false);

@@ -45,6 +45,8 @@ unsafe extern "C" fn process_utility(
         let previous_user = crate::collations::is_predefined_refresh((*statement).utilityStmt)
             .then(|| crate::privileges::become_superuser());
 
+        let is_recorded = crate::provenance::begin_statement(statement, text, context);
+
         // A command that ends a transaction, such as CALL, may free `statement` and `text`.
         standard_ProcessUtility(
             statement,
@@ -56,6 +58,9 @@ unsafe extern "C" fn process_utility(
             destination,
             completion,
         );
+        if is_recorded {
+            crate::provenance::finish_statement();
+        }
         if let Some((user, context)) = previous_user {
             crate::abi::SetUserIdAndSecContext(user, context);
         }

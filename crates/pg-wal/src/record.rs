@@ -132,6 +132,13 @@ impl<'a> Record<'a> {
         self.blocks.iter().find(|block| block.id == id)
     }
 
+    /// Returns whether the shim wrote this record. The `provenance` crate decodes its main data.
+    #[inline]
+    pub fn is_provenance(&self) -> bool {
+        (self.resource_manager, self.info) == (ResourceManager::Xlog, xlog_info::NOOP)
+            && self.xid != 0
+    }
+
     /// Returns the timestamp of a commit record, and `None` for any other record.
     pub fn get_commit_time(&self) -> Option<Timestamp> {
         if !is_commit(self.resource_manager as u8, self.info) {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How far the running maximum of the commit times can be ahead of one commit's own time.
@@ -62,6 +63,22 @@ pub struct Commit {
     pub dropped_relations: Vec<RelationId>,
     /// By subtransaction, and then in log order. Includes TOAST tables and catalogs.
     pub changes: Vec<Change>,
+    /// Present if the commit has catalog changes, unless the log has no provenance record of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provenance: Option<Box<Provenance>>,
+    /// Present if `changes` has a delete, unless the log has no provenance record of the commit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trigger_writes: Option<Vec<provenance::TriggerWrite>>,
+}
+
+/// What the backend recorded about a commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    pub session: Arc<provenance::Session>,
+    pub run: provenance::Run,
+    /// The start of the transaction, to the millisecond.
+    pub start_time: Timestamp,
+    pub effects: provenance::Effects,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

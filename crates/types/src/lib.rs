@@ -34,6 +34,7 @@ pub use page::{
     BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,
 };
 pub use pg_abi::MajorVersion;
+pub use provenance;
 pub use rate::RateSchedule;
 pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,

@@ -3,5 +3,6 @@
 mod cut_selection;
 mod cuts;
 mod invalid_records;
+mod provenance;
 mod psql;
 mod stock_log;

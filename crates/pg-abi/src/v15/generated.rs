@@ -619,6 +619,7 @@ pub const GIN_LIST_FULLROW: u32 = 32;
 pub const GIN_INCOMPLETE_SPLIT: u32 = 64;
 pub const GIN_COMPRESSED: u32 = 128;
 pub const TypeRelationId: u32 = 1247;
+pub const TYPTYPE_DOMAIN: u8 = 100u8;
 pub const BOOLOID: u32 = 16;
 pub const BYTEAOID: u32 = 17;
 pub const INT8OID: u32 = 20;
@@ -720,6 +721,7 @@ pub const HEAP_NATTS_MASK: u32 = 2047;
 pub const HEAP_KEYS_UPDATED: u32 = 8192;
 pub const HEAP_HOT_UPDATED: u32 = 16384;
 pub const SHAREDINVALRELCACHE_ID: i32 = -2;
+pub const XACT_FLAGS_ACCESSEDTEMPNAMESPACE: u32 = 1;
 pub const XLOG_XACT_COMMIT: u32 = 0;
 pub const XLOG_XACT_PREPARE: u32 = 16;
 pub const XLOG_XACT_ABORT: u32 = 32;
@@ -988,6 +990,7 @@ pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
 pub const F_REGCOLLATIONIN: u32 = 4193;
 pub const F_PG_DATABASE_COLLATION_ACTUAL_VERSION: u32 = 6249;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
+pub const PG_WAIT_CLIENT: u32 = 100663296;
 pub const PG_WAIT_EXTENSION: u32 = 117440512;
 pub type Oid = ffi::c_uint;
 pub type __pid_t = ffi::c_int;
@@ -2454,6 +2457,11 @@ pub struct Alias {
     pub aliasname: *mut ffi::c_char,
     pub colnames: *mut List,
 }
+pub const ONCOMMIT_NOOP: OnCommitAction = 0;
+pub const ONCOMMIT_PRESERVE_ROWS: OnCommitAction = 1;
+pub const ONCOMMIT_DELETE_ROWS: OnCommitAction = 2;
+pub const ONCOMMIT_DROP: OnCommitAction = 3;
+pub type OnCommitAction = ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct RangeVar {
@@ -2483,6 +2491,19 @@ pub struct TableFunc {
     pub notnulls: *mut Bitmapset,
     pub ordinalitycol: ffi::c_int,
     pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IntoClause {
+    pub type_: NodeTag,
+    pub rel: *mut RangeVar,
+    pub colNames: *mut List,
+    pub accessMethod: *mut ffi::c_char,
+    pub options: *mut List,
+    pub onCommit: OnCommitAction,
+    pub tableSpaceName: *mut ffi::c_char,
+    pub viewQuery: *mut Node,
+    pub skipData: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -2962,6 +2983,19 @@ pub struct Query {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct TypeName {
+    pub type_: NodeTag,
+    pub names: *mut List,
+    pub typeOid: Oid,
+    pub setof: bool,
+    pub pct_type: bool,
+    pub typmods: *mut List,
+    pub typemod: int32,
+    pub arrayBounds: *mut List,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ColumnRef {
     pub type_: NodeTag,
     pub fields: *mut List,
@@ -2972,6 +3006,22 @@ pub struct ColumnRef {
 pub struct ParamRef {
     pub type_: NodeTag,
     pub number: ffi::c_int,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TypeCast {
+    pub type_: NodeTag,
+    pub arg: *mut Node,
+    pub typeName: *mut TypeName,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CollateClause {
+    pub type_: NodeTag,
+    pub arg: *mut Node,
+    pub collname: *mut List,
     pub location: ffi::c_int,
 }
 pub const ROLESPEC_CSTRING: RoleSpecType = 0;
@@ -2986,6 +3036,29 @@ pub struct RoleSpec {
     pub type_: NodeTag,
     pub roletype: RoleSpecType,
     pub rolename: *mut ffi::c_char,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ColumnDef {
+    pub type_: NodeTag,
+    pub colname: *mut ffi::c_char,
+    pub typeName: *mut TypeName,
+    pub compression: *mut ffi::c_char,
+    pub inhcount: ffi::c_int,
+    pub is_local: bool,
+    pub is_not_null: bool,
+    pub is_from_type: bool,
+    pub storage: ffi::c_char,
+    pub raw_default: *mut Node,
+    pub cooked_default: *mut Node,
+    pub identity: ffi::c_char,
+    pub identitySequence: *mut RangeVar,
+    pub generated: ffi::c_char,
+    pub collClause: *mut CollateClause,
+    pub collOid: Oid,
+    pub constraints: *mut List,
+    pub fdwoptions: *mut List,
     pub location: ffi::c_int,
 }
 pub const DEFELEM_UNSPEC: DefElemAction = 0;
@@ -3275,6 +3348,19 @@ pub struct AlterCollationStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct CopyStmt {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub query: *mut Node,
+    pub attlist: *mut List,
+    pub is_from: bool,
+    pub is_program: bool,
+    pub filename: *mut ffi::c_char,
+    pub options: *mut List,
+    pub whereClause: *mut Node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct AlterSeqStmt {
     pub type_: NodeTag,
     pub sequence: *mut RangeVar,
@@ -3288,6 +3374,27 @@ pub struct CreatedbStmt {
     pub type_: NodeTag,
     pub dbname: *mut ffi::c_char,
     pub options: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateTableAsStmt {
+    pub type_: NodeTag,
+    pub query: *mut Node,
+    pub into: *mut IntoClause,
+    pub objtype: ObjectType,
+    pub is_select_into: bool,
+    pub if_not_exists: bool,
+}
+pub const DISCARD_ALL: DiscardMode = 0;
+pub const DISCARD_PLANS: DiscardMode = 1;
+pub const DISCARD_SEQUENCES: DiscardMode = 2;
+pub const DISCARD_TEMP: DiscardMode = 3;
+pub type DiscardMode = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct DiscardStmt {
+    pub type_: NodeTag,
+    pub target: DiscardMode,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6226,6 +6333,50 @@ pub struct SockAddr {
     pub salen: socklen_t,
 }
 pub type ProtocolVersion = uint32;
+pub const PG_SQL_ASCII: pg_enc = 0;
+pub const PG_EUC_JP: pg_enc = 1;
+pub const PG_EUC_CN: pg_enc = 2;
+pub const PG_EUC_KR: pg_enc = 3;
+pub const PG_EUC_TW: pg_enc = 4;
+pub const PG_EUC_JIS_2004: pg_enc = 5;
+pub const PG_UTF8: pg_enc = 6;
+pub const PG_MULE_INTERNAL: pg_enc = 7;
+pub const PG_LATIN1: pg_enc = 8;
+pub const PG_LATIN2: pg_enc = 9;
+pub const PG_LATIN3: pg_enc = 10;
+pub const PG_LATIN4: pg_enc = 11;
+pub const PG_LATIN5: pg_enc = 12;
+pub const PG_LATIN6: pg_enc = 13;
+pub const PG_LATIN7: pg_enc = 14;
+pub const PG_LATIN8: pg_enc = 15;
+pub const PG_LATIN9: pg_enc = 16;
+pub const PG_LATIN10: pg_enc = 17;
+pub const PG_WIN1256: pg_enc = 18;
+pub const PG_WIN1258: pg_enc = 19;
+pub const PG_WIN866: pg_enc = 20;
+pub const PG_WIN874: pg_enc = 21;
+pub const PG_KOI8R: pg_enc = 22;
+pub const PG_WIN1251: pg_enc = 23;
+pub const PG_WIN1252: pg_enc = 24;
+pub const PG_ISO_8859_5: pg_enc = 25;
+pub const PG_ISO_8859_6: pg_enc = 26;
+pub const PG_ISO_8859_7: pg_enc = 27;
+pub const PG_ISO_8859_8: pg_enc = 28;
+pub const PG_WIN1250: pg_enc = 29;
+pub const PG_WIN1253: pg_enc = 30;
+pub const PG_WIN1254: pg_enc = 31;
+pub const PG_WIN1255: pg_enc = 32;
+pub const PG_WIN1257: pg_enc = 33;
+pub const PG_KOI8U: pg_enc = 34;
+pub const PG_SJIS: pg_enc = 35;
+pub const PG_BIG5: pg_enc = 36;
+pub const PG_GBK: pg_enc = 37;
+pub const PG_UHC: pg_enc = 38;
+pub const PG_GB18030: pg_enc = 39;
+pub const PG_JOHAB: pg_enc = 40;
+pub const PG_SHIFT_JIS_2004: pg_enc = 41;
+pub const _PG_LAST_ENCODING_: pg_enc = 42;
+pub type pg_enc = ffi::c_uint;
 pub const uaReject: UserAuth = 0;
 pub const uaImplicitReject: UserAuth = 1;
 pub const uaTrust: UserAuth = 2;
@@ -6764,6 +6915,11 @@ pub struct RunningTransactionsData {
     pub xids: *mut TransactionId,
 }
 pub type RunningTransactions = *mut RunningTransactionsData;
+pub const LOGSTMT_NONE: LogStmtLevel = 0;
+pub const LOGSTMT_DDL: LogStmtLevel = 1;
+pub const LOGSTMT_MOD: LogStmtLevel = 2;
+pub const LOGSTMT_ALL: LogStmtLevel = 3;
+pub type LogStmtLevel = ffi::c_uint;
 pub const PROCESS_UTILITY_TOPLEVEL: ProcessUtilityContext = 0;
 pub const PROCESS_UTILITY_QUERY: ProcessUtilityContext = 1;
 pub const PROCESS_UTILITY_QUERY_NONATOMIC: ProcessUtilityContext = 2;
@@ -7135,6 +7291,7 @@ unsafe extern "C" {
         typioparam: Oid,
         typmod: int32,
     ) -> Datum;
+    pub fn OidOutputFunctionCall(functionId: Oid, val: Datum) -> *mut ffi::c_char;
     pub static mut needs_fmgr_hook: needs_fmgr_hook_type;
     pub static mut fmgr_hook: fmgr_hook_type;
     pub fn ScanKeyInit(
@@ -7221,6 +7378,7 @@ unsafe extern "C" {
     pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
     pub fn AbortBufferIO();
+    pub fn getmissingattr(tupleDesc: TupleDesc, attnum: ffi::c_int, isnull: *mut bool) -> Datum;
     pub fn table_open(relationId: Oid, lockmode: LOCKMODE) -> Relation;
     pub fn table_close(relation: Relation, lockmode: LOCKMODE);
     pub static mut SharedInvalidMessageCounter: uint64;
@@ -7230,9 +7388,12 @@ unsafe extern "C" {
     ) -> ffi::c_int;
     pub static mut XactReadOnly: bool;
     pub static mut synchronous_commit: ffi::c_int;
+    pub static mut MyXactFlags: ffi::c_int;
     pub fn IsTransactionState() -> bool;
     pub fn GetTopTransactionId() -> TransactionId;
     pub fn GetTopTransactionIdIfAny() -> TransactionId;
+    pub fn GetCurrentSubTransactionId() -> SubTransactionId;
+    pub fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
     pub fn GetCurrentTransactionNestLevel() -> ffi::c_int;
     pub fn CommandCounterIncrement();
     pub fn IsTransactionOrTransactionBlock() -> bool;
@@ -7259,6 +7420,7 @@ unsafe extern "C" {
     pub fn GetCommandTagName(commandTag: CommandTag) -> *const ffi::c_char;
     pub static mut None_Receiver: *mut DestReceiver;
     pub fn CreateDestReceiver(dest: CommandDest) -> *mut DestReceiver;
+    pub static mut application_name: *mut ffi::c_char;
     pub fn SetConfigOption(
         name: *const ffi::c_char,
         value: *const ffi::c_char,
@@ -7285,6 +7447,7 @@ unsafe extern "C" {
     ) -> ffi::c_int;
     pub fn GetNumConfigOptions() -> ffi::c_int;
     pub fn smgrcloseall();
+    pub static mut synchronize_seqscans: bool;
     pub fn RegisterBackgroundWorker(worker: *mut BackgroundWorker);
     pub fn BackgroundWorkerUnblockSignals();
     pub fn SetLatch(latch: *mut Latch);
@@ -7300,9 +7463,13 @@ unsafe extern "C" {
     pub fn LWLockConditionalAcquire(lock: *mut LWLock, mode: LWLockMode) -> bool;
     pub fn LWLockRelease(lock: *mut LWLock);
     pub fn LWLockReleaseAll();
+    pub fn GetCurrentTimestamp() -> TimestampTz;
     pub fn LockHeldByMe(locktag: *const LOCKTAG, lockmode: LOCKMODE) -> bool;
     pub static mut MyProc: *mut PGPROC;
     pub static mut ParallelWorkerNumber: ffi::c_int;
+    pub fn XLogBeginInsert();
+    pub fn XLogInsert(rmid: RmgrId, info: uint8) -> XLogRecPtr;
+    pub fn XLogRegisterData(data: *mut ffi::c_char, len: ffi::c_int);
     pub fn log_newpage(
         rnode: *mut RelFileNode,
         forkNum: ForkNumber,
@@ -7387,6 +7554,7 @@ unsafe extern "C" {
         tupdesc: TupleDesc,
         fnumber: ffi::c_int,
     ) -> *mut ffi::c_char;
+    pub fn GetDatabaseEncoding() -> ffi::c_int;
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub fn pq_putemptymessage(msgtype: ffi::c_char);
@@ -7455,6 +7623,13 @@ unsafe extern "C" {
     ) -> bool;
     pub static mut get_relation_info_hook: get_relation_info_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
+    pub fn FigureColname(node: *mut Node) -> *mut ffi::c_char;
+    pub fn typenameTypeIdAndMod(
+        pstate: *mut ParseState,
+        typeName: *const TypeName,
+        typeid_p: *mut Oid,
+        typmod_p: *mut int32,
+    );
     pub fn BackgroundWorkerShmemSize() -> Size;
     pub fn RequestCheckpoint(flags: ffi::c_int);
     pub static mut ShutdownRequestPending: sig_atomic_t;
@@ -7504,18 +7679,24 @@ unsafe extern "C" {
         qc: *mut QueryCompletion,
     );
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
+    pub fn GetCommandLogLevel(parsetree: *mut Node) -> LogStmtLevel;
     pub fn get_guc_variables() -> *mut *mut config_generic;
+    pub fn pg_trigger_depth(fcinfo: FunctionCallInfo) -> Datum;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
     pub fn InvalidateSystemCaches();
+    pub fn get_attname(relid: Oid, attnum: AttrNumber, missing_ok: bool) -> *mut ffi::c_char;
     pub fn get_attnum(relid: Oid, attname: *const ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
     pub fn get_rel_name(relid: Oid) -> *mut ffi::c_char;
     pub fn get_rel_relkind(relid: Oid) -> ffi::c_char;
+    pub fn get_typtype(typid: Oid) -> ffi::c_char;
+    pub fn getTypeOutputInfo(type_: Oid, typOutput: *mut Oid, typIsVarlena: *mut bool);
     pub fn check_enable_rls(relid: Oid, checkAsUser: Oid, noError: bool) -> ffi::c_int;
     pub static mut get_relation_stats_hook: get_relation_stats_hook_type;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;
+    pub fn SearchSysCache2(cacheId: ffi::c_int, key1: Datum, key2: Datum) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
     pub fn SysCacheGetAttr(
         cacheId: ffi::c_int,

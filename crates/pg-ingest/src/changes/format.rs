@@ -69,7 +69,7 @@ impl Effect {
     }
 }
 
-/// Both parts of a segment have the same header.
+/// All parts of a segment have the same header.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Header {
     pub start_lsn: Lsn,
@@ -195,7 +195,22 @@ impl Segment {
         Ok(())
     }
 
-    /// Reads the other part.
+    /// Reads the part with the provenance records, and passes the transaction, the end and the main
+    /// data of each.
+    pub fn visit_provenance(&self, mut visit: impl FnMut(u64, Lsn, Bytes)) -> Result<()> {
+        let mut input = &self.entries[..];
+        while !input.is_empty() {
+            let (word_count, xid_offset, bytes): (u64, i32, &[u8]) = take_value(&mut input)?;
+            visit(
+                self.header.get_full_xid(xid_offset),
+                self.header.start_lsn + word_count * WORD_BYTES,
+                self.entries.slice_ref(bytes),
+            );
+        }
+        Ok(())
+    }
+
+    /// Reads the part with the open transactions.
     pub fn visit_open_transactions(
         &self,
         mut visit: impl FnMut(Effects) -> Result<()>,

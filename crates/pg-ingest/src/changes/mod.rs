@@ -1,13 +1,15 @@
 //! The change index: every commit, with the row versions that it removed and added.
 //!
-//! Shard 0 divides the log into segments and stores two parts for each. One lists the segment's
-//! commits with their changes in that segment. The other, much smaller, has the changes of the
-//! transactions that are still open at its end. The writer keeps no state between segments, so a
-//! segment that is not stored is computed from the log. `docs/internals/history.md` has the design.
+//! Shard 0 divides the log into segments and stores three parts for each. One lists the segment's
+//! commits with their changes in that segment. Another, much smaller, has the changes of the
+//! transactions that are still open at its end. The third has its provenance records. The writer keeps
+//! no state between segments, so a segment that is not stored is computed from the log.
+//! `docs/internals/history.md` has the design.
 
 mod blocks;
 mod collector;
 mod format;
+mod provenance;
 mod resolve;
 mod scanner;
 mod writer;
@@ -28,10 +30,12 @@ const WAL_BYTES_PER_KEY: u64 = 256 << 10;
 enum Part {
     Commits,
     OpenTransactions,
+    /// Missing where release c1fd502 or an earlier one has ingested.
+    Provenance,
 }
 
 impl Part {
-    const ALL: [Self; 2] = [Self::Commits, Self::OpenTransactions];
+    const ALL: [Self; 3] = [Self::Commits, Self::OpenTransactions, Self::Provenance];
 
     fn build_key(self, key_index: u64) -> Key {
         Kind::ChangeIndex.build_key((self as u128) << 64 | u128::from(key_index))

@@ -55,7 +55,14 @@ impl BranchReader {
             }
         }
         index.add_earlier_changes(&mut collector).await?;
-        Ok(collector.build_change_set())
+        let mut changes = collector.build_change_set();
+        let described = changes
+            .commits
+            .iter_mut()
+            .filter(|it| it.has_catalog_changes);
+        index.add_provenance(described.collect()).await?;
+        index.add_trigger_writes(&mut changes.commits).await?;
+        Ok(changes)
     }
 }
 

@@ -67,6 +67,16 @@ impl<'a> Scanner<'a> {
         self.find_segment(Lsn::ZERO..lsn, false).await
     }
 
+    /// Like [`Self::read_segment`], but returns `None` if the key of `lsn` has no earlier segment.
+    pub async fn read_stored_segment(&mut self, lsn: Lsn) -> Result<Option<Segment>> {
+        self.load_keys(get_key_index(lsn)).await?;
+        let earlier = self.segments.iter().rfind(|it| it.header.start_lsn < lsn);
+        if earlier.is_none_or(|it| get_key_index(it.header.get_end_lsn()) < get_key_index(lsn)) {
+            return Ok(None);
+        }
+        self.read_segment(lsn).await
+    }
+
     /// Like [`Self::read_segment`], for a segment that starts in `range` and ends at its end.
     pub async fn read_exact_segment(&mut self, range: Range<Lsn>) -> Result<Option<Segment>> {
         self.find_segment(range, true).await

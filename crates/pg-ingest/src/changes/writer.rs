@@ -22,6 +22,7 @@ pub(crate) struct SegmentWriter {
     /// Empty lists, which the next transactions reuse.
     spare_lists: Vec<Vec<Effect>>,
     commits: PartEncoder,
+    provenance: PartEncoder,
 }
 
 #[derive(Default)]
@@ -78,6 +79,7 @@ impl SegmentWriter {
             open: FxHashMap::default(),
             spare_lists: Vec::new(),
             commits: PartEncoder::default(),
+            provenance: PartEncoder::default(),
         }
     }
 
@@ -109,6 +111,15 @@ impl SegmentWriter {
                 let relation = read_relation(&mut FieldReader::new(record.main_data))?;
                 self.get_effects(record.xid)
                     .push(Effect::CreateFile(relation));
+            }
+            ResourceManager::Xlog if record.is_provenance() => {
+                let word_count = record.end_lsn.bytes_since(self.header.start_lsn) / WORD_BYTES;
+                let entries = &mut self.provenance.entries;
+                append_value(
+                    entries,
+                    &(word_count, self.header.get_xid_offset(record.xid)),
+                );
+                append_bytes(entries, record.main_data);
             }
             _ => {}
         }
@@ -186,8 +197,10 @@ impl SegmentWriter {
 
     /// Moves `part` to `output`.
     pub(super) fn encode_part(&mut self, part: Part, output: &mut Vec<u8>) {
-        if part == Part::Commits {
-            return self.commits.finish_part(&self.header, output);
+        match part {
+            Part::Commits => return self.commits.finish_part(&self.header, output),
+            Part::Provenance => return self.provenance.finish_part(&self.header, output),
+            Part::OpenTransactions => {}
         }
         let mut open = Vec::from_iter(self.open.drain());
         open.sort_unstable_by_key(|(xid, _)| *xid);

@@ -78,7 +78,11 @@ unsafe extern "C" fn recv(
             commit::end_session_if_draining(socket);
         }
         let buffer = slice::from_raw_parts_mut(buffer.cast(), length);
+        crate::provenance::begin_client_wait();
         let result = connection.read_plaintext(buffer);
+        if result.is_ok() {
+            crate::provenance::end_client_wait();
+        }
         if let Ok(byte_count @ 1..) = result
             && !is_cancel_connection(&buffer[..byte_count])
             && !admit_transfer(connection, || commit::hold_input(socket))

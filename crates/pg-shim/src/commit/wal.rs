@@ -21,6 +21,11 @@ pub fn write_wal(lsn: u64, bytes: &[u8]) {
 /// wait here would allow only one flush in flight.
 pub fn sync_wal() {}
 
+/// Returns a position that is less than a gigabyte before the end of the WAL. Takes no lock.
+pub fn get_recent_lsn() -> u64 {
+    get_channel().map_or(0, |channel| channel.get_durable_lsn())
+}
+
 pub(super) fn has_unpublished_writes() -> bool {
     HAS_UNPUBLISHED_WRITES.load(Relaxed)
 }

@@ -93,6 +93,7 @@ unsafe extern "C" fn finish_executor(query: *mut QueryDesc) {
         let outer_queries = (RUNNING_QUERY, FINISHING_QUERY);
         (RUNNING_QUERY, FINISHING_QUERY) = (query, query);
         standard_ExecutorFinish(query);
+        crate::provenance::record_writes(query);
         (RUNNING_QUERY, FINISHING_QUERY) = outer_queries;
         if has_state() {
             update_state(|state| state.remove_query(query.addr()));

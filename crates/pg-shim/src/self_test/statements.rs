@@ -3,6 +3,7 @@
 use super::Outcome;
 use crate::abi::*;
 use crate::commit::find_unique_scan;
+use crate::provenance::classify_conversion;
 use std::{
     ffi::CStr,
     ptr::null_mut,
@@ -74,6 +75,17 @@ pub unsafe fn check_parse_trees() -> Outcome {
         let table = parse(c"ALTER TABLE t SET LOGGED").cast::<AlterTableStmt>();
         check!((*table).type_ == T_AlterTableStmt);
         check!((*get_first_element::<AlterTableCmd>((*table).cmds)).subtype == AT_SetLogged);
+        let count_casts = |sql| {
+            let command = get_first_element((*parse(sql).cast::<AlterTableStmt>()).cmds);
+            classify_conversion(command).map(|casts| casts.iter().flatten().count())
+        };
+        check!(count_casts(c"ALTER TABLE t ALTER c TYPE a USING c::b::a") == Some(2));
+        check!(count_casts(c"ALTER TABLE t ALTER c TYPE a USING d").is_none());
+        let copy = parse(c"COPY t FROM STDIN").cast::<CopyStmt>();
+        check!((*copy).type_ == T_CopyStmt && (*copy).is_from);
+        check!((*parse(c"DISCARD TEMP").cast::<DiscardStmt>()).target == DISCARD_TEMP);
+        let target = (*parse(c"CREATE TEMP TABLE t AS SELECT").cast::<CreateTableAsStmt>()).into;
+        check!((*(*target).rel).relpersistence as u8 == RELPERSISTENCE_TEMP);
     }
     Ok(())
 }
