@@ -57,8 +57,6 @@ struct CallState<'a> {
     idempotency_key: String,
     preconditions: Preconditions,
     has_unanswered_attempt: bool,
-    /// Is subtracted from the request time.
-    age: Duration,
 }
 
 impl<'a> CallState<'a> {
@@ -69,7 +67,6 @@ impl<'a> CallState<'a> {
             idempotency_key: format!("{:032x}", rand::random::<u128>()),
             preconditions: Preconditions::default(),
             has_unanswered_attempt: false,
-            age: Duration::ZERO,
         }
     }
 
@@ -266,23 +263,8 @@ impl Service {
         path: &[&str],
         body: &impl Serialize,
     ) -> anyhow::Result<reqwest::Response> {
-        self.open_repeated_stream(method, path, body, Duration::ZERO)
-            .await
-    }
-
-    /// Like [`Self::open_stream`], for a request whose `now` is `age` before the start of this call.
-    pub async fn open_repeated_stream(
-        &self,
-        method: Method,
-        path: &[&str],
-        body: &impl Serialize,
-        age: Duration,
-    ) -> anyhow::Result<reqwest::Response> {
         self.exchange_request(
-            CallState {
-                age,
-                ..CallState::new(method, path)
-            },
+            CallState::new(method, path),
             |request| request.json(body),
             async |response| Ok(response),
         )
@@ -319,8 +301,6 @@ impl Service {
             .filter(|_| call.preconditions == Preconditions::default());
         if let Some(target) = &target {
             call.preconditions = self.read_preconditions(call.path, target).await?;
-            let time = preconditions::parse_request_time(&call.preconditions);
-            call.preconditions.request_time = time.map(|time| (time - call.age).to_string());
         }
         let target = target.unwrap_or_default();
         let mut retry_count = 0;

@@ -109,6 +109,6 @@ impl Service {
     }
 }
 
-pub fn parse_request_time(preconditions: &Preconditions) -> Option<Timestamp> {
+fn parse_request_time(preconditions: &Preconditions) -> Option<Timestamp> {
     api::time::parse_time(preconditions.request_time.as_ref()?, Timestamp::ZERO).ok()
 }

@@ -19,7 +19,8 @@ pub struct Undo {
     pub commits: Vec<String>,
     /// Reverse the commits stamped after this time.
     pub since: Option<String>,
-    /// With `since`: reverse no commit stamped after this time. Defaults to now.
+    /// With `since`: reverse no commit stamped after this time. The mode `apply` needs it, and the
+    /// others default to now.
     pub until: Option<String>,
     /// Reverse only the changes of these tables. Without any, every changed table is covered.
     pub tables: Vec<String>,
@@ -102,9 +103,22 @@ pub struct UndoResult {
     pub dependent_row_count: u64,
     /// Rows that an earlier undo of the same commits has reversed.
     pub already_reversed_row_count: u64,
+    /// The sequences that can still issue a restored value, which the undo does not advance.
+    #[serde(default)]
+    pub lagging_sequences: Vec<LaggingSequence>,
     /// Has the code `conflict`. Present if there are conflicts that may not be skipped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
+}
+
+/// A sequence that was behind a restored value before the commits too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LaggingSequence {
+    pub sequence: String,
+    /// The column that gets its values, with its table.
+    pub column: Option<String>,
+    /// After `setval` to this value, the sequence issues no restored one.
+    pub value: i64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -151,7 +151,6 @@ impl Branches for ComparedBranches {
             authority: self.authority,
             database: self.setup.database.clone(),
             selection: CommitSelection::Commits(Vec::new()),
-            is_open_ended: false,
             options: Default::default(),
             mode: api::UndoMode::Preview,
         };

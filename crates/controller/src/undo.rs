@@ -14,8 +14,7 @@ use parking_lot::Mutex;
 use pg_diff::{
     Output, Session,
     undo::{
-        Cut, OpenPeriod, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files,
-        read_applied_result,
+        Cut, Options, Plan, SETUP_SQL, Snapshots, Step, list_unselected_files, read_applied_result,
     },
 };
 use rpc::ingress::ServiceSetup;
@@ -47,8 +46,6 @@ pub struct Undo {
     pub authority: Authority,
     pub database: String,
     pub selection: CommitSelection,
-    /// The request has a `since` and no `until`.
-    pub is_open_ended: bool,
     pub options: Options,
     pub mode: UndoMode,
 }
@@ -151,7 +148,7 @@ impl<U: Deref<Target = Undo> + Sync> Snapshots for SnapshotComputes<U> {
         &self,
         files: Vec<RelationId>,
         lsns: Range<Lsn>,
-    ) -> BoxFuture<'_, pg_diff::Result<(Vec<SequenceExtrema>, bool)>> {
+    ) -> BoxFuture<'_, pg_diff::Result<Vec<SequenceExtrema>>> {
         let lsns = lsns.start..lsns.end.min(self.head.lsn);
         let read = self.undo.read_sequence_extrema(files, lsns);
         read.map_err(|error| error.0).boxed()
@@ -169,26 +166,10 @@ impl Undo {
         })
     }
 
-    pub async fn reverse_commits(mut self, output: &mut Output) -> Result<UndoResult> {
+    pub async fn reverse_commits(self, output: &mut Output) -> Result<UndoResult> {
         output.report_progress("finding the commits", 0);
-        let mut open_period = None;
-        let (changes, target) = match self.selection {
-            CommitSelection::Period { since, until } if self.is_open_ended => {
-                let target = self.open_target().await;
-                if let Ok((session, _)) = &target {
-                    let period =
-                        OpenPeriod::resolve_end(session, since, until, &self.options).await?;
-                    if self.mode == UndoMode::Apply {
-                        period.record_attempt(session).await?;
-                    }
-                    let until = open_period.insert(period).until;
-                    self.selection = CommitSelection::Period { since, until };
-                }
-                (self.resolve_changes(None).await, target)
-            }
-            _ => tokio::join!(self.resolve_changes(None), self.open_target()),
-        };
-        let (mut changes, omitted_files) = match (changes, &target) {
+        let (changes, target) = tokio::join!(self.resolve_changes(None), self.open_target());
+        let (changes, omitted_files) = match (changes, &target) {
             (Err(error), Ok((session, _)))
                 if error.0.code == ErrorCode::LimitExceeded && self.may_omit_files() =>
             {
@@ -196,16 +177,11 @@ impl Undo {
             }
             (changes, _) => (changes?, HashMap::new()),
         };
-        if let Some(period) = &mut open_period {
-            // A commit that is stamped within the period can reach the log after its first undo.
-            changes.commits.retain(|it| it.after <= period.end_lsn);
-            period.end_lsn = changes.commits.last().map_or(Lsn::ZERO, |it| it.after);
-        }
         let branch = self.tenant.get_live_branch(self.branch)?;
         let first_time = changes.commits.iter().map(|commit| commit.time).min();
         let result = match target {
             Ok(target) => {
-                self.run_engine(changes.commits, omitted_files, open_period, target, output)
+                self.run_engine(changes.commits, omitted_files, target, output)
                     .await
             }
             Err(error) => Err(self.explain_missing_database(&changes.commits, error).await),
@@ -262,7 +238,6 @@ impl Undo {
         &self,
         commits: Vec<Commit>,
         omitted_files: HashMap<u32, WriteCounts>,
-        open_period: Option<OpenPeriod>,
         (target, head): (Session, Cut),
         output: &mut Output,
     ) -> Result<UndoResult> {
@@ -283,7 +258,7 @@ impl Undo {
         let mut result = match read_applied_result(&target, &self.options).await? {
             Some(result) => result,
             None => {
-                let mut plan = Plan::read_changes(
+                let plan = Plan::read_changes(
                     &snapshots,
                     &target,
                     steps,
@@ -292,7 +267,6 @@ impl Undo {
                     output,
                 )
                 .await?;
-                plan.set_open_period(open_period);
                 snapshots.databases.lock().clear();
                 plan.execute_transaction(&snapshots, target, self.mode, output)
                     .await?

@@ -91,7 +91,6 @@ impl TestCluster {
             .env_remove("BUNTING_API_URL")
             .env_remove("BUNTING_API_TOKEN")
             .env("BUNTING_DATA_DIR", self.get_data_directory())
-            .env("XDG_STATE_HOME", self.get_scratch_directory().join("state"))
             .envs(&self.builder.environment)
             .current_dir(self.get_scratch_directory())
             .stdin(Stdio::null())

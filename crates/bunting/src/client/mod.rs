@@ -11,7 +11,6 @@ mod reports;
 mod retention;
 mod tenants;
 mod undo;
-mod undo_attempts;
 
 pub use api_client::Service;
 pub use local_cluster::ServiceOptions;

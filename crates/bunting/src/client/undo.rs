@@ -9,7 +9,6 @@ use reqwest::Method;
 
 use super::Service;
 use super::diff::{format_conflict, read_lines};
-use super::undo_attempts::FirstAttempt;
 use crate::output::{Output, PrintedError, escape_controls, format_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +28,7 @@ pub struct UndoOptions {
     /// Reverse the commits stamped after this time
     #[arg(long, value_name = "TIME", group = "selection")]
     since: Option<String>,
-    /// Reverse no commit stamped after this time [default: now]
+    /// Reverse no commit stamped after this time; --apply needs it [default: now]
     #[arg(long, value_name = "TIME", conflicts_with = "commits")]
     until: Option<String>,
     /// Reverse only this table's changes; may be repeated [default: every changed table]
@@ -100,32 +99,8 @@ pub async fn undo_commits(
         conflict_count_max: None,
         mode,
     };
-    let attempt = FirstAttempt::record_attempt(&options.tenant, &request).unwrap_or_else(|error| {
-        eprintln!(
-            "warning: cannot record this attempt, so pass --until if you repeat it: {error:#}"
-        );
-        None
-    });
-    let age = attempt.as_ref().and_then(|it| it.age).unwrap_or_default();
-    let result = send_request(service, &options.tenant, &request, age, output).await;
-    if let Some(attempt) = attempt.filter(|_| mode == UndoMode::Apply) {
-        attempt.finish_attempt(&result);
-    }
-    result
-}
-
-/// `age` is the time since the first attempt of `request`.
-async fn send_request(
-    service: &Service,
-    tenant: &str,
-    request: &api::Undo,
-    age: Duration,
-    output: Output,
-) -> anyhow::Result<()> {
-    let (path, mode) = (["tenants", tenant, "undo"], request.mode);
-    let mut response = service
-        .open_repeated_stream(Method::POST, &path, request, age)
-        .await?;
+    let path = ["tenants", &options.tenant, "undo"];
+    let mut response = service.open_stream(Method::POST, &path, &request).await?;
     let (mut pending, mut sql, mut last_progress) = (Vec::new(), String::new(), None);
     while let Some(lines) = read_lines(&mut response, &mut pending).await {
         for entry in serde_json::Deserializer::from_slice(&lines).into_iter() {
@@ -206,6 +181,11 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
             .collect::<String>()
     };
     let conflicts: Vec<_> = result.conflicts.iter().map(format_conflict).collect();
+    let sequences = Vec::from_iter(result.lagging_sequences.iter().map(|it| {
+        let name = it.sequence.replace('\'', "''");
+        let column = it.column.as_deref().unwrap_or("no column");
+        format!("SELECT setval('{name}', {}); -- {column}", it.value)
+    }));
     let conflicts_title = format!(
         "Conflicts ({} of {})",
         conflicts.len(),
@@ -221,6 +201,10 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         (
             "Row changes that --table or --only leaves out",
             format_counts(&result.left_out),
+        ),
+        (
+            "Sequences that can issue a restored value again, and the statements that advance them",
+            format_lines(&sequences),
         ),
         (&conflicts_title, format_lines(&conflicts)),
     ] {
@@ -242,6 +226,10 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         text + "\nApplied."
     } else if mode == UndoMode::Sql {
         text + "\nNothing was changed. The script makes these changes."
+    } else if let (Some(since), Some(until)) = (&result.since, &result.until) {
+        format!(
+            "{text}\nNothing was changed. Pass --since {since} --until {until} --apply to make these changes."
+        )
     } else {
         text + "\nNothing was changed. Add --apply to make these changes."
     }

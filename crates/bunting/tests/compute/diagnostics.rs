@@ -58,7 +58,14 @@ async fn owner_uses_statement_statistics_plans_and_the_replica_role() {
         .batch_execute("DELETE FROM orders; DELETE FROM lines")
         .await
         .unwrap();
-    let arguments = ["undo", "shop", &since, "--apply", "--table=lines"];
+    let arguments = [
+        "undo",
+        "shop",
+        &since,
+        "--until=now",
+        "--apply",
+        "--table=lines",
+    ];
     assert_eq!(
         cluster.expect_failure(&arguments).await.get_code(),
         "conflict"

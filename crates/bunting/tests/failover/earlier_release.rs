@@ -71,7 +71,7 @@ async fn repetition_of_an_undo_after_the_upgrade_changes_no_row() {
 
     cluster.upgrade_all_nodes().await;
     let failure = cluster.expect_failure(&open_undo).await;
-    assert_eq!(failure.get_code(), "conflict", "{failure:?}");
+    assert_eq!(failure.get_code(), "invalid_value", "{failure:?}");
     cluster
         .run_command(&[&open_undo[..], &["--until", &until]].concat())
         .await;

@@ -111,7 +111,7 @@ async fn paused_controller_loses_the_locks_of_its_undo() {
     let main = cluster.create_tenant("shop").await;
     let (since, blocker) = make_mistake_and_lock_its_row(&main).await;
     let client = main.connect_client().await;
-    let arguments = ["undo", "shop", "--since", &since, "--apply"];
+    let arguments = ["undo", "shop", "--since", &since, "--until=now", "--apply"];
     let update = async {
         wait_for_row(&client, "pg_locks WHERE NOT granted").await;
         cluster.pause_node("controller-1");
@@ -215,7 +215,7 @@ async fn paused_compute_host_fails_an_undo_and_a_change_of_settings() {
     let main = cluster.create_tenant("shop").await;
     let (since, _blocker) = make_mistake_and_lock_its_row(&main).await;
     let observer = main.connect_client().await;
-    let arguments = ["undo", "shop", "--since", &since, "--apply"];
+    let arguments = ["undo", "shop", "--since", &since, "--until=now", "--apply"];
     let undo = timeout(test_cluster::WAIT_TIMEOUT, cluster.try_run(&arguments));
     let (undo, change) = tokio::join!(undo, async {
         wait_for_row(&observer, "pg_locks WHERE NOT granted").await;

@@ -56,7 +56,7 @@ async fn request_with_another_id_changes_nothing() {
         "POST /shop/branches/copy/compute/move",
         r#"POST /shop/branches {"name": "new"}"#,
         r#"POST /shop/restores {"at": "now"}"#,
-        r#"POST /shop/undo {"since": "now", "mode": "apply"}"#,
+        r#"POST /shop/undo {"since": "now", "until": "now", "mode": "apply"}"#,
     ] {
         expect_refusal(request, "Bunting-Branch-Id").await;
         expect_refusal(request, "Bunting-Tenant-Id").await;

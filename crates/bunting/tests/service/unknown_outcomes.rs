@@ -66,7 +66,7 @@ async fn io_error_in_an_undo_is_reported_as_unavailable() {
     let time = query_text(&client, "SELECT now()").await;
     client.batch_execute("DELETE FROM orders").await.unwrap();
     let failure = cluster
-        .expect_failure(&["undo", "shop", "--since", &time, "--apply"])
+        .expect_failure(&["undo", "shop", "--since", &time, "--until=now", "--apply"])
         .await;
     assert_eq!(
         failure.get_code(),

@@ -10,6 +10,11 @@ pub enum Action {
     Commit(String),
     TargetCommit(String),
     Undo(String),
+    RunScript(String),
+    Result {
+        pointer: String,
+        expected: String,
+    },
     UndoDuring {
         arguments: String,
         sql: String,
@@ -185,6 +190,11 @@ fn parse_action(keyword: &str, text: String) -> Result<Action> {
         "commit" => Action::Commit(text),
         "target" => Action::TargetCommit(text),
         "undo" => Action::Undo(text),
+        "run-script" => Action::RunScript(text),
+        "result" => {
+            let (pointer, expected) = split_text(&text, "=>")?;
+            Action::Result { pointer, expected }
+        }
         "conflict" => Action::Conflict(text),
         "connect" => Action::Connect(text),
         "compare-twin" => Action::CompareTwin,

@@ -16,6 +16,8 @@ struct CaseRunner<'a> {
     main: &'a Branch,
     branch: Branch,
     mistakes: Vec<Vec<String>>,
+    /// That of the last `undo` step.
+    result: Value,
     twin: Option<Branch>,
     /// The SQL of the `commit` steps that `twin` has not run yet.
     kept_commits: Vec<String>,
@@ -23,7 +25,9 @@ struct CaseRunner<'a> {
 
 impl CaseRunner<'_> {
     async fn request_undo(&self, arguments: &str, flags: &str) -> Result<Value, CommandFailure> {
-        let mut words = arguments.split(' ');
+        // The expression of a `--set` may have spaces.
+        let mut parts = arguments.split(" --set ");
+        let mut words = parts.next().unwrap().split(' ');
         let selection = words.next().unwrap();
         let get_target_commit = |index: &str| &self.mistakes[index.parse::<usize>().unwrap()];
         let mut undo = self.mistakes[0][..4].to_vec();
@@ -38,10 +42,13 @@ impl CaseRunner<'_> {
         } else {
             let (first, last) = selection.split_once("..").unwrap_or((selection, selection));
             undo.extend_from_slice(&get_target_commit(first)[4..6]);
-            if !last.is_empty() {
+            if last.is_empty() {
+                undo.push("--until=now".to_owned());
+            } else {
                 undo.extend_from_slice(&get_target_commit(last)[6..]);
             }
         }
+        undo.extend(parts.map(|assignment| format!("--set={assignment}")));
         let flags = Vec::from_iter(words.chain(flags.split(' ')));
         run_undo(self.cluster, &undo, &flags).await
     }
@@ -73,7 +80,21 @@ impl CaseRunner<'_> {
             }
             Action::TargetCommit(sql) => self.mistakes.push(run_target_commits(branch, sql).await),
             Action::Undo(arguments) => {
-                self.request_undo(arguments, "--apply").await.expect(name);
+                self.result = self.request_undo(arguments, "--apply").await.expect(name);
+            }
+            Action::RunScript(arguments) => {
+                let script = self.request_undo(arguments, "--sql").await.expect(name);
+                let client = branch.connect_client().await;
+                query_rows(&client, script["sql"].as_str().unwrap()).await;
+            }
+            Action::Result { pointer, expected } => {
+                let expected: Value = serde_json::from_str(expected).expect(name);
+                assert_eq!(
+                    self.result.pointer(pointer),
+                    Some(&expected),
+                    "{name}: {}",
+                    self.result
+                );
             }
             Action::UndoDuring { arguments, sql } => {
                 let writer = branch.connect_client().await;
@@ -158,6 +179,7 @@ async fn run_case(cluster: &TestCluster, main: &Branch, case: &Case) -> Option<S
         main,
         branch: cluster.create_branch(main, &case.name).await,
         mistakes: Vec::new(),
+        result: Value::Null,
         twin: None,
         kept_commits: Vec::new(),
     };

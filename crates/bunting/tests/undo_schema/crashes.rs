@@ -119,23 +119,25 @@ async fn interrupted_apply_is_atomic_and_repeatable() {
 }
 
 #[tokio::test]
-async fn a_period_without_until_ends_at_an_attempt_that_could_not_write() {
+async fn a_period_is_applied_only_with_the_end_that_its_preview_printed() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id").await;
     let undo = &run_target_commits(&main, "DELETE FROM t").await[..6];
-    cluster.kill_node("controller-1");
+    let client = main.connect_client().await;
     let failure = run_undo(&cluster, undo, &["--apply"]).await.unwrap_err();
-    assert_eq!(failure.get_code(), "unavailable", "{failure:?}");
+    assert_eq!(failure.get_code(), "invalid_value", "{failure:?}");
+    assert!(failure.get_message().contains("--until"), "{failure:?}");
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM t").await, 0);
+
+    let preview = run_undo(&cluster, undo, &[]).await.unwrap();
+    let flags = ["--apply", "--until", preview["until"].as_str().unwrap()];
+    cluster.kill_node("controller-1");
+    run_undo(&cluster, undo, &flags).await.unwrap_err();
     cluster.start_node("controller-1").await;
     run_transactions(&main, "INSERT INTO t VALUES (2)").await;
-    let client = main.connect_client().await;
-    for flags in [&[][..], &["--sql"]] {
-        let result = run_undo(&cluster, undo, flags).await.unwrap();
-        assert_eq!(result["tables"][0]["deleted"], 0);
-    }
     for _ in 0..2 {
-        run_undo(&cluster, undo, &["--apply"]).await.unwrap();
+        run_undo(&cluster, undo, &flags).await.unwrap();
         assert_eq!(query_i64(&client, "SELECT sum(id) FROM t").await, 3);
     }
 }

@@ -142,7 +142,7 @@ async fn selects_ddl_by_table_and_commit_and_writes_scripts() {
     );
 
     cluster
-        .run_command(&["undo", "shop", "--since", &since, "--apply"])
+        .run_command(&["undo", "shop", "--since", &since, "--until=now", "--apply"])
         .await;
     assert_dumps_equal(&dump_branch(&main).await, &after_mistake, "undo of an undo");
 }

@@ -4,28 +4,6 @@ use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: another machine does not know an attempt that never arrived"
-)]
-async fn a_repetition_on_another_machine_keeps_the_end_of_an_attempt_that_could_not_write() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_transactions(&main, "CREATE TABLE t AS SELECT 1 AS id").await;
-    let undo = &run_target_commits(&main, "DELETE FROM t").await[..6];
-    cluster.kill_node("controller-1");
-    run_undo(&cluster, undo, &["--apply"]).await.unwrap_err();
-    cluster.start_node("controller-1").await;
-    run_transactions(&main, "INSERT INTO t VALUES (2)").await;
-    std::fs::remove_dir_all(cluster.get_scratch_directory().join("state")).unwrap();
-    run_undo(&cluster, undo, &["--apply"]).await.unwrap();
-    assert_eq!(
-        query_i64(&main.connect_client().await, "SELECT sum(id) FROM t").await,
-        3,
-        "known issue: another machine does not know an attempt that never arrived"
-    );
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: an undo locks all large objects")]
 async fn the_undo_of_a_large_object_does_not_wait_for_a_reader_of_another() {
     let cluster = TestCluster::start().await;

@@ -97,9 +97,13 @@ async fn commits_that_are_not_reversed_count_toward_no_limit() {
     .await;
 
     let open_period = &undo_delete[..6];
-    let result = run_undo(&cluster, open_period, &["--table=users", "--apply"])
-        .await
-        .unwrap();
+    let result = run_undo(
+        &cluster,
+        open_period,
+        &["--table=users", "--until=now", "--apply"],
+    )
+    .await
+    .unwrap();
     assert_eq!(result["left_out"][0]["updated"], 2, "{result}");
     run_undo(&cluster, &undo_drop, &["--apply"]).await.unwrap();
     let query = "TABLE users; SELECT * FROM views WHERE email IS NOT NULL";

@@ -268,7 +268,7 @@ async fn postgis_adopts_no_object_of_a_tenant() {
     let since = format!("--since={}", get_current_time());
     execute_sql(&owner, "DELETE FROM probes").await;
     let failure = cluster
-        .expect_failure(&["undo", "shop", &since, "--apply"])
+        .expect_failure(&["undo", "shop", &since, "--until=now", "--apply"])
         .await;
     assert!(
         failure.get_message().contains("cannot call this"),

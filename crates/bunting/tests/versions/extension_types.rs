@@ -140,7 +140,7 @@ async fn vectors_and_geometries_survive_every_kind_of_copy() {
     };
     assert_eq!(count_differing_tables().await, 1);
     cluster
-        .run_command(&["undo", "shop", &since, "--apply"])
+        .run_command(&["undo", "shop", &since, "--until=now", "--apply"])
         .await;
     assert_eq!(count_differing_tables().await, 0);
     for damage in [
@@ -153,7 +153,7 @@ async fn vectors_and_geometries_survive_every_kind_of_copy() {
         let since = format!("--since={}", get_current_time());
         execute_sql(&client, damage).await;
         cluster
-            .run_command(&["undo", "shop", &since, "--apply"])
+            .run_command(&["undo", "shop", &since, "--until=now", "--apply"])
             .await;
     }
 

@@ -80,7 +80,7 @@ async fn computes_run_only_on_hosts_that_have_their_version() {
     let since = format!("--since={}", get_current_time());
     client.batch_execute("DELETE FROM items").await.unwrap();
     cluster
-        .run_command(&["undo", "new", &since, "--apply"])
+        .run_command(&["undo", "new", &since, "--until=now", "--apply"])
         .await;
     check_compute(&cluster, &new, "compute-2").await;
     for (tenant, expected) in [("old", "15."), ("new", "18.")] {

@@ -58,7 +58,7 @@ async fn customer_imports_a_tenant_of_15_into_an_empty_database_of_18() {
     let since = format!("--since={}", get_current_time());
     execute_sql(&source, "DELETE FROM orders").await;
     cluster
-        .run_command(&["undo", "old", &since, "--apply"])
+        .run_command(&["undo", "old", &since, "--until=now", "--apply"])
         .await;
 
     let new = cluster.create_tenant("new").await;

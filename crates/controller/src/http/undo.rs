@@ -71,7 +71,6 @@ async fn undo_commits(
         tenant,
         database: database.to_owned(),
         selection,
-        is_open_ended: body.since.is_some() && body.until.is_none(),
         options: pg_diff::undo::Options {
             tables: body.tables,
             only: body.only,
@@ -118,6 +117,13 @@ fn parse_selection(body: &api::Undo, now: Timestamp) -> Result<CommitSelection> 
         }
         ([], Some(since), until) => {
             let since = parse_time(since, now)?;
+            // A repetition would also reverse the commits since the first attempt.
+            if until.is_none() && body.mode == api::UndoMode::Apply {
+                return Err(Error::new_invalid_value(format!(
+                    "--apply with --since needs --until, so that a repetition reverses the same commits; \
+                     pass the time that the preview printed, or --since {since} --until {now} for every commit so far"
+                )));
+            }
             let until = parse_time(until.as_deref().unwrap_or("now"), now)?;
             if since > until {
                 let message = format!("since ({since}) is later than until ({until})");

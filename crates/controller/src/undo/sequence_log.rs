@@ -28,18 +28,14 @@ impl Undo {
         let range = self.build_range(&tenant, Lsn::ZERO..lsn)?;
         let request = FindTransactionStart { range, full_xid };
         let node = &tenant.page_shards[0].node;
-        match call_while_up(controller, node, &request, QUERY_TIMEOUT).await {
-            // A page node of the previous release does not know this request.
-            Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => Ok(lsn),
-            result => Ok(result?),
-        }
+        Ok(call_while_up(controller, node, &request, QUERY_TIMEOUT).await?)
     }
 
     pub(super) async fn read_sequence_extrema(
         &self,
         files: Vec<RelationId>,
         lsns: Range<Lsn>,
-    ) -> Result<(Vec<SequenceExtrema>, bool)> {
+    ) -> Result<Vec<SequenceExtrema>> {
         let controller = self.controller.as_ref();
         let tenant = controller.get_current_tenant(&self.tenant.name).await?;
         let (mut range, mut extrema) = (self.build_range(&tenant, lsns)?, HashMap::new());
@@ -60,13 +56,9 @@ impl Undo {
                 extrema.extend(request.files.into_iter().zip(response));
             }
         }
-        let mut lineage = tenant.iter_lineage(tenant.get_live_branch(self.branch)?);
         let extrema = files
             .iter()
             .map(|it| extrema.get(it).copied().unwrap_or_default());
-        Ok((
-            extrema.collect(),
-            lineage.all(|it| range.after <= it.start.lsn),
-        ))
+        Ok(extrema.collect())
     }
 }

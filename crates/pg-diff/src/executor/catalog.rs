@@ -63,6 +63,11 @@ impl Column {
         name == "numeric" || name.starts_with("numeric(") && name.ends_with(')')
     }
 
+    /// Whether its default gives it the values of its `sequence` unchanged.
+    pub fn has_sequence_values(&self) -> bool {
+        self.is_number() && !self.has_computed_default
+    }
+
     pub fn is_number(&self) -> bool {
         self.is_integer()
             || self.is_numeric()

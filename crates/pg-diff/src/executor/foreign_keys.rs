@@ -372,36 +372,9 @@ JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {is_reference}"
     Some(query)
 }
 
-/// Selects the `version`, `table_oid` and `tid` that each child had before the undo, if it refers to a row `parent` of
-/// `target` that has got its key back and satisfies `condition`. A restored reference has its old version and no `tid`.
-/// The planned actions must have been carried out.
-pub(super) fn select_children_of_restored(
-    key: &ForeignKey,
-    targets: &[Target],
-    target: &Target,
-    condition: &str,
-) -> Option<String> {
-    let parent = Side::new(&key.parent, std::slice::from_ref(target));
-    let parents = parent.select_old_keys(&format_is_reversed("s.id"))?;
-    Some(select_children(key, targets, &parents, condition))
-}
-
-/// As `select_children_of_restored`, for every row `parent` that satisfies `condition`.
-pub(super) fn select_children_of_current(
-    key: &ForeignKey,
-    targets: &[Target],
-    condition: &str,
-) -> String {
-    let (keys, table) = (
-        Side::new(&key.parent, targets).format_keys("t"),
-        &key.parent.source,
-    );
-    let parents =
-        format!("(SELECT pg_catalog.concat(t.tableoid, t.ctid) AS id{keys} FROM {table} t)");
-    select_children(key, targets, &parents, condition)
-}
-
-fn select_children(key: &ForeignKey, targets: &[Target], parents: &str, condition: &str) -> String {
+/// Selects the `version`, `table_oid` and `tid` that each row with a reference had before the undo. A restored
+/// reference has its old version and no `tid`. The planned actions must have been carried out.
+pub(super) fn select_children(key: &ForeignKey, targets: &[Target]) -> String {
     let (child, is_reversed) = (Side::new(&key.child, targets), format_is_reversed("s.id"));
     let mut children = format!(
         "SELECT * FROM {} kept WHERE NOT version = pg_current_xact_id()::xid",
@@ -429,11 +402,8 @@ FROM {staging} s JOIN {plan} p ON p.{ID} = s.id WHERE p.{KEEPS} AND {is_reversed
             child.format_keys("p")
         );
     }
-    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
-    format!(
-        "SELECT parent.*, child.version, child.table_oid, child.tid FROM {parents} parent
-JOIN ({children}) child ON {is_reference} WHERE {condition}"
-    )
+    let keys = format_child_keys(key);
+    format!("SELECT version, table_oid, tid FROM ({children}) child WHERE num_nulls({keys}) < 1")
 }
 
 /// Fails if a restored child refers to the key of a parent whose reversal was skipped, which another row

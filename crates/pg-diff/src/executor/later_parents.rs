@@ -42,10 +42,10 @@ const LIST_REFERENCED_KEYS: &str = "
 SELECT confrelid::int8 AS table_oid, confkey AS column_numbers FROM pg_constraint
 WHERE contype = 'f' AND conparentid = 0 AND conrelid = $1 AND conkey = $2";
 
-#[derive(Clone, Default, Deserialize, PartialEq)]
-pub(super) struct ReferencedKey {
-    pub table_oid: u32,
-    pub column_numbers: Vec<i16>,
+#[derive(Deserialize, PartialEq)]
+struct ReferencedKey {
+    table_oid: u32,
+    column_numbers: Vec<i16>,
 }
 
 async fn list_referenced_keys(session: &Session, key: &ForeignKey) -> Result<Vec<ReferencedKey>> {
@@ -62,10 +62,10 @@ struct TableSource {
     source: String,
 }
 
-#[derive(Clone, Deserialize)]
-pub(super) struct Parent {
-    pub id: i64,
-    pub key: Vec<String>,
+#[derive(Deserialize)]
+struct Parent {
+    id: i64,
+    key: Vec<String>,
     table_oid: u32,
 }
 
@@ -80,7 +80,7 @@ struct ParentVersion {
 }
 
 /// The referenced table in one snapshot.
-pub(super) struct ParentTable<'a> {
+struct ParentTable<'a> {
     session: Session,
     cut: Cut,
     key: &'a ForeignKey,
@@ -91,7 +91,7 @@ pub(super) struct ParentTable<'a> {
 
 /// Returns the referenced columns without a period. Each is found by its `attnum` in `numbers`,
 /// or else by its name if `matches_names`.
-pub(super) fn find_key_columns(
+fn find_key_columns(
     key: &ForeignKey,
     columns: &[Column],
     numbers: &[i16],
@@ -122,26 +122,11 @@ async fn format_key_texts(session: &Session, columns: &[Column]) -> Result<Strin
     Ok(format!("ARRAY[{}]", join_list(values)))
 }
 
-/// Returns those keys `columns` of the subquery `rows` that have no NULL.
-pub(super) async fn list_parents(
-    session: &Session,
-    columns: &[Column],
-    rows: &str,
-    limit: &str,
-) -> Result<Vec<Parent>> {
-    let query = format!(
-        "SELECT row_number() OVER () AS id, {} AS key, 0 AS table_oid FROM {rows} t WHERE num_nulls({}) = 0 LIMIT {limit}",
-        format_key_texts(session, columns).await?,
-        join_list(columns.iter().map(|it| format!("t.{}", it.quoted_name)))
-    );
-    session.query_records(&query, &[]).await
-}
-
 impl<'a> ParentTable<'a> {
     /// With `accepts_predecessor`, a table or column that does not exist at `cut` is represented by the one
     /// with its name, and a foreign key by the one that it has replaced. That only selects the rows to compare,
     /// and identifies none. `current_keys` are the result of `list_referenced_keys` in the undo's transaction.
-    pub async fn open_snapshot(
+    async fn open_snapshot(
         tracing: &Tracing<'_>,
         cut: Cut,
         key: &'a ForeignKey,
@@ -161,36 +146,6 @@ impl<'a> ParentTable<'a> {
             referenced = replaced.unwrap_or(referenced);
         }
         Self::find_table(session, cut, key, referenced, accepts_predecessor).await
-    }
-
-    /// Opens the table or partition `table_oid`, in which the referenced columns are `column_numbers`.
-    pub async fn open_relation(
-        tracing: &Tracing<'_>,
-        cut: Cut,
-        key: &'a ForeignKey,
-        table_oid: u32,
-        column_numbers: &[i16],
-    ) -> Result<Option<Self>> {
-        let session = open_session(tracing.snapshots, cut.lsn).await?;
-        let referenced = ReferencedKey {
-            table_oid,
-            column_numbers: column_numbers.to_vec(),
-        };
-        Self::find_table(session, cut, key, referenced, false).await
-    }
-
-    /// Returns the table and the columns that have the names of the referenced ones at `cut`.
-    pub async fn find_key_by_name(
-        tracing: &Tracing<'_>,
-        cut: Cut,
-        key: &'a ForeignKey,
-    ) -> Result<Option<ReferencedKey>> {
-        let session = open_session(tracing.snapshots, cut.lsn).await?;
-        let table = Self::find_table(session, cut, key, ReferencedKey::default(), true).await?;
-        Ok(table.map(|it| ReferencedKey {
-            table_oid: it.table.oid,
-            column_numbers: it.key_columns.iter().map(|it| it.number).collect(),
-        }))
     }
 
     async fn find_table(
@@ -225,13 +180,6 @@ impl<'a> ParentTable<'a> {
             columns,
             key_columns,
         }))
-    }
-
-    /// Returns the rows that `first_xid` or a later transaction wrote. `limit` is what follows `LIMIT`.
-    pub async fn list_written_parents(&self, first_xid: u64, limit: &str) -> Result<Vec<Parent>> {
-        let (table, xid) = (&self.table.source, first_xid as u32);
-        let rows = format!("(SELECT * FROM {table} WHERE age(xmin) <= age('{xid}'::xid))");
-        list_parents(&self.session, &self.key_columns, &rows, limit).await
     }
 
     /// Returns the versions by the ID of their parent and the OID of their partition. A digest covers the columns `names`.
@@ -284,87 +232,6 @@ FROM (VALUES {rows}) keys (id{key_names}) JOIN {} t ON {has_key}",
         Ok(versions)
     }
 
-    /// Compares a key column as text unless it has the type of that in `other_columns`: a converted key may be no value of its earlier type.
-    fn align_key_types(&mut self, other_columns: &[Column]) {
-        for (column, other) in self.key_columns.iter_mut().zip(other_columns) {
-            if column.base_type != other.base_type {
-                column.base_type = "text".to_owned();
-            }
-        }
-    }
-
-    /// Removes the `parents` whose key no row has. Their keys are values of `key_columns`.
-    pub async fn remove_absent_parents(
-        mut self,
-        key_columns: &[Column],
-        parents: &mut Vec<Parent>,
-    ) -> Result<()> {
-        self.align_key_types(key_columns);
-        let versions = self.read_versions(parents, &[]).await?;
-        parents.retain(|it| versions.contains_key(&it.id));
-        Ok(())
-    }
-
-    /// Returns the IDs of the `parents` whose row in the table `copy` can be a copy of no other row, although columns are
-    /// missing or converted: the remaining ones outside the key are equal, and no other row here has those values.
-    /// With `accepts_renames`, a missing column is compared with one that has its index and a new name.
-    async fn list_partial_copies(
-        &self,
-        copy: &Self,
-        parents: &[Parent],
-        accepts_renames: bool,
-    ) -> Result<Vec<i64>> {
-        let find_names = |(index, old): (usize, &Column)| {
-            let has_new_name = |new: &&Column| self.columns.iter().all(|it| it.name != new.name);
-            let renamed = copy
-                .columns
-                .get(index)
-                .filter(|new| accepts_renames && has_new_name(new));
-            let new = copy
-                .columns
-                .iter()
-                .find(|it| it.name == old.name)
-                .or(renamed)?;
-            let mut keys = self.key_columns.iter().chain(&copy.key_columns);
-            let is_kept = old.generation_expression.is_none()
-                && keys.all(|it| it.name != old.name && it.name != new.name)
-                && old.base_type == new.base_type;
-            is_kept.then(|| (old.quoted_name.clone(), new.quoted_name.clone()))
-        };
-        let (names, new_names): (Vec<_>, Vec<_>) = self
-            .columns
-            .iter()
-            .enumerate()
-            .filter_map(find_names)
-            .unzip();
-        if self.table.oid == copy.table.oid || names.is_empty() || parents.is_empty() {
-            return Ok(Vec::new());
-        }
-        let versions = tokio::try_join!(
-            self.read_versions(parents, &names),
-            copy.read_versions(parents, &new_names)
-        )?;
-        let [old, new] = <[_; 2]>::from(versions).map(|versions| {
-            let versions = versions
-                .into_values()
-                .flat_map(HashMap::into_values)
-                .flatten();
-            HashSet::<_>::from_iter(versions.map(|it| (it.digest, it.id)))
-        });
-        let ids = HashMap::<_, _>::from_iter(old.intersection(&new).cloned());
-        let query = format!(
-            "SELECT digest FROM (SELECT {} COLLATE \"C\" AS digest FROM {}) t JOIN unnest($1::text[]) digest USING (digest)
-GROUP BY 1 HAVING count(*) = 1",
-            format_digest(&names),
-            self.table.source
-        );
-        let unique: Vec<String> = self
-            .session
-            .query_values(&query, &[&Vec::from_iter(ids.keys())])
-            .await?;
-        Ok(unique.iter().map(|digest| ids[digest]).collect())
-    }
-
     /// Returns the names, here and in `later`, of the columns that both have. If `later` has lost one, two rows
     /// may have differed only in that, so no comparison is possible.
     fn list_common_columns(&self, later: &Self) -> Option<[Vec<String>; 2]> {
@@ -386,11 +253,11 @@ GROUP BY 1 HAVING count(*) = 1",
 }
 
 /// The check of one foreign key.
-pub(super) struct ParentCheck<'a, 'b> {
-    pub transaction: &'a mut Transaction<'b>,
-    pub tracing: &'a Tracing<'a>,
-    pub key: &'a ForeignKey,
-    pub targets: &'a [Target<'a>],
+struct ParentCheck<'a, 'b> {
+    transaction: &'a mut Transaction<'b>,
+    tracing: &'a Tracing<'a>,
+    key: &'a ForeignKey,
+    targets: &'a [Target<'a>],
 }
 
 impl ParentCheck<'_, '_> {
@@ -441,33 +308,6 @@ impl ParentCheck<'_, '_> {
                 .tracing
                 .list_linked_rows(self.transaction, oid, cuts, files, &rows);
             is_same.extend(linked.await?.into_iter().map(|(id, _)| (id, true)));
-        }
-        Ok(is_same)
-    }
-
-    /// Returns, by the ID of each of `parents` whose key both snapshots have, whether they have it in one row or in its copy.
-    pub async fn compare_holders(
-        &mut self,
-        [mut earlier, mut later]: [ParentTable<'_>; 2],
-        parents: &[Parent],
-    ) -> Result<HashMap<i64, bool>> {
-        earlier.align_key_types(&later.key_columns);
-        later.align_key_types(&earlier.key_columns);
-        let versions = later.read_versions(parents, &[]).await?;
-        let mut parents = Vec::from_iter(
-            parents
-                .iter()
-                .filter(|it| versions.contains_key(&it.id))
-                .cloned(),
-        );
-        drop(versions);
-        let mut is_same = self
-            .compare_parents([Some(&earlier), Some(&later)], &parents)
-            .await?;
-        for accepts_renames in [false, true] {
-            parents.retain(|it| is_same.get(&it.id) == Some(&false));
-            let copied_ids = earlier.list_partial_copies(&later, &parents, accepts_renames);
-            is_same.extend(copied_ids.await?.into_iter().map(|id| (id, true)));
         }
         Ok(is_same)
     }
@@ -618,7 +458,6 @@ pub(super) async fn check_written_children(
     tracing: &Tracing<'_>,
     key: &ForeignKey,
     targets: &[Target<'_>],
-    has_conflicts: bool,
 ) -> Result<()> {
     let head = tracing.snapshots.resolve_head().await?;
     let mut check = ParentCheck {
@@ -627,11 +466,6 @@ pub(super) async fn check_written_children(
         key,
         targets,
     };
-    let ledger = tracing.ledger;
-    let is_selected = ledger.is_none_or(|it| it.selects_table(key.child.table_oids[0]));
-    check
-        .check_reassigned_keys(has_conflicts || !is_selected)
-        .await?;
     let Some(orphans) = check.select_orphans(head, true).await? else {
         return Ok(());
     };

@@ -14,17 +14,16 @@ use super::target::{Target, TargetColumn};
 use super::tracing::format_is_traced_row;
 use super::transaction::Transaction;
 use crate::sql::{format_literal, join_list, join_with};
-use crate::undo::Options;
 use crate::undo::definitions::{SchemaReversal, report_conflict};
 use crate::undo::initial_values::format_nullable;
 use crate::undo::lineage::Absence;
 use crate::{Result, Session};
-use api::{ErrorCode, RowChangeKind};
+use api::RowChangeKind;
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
+use types::Lsn;
 use types::changes::{Commit, Position};
-use types::{Lsn, Timestamp};
 
 pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
 /// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
@@ -41,8 +40,6 @@ const REPLACED_ROWS_KIND: &str = "'replaced rows'";
 const REINSERTED_ROWS_KIND: &str = "'reinserted rows'";
 /// Precedes those three kinds once their undo is reversed. The first pair of `skipped_ids` is then its transaction ID and 0.
 const FORMER_PREFIX: &str = "'former '";
-/// Precedes the `kind` of an open period in the entry of its first attempt. `skipped_ids` has only its end time.
-const ATTEMPT_PREFIX: &str = "'attempted '";
 /// In the `kind` of an entry for `pg_class`, precedes the `change_keys` that an undo has reversed.
 const SCHEMA_CHANGES_PREFIX: &str = "'schema changes '";
 
@@ -54,63 +51,8 @@ pub(crate) struct Ledger {
     pub named_entry_ids: Vec<String>,
     /// The tables that the request selects, or `None` for all.
     pub selected_oids: Option<HashSet<u32>>,
-    pub open_period: Option<OpenPeriod>,
     /// The result of `list_reversed_keys` when the schema changes were planned.
     pub reversed_keys: HashSet<String>,
-}
-
-/// A period for which the request has no `until`. The first attempt to apply it ends it, also for each repetition.
-pub struct OpenPeriod {
-    /// The expression for the `kind` of its entry, which identifies the request.
-    kind: String,
-    pub until: Timestamp,
-    /// The end of its last commit, or `Lsn::MAX` until the commits are resolved.
-    pub end_lsn: Lsn,
-    is_recorded: bool,
-}
-
-impl OpenPeriod {
-    /// The period ends at `now`, unless the ledger has an undo with the same `since`, tables and kind.
-    pub async fn resolve_end(
-        session: &Session,
-        since: Timestamp,
-        now: Timestamp,
-        options: &Options,
-    ) -> Result<Self> {
-        let tables = BTreeSet::from_iter(options.tables.iter().map(|name| name.trim()));
-        let request = serde_json::json!([since.0, tables, options.only]).to_string();
-        let kind = format!("'open period ' || md5({})", format_literal(&request));
-        let query = format!(
-            "SELECT unnest(coalesce((SELECT min(skipped_ids) FROM {LEDGER} WHERE kind = {kind}),
-  (SELECT min(skipped_ids) FROM {LEDGER} WHERE kind = {ATTEMPT_PREFIX} || {kind})))"
-        );
-        let (until, end_lsn, is_recorded) = match session.query_values::<i64>(&query, &[]).await?[..]
-        {
-            [until, end_lsn, ..] => (Timestamp(until), Lsn(end_lsn as u64), true),
-            [until] => (Timestamp(until), Lsn::MAX, false),
-            [] => (now, Lsn::MAX, false),
-        };
-        Ok(Self {
-            kind,
-            until,
-            end_lsn,
-            is_recorded,
-        })
-    }
-
-    /// Commits `until` to the ledger before the undo starts, so that it also holds after a failure.
-    pub async fn record_attempt(&self, session: &Session) -> Result<()> {
-        if self.is_recorded {
-            return Ok(());
-        }
-        let (kind, until) = (format!("{ATTEMPT_PREFIX} || {}", self.kind), self.until.0);
-        let statements = format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL lock_timeout = '60s';
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', 0, {kind}, false, '{{{until}}}'
-WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind}); COMMIT"
-        );
-        session.run_statements(&statements).await
-    }
 }
 
 /// One range of the commits that an undo has reversed.
@@ -171,42 +113,6 @@ pub(super) async fn list_reversed_tables(session: &Session, lsns: Range<Lsn>) ->
 }
 
 impl Ledger {
-    /// Writes the entry of an open period. Fails if another request has reversed some of its commits in
-    /// the selected tables: this one may be meant as a repetition, but would reverse the commits since.
-    pub(super) async fn record_open_period(&self, transaction: &mut Transaction<'_>) -> Result<()> {
-        let Some(period) = self.open_period.as_ref().filter(|it| !it.is_recorded) else {
-            return Ok(());
-        };
-        let (commits, kind) = (self.format_commits(), &period.kind);
-        let (until, end_lsn) = (period.until.0, period.end_lsn.0);
-        let is_selected = self
-            .selected_oids
-            .as_ref()
-            .map_or("true".to_owned(), |oids| {
-                format!("table_oid = ANY ('{{{}}}')", join_list(oids))
-            });
-        let query = format!(
-            "SELECT FROM {LEDGER} WHERE commits && {commits} AND commits <> {commits} AND {is_selected}
-  OR kind = {kind} AND skipped_ids[2] <> {end_lsn}"
-        );
-        let error = ErrorCode::Conflict.with_message(
-            "nothing was changed, because the period has no end and an earlier undo has reversed some of its \
-             commits; this undo would also reverse every commit since, so pass --until",
-        );
-        transaction.refuse_rows(&query, error).await?;
-        let insert = format!(
-            "INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', 0, {kind}, false, '{{{until},{end_lsn}}}'
-WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE kind = {kind})"
-        );
-        transaction.run_statement(insert).await
-    }
-
-    pub(super) fn selects_table(&self, table_oid: u32) -> bool {
-        self.selected_oids
-            .as_ref()
-            .is_none_or(|it| it.contains(&table_oid))
-    }
-
     /// Whether `undo` has reversed named commits, so that the rows which it has exchanged are those from before them.
     pub(super) fn restores_replaced_rows(&self, undo: &EarlierUndo) -> bool {
         self.commits

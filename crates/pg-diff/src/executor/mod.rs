@@ -7,7 +7,6 @@ pub(crate) mod added_columns;
 pub(crate) mod applied_requests;
 mod apply;
 pub(crate) mod catalog;
-mod computed_keys;
 mod constraints;
 mod direct_updates;
 mod evaluation;
@@ -17,11 +16,9 @@ pub(crate) mod invalid_checks;
 pub(crate) mod large_objects;
 mod later_parents;
 pub(crate) mod ledger;
-mod moved_keys;
 mod older_children;
 mod plan;
 mod privileges;
-mod reassigned_keys;
 pub(crate) mod recreated_columns;
 pub(crate) mod recreated_objects;
 mod replacement_halves;
@@ -34,12 +31,13 @@ mod stage;
 mod target;
 mod tracing;
 pub(crate) mod transaction;
+mod unchecked_children;
 mod wide_tables;
 
 use crate::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use crate::spool::Spool;
 use crate::undo::definitions::{SchemaExecution, SchemaReversal};
-use crate::undo::{Options, Snapshots, refuse_reversal};
+use crate::undo::{Cut, Options, Snapshots, refuse_reversal};
 use crate::{Output, Result, Session};
 use api::{ErrorCode, UndoMode, UndoResult};
 use evaluation::EVALUATION_SETTINGS;
@@ -48,6 +46,7 @@ use large_objects::LargeObjects;
 use ledger::{LEDGER, Ledger};
 use selection::StagedSet;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use target::Target;
 use tracing::Tracing;
@@ -92,6 +91,8 @@ pub(crate) struct Executor {
     /// From `sequences::list_restarted`.
     pub restarted_sequences: Vec<catalog::Sequence>,
     pub ledger: Option<Ledger>,
+    /// For an undo, from the start of the first step to the end of the last.
+    pub step_cuts: Option<Range<Cut>>,
     pub reports_progress: bool,
     /// The parts of the result that are known before the transaction.
     pub initial_result: UndoResult,
@@ -111,6 +112,7 @@ impl Executor {
             large_objects: None,
             restarted_sequences: Vec::new(),
             ledger: None,
+            step_cuts: None,
             reports_progress: false,
             initial_result: UndoResult::default(),
         })
@@ -196,7 +198,7 @@ impl Executor {
             "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;\nSET LOCAL ROLE NONE;\n{FORMAT_SETTINGS}{SESSION_SETTINGS}{TRANSACTION_SETTINGS};\n{EVALUATION_SETTINGS}"
         );
         transaction.begin_confined(&begin).await?;
-        if let Some(ledger) = &self.ledger {
+        if self.ledger.is_some() {
             transaction
                 .run_statement(format!("LOCK {LEDGER} IN EXCLUSIVE MODE"))
                 .await?;
@@ -204,7 +206,6 @@ impl Executor {
             if let Some(result) = applied.await? {
                 return Ok(result);
             }
-            ledger.record_open_period(transaction).await?;
         }
         let mut reversals = &self.schema_reversals[..];
         result.schema_changes = reversals
@@ -365,13 +366,19 @@ impl Executor {
                 sequences::advance_sequence(transaction, snapshots, target, column).await?;
             }
         }
+        let restores_rows = result.tables.iter().any(|it| it.inserted + it.updated > 0);
+        if let Some(snapshots) = snapshots.filter(|_| restores_rows) {
+            let restarted = &self.restarted_sequences;
+            result.lagging_sequences =
+                sequences::list_lagging(session, snapshots, &targets, restarted).await?;
+        }
         transaction.add_to_script(bypass.end);
         transaction.run_statements(lifted_checks).await?;
         let values =
             added_columns::read_partition_values(transaction, snapshots, &targets, reversals)
                 .await?;
         schema.run_after_rows(transaction, &values).await?;
-        if result.tables.iter().any(|it| it.inserted + it.updated > 0) {
+        if restores_rows {
             sequences::advance_restarted(transaction, &self.restarted_sequences).await?;
         }
         if let Some((snapshots, ledger)) = snapshots.zip(self.ledger.as_ref()) {
@@ -390,17 +397,13 @@ impl Executor {
             transaction.add_to_script(bypass.begin);
             for key in &recreated_keys {
                 foreign_keys::check_recreated_key(transaction, key, &targets).await?;
-                later_parents::check_written_children(
-                    transaction,
-                    &tracing,
-                    key,
-                    &targets,
-                    has_conflicts,
-                )
-                .await?;
+                later_parents::check_written_children(transaction, &tracing, key, &targets).await?;
             }
             transaction.add_to_script(bypass.end);
-            moved_keys::check_moved_keys(transaction, &tracing, reversals, &targets).await?;
+            if let Some(steps) = &self.step_cuts {
+                unchecked_children::check_recreated_keys(transaction, &tracing, &targets, steps)
+                    .await?;
+            }
         }
         schema.set_final_names(transaction).await?;
         if self.ledger.is_some() {

@@ -10,6 +10,7 @@ use super::transaction::Transaction;
 use crate::sql::{join_list, join_with};
 use crate::undo::references::ColumnTypes;
 use crate::{Result, Session};
+use std::collections::HashMap;
 
 const ENTRY_KIND: &str = "'recreated object'";
 
@@ -74,6 +75,15 @@ pub(crate) async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32>
     );
     let oids = session.query_values(&query, &[&old_oid]).await?;
     Ok(oids.first().copied().unwrap_or(old_oid))
+}
+
+/// Returns the current OID of each recreated object, by its old one.
+pub(super) async fn list_new_oids(session: &Session) -> Result<HashMap<u32, u32>> {
+    let query = format!(
+        "SELECT ARRAY[table_oid, skipped_ids[1]::oid] FROM {LEDGER} WHERE kind = {ENTRY_KIND} ORDER BY age(xmin) DESC"
+    );
+    let pairs: Vec<Vec<u32>> = session.query_values(&query, &[]).await?;
+    Ok(pairs.iter().map(|it| (it[0], it[1])).collect())
 }
 
 /// Replaces the old OIDs in the tables `table_oids`, or in all.

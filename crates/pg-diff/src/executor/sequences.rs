@@ -1,21 +1,18 @@
-//! Advances the sequences that would issue a restored value again.
+//! Advances the sequences that were set back in or after the commits, and lists the others that are behind a restored value.
 
-use super::catalog::Sequence;
-use super::computed_keys::skip_restored_keys;
+use super::catalog::{Column, Sequence};
 use super::recreated_objects::find_new_oid;
 use super::target::{Target, TargetColumn};
 use super::transaction::Transaction;
 use crate::sql::format_literal;
 use crate::undo::Snapshots;
 use crate::{Result, Session};
-use serde::Deserialize;
+use api::LaggingSequence;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use types::sequences::SequenceExtrema;
 use types::{Lsn, RelationId};
-
-/// In values of a sequence.
-pub(super) const COLLISION_DISTANCE_MAX: u32 = 1000;
 
 /// The logged sequences that belong to no column, so that only an application or a routine calls them.
 const LIST_UNATTACHED: &str = "
@@ -34,7 +31,7 @@ impl Sequence {
     }
 
     /// Returns the furthest value from which the sequence went back.
-    pub(super) fn get_bound(&self, extrema: SequenceExtrema) -> Option<i64> {
+    fn get_bound(&self, extrema: SequenceExtrema) -> Option<i64> {
         if self.is_ascending {
             extrema.maximum
         } else {
@@ -79,10 +76,9 @@ async fn read_extrema_since(
         return Ok(Vec::new());
     }
     let start_lsn = snapshots.find_transaction_start(xid, lsns.start).await?;
-    Ok(snapshots
+    snapshots
         .read_sequence_extrema(files, start_lsn..lsns.end)
-        .await?
-        .0)
+        .await
 }
 
 /// Returns the earlier state of each sequence without a column that was set back between the start of
@@ -98,7 +94,7 @@ pub(crate) async fn list_restarted(
         before.query_records(&query, &[]),
         after.query_records(&query, &[])
     )?;
-    let new = std::collections::HashMap::<_, _>::from_iter(new.iter().map(|it| (it.oid, it)));
+    let new = HashMap::<_, _>::from_iter(new.iter().map(|it| (it.oid, it)));
     let files = Vec::from_iter(old.iter().map(|it| it.file));
     let extrema = read_extrema_since(snapshots, files, first_xid, step_lsns).await?;
     let mut extrema = extrema.into_iter();
@@ -128,126 +124,179 @@ pub(super) async fn advance_restarted(
     Ok(())
 }
 
-/// Advances the sequence of `column` past the restored values that it, or one that it replaced, had issued.
-///
-/// The value before the commits bounds those, and so does one from which the log shows the sequence going back.
-/// Without that log, a restart is assumed if the sequence had no value or would soon issue a restored one. It
-/// also is if it has another file than at first, as after any `ALTER SEQUENCE`, and only restored rows are ahead of it.
-/// Otherwise a distant value may have been chosen to stay clear of the sequence. One in the far half of its range
-/// would exhaust it.
+/// Returns the sequence of `column` before the commits and now, if the undo restores values of that column.
+fn find_sequences<'a>(
+    target: &Target,
+    column: &'a TargetColumn,
+) -> Option<(&'a Sequence, &'a Sequence)> {
+    let restores_values = target.has_deletes() || target.has_updates() && column.is_updated;
+    let sequences = column
+        .old_sequence
+        .as_ref()
+        .zip(column.definition.sequence.as_ref());
+    sequences.filter(|_| restores_values)
+}
+
+/// Selects the furthest restored `value` of the number `column` that `sequence` has yet to issue, up to `bound`.
+fn select_value_ahead(
+    target: &Target,
+    column: &Column,
+    sequence: &Sequence,
+    bound: Option<i64>,
+) -> String {
+    let (aggregate, sign) = if sequence.is_ascending {
+        ("max", 1)
+    } else {
+        ("min", -1)
+    };
+    let (value, name) = (format!("p.{}", column.quoted_name), &sequence.name);
+    let end = format!(
+        "(SELECT seq{aggregate} FROM pg_sequence WHERE seqrelid = {}::regclass)",
+        format_literal(name)
+    );
+    let bound = bound.map_or(end.clone(), |it| format!("({it})"));
+    let next_value = format!("(SELECT last_value::numeric + {sign} * is_called::int FROM {name})");
+    let (after, before) = if sequence.is_ascending {
+        (">=", "<=")
+    } else {
+        ("<=", ">=")
+    };
+    format!(
+        "SELECT {aggregate}({value})::bigint AS value FROM {} p
+WHERE {value} {after} {next_value} AND {value} {before} {end} AND {value} {before} {bound}",
+        target.plan
+    )
+}
+
+/// Advances the sequence of `column` if it is behind a state that it, or one that it replaced, has had since the start
+/// of the commits. A sequence that gives a number column its values goes no further than the restored ones.
 pub(super) async fn advance_sequence(
     transaction: &mut Transaction<'_>,
     snapshots: Option<&dyn Snapshots>,
     target: &Target<'_>,
     column: &TargetColumn,
 ) -> Result<()> {
-    let definition = &column.definition;
-    let restores_values = target.has_deletes() || target.has_updates() && column.is_updated;
-    let sequences = column
-        .old_sequence
-        .as_ref()
-        .zip(definition.sequence.as_ref());
-    let Some((old, sequence)) = sequences.filter(|_| restores_values) else {
+    let Some((old, sequence)) = find_sequences(target, column) else {
         return Ok(());
     };
-    if !definition.is_number() || definition.has_computed_default {
-        // The values do not tell which of the sequence's they were made of.
-        let mut furthest = old.clone();
-        // A snapshot before the commit already shows a `setval` of its transaction.
-        if let Some((snapshots, history)) = snapshots.zip(target.history)
-            && let Some(step) = history.steps.iter().min_by_key(|it| it.first_xid)
-        {
-            let lsns = step.cuts.start.lsn..Lsn::MAX;
-            let extrema = read_extrema_since(
-                snapshots,
-                vec![sequence.file, old.file],
-                step.first_xid,
-                lsns,
-            )
-            .await?;
-            furthest = old
-                .select_furthest(sequence, extrema[0])
-                .select_furthest(old, extrema[1]);
-        }
-        let statement = furthest.format_restoration(&sequence.name);
-        transaction
-            .run_statements(Vec::from_iter(statement))
-            .await?;
-        if let Some(snapshots) = snapshots {
-            skip_restored_keys(transaction, snapshots, target, definition, sequence).await?;
-        }
-        return Ok(());
-    }
-    let (aggregate, sign, after, before) = if sequence.is_ascending {
-        ("max", '+', ">=", "<=")
-    } else {
-        ("min", '-', "<=", ">=")
-    };
-    let (name, plan, literal) = (
-        &definition.quoted_name,
-        &target.plan,
-        format_literal(&sequence.name),
-    );
-    let next_value = format!(
-        "(SELECT last_value::numeric {sign} is_called::int FROM {})",
-        sequence.name
-    );
-    let format_is_within =
-        |bound: Option<i64>| bound.map_or("false".to_owned(), |it| format!("{name} {before} {it}"));
-    let (is_ahead, mut was_issued) = (
-        format!("{name} {after} {next_value}"),
-        format_is_within(old.last_value),
-    );
-    // A comparison has no snapshots, and its old branch has the correct value.
-    if let Some(snapshots) = snapshots {
-        #[derive(Deserialize)]
-        struct Origin {
-            is_as_old_as_table: bool,
-            has_other_file: bool,
-            last_value: Option<i64>,
-        }
-        let query = format!(
-            "{TRUSTED_STATEMENT_PREFIX}SELECT s.xmin = t.xmin AND relpersistence = 'p' AS is_as_old_as_table,
-  relfilenode <> seqrelid AS has_other_file, pg_sequence_last_value(seqrelid) AS last_value
-FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid, pg_type t
-WHERE seqrelid = $1 AND typrelid = coalesce(pg_partition_root($2::oid), $2) AND NOT seqcycle
-  AND EXISTS (SELECT FROM {plan} p WHERE {is_ahead} AND NOT {was_issued})"
-        );
-        let origins: Vec<Origin> = transaction
+    let (definition, mut furthest) = (&column.definition, old.clone());
+    let mut needs_log = true;
+    if definition.has_sequence_values() {
+        let ahead = select_value_ahead(target, definition, sequence, None);
+        needs_log = transaction
             .session
-            .query_records(&query, &[&sequence.oid, &target.table.oid])
-            .await?;
-        let mut was_restarted = format!(
-            "{} OR EXISTS (SELECT FROM {plan} p WHERE {is_ahead} AND abs({name} - {next_value}) < {COLLISION_DISTANCE_MAX} * abs(seqincrement))",
-            old.last_value.is_none()
-        );
-        if let Some(origin) = origins.first() {
-            let (extrema, is_complete) = snapshots
-                .read_sequence_extrema(vec![sequence.file], Lsn::ZERO..Lsn::MAX)
-                .await?;
-            was_issued += &format!(" OR {}", format_is_within(sequence.get_bound(extrema[0])));
-            if is_complete && origin.is_as_old_as_table {
-                was_restarted = "false".to_owned();
-            }
-            let query = format!(
-                "SELECT NOT EXISTS (SELECT {name} FROM {} WHERE NOT {} EXCEPT SELECT {name} FROM {plan} p)",
-                target.table.root_name,
-                format_is_within(origin.last_value)
-            );
-            if origin.has_other_file && transaction.session.query_values(&query, &[]).await?[0] {
-                was_restarted = "true".to_owned();
+            .query_values::<Option<i64>>(&ahead, &[])
+            .await?[0]
+            .is_some();
+    }
+    // A snapshot before the commit already shows a `setval` of its transaction.
+    if let Some((snapshots, history)) = snapshots.zip(target.history).filter(|_| needs_log)
+        && let Some(step) = history.steps.iter().min_by_key(|it| it.first_xid)
+    {
+        let (files, lsns) = (vec![sequence.file, old.file], step.cuts.start.lsn..Lsn::MAX);
+        let extrema = read_extrema_since(snapshots, files, step.first_xid, lsns).await?;
+        furthest = old
+            .select_furthest(sequence, extrema[0])
+            .select_furthest(old, extrema[1]);
+    }
+    let statement = if definition.has_sequence_values() {
+        // Without such a value, the argument of `setval` is NULL and it does nothing.
+        furthest.last_value.map(|bound| {
+            format!(
+                "{TRUSTED_STATEMENT_PREFIX}SELECT setval({}, value) FROM ({}) restored",
+                format_literal(&sequence.name),
+                select_value_ahead(target, definition, sequence, Some(bound))
+            )
+        })
+    } else {
+        furthest.format_restoration(&sequence.name)
+    };
+    transaction.run_statements(Vec::from_iter(statement)).await
+}
+
+/// Returns the furthest state from which the retained log shows each of `sequences` going back, if it is still behind that.
+async fn read_abandoned_values(
+    snapshots: &dyn Snapshots,
+    sequences: &[Sequence],
+) -> Result<Vec<Option<i64>>> {
+    if sequences.is_empty() {
+        return Ok(Vec::new());
+    }
+    let files = Vec::from_iter(sequences.iter().map(|it| it.file));
+    let extrema = snapshots
+        .read_sequence_extrema(files, Lsn::ZERO..Lsn::MAX)
+        .await?;
+    let find_value = |(sequence, extrema): (&Sequence, _)| {
+        let furthest = sequence.select_furthest(sequence, extrema);
+        furthest
+            .last_value
+            .filter(|it| Some(*it) != sequence.last_value)
+    };
+    Ok(sequences.iter().zip(extrema).map(find_value).collect())
+}
+
+/// Returns the sequences that can still issue a restored value. A computed key does not tell which values of its
+/// sequence it was made of, and any row may have those of an unattached sequence, so these are listed if they went back.
+/// `advance_restarted` follows for `restarted`.
+pub(super) async fn list_lagging(
+    session: &Session,
+    snapshots: &dyn Snapshots,
+    targets: &[Target<'_>],
+    restarted: &[Sequence],
+) -> Result<Vec<LaggingSequence>> {
+    let (mut lagging, mut indirect) = (BTreeMap::new(), Vec::new());
+    let mut add_sequence = |sequence: &Sequence, column, value| {
+        let entry = lagging.entry(sequence.oid).or_insert(LaggingSequence {
+            sequence: sequence.name.clone(),
+            column,
+            value,
+        });
+        if (value > entry.value) == sequence.is_ascending {
+            entry.value = value;
+        }
+    };
+    if targets.iter().any(Target::has_deletes) {
+        let query = [TRUSTED_STATEMENT_PREFIX, LIST_UNATTACHED].concat();
+        let mut unattached: Vec<Sequence> = session.query_records(&query, &[]).await?;
+        unattached.retain(|sequence| restarted.iter().all(|it| it.oid != sequence.oid));
+        indirect.extend(unattached.into_iter().map(|it| (it, None)));
+    }
+    for target in targets {
+        for column in &target.columns {
+            let Some((_, sequence)) = find_sequences(target, column) else {
+                continue;
+            };
+            let name = Some(format!(
+                "{}.{}",
+                target.table.root_name, column.definition.quoted_name
+            ));
+            if column.definition.has_sequence_values() {
+                let query = select_value_ahead(target, &column.definition, sequence, None);
+                if let Some(value) = session.query_values(&query, &[]).await?[0] {
+                    add_sequence(sequence, name, value);
+                }
+            } else {
+                let query = format!(
+                    "SELECT CASE WHEN is_called THEN last_value END FROM {}",
+                    sequence.name
+                );
+                let last_value = session.query_values(&query, &[]).await?[0];
+                indirect.push((
+                    Sequence {
+                        last_value,
+                        ..sequence.clone()
+                    },
+                    name,
+                ));
             }
         }
-        was_issued += &format!(
-            " OR {name} {before} (
-  SELECT seq{aggregate} / 2 FROM pg_sequence WHERE seqrelid = {literal}::regclass AND NOT seqcycle
-    AND ({was_restarted}))"
-        );
     }
-    // Without such a value, the argument of `setval` is NULL and it does nothing.
-    let statement = format!(
-        "{TRUSTED_STATEMENT_PREFIX}SELECT setval({literal}, {aggregate}({name})::bigint) FROM {plan} p
-WHERE {is_ahead} AND {name} {before} (SELECT seq{aggregate} FROM pg_sequence WHERE seqrelid = {literal}::regclass) AND ({was_issued})"
-    );
-    transaction.run_statement(statement).await
+    let (sequences, columns): (Vec<_>, Vec<_>) = indirect.into_iter().unzip();
+    let values = read_abandoned_values(snapshots, &sequences).await?;
+    for ((sequence, column), value) in sequences.iter().zip(columns).zip(values) {
+        if let Some(value) = value {
+            add_sequence(sequence, column, value);
+        }
+    }
+    Ok(lagging.into_values().collect())
 }

@@ -98,7 +98,7 @@ pub(crate) async fn read_write_counts(
 /// Lists the commits between two cuts in pages that each fit in a `ChangeSet`.
 pub(crate) struct CommitPages<'a> {
     snapshots: &'a dyn Snapshots,
-    file: Option<RelationId>,
+    files: Vec<RelationId>,
     lsns: Range<Lsn>,
     start_time: Timestamp,
     omitted_instant_count: usize,
@@ -107,13 +107,17 @@ pub(crate) struct CommitPages<'a> {
 }
 
 impl<'a> CommitPages<'a> {
-    /// Selects the commits that changed a catalog or `file`, with only the changes of `file`.
-    pub fn new(snapshots: &'a dyn Snapshots, cuts: Range<Cut>, file: Option<RelationId>) -> Self {
+    /// Selects the commits that changed a catalog or one of `files`, with only the changes of `files`.
+    pub fn new(
+        snapshots: &'a dyn Snapshots,
+        cuts: Range<Cut>,
+        files: impl IntoIterator<Item = RelationId>,
+    ) -> Self {
         let lsns = cuts.start.lsn..cuts.end.lsn;
         let period = cuts.start.time - STAMP_MARGIN..cuts.end.time + STAMP_MARGIN;
         Self {
             snapshots,
-            file,
+            files: Vec::from_iter(files),
             periods: Vec::from_iter((!lsns.is_empty()).then_some(period)),
             lsns,
             omitted_instant_count: 0,
@@ -126,7 +130,7 @@ impl<'a> CommitPages<'a> {
             let (since, until) = (period.start, period.end);
             let query = ChangeQuery {
                 selection: CommitSelection::Period { since, until },
-                relations: Some(Vec::from_iter(self.file)),
+                relations: Some(self.files.clone()),
             };
             let middle = Timestamp(since.0.midpoint(until.0));
             match self.snapshots.resolve_changes(query).await {

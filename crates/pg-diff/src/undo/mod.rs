@@ -21,7 +21,6 @@ pub(crate) mod step;
 pub(crate) mod versions;
 
 pub use crate::executor::applied_requests::read_applied_result;
-pub use crate::executor::ledger::OpenPeriod;
 pub use lineage::Cut;
 
 use crate::executor::Executor;
@@ -73,12 +72,12 @@ pub trait Snapshots: Sync {
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
     /// Returns a record boundary, at most `lsn`, that precedes every retained record of transaction `full_xid`.
     fn find_transaction_start(&self, full_xid: u64, lsn: Lsn) -> BoxFuture<'_, Result<Lsn>>;
-    /// Reads the retained log of each of the sequence `files` within `lsns`. Also returns whether it read from the log's start.
+    /// Reads the retained log of each of the sequence `files` within `lsns`.
     fn read_sequence_extrema(
         &self,
         files: Vec<RelationId>,
         lsns: Range<Lsn>,
-    ) -> BoxFuture<'_, Result<(Vec<SequenceExtrema>, bool)>>;
+    ) -> BoxFuture<'_, Result<Vec<SequenceExtrema>>>;
 }
 
 #[derive(Clone, Debug, Default)]
@@ -139,11 +138,6 @@ impl Plan {
         let ledger = reader.executor.ledger.get_or_insert_default();
         ledger.selected_oids = reader.selection;
         Ok(Self(reader.executor))
-    }
-
-    /// Makes the undo record where it has ended a period for which the request has no `until`.
-    pub fn set_open_period(&mut self, period: Option<OpenPeriod>) {
-        self.0.ledger.get_or_insert_default().open_period = period;
     }
 
     /// Only `UndoMode::Apply` commits. The other modes run the same transaction and roll it back.

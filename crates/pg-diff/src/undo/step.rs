@@ -278,6 +278,7 @@ impl StepReader<'_> {
                 time: time.unwrap_or(Timestamp::ZERO),
             });
         let cuts = start..end;
+        self.executor.step_cuts.get_or_insert(cuts.clone()).start = start;
         let first_xid = step
             .commits
             .iter()
@@ -294,7 +295,6 @@ impl StepReader<'_> {
             let (earlier, mut reversal) =
                 definitions::plan_reversal(&before, &after, table_oids, step_index, reversed_keys)
                     .await?;
-            reversal.cuts = Some(cuts.clone());
             reversal.read_parents(&before, cuts.end).await?;
             if step.commits.len() > 1 {
                 reversal

@@ -252,7 +252,7 @@ pub async fn check_case(
     let undoes_undo = !options.has_concurrent_writer;
     if undoes_undo {
         let reversal = UndoCommand {
-            arguments: vec![format!("--since={undo_start}")],
+            arguments: vec![format!("--since={undo_start}"), "--until=now".to_owned()],
             ..command
         };
         let result = reversal.run_undo(&["--apply"]).await;

@@ -18,7 +18,7 @@ mod sequences;
 pub use adaptations::ParentChanges;
 pub(crate) use execution::{SchemaExecution, report_conflict};
 
-use super::{Cut, Snapshots, refuse_reversal, sessions::open_session};
+use super::{Snapshots, refuse_reversal, sessions::open_session};
 use crate::executor::input::{Identity, TableHistory};
 use crate::executor::{recreated_columns, recreated_objects};
 use crate::{Result, Session};
@@ -28,7 +28,6 @@ use creation::{Creation, StatementKind, plan_creation};
 use entries::{Address, Entry, list_entries};
 use objects::Names;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::Range;
 use types::Lsn;
 
 const REFUSALS_LISTED_MAX: usize = 20;
@@ -69,8 +68,6 @@ pub struct SchemaReversal {
     /// Identify `changes` among those of all steps.
     pub change_keys: Vec<String>,
     pub step_index: u64,
-    /// Those around the step of an undo.
-    pub(crate) cuts: Option<Range<Cut>>,
     changes: Vec<Change>,
     /// Recreates what the step dropped.
     creation: Creation,
@@ -294,15 +291,9 @@ impl SchemaReversal {
     }
 
     pub(crate) fn recreates_foreign_keys(&self) -> bool {
-        !self.list_foreign_key_oids().is_empty()
-    }
-
-    /// Returns the old OIDs of the foreign keys that it recreates.
-    pub(crate) fn list_foreign_key_oids(&self) -> Vec<u32> {
-        let drops = self.changes.iter().filter(|change| {
+        self.changes.iter().any(|change| {
             matches!(change, Change::Drop(entry) if entry.fields.get("contype").is_some_and(|it| it == "f"))
-        });
-        drops.map(|change| change.get_address().oid).collect()
+        })
     }
 
     /// Iterates over the table's OID and the name of each stored generated column that it recreates.
