@@ -47,6 +47,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} read a missing or damaged layer. Its log names the object."
+      - alert: BuntingHorizonHeld
+        # A held horizon is verified again hourly.
+        expr: increase(bunting_controller_held_horizons_total[150m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A branch has a damaged layer or manifest that cannot be rebuilt, so its log is kept. The log of {{ $labels.instance }} names the object."
       - alert: BuntingIngestFailing
         expr: increase(bunting_page_ingest_errors_total[5m]) > 0
         for: 5m

@@ -1,7 +1,8 @@
 //! Expires branches, advances horizons and removes the history below them.
 //!
-//! The order is fixed: make the layers durable through the cut, publish the horizon, and only then
-//! delete. Cleanup always acts on a published record, never on the one that was proposed.
+//! The order is fixed: flush and verify the layers through the cut, publish the horizon, verify what
+//! the published pins add or what is no longer recent, and only then delete. Cleanup always acts on a
+//! published record, never on the one that was proposed.
 
 use crate::{
     Environment, assignments,
@@ -13,11 +14,13 @@ use crate::{
 };
 use catalog::{BranchRecord, BranchState, Horizon, Refusal, TenantRecord};
 use futures::future::try_join_all;
-use rpc::page::{CollectGarbage, FlushBranch};
+use rpc::page::{CollectGarbage, VerifyHorizon};
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, Lsn, Timestamp};
 
 const PAGE_NODE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A verification may read an epoch of the largest shard, and then rebuild it.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A tenant with less unexpired log than this is maintained only a few times per window.
 const BUSY_LOG_BYTES_MIN: u64 = 64 << 20;
 /// Less log than this after a branch's last commit does not justify a compute's start.
@@ -31,6 +34,8 @@ pub struct Progress {
     unexpired: Option<(u64, Timestamp)>,
     /// Much log follows the last commit, which has expired. A horizon passes it only at another commit.
     needs_commit: bool,
+    /// Damage keeps the horizon where it is.
+    is_held: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -138,22 +143,17 @@ async fn find_horizon(
         )
         .await?;
     }
+    let mut is_held = false;
     if cut.lsn > branch.horizon.cut.lsn {
-        let spec = tenant.build_branch_spec(branch);
-        let flushes = iter_shards(tenant).map(|(shard, node)| {
-            let request = FlushBranch {
-                spec: spec.clone(),
-                shard,
-                lsn: cut.lsn,
-            };
-            async move { call_while_up(environment, node, &request, PAGE_NODE_TIMEOUT).await }
-        });
-        try_join_all(flushes).await?;
-        horizon = Some(Horizon { time, cut });
+        let pins = tenant.get_pins(branch.id);
+        let problem = find_damage(environment, tenant, branch, cut.lsn, &pins).await?;
+        is_held = problem.is_some();
+        horizon = (!is_held).then_some(Horizon { time, cut });
     }
     Ok(Progress {
         branch: branch.id,
         horizon,
+        is_held,
         unexpired: has_newer_commits(cut)
             .then_some((archived.lsn.bytes_since(cut.lsn), archived.max_commit_time)),
         needs_commit: !has_newer_commits(cut)
@@ -163,6 +163,36 @@ async fn find_horizon(
             && !branch.is_promotion_pending
             && !logs::is_quorum_destroyed(environment, branch),
     })
+}
+
+/// Has every shard flush through `horizon` and verify the layers that replace the log below it.
+/// Returns a problem that no shard could rebuild. Only `Ok(None)` allows cleanup to continue.
+async fn find_damage(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    horizon: Lsn,
+    pins: &[Lsn],
+) -> Result<Option<String>> {
+    let spec = tenant.build_branch_spec(branch);
+    let verifications = iter_shards(tenant).map(|(shard, node)| {
+        let request = VerifyHorizon {
+            spec: spec.clone(),
+            shard,
+            horizon,
+            pins: pins.to_vec(),
+            age_max: environment.get_retention().get_verification_age_max(),
+        };
+        async move { call_while_up(environment, node, &request, VERIFICATION_TIMEOUT).await }
+    });
+    let reports = try_join_all(verifications).await?;
+    let problem = reports.into_iter().flat_map(|it| it.problems).next();
+    if let Some(problem) = &problem {
+        metrics::counter!("bunting_controller_held_horizons_total").increment(1);
+        let (tenant, branch) = (&tenant.name, &branch.name);
+        tracing::error!(tenant, branch, problem, "damage holds the horizon");
+    }
+    Ok(problem)
 }
 
 async fn publish_horizons(
@@ -178,7 +208,7 @@ async fn publish_horizons(
         .collect();
     let shard_count = tenant.page_shards.len();
     let update = environment.update_tenant(tenant, move |record| {
-        // Shards that a split has added since were not flushed.
+        // Shards that a split has added since were not verified.
         if record.page_shards.len() != shard_count {
             return Err(Refusal::Outdated);
         }
@@ -199,6 +229,11 @@ pub async fn collect_garbage(
     branch: &BranchRecord,
     pins: Vec<Lsn>,
 ) -> Result<()> {
+    // A child may have been added before the publication, and this call may come long after it.
+    let horizon = branch.horizon.cut.lsn;
+    if let Some(problem) = find_damage(environment, tenant, branch, horizon, &pins).await? {
+        return Err(Error::new_unavailable(problem));
+    }
     let spec = tenant.build_branch_spec(branch);
     let collections = iter_shards(tenant).map(|(shard, node)| {
         let request = CollectGarbage {
@@ -212,7 +247,7 @@ pub async fn collect_garbage(
     });
     let (collected, deleted) = futures::join!(
         try_join_all(collections),
-        environment.delete_archive_below(tenant.get_key(branch), branch.horizon.cut.lsn)
+        environment.delete_archive_below(tenant.get_key(branch), horizon)
     );
     collected?;
     metrics::counter!("bunting_controller_expired_log_objects_total").increment(deleted? as u64);
@@ -233,6 +268,7 @@ pub fn choose_next_delay(
     let for_history = progress
         .iter()
         .filter_map(|each| match (each.unexpired, each.horizon) {
+            _ if each.is_held => Some(interval),
             (Some((byte_count, _)), _) if byte_count >= BUSY_LOG_BYTES_MIN => Some(interval),
             (Some((_, last_commit)), _) => {
                 Some((last_commit + age).duration_since(now).min(age / 4))

@@ -56,6 +56,11 @@ impl Retention {
         (self.0 / 12).clamp(Duration::from_secs(1), Duration::from_secs(3600))
     }
 
+    /// How long a layer's verification allows a horizon to pass it. Each cleanup verifies again.
+    pub fn get_verification_age_max(self) -> Duration {
+        self.get_cleanup_interval() / 2
+    }
+
     /// The earliest instant that is restorable at `now`.
     pub fn get_start(self, tenant: &TenantRecord, now: Timestamp) -> Timestamp {
         (now - self.0)

@@ -10,7 +10,7 @@
 //! | epoch | The summaries that give the state at one LSN, and the history runs that follow it |
 //! | view | The memtables and runs that a read at one LSN consults, newest first |
 //!
-//! Invariants: an object is written once and its key is never reused; the durable LSN and the set
+//! Invariants: an object's key is never reused for other bytes; the durable LSN and the set
 //! of live runs change only by compare-and-swap on the manifest; an object is deleted only after a
 //! published manifest has stopped naming it.
 
@@ -21,6 +21,7 @@ mod chain;
 mod compaction;
 mod coverage;
 mod error;
+mod horizon;
 mod key_ranges;
 mod manifest;
 mod materializer;
@@ -43,11 +44,12 @@ pub use branch::{
 pub use chain::VersionKind;
 pub use coverage::WarmingOutcome;
 pub use error::{Error, Result};
+pub use horizon::HorizonStep;
 pub use manifest::Checkpoint;
 pub use materializer::{Delta, Materializer};
 pub use options::{Geometry, StoreOptions};
 pub use padding::pad_layer_map;
-pub use run::RunId;
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing;
+pub use run::{RemoteCache, RunId};
 pub use store::Store;

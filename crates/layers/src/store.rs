@@ -1,10 +1,12 @@
 //! The resources that all branches of a process share.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
@@ -14,13 +16,13 @@ use tokio::sync::Semaphore;
 use types::coverage::CacheUsage;
 use types::{BranchId, BranchKey, TenantId};
 
-use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX};
+use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX, RunCheck};
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::coverage::CurrentRun;
 use crate::view::ReadMetrics;
 use crate::workers::Workers;
-use crate::{Branch, BranchOptions, StoreOptions, WarmingOutcome};
+use crate::{Branch, BranchOptions, RunId, StoreOptions, WarmingOutcome};
 
 /// A job holds an open object, two uploads and encoded batches, and keeps threads busy.
 const OBJECTS_PER_COMPACTION_JOB: u64 = 5;
@@ -44,6 +46,8 @@ const READAHEAD_TASKS_MAX: usize = 16;
 pub(crate) const VERIFICATION_BATCHES_MAX: usize = 16;
 /// The index entries of a batch of short chains take about twice its size. They may use half of the prefetch buffer.
 const BUFFER_BATCHES_PER_VERIFICATION: u64 = 4;
+/// Losing one only repeats a verification.
+const RUN_CHECKS_MAX: usize = 20_000;
 const MANIFEST_DIRECTORY: &str = "manifests";
 
 #[derive(Clone)]
@@ -77,6 +81,8 @@ pub(crate) struct StoreCore {
     pub readahead_permits: Arc<Semaphore>,
     /// One for each batch that a verification reads, and for each run whose batches it plans.
     pub verification_permits: Semaphore,
+    /// Outlives the handles, because an idle branch closes between the calls of one cleanup.
+    pub run_checks: quick_cache::sync::Cache<RunId, RunCheck>,
     /// The open branches, by `BranchCore::writer_id`.
     pub branches: Mutex<HashMap<u64, Weak<BranchCore>>>,
     /// The covered runs of which the disk cache lacks a part.
@@ -144,6 +150,7 @@ impl Store {
             long_job_permits: Semaphore::new(job_count as usize - 1),
             readahead_permits: Arc::new(Semaphore::new(READAHEAD_TASKS_MAX)),
             verification_permits: Semaphore::new(verification_count),
+            run_checks: quick_cache::sync::Cache::new(RUN_CHECKS_MAX),
             branches: Mutex::default(),
             incomplete_runs: Mutex::default(),
         });
@@ -156,6 +163,16 @@ impl Store {
     /// fences the shard that it was split from, if any, and continues from that shard's state.
     pub fn open_branch(&self, options: BranchOptions) -> Branch {
         Branch::open(self.shared.clone(), options)
+    }
+
+    /// Returns the bytes of each of `ranges` of `run` that the disk cache holds, without verifying them.
+    pub async fn read_cached_ranges(
+        &self,
+        run: RunId,
+        ranges: &[Range<u64>],
+    ) -> Vec<Option<Bytes>> {
+        let disk = &self.shared.cache.disk;
+        disk.read_ranges(run.nonce, ranges, false).await
     }
 
     /// Takes `byte_count` off the configured size of the memory cache, and the rest off that of the

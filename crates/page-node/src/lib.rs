@@ -17,6 +17,7 @@ mod prefetch;
 mod purged_files;
 mod rebuild;
 mod registry;
+mod retention;
 mod sequences;
 mod service;
 mod standby;

@@ -1,17 +1,22 @@
-//! Rebuilds damaged or missing layers by ingesting their part of the log again.
+//! Rebuilds damaged or missing layers from cached copies, or by ingesting their part of the log again.
 
 use crate::branch::Branch;
 use crate::error::{convert_error, convert_log_error, count_damage};
 use crate::ingest::open_log;
+use crate::registry::BranchRegistry;
+use bytes::Bytes;
+use futures::FutureExt;
 use layers::{Rebuild, RunId};
 use pg_ingest::RebuildIngester;
-use rpc::ErrorKind;
+use rpc::{ErrorKind, page::ReadCachedRun};
 use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// A run whose damage persists, because the object store corrupts its replacements, stops there.
 const REBUILDS_PER_OPERATION_MAX: usize = 1024;
 /// Longer than a failed compaction job waits for its retry.
 const COMPACTION_REBUILD_INTERVAL: Duration = Duration::from_secs(10);
+const STANDBY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum RebuildError {
     Read(pg_ingest::Error),
@@ -120,7 +125,11 @@ impl Branch {
     /// Concurrent calls for one run rebuild it once: the others find it replaced.
     async fn replace_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
         let lease = self.acquire_lease().map_err(RebuildError::Other)?;
+        let damage_time = Instant::now();
         let _guard = lease.rebuild_lock.lock().await;
+        if self.recover_from_caches(run, damage_time).await? {
+            return Ok(());
+        }
         self.wait_until_readable(self.identity.start.lsn)
             .await
             .map_err(RebuildError::Other)?;
@@ -128,6 +137,27 @@ impl Branch {
             self.ingest_again(rebuild).await?;
         }
         Ok(())
+    }
+
+    async fn recover_from_caches(&self, run: RunId, damage_time: Instant) -> layers::Result<bool> {
+        let standby = self.registry.get_standby_address(&self.identity);
+        let read_standby = |ranges| {
+            let (client, standby) = (self.registry.node.client.clone(), standby.clone());
+            let request = ReadCachedRun {
+                run: run.to_string(),
+                ranges,
+            };
+            let call = async move {
+                let address = standby?;
+                let call = client.call_with_timeout(&address, &request, STANDBY_READ_TIMEOUT);
+                call.await
+                    .inspect_err(|error| tracing::warn!(%error, "cannot read the standby's cache"))
+                    .ok()
+            };
+            call.map(Option::unwrap_or_default).boxed()
+        };
+        let recovery = self.layers.recover_run(run, damage_time, &read_standby);
+        Box::pin(recovery).await
     }
 
     async fn ingest_again(&self, rebuild: Rebuild) -> Result<(), RebuildError> {
@@ -144,5 +174,19 @@ impl Branch {
             ingester = ingester.ingest_wal(&wal).await?;
         }
         Ok(ingester.finish_rebuild().await?)
+    }
+}
+
+pub(crate) async fn read_cached_run(
+    registry: Arc<BranchRegistry>,
+    request: ReadCachedRun,
+) -> rpc::Result<Vec<Option<Bytes>>> {
+    let ReadCachedRun { run, ranges } = request;
+    match RunId::parse_object_key(&run) {
+        Some(id) if ranges.iter().all(|range| !range.is_empty()) => {
+            Ok(registry.store.read_cached_ranges(id, &ranges).await)
+        }
+        _ => Err(ErrorKind::InvalidRequest
+            .with_message(format!("run {run:?} is not an ID, or a range is empty"))),
     }
 }

@@ -56,6 +56,8 @@ struct TenantShard {
     assignment_generation: u32,
     /// Until then the shard answers `Superseded`, so that its callers ask for a newer spec.
     fenced_until: Option<Instant>,
+    /// From the last spec. Its disk cache may hold a layer that is damaged in the object store.
+    standby_address: Option<String>,
     branches: HashMap<BranchId, Weak<Branch>>,
 }
 
@@ -177,6 +179,13 @@ impl BranchRegistry {
         instance.filter(|branch| branch.is_following_log())
     }
 
+    pub fn get_standby_address(&self, identity: &BranchIdentity) -> Option<String> {
+        let tenants = self.tenants.lock();
+        let shards = tenants.get(&identity.key.tenant)?;
+        let shard = shards.get(&(identity.shard, identity.replica))?;
+        shard.standby_address.clone()
+    }
+
     /// Returns the instance that serves pages, or fails with `NotOpen`. After a takeover, that is
     /// the standby's until the new owner's can serve as fast.
     pub fn get_branch(&self, key: BranchKey, shard: ShardId) -> rpc::Result<BranchLease> {
@@ -258,6 +267,8 @@ impl BranchRegistry {
             let message = format!("shard {shard} of tenant {tenant} was reassigned or split");
             return Err(ErrorKind::Superseded.with_message(message));
         }
+        let standby = &spec.page_shards[usize::from(shard.index)].standby;
+        entry.standby_address = standby.as_ref().map(|node| node.address.clone());
         let ancestors = spec
             .ancestors
             .iter()

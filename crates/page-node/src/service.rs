@@ -9,9 +9,8 @@ use bytes::Bytes;
 use futures::{TryFutureExt, future::Either};
 use layers::MissPolicy;
 use rpc::page::{
-    CloseBranches, CollectGarbage, FindCut, FlushBranch, GetBootState, GetLogicalSize, GetPages,
-    IngestStatus, OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, VerifyBranch, VerifyReport,
-    WaitForIngest,
+    CloseBranches, FindCut, GetBootState, GetLogicalSize, GetPages, IngestStatus, OpenBranch,
+    PAGES_PER_REQUEST_MAX, ResolveLsn, WaitForIngest,
 };
 use rpc::{ErrorKind, Result, Router};
 use std::{sync::Arc, time::Duration};
@@ -33,9 +32,11 @@ pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
         .add_route(registry.clone(), crate::standby::warm_standby)
         .add_route(registry.clone(), find_cut)
         .add_route(registry.clone(), resolve_lsn)
-        .add_route(registry.clone(), flush_branch)
-        .add_route(registry.clone(), collect_garbage)
-        .add_route(registry.clone(), verify_branch)
+        .add_route(registry.clone(), crate::retention::flush_branch)
+        .add_route(registry.clone(), crate::retention::verify_horizon)
+        .add_route(registry.clone(), crate::rebuild::read_cached_run)
+        .add_route(registry.clone(), crate::retention::collect_garbage)
+        .add_route(registry.clone(), crate::retention::verify_branch)
         .add_route(registry.clone(), close_branches)
         .add_route(registry.clone(), crate::coverage::get_cache_usage)
         .add_route(registry.clone(), crate::history::list_events)
@@ -54,7 +55,7 @@ fn get_first_shard(spec: &BranchSpec) -> ShardId {
     ShardId { index: 0, count }
 }
 
-fn get_ingest_status(branch: &Branch) -> IngestStatus {
+pub(crate) fn get_ingest_status(branch: &Branch) -> IngestStatus {
     let identity = branch.identity;
     let usage = branch
         .registry
@@ -264,62 +265,6 @@ async fn resolve_lsn(registry: Arc<BranchRegistry>, request: ResolveLsn) -> Resu
     branch
         .run_with_rebuild(|| branch.reader.find_boundary(lsn))
         .await
-}
-
-async fn flush_branch(registry: Arc<BranchRegistry>, request: FlushBranch) -> Result<IngestStatus> {
-    let branch = registry.open_branch(&request.spec, request.shard).await?;
-    branch.wait_until_readable(request.lsn).await?;
-    if branch.layers.get_durable_lsn() < request.lsn {
-        branch
-            .layers
-            .flush_memtables()
-            .await
-            .map_err(convert_error)?;
-    }
-    Ok(get_ingest_status(&branch))
-}
-
-async fn collect_garbage(registry: Arc<BranchRegistry>, request: CollectGarbage) -> Result<()> {
-    let branch = registry.open_branch(&request.spec, request.shard).await?;
-    branch.wait_until_readable(request.horizon.lsn).await?;
-    let horizon_time = Some(request.horizon_time);
-    branch
-        .demand
-        .send_modify(|demand| demand.horizon_time = demand.horizon_time.max(horizon_time));
-    let collect = || async {
-        Ok(branch
-            .layers
-            .collect_garbage(request.horizon.lsn, &request.pins)
-            .await?)
-    };
-    branch.run_with_rebuild(collect).await
-}
-
-/// Damage that this finds is reported, and then rebuilt while the archive still covers it.
-async fn verify_branch(
-    registry: Arc<BranchRegistry>,
-    request: VerifyBranch,
-) -> Result<VerifyReport> {
-    let branch = registry.open_branch(&request.spec, request.shard).await?;
-    let report = branch
-        .layers
-        .verify_through(request.horizon_lsn)
-        .await
-        .map_err(convert_error)?;
-    tokio::spawn(async move {
-        for run in report.damaged_runs {
-            if let Err(error) = branch.rebuild_run(run).await
-                && error.kind != rpc::ErrorKind::Superseded
-            {
-                tracing::error!(key = %branch.identity.key, ?run, %error, "cannot rebuild a run");
-            }
-        }
-    });
-    Ok(VerifyReport {
-        object_count: report.object_count,
-        byte_count: report.byte_count,
-        problems: report.problems,
-    })
 }
 
 async fn close_branches(registry: Arc<BranchRegistry>, request: CloseBranches) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::{ops::Range, time::Duration};
 use types::{
     BlockRange, BranchId, BranchKey, BranchSpec, EndedTransactions, LogPoint, Lsn, ShardId,
     TenantId, Timestamp, boot::BootState, coverage::CacheUsage,
@@ -16,6 +17,8 @@ crate::define_requests! {
     FindCut => LogPoint,
     ResolveLsn => LogPoint,
     FlushBranch => IngestStatus,
+    VerifyHorizon => VerifyReport,
+    ReadCachedRun => Vec<Option<Bytes>>,
     CollectGarbage => (),
     VerifyBranch => VerifyReport,
     WarmStandby => StandbyStatus,
@@ -157,6 +160,28 @@ pub struct FlushBranch {
     pub spec: BranchSpec,
     pub shard: ShardId,
     pub lsn: Lsn,
+}
+
+/// Flushes through `horizon`, and reads back from the object store the layers that cannot be rebuilt
+/// after a [`CollectGarbage`] with the same `horizon` and `pins`. Rebuilds the damaged ones first, so
+/// the report names only damage that remains.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyHorizon {
+    pub spec: BranchSpec,
+    pub shard: ShardId,
+    pub horizon: Lsn,
+    pub pins: Vec<Lsn>,
+    /// A layer that was verified more recently than this is not read again.
+    pub age_max: Duration,
+}
+
+/// Returns the bytes of each of `ranges` of a run that the node's disk cache holds. The caller
+/// verifies them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCachedRun {
+    /// The run's ID, as in the keys of its objects.
+    pub run: String,
+    pub ranges: Vec<Range<u64>>,
 }
 
 /// Carries one published state of the catalog. Any such state is safe to act on, however old,

@@ -10,6 +10,7 @@ mod clock;
 mod damage;
 mod deletion;
 mod depth;
+mod latent_damage;
 mod log_memory;
 mod outage;
 mod outdated_records;

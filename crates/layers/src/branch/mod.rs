@@ -19,6 +19,7 @@ mod read;
 mod rebuild;
 mod run_upload;
 mod standby;
+mod verify;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -43,8 +44,10 @@ use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 
 pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
 pub use read::MissPolicy;
-pub use rebuild::{Rebuild, VerifyReport};
+pub use rebuild::Rebuild;
 pub use standby::JoinOutcome;
+pub(crate) use verify::RunCheck;
+pub use verify::VerifyReport;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -102,7 +105,7 @@ pub(crate) struct BranchCore {
     sealed_lock: tokio::sync::Mutex<()>,
     /// Shared by garbage collections and resumed expiries, and held exclusively by a [`Rebuild`].
     horizon_lock: Arc<tokio::sync::RwLock<()>>,
-    verifications: rebuild::Verifications,
+    verifications: verify::Verifications,
     readahead: Mutex<ReadaheadDetector>,
     activity: Mutex<Option<Box<activity::Activity>>>,
     cancellation: CancellationToken,

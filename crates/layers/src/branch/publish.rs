@@ -276,17 +276,21 @@ impl BranchCore {
     /// Fails if another owner has taken over. That owner deletes runs that this handle's manifest
     /// still names, so an object that is missing is then no sign of damage.
     pub(super) async fn check_ownership(self: &Arc<Self>) -> Result<()> {
-        let generation = self.load_manifest_once().await?;
+        self.load_manifest_once().await?;
         match self.fetch_manifest(self.shard).await {
-            Ok(Some((stored, _)))
-                if stored.writer_id != self.writer_id && stored.generation >= generation =>
-            {
-                self.mark_fenced();
-                Err(self.get_close_reason())
-            }
+            Ok(Some((stored, _))) => self.check_stored_owner(&stored).await,
             Err(error @ Error::Unavailable(_)) => Err(error),
             _ => Ok(()),
         }
+    }
+
+    pub(super) async fn check_stored_owner(self: &Arc<Self>, stored: &Manifest) -> Result<()> {
+        let generation = self.load_manifest_once().await?;
+        if stored.writer_id != self.writer_id && stored.generation >= generation {
+            self.mark_fenced();
+            return Err(self.get_close_reason());
+        }
+        Ok(())
     }
 
     pub(super) fn mark_fenced(&self) {

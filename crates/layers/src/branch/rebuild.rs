@@ -1,40 +1,19 @@
-//! Finding damaged runs, and replacing them.
+//! Replaces damaged runs: from cached copies, from other runs, or from the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::{StreamExt, stream};
 use tokio::sync::OwnedRwLockWriteGuard;
+use tokio::time::Instant;
 use types::Lsn;
 
 use super::cleanup::EpochChanges;
-use super::{Branch, BranchCore, BranchOptions};
+use super::{Branch, BranchCore, BranchOptions, RunCheck};
 use crate::chain::LsnRange;
 use crate::compaction::{Retention, RunKind, verify_run};
-use crate::manifest::{Epoch, Manifest, get_manifest_key};
-use crate::run::{Access, KeySample, Run};
-use crate::{Error, Result, RunId};
-
-const PARALLEL_VERIFICATIONS_MAX: usize = 8;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct VerifyReport {
-    pub object_count: u64,
-    pub byte_count: u64,
-    /// Each entry names a missing or damaged object.
-    pub problems: Vec<String>,
-    /// Oldest first, which is the order in which to rebuild them.
-    pub damaged_runs: Vec<RunId>,
-}
-
-/// Serializes the verification passes of one handle.
-#[derive(Default)]
-pub(super) struct Verifications {
-    started_count: AtomicU64,
-    /// The index and the result of the last finished pass. The running pass holds the lock.
-    last_pass: tokio::sync::Mutex<Option<(u64, Result<VerifyReport>)>>,
-}
+use crate::manifest::{Epoch, Manifest};
+use crate::run::{KeySample, Run};
+use crate::{Error, RemoteCache, Result, RunId};
 
 /// The replacement of a history run with versions that are ingested again.
 pub struct Rebuild {
@@ -52,103 +31,46 @@ pub struct Rebuild {
 }
 
 impl Branch {
-    /// Reads the manifest and every run of this branch from the object store, and checks them.
-    ///
-    /// All calls that arrive during a pass share the next one, so retries do not accumulate work.
-    /// They cannot share the running pass, which may have read an object before it was damaged.
-    pub async fn verify_runs(&self) -> Result<VerifyReport> {
-        let verifications = &self.core.verifications;
-        let next_index = verifications.started_count.load(Ordering::SeqCst);
-        let mut last_pass = verifications.last_pass.lock().await;
-        if let Some((index, result)) = &*last_pass
-            && *index >= next_index
-        {
-            return result.clone();
-        }
-        let index = verifications.started_count.fetch_add(1, Ordering::SeqCst);
-        metrics::counter!("bunting_page_verifications_total").increment(1);
-        let result = self.run_verification_pass().await;
-        *last_pass = Some((index, result.clone()));
-        result
-    }
-
-    async fn run_verification_pass(&self) -> Result<VerifyReport> {
-        let core = &self.core;
-        let mut report = VerifyReport::default();
-        if let Err(error) = core.load_manifest_once().await {
-            report.record_problem(error)?;
-            return Ok(report);
-        }
-        let manifest = core.get_manifest();
-        match core.fetch_manifest(core.shard).await {
-            Ok(Some(_)) => report.object_count += 1,
-            Ok(None) if manifest.writer_id == 0 => {}
-            Ok(None) => {
-                let key = get_manifest_key(core.key, core.shard);
-                report.problems.push(format!("object {key} does not exist"));
-            }
-            Err(error) => report.record_problem(error)?,
-        }
-        let mut runs = BTreeMap::new();
-        let mut add_run = |run: &Arc<Run>| {
-            // At one ceiling, a summary is rebuilt from the history run.
-            let order = (run.lsns.ceiling, run.rebuild_checkpoint.is_none(), run.id);
-            runs.insert(order, run.clone());
+    /// Overwrites the damaged objects of the run `id` with what the disk cache and `remote_cache`
+    /// hold. Returns whether the object store has had an intact run since `damage_time`, at which the
+    /// caller found it damaged. Otherwise, call [`Self::begin_rebuild`].
+    pub async fn recover_run(
+        &self,
+        id: RunId,
+        damage_time: Instant,
+        remote_cache: RemoteCache<'_>,
+    ) -> Result<bool> {
+        let (core, run_checks) = (&self.core, &self.core.store.run_checks);
+        core.check_writable()?;
+        let mut object_index = match run_checks.get(&id) {
+            Some(RunCheck::IntactAt(time)) if time > damage_time => return Ok(true),
+            Some(RunCheck::Unrecovered { object_index }) => object_index,
+            _ => 0,
         };
-        manifest.iter_runs().for_each(&mut add_run);
-        let mut failures = Vec::new();
-        for reference in &manifest.segments {
-            report.object_count += 1;
-            match core.load_segment(reference, Access::Uncached).await {
-                Ok(segment) => segment
-                    .epochs
-                    .iter()
-                    .flat_map(Epoch::iter_runs)
-                    .for_each(&mut add_run),
-                Err(error @ Error::Invalid(_)) => failures.push((reference.id, error)),
-                Err(error) => return Err(error),
-            }
-        }
-        let mut checks = Vec::new();
-        for run in runs.values() {
-            report.object_count += run.layout.get_object_count();
-            report.byte_count += run.layout.byte_count;
-            checks.push(core.create_reader(run));
-        }
-        let verify = |reader| verify_run(&core.store, reader);
-        let mut results = stream::iter(checks)
-            .map(verify)
-            .buffered(PARALLEL_VERIFICATIONS_MAX)
-            .boxed();
-        while let Some(result) = results.next().await {
-            match result {
-                Err(error @ Error::Damaged { run, .. }) => failures.push((run, error)),
-                result => result.or_else(|error| report.record_problem(error))?,
-            }
-        }
-        core.remove_released_objects(&mut failures).await;
-        for (_, error) in failures {
-            report.record_problem(error)?;
-        }
-        if !report.problems.is_empty() {
-            core.check_ownership().await?;
-        }
-        Ok(report)
-    }
-
-    /// Like [`Self::verify_runs`], and also requires the runs to reach `lsn`. Without that, a manifest
-    /// that was lost or rolled back would look like that of a branch that has not flushed yet.
-    pub async fn verify_through(&self, lsn: Lsn) -> Result<VerifyReport> {
-        let mut report = self.verify_runs().await?;
-        let durable_lsn = self.get_durable_lsn();
-        if report.problems.is_empty() && durable_lsn < lsn {
-            self.core.check_ownership().await?;
-            let key = get_manifest_key(self.core.key, self.core.shard);
-            report.problems.push(format!(
-                "object {key} is missing or outdated: its layers end at {durable_lsn}, below the horizon {lsn}"
-            ));
-        }
-        Ok(report)
+        run_checks.remove(&id);
+        core.check_ownership().await?;
+        // Held to the end, so that the deletion of the run follows every write of its objects.
+        let manifest = core.get_manifest();
+        let epochs = core.load_epochs(&manifest).await?;
+        let runs = epochs.iter().flat_map(Epoch::iter_runs);
+        let Some(run) = runs.chain(&manifest.inherited).find(|run| run.id == id) else {
+            return Ok(false);
+        };
+        let reader = core.create_reader(run);
+        let result = match reader
+            .recover_objects(remote_cache, &mut object_index)
+            .await
+        {
+            Ok(()) => verify_run(&core.store, reader).await,
+            failure => failure,
+        };
+        let check = match &result {
+            Ok(()) => RunCheck::IntactAt(Instant::now()),
+            Err(Error::Damaged { .. }) => RunCheck::Unrecovered { object_index },
+            Err(error) => return Err(error.clone()),
+        };
+        run_checks.insert(id, check);
+        Ok(result.is_ok())
     }
 
     /// Rebuilds the run `id`. Returns `None` if it was recomputed from other runs or is no longer
@@ -193,19 +115,6 @@ impl Branch {
     }
 }
 
-impl VerifyReport {
-    /// Fails with an error that says nothing about the stored objects, such as a timeout.
-    fn record_problem(&mut self, error: Error) -> Result<()> {
-        match &error {
-            Error::Damaged { run, .. } => self.damaged_runs.push(*run),
-            Error::Invalid(_) => {}
-            _ => return Err(error),
-        }
-        self.problems.push(error.to_string());
-        Ok(())
-    }
-}
-
 impl Rebuild {
     pub async fn publish_run(self) -> Result<()> {
         let (temporary, target) = (self.branch.core.clone(), self.target.core.clone());
@@ -235,16 +144,6 @@ impl Rebuild {
 }
 
 impl BranchCore {
-    /// A reader's manifest protects only this shard's objects. A sibling deletes one from before a
-    /// split once no stored manifest names it, and that is no damage.
-    async fn remove_released_objects(&self, failures: &mut Vec<(RunId, Error)>) {
-        if failures.iter().any(|(id, _)| id.shard != self.shard)
-            && let Ok(live) = self.list_live_ids(&self.get_manifest()).await
-        {
-            failures.retain(|(id, _)| id.shard == self.shard || live.contains(id));
-        }
-    }
-
     fn report_irreplaceable(&self, id: RunId) -> Error {
         Error::Invalid(format!(
             "layer layers/{}/{id} cannot be rebuilt: it holds versions from before the retention window",

@@ -6,6 +6,7 @@
 //! Invariant: an output is deleted only after a published manifest has dropped its checkpoint.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ use crate::run::{Run, RunId};
 use crate::{Error, Result};
 
 const PARALLEL_UPLOADS_MAX: usize = 2;
+/// A job that was interrupted for longer verifies its output from the start.
+const VERIFICATION_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 /// Progress in any other version is discarded, so a change of [`Progress`] needs no migration.
 const PROGRESS_FORMAT: Format = Format {
@@ -162,13 +165,32 @@ impl Attempt<'_> {
         let object = branch.store.cache.objects.get_object(&key).await?;
         let stored =
             object.and_then(|it| PROGRESS_FORMAT.decode::<(u32, Progress)>(&it.bytes).ok());
-        let Some((_, progress)) = stored.filter(|it| it.0 == self.job.compute_fingerprint()) else {
+        let Some((_, mut progress)) = stored.filter(|it| it.0 == self.job.compute_fingerprint())
+        else {
             tracing::warn!(
                 key,
                 "restarting a compaction job whose progress is unusable"
             );
             return Ok(None);
         };
+        let cache = &branch.store.cache;
+        if branch.generation.get() != Some(&checkpoint.progress.generation)
+            && let Some(object) = cache.objects.head_object(&key).await?
+            && object
+                .modified_at
+                .elapsed()
+                .is_ok_and(|age| age > VERIFICATION_PAUSE_MAX)
+        {
+            // The inputs are deleted on the evidence of this verification, so it must be recent.
+            if let Progress::Verifying(verification) = &mut progress {
+                (verification.batch_count, verification.digest) = (0, 0);
+            }
+            if let Some(file) = cache.disk.get_file(checkpoint.output.nonce) {
+                let (pool, cache) = (cache.pool, cache.clone());
+                pool.spawn_task(move || cache.disk.remove_file(&file))
+                    .await?;
+            }
+        }
         metrics::counter!("bunting_page_compaction_resumptions_total").increment(1);
         (self.output, self.may_have_checkpoint) = (checkpoint.output, true);
         Ok(Some(progress))

@@ -10,6 +10,7 @@ pub mod fuzzing;
 mod index;
 mod local;
 mod reader;
+mod recovery;
 mod sample;
 mod staged;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub(crate) use encoder::{BatchEncoder, EncodedBatch};
 pub(crate) use filter::KeyFilter;
 pub(crate) use index::{ChainLocation, Extent, Node, NodeReference};
 pub(crate) use reader::{Access, RunReader, Selection, group_by_block};
+pub use recovery::RemoteCache;
 pub(crate) use sample::{KeySample, estimate_summary_bytes};
 pub(crate) use staged::StagedObjects;
 pub(crate) use writer::RunWriter;
@@ -67,8 +69,8 @@ impl fmt::Display for RunId {
 }
 
 impl RunId {
-    /// Returns the ID in the last segment of an object key.
-    pub(crate) fn parse_object_key(key: &str) -> Option<Self> {
+    /// Returns the ID in the last segment of an object key, or in its own text.
+    pub fn parse_object_key(key: &str) -> Option<Self> {
         let mut fields = key.rsplit('/').next()?.split('-');
         let (index, count) = fields.next()?.split_once("of")?;
         Some(Self {

@@ -101,6 +101,41 @@ async fn resumed_job_discards_an_output_that_has_a_conflicting_object() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn merge_that_resumes_after_a_day_verifies_its_output_again() {
+    let (bucket, log) = create_runs().await;
+    let inputs = bucket.list_objects("layers").await;
+    let node = bucket.start_node(2, create_options(3));
+    node.connection.faults.lock().latency = Duration::from_millis(2);
+    let branch = node.open_root();
+    // Only the verification of the output adds a fourth file to the disk cache.
+    let is_verifying = async || node.list_cache_files().len() == 4;
+    wait_until("the output is being verified", is_verifying).await;
+    let count_written = || node.connection.statistics.lock().written_bytes;
+    for _ in 0..6 {
+        let byte_count = count_written();
+        wait_until("the job saves progress", async || {
+            count_written() > byte_count
+        })
+        .await;
+    }
+    branch.close().await;
+    assert_eq!(branch.get_statistics().layer_count, 3);
+    let objects = bucket.list_objects("layers").await;
+    let mut outputs = objects.iter().filter(|it| !inputs.contains(it));
+    let prefix = outputs.find_map(|it| it.key.strip_suffix("-1")).unwrap();
+    bucket.flip_bit(&format!("{prefix}-0")).await;
+
+    let node = node.restart_store(create_options(3));
+    node.connection.faults.lock().object_age = Duration::from_secs(86_400);
+    let branch = node.open_root();
+    let error = branch.wait_for_compaction().await.unwrap_err();
+    assert!(error.to_string().contains("wrong checksum"), "{error}");
+    branch.close().await;
+    let branch = bucket.start_node(3, create_options(3)).open_root();
+    log.check_history(&branch, 0..KEY_COUNT, START_LSN, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn flushes_pass_the_depth_limit_while_only_long_jobs_run() {
     let (bucket, mut log) = create_runs().await;
     let mut options = create_options(3);

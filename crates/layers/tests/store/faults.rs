@@ -9,9 +9,9 @@ use types::{Key, Lsn};
 
 use crate::harness::*;
 
-const KEY_COUNT: u128 = 50;
+pub const KEY_COUNT: u128 = 50;
 
-fn extend_log(log: &mut Log, record_count: usize) {
+pub fn extend_log(log: &mut Log, record_count: usize) {
     let mut random = StdRng::seed_from_u64(log.get_end_lsn().0);
     for _ in 0..record_count {
         let key = random.random_range(0..KEY_COUNT);
@@ -33,7 +33,7 @@ pub async fn create_history() -> (Bucket, Log) {
     (bucket, log)
 }
 
-async fn rebuild_damaged_runs(branch: &Branch, log: &Log) -> layers::Result<()> {
+pub async fn rebuild_damaged_runs(branch: &Branch, log: &Log) -> layers::Result<()> {
     for run in branch.verify_runs().await?.damaged_runs {
         if let Some(rebuild) = branch.begin_rebuild(run).await? {
             log.ingest_records(&rebuild.branch, 10).await?;

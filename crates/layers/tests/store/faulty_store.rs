@@ -29,6 +29,8 @@ pub struct Faults {
     pub written_bytes_max: Option<u64>,
     /// Layers are stored with one bit flipped.
     pub corrupts_layers: bool,
+    /// Added to the age of every object.
+    pub object_age: Duration,
 }
 
 #[derive(Debug)]
@@ -125,8 +127,10 @@ impl ObjectStore for FaultyStore {
         if let Some(object_store::GetRange::Bounded(range)) = &options.range {
             self.statistics.lock().range_bytes += range.end - range.start;
         }
-        self.start_request(format!("GET {path}")).await?;
-        self.bucket.get_opts(path, options).await
+        let faults = self.start_request(format!("GET {path}")).await?;
+        let mut result = self.bucket.get_opts(path, options).await?;
+        result.meta.last_modified -= faults.object_age;
+        Ok(result)
     }
 
     fn delete_stream(

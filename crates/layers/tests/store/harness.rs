@@ -273,6 +273,24 @@ impl Bucket {
         self.create_client().list_objects(prefix).await.unwrap()
     }
 
+    pub fn copy_objects(&self) -> Self {
+        Self(Arc::new(self.0.fork()))
+    }
+
+    pub async fn flip_bit(&self, key: &str) {
+        let client = self.create_client();
+        let mut bytes = client
+            .get_object(key)
+            .await
+            .unwrap()
+            .unwrap()
+            .bytes
+            .to_vec();
+        let index = bytes.len() / 2;
+        bytes[index] ^= 1;
+        client.put_object(key, bytes.into()).await.unwrap();
+    }
+
     pub async fn sum_layer_bytes(&self) -> u64 {
         self.list_objects("layers")
             .await

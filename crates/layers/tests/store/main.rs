@@ -8,6 +8,7 @@ mod faults;
 mod faulty_store;
 mod fixture;
 mod harness;
+mod horizon;
 mod model;
 mod outage;
 mod retention;

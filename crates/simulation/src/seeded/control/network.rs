@@ -10,7 +10,7 @@ use rpc::{
         RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
-    page::{CollectGarbage, FindCut, FlushBranch, GetBootState, IngestStatus},
+    page::{CollectGarbage, FindCut, GetBootState, VerifyHorizon, VerifyReport},
     succession::{AttestDesignation, OpenDesignation, WatchWriter},
 };
 use std::time::Duration;
@@ -47,15 +47,19 @@ impl Controller {
         Ok(())
     }
 
-    async fn flush_branch(&self, request: FlushBranch) -> rpc::Result<IngestStatus> {
-        let layers = self.get_ingested_branch(&request.spec, request.lsn)?;
-        let result = self.store.run_operation(layers.flush_memtables()).await;
-        result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
-        Ok(IngestStatus {
-            ingested_lsn: layers.get_ingested_lsn(),
-            durable_lsn: request.lsn,
-            is_cached: false,
-        })
+    async fn verify_horizon(&self, request: VerifyHorizon) -> rpc::Result<VerifyReport> {
+        let layers = self.get_ingested_branch(&request.spec, request.horizon)?;
+        let verify = async {
+            if layers.get_durable_lsn() < request.horizon {
+                layers.flush_memtables().await?;
+            }
+            let (horizon, pins) = (request.horizon, &request.pins);
+            layers.verify_horizon(horizon, pins, request.age_max).await
+        };
+        let result = self.store.run_operation(verify).await;
+        let report = result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+        assert_eq!(report.problems, [""; 0], "no fault damages a layer");
+        Ok(VerifyReport::default())
     }
 
     async fn collect_garbage(&self, request: CollectGarbage) -> rpc::Result<()> {
@@ -77,7 +81,9 @@ impl Network for Controller {
         let body = encode_value(request)?;
         let response = match R::METHOD {
             FindCut::METHOD => encode_value(&self.find_cut(decode_value(&body)?)),
-            FlushBranch::METHOD => encode_value(&self.flush_branch(decode_value(&body)?).await?),
+            VerifyHorizon::METHOD => {
+                encode_value(&self.verify_horizon(decode_value(&body)?).await?)
+            }
             CollectGarbage::METHOD => {
                 encode_value(&self.collect_garbage(decode_value(&body)?).await?)
             }
