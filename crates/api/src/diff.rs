@@ -23,6 +23,12 @@ pub struct Diff {
     /// With `sql`: also give the changed rows their old values.
     #[serde(default)]
     pub overwrite: bool,
+    /// With `sql`: skip the rows that would violate a constraint, instead of refusing the script.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_conflicts: bool,
+    /// With `sql`: states that both branches have had the same conversions of the tables' columns.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_conversion: bool,
 }
 
 /// A complete response ends with `summary` or `error`.
@@ -50,7 +56,7 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SchemaDifference {
     pub change: Change,
-    /// Such as `table`, `column`, `index` or `function`.
+    /// Such as `table`, `column`, `index`, `function` or `large object`.
     pub object_type: String,
     pub name: String,
     /// The definitions in the two branches.
@@ -78,7 +84,7 @@ pub struct RowDifference {
 pub struct DiffSummary {
     pub schema_difference_count: u64,
     pub tables: Vec<TableSummary>,
-    /// With `sql`: what the script would do now. It skips conflicts.
+    /// With `sql`: what the script would do now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub script: Option<Box<UndoResult>>,
 }

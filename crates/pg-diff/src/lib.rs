@@ -4,14 +4,12 @@
 //! `COPY` streams from one read-only snapshot each, so memory does not grow with the tables. Its script
 //! and the module `undo` share the module `executor`, which puts rows back.
 
-mod altered_columns;
 mod candidates;
-mod changed_parents;
-mod conversion;
+mod compatibility;
 mod deparsed_sql;
 mod executor;
-mod inherited_values;
 mod large_objects;
+mod lossy_text;
 mod merge;
 mod names;
 mod output;
@@ -91,8 +89,6 @@ pub struct Comparison<B> {
     old: Session,
     new: Session,
     ancestor: OnceCell<Option<Session>>,
-    /// By `Side`.
-    histories: [OnceCell<Option<DivergedHistory>>; 2],
     tables: Vec<TablePair>,
 }
 
@@ -103,8 +99,12 @@ impl<B: Branches> Comparison<B> {
         if request.sql && request.tables.is_empty() {
             return Err(refuse_request("a script needs at least one table"));
         }
-        if request.overwrite && !request.sql {
-            return Err(refuse_request("overwrite needs sql"));
+        if !request.sql
+            && (request.overwrite || request.skip_conflicts || request.without_conversion)
+        {
+            return Err(refuse_request(
+                "overwrite, skip_conflicts and without_conversion need sql",
+            ));
         }
         check_table_count(request.tables.len())?;
         let mut old_names = Vec::new();
@@ -124,7 +124,6 @@ impl<B: Branches> Comparison<B> {
             old,
             new,
             ancestor: OnceCell::new(),
-            histories: Default::default(),
             tables: Vec::new(),
         };
         let mut new_names = Vec::new();
@@ -139,15 +138,13 @@ impl<B: Branches> Comparison<B> {
             let mut table = TablePair::load(&comparison, old_name, new_name).await?;
             if comparison.request.sql {
                 script::check_column_names(&comparison.new.branch, &table)?;
-                conversion::check_conversions(
-                    &comparison.old,
-                    &comparison.new,
-                    &table.old,
-                    &table.columns,
-                )
-                .await?;
+                if let Some(new) = &table.new {
+                    let tables = [&table.old, new];
+                    compatibility::check_shared_columns(&comparison, tables, &table.columns)
+                        .await?;
+                }
                 table.lossy_text_checks =
-                    conversion::build_text_checks(&comparison.old, &table).await?;
+                    lossy_text::build_text_checks(&comparison.old, &table).await?;
                 for pair in &mut table.columns {
                     pair.renamed_text =
                         renamed_objects::build_renamed_text(&comparison, &table.old, pair).await?;
@@ -187,12 +184,6 @@ impl<B: Branches> Comparison<B> {
         Ok(self.ancestor.get_or_try_init(open_session).await?.as_ref())
     }
 
-    async fn get_history(&self, side: Side) -> Result<Option<&DivergedHistory>> {
-        let history =
-            self.histories[side as usize].get_or_try_init(|| self.branches.open_history(side));
-        Ok(history.await?.as_ref())
-    }
-
     /// Sends every entry to `output`, and ends with a summary or an error.
     pub async fn write_differences(self, mut output: Output) {
         let summary = if self.request.sql {
@@ -207,12 +198,13 @@ impl<B: Branches> Comparison<B> {
 
     async fn write_script(self, output: &mut Output) -> Result<DiffSummary> {
         let (executor, tables) = script::build_executor(&self).await?;
-        drop((self.old, self.new, self.ancestor, self.histories));
+        drop((self.old, self.new, self.ancestor));
         let session = self.branches.open_scratch_session().await?;
         let header = script::format_header(&self.request);
         let result = executor
             .execute_transaction(&session, UndoMode::Sql, &header, output)
             .await?;
+        script::check_conflicts(&self.request, &result)?;
         Ok(DiffSummary {
             schema_difference_count: 0,
             tables,
@@ -222,7 +214,8 @@ impl<B: Branches> Comparison<B> {
 
     async fn list_differences(self, output: &mut Output) -> Result<DiffSummary> {
         let schema_difference_count =
-            schema::compare_schemas(&self.old, &self.new, &self.tables, output).await?;
+            schema::compare_schemas(&self.old, &self.new, &self.tables, output).await?
+                + schema::compare_large_objects(&self.old, &self.new, &self.tables, output).await?;
         let mut tables = Vec::new();
         for table in &self.tables {
             tables.push(rows::list_differences(&self, table, output).await?);

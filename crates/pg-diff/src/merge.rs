@@ -1,5 +1,6 @@
 //! Merges two query results that are sorted by their leading columns.
 
+use crate::session::get_trust_prefix;
 use crate::{Result, Session, refuse_request};
 use api::Change;
 use bytes::Bytes;
@@ -97,9 +98,10 @@ impl<'a> Side<'a> {
             is_matched,
         };
         if let Some(query) = query {
+            let prefix = get_trust_prefix(query);
             let stream = session
                 .client
-                .copy_out(&format!("COPY ({query}) TO STDOUT (FORMAT binary)"))
+                .copy_out(&format!("{prefix}COPY ({query}) TO STDOUT (FORMAT binary)"))
                 .await;
             side.stream = Some(Box::pin(session.check_result(stream).await?));
             side.row = side.read_row(COPY_HEADER_BYTES).await?;

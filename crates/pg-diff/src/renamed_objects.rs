@@ -27,14 +27,7 @@ pub(crate) async fn build_renamed_text(
     pair: &ColumnPair,
 ) -> Result<Option<String>> {
     let column = &pair.old;
-    // A column that was converted to a string type no longer follows renames.
-    let new_type = pair
-        .new
-        .as_ref()
-        .map(|new| new.base_type.trim_end_matches("[]"));
-    if table.reference_types.is_empty()
-        || matches!(new_type, Some("text" | "character varying" | "name"))
-    {
+    if table.reference_types.is_empty() {
         return Ok(None);
     }
     let (old, source) = (&comparison.old, table.format_source());

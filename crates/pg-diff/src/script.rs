@@ -3,8 +3,7 @@
 //! Two snapshots cannot tell a mistake from an intended write. So the executor inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
-use crate::altered_columns::{check_type_changes, read_added_values};
-use crate::changed_parents::{list_parent_changes, load_columns};
+use crate::compatibility::{check_added_columns, check_shared_columns};
 use crate::executor::Executor;
 use crate::executor::input::{
     Batch, ChangeWriter, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
@@ -15,10 +14,10 @@ use crate::routing::Router;
 use crate::rows::Differences;
 use crate::spool::{LineWriter, Spool};
 use crate::sql::{decode_field, encode_field};
-use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair};
+use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair, find_new_name, match_columns};
 use crate::undo::{Options, definitions};
 use crate::{Branches, Comparison, Result, refuse_request};
-use api::{Diff, TableSummary};
+use api::{Diff, ErrorCode, TableSummary, UndoResult};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -33,11 +32,35 @@ pub(crate) fn format_header(request: &Diff) -> String {
     } else {
         "Changed rows are kept too, because --overwrite was not given."
     };
+    let conflicts = if request.skip_conflicts {
+        "is skipped with a warning"
+    } else {
+        "fails the script"
+    };
     format!(
         "-- Puts the rows of branch {old_branch:?} back into branch {new_branch:?}. Review it, then run it on {new_branch:?}.\n\
          -- Rows that only {new_branch:?} has are kept. {changed_rows}\n\
-         -- No trigger fires. A row that would violate a constraint is skipped with a warning.\n"
+         -- No trigger fires. A row that would violate a constraint {conflicts}.\n"
     )
+}
+
+/// Refuses a script that would skip a row, unless `request` allows that.
+pub(crate) fn check_conflicts(request: &Diff, result: &UndoResult) -> Result<()> {
+    let Some(error) = &result.error else {
+        return Ok(());
+    };
+    let Some(first) = result.conflicts.first() else {
+        return Err(error.clone());
+    };
+    Err(ErrorCode::Conflict.with_message(format!(
+        "a script cannot restore every row, because of conflicts in branch {:?} (rows: {}), such as {} {}: {}. \
+         Resolve them there, or repeat this command with --skip-conflicts, which lists them and restores the other rows",
+        request.new_branch,
+        result.conflict_count,
+        first.table,
+        serde_json::json!(first.key),
+        first.reason
+    )))
 }
 
 /// Refuses a missing column whose name another compared column has taken.
@@ -64,7 +87,7 @@ pub(crate) async fn build_executor(
 ) -> Result<(Executor, Vec<TableSummary>)> {
     let mut executor = Executor::new(Options {
         merges_columns: true,
-        skips_conflicts: true,
+        skips_conflicts: comparison.request.skip_conflicts,
         ..Options::default()
     })?;
     let (mut summaries, mut next_id) = (Vec::new(), 0);
@@ -79,6 +102,9 @@ pub(crate) async fn build_executor(
             &mut object_oids,
         )
         .await?;
+        if let Some(new) = table.new.as_ref().filter(|_| summary.missing_row_count > 0) {
+            check_added_columns(comparison, [&table.old, new], &table.columns).await?;
+        }
         summaries.push(summary);
         for changes in leaves {
             let (name, old) = (changes.last_name.clone(), &table.old);
@@ -93,7 +119,6 @@ pub(crate) async fn build_executor(
                 }
                 _ => sources.insert(name.clone(), old),
             };
-            read_added_values(comparison, table, &changes, &mut executor).await?;
             executor.tables.insert(Identity::Name(name), changes);
         }
         let list_oids = |leaves: Vec<&Leaf>| {
@@ -131,7 +156,7 @@ pub(crate) async fn build_executor(
     let Comparison { old, new, .. } = comparison;
     if !missing_tables.is_empty() || !missing_columns.is_empty() {
         let oids = Vec::from_iter(missing_tables.iter().copied());
-        let parent_changes = list_parent_changes(comparison, &oids).await?;
+        let renamed_columns = check_hierarchies(comparison, &oids).await?;
         let ancestor = comparison.get_ancestor_session();
         executor.schema_reversals = definitions::plan_restoration(
             old,
@@ -139,13 +164,57 @@ pub(crate) async fn build_executor(
             ancestor,
             &missing_tables,
             &missing_columns,
-            parent_changes,
+            definitions::ParentChanges { renamed_columns },
         )
         .await?;
     }
     executor.large_objects =
         read_missing_objects(comparison, Vec::from_iter(object_oids), &executor.spool).await?;
     Ok((executor, summaries))
+}
+
+/// Returns the old table `name`, the new table `new_name` if it exists, and their columns.
+async fn load_columns(
+    comparison: &Comparison<impl Branches>,
+    name: &str,
+    new_name: &str,
+) -> Result<Option<(Table, Option<Table>, Vec<ColumnPair>)>> {
+    let (Some(old), new) = tokio::try_join!(
+        Table::load(&comparison.old, name),
+        Table::load(&comparison.new, new_name)
+    )?
+    else {
+        return Ok(None);
+    };
+    let columns = match_columns(comparison, &old, new.as_ref()).await?;
+    Ok(Some((old, new, columns)))
+}
+
+/// Checks the tables `oids`, which a script recreates or attaches, and their ancestors. Returns the
+/// columns of those that the new branch has renamed, as old table OIDs and column numbers.
+async fn check_hierarchies(
+    comparison: &Comparison<impl Branches>,
+    oids: &[u32],
+) -> Result<Vec<(u32, i16)>> {
+    let query = "
+WITH RECURSIVE tables (oid) AS (SELECT unnest($1::oid[]) UNION SELECT inhparent FROM tables JOIN pg_inherits ON inhrelid = oid)
+SELECT oid::regclass::text FROM tables ORDER BY oid";
+    let mut renamed_columns = Vec::new();
+    for name in comparison
+        .old
+        .query_values::<String>(query, &[&oids])
+        .await?
+    {
+        let new_name = find_new_name(comparison, &name).await?;
+        if let Some((old, Some(new), columns)) = load_columns(comparison, &name, &new_name).await? {
+            check_shared_columns(comparison, [&old, &new], &columns).await?;
+            check_added_columns(comparison, [&old, &new], &columns).await?;
+            let is_renamed = |it: &&ColumnPair| it.new.iter().any(|new| new.name != it.old.name);
+            let renamed = columns.iter().filter(is_renamed);
+            renamed_columns.extend(renamed.map(|it| (old.oid, it.old.number)));
+        }
+    }
+    Ok(renamed_columns)
 }
 
 /// The changes of one table, by the name of their leaf in the new branch, which may lack that leaf.
@@ -227,7 +296,6 @@ async fn spool_differences(
         writers: BTreeMap::new(),
     };
     let (mut unrouted_rows, mut left_row_count) = (LineWriter::new(spool), 0);
-    let mut has_restored_value = vec![false; table.columns.len()];
     while let Some(pair) = differences.read_pair().await? {
         let (mut old, new) = match &pair {
             Pair::Missing(old) => (table.parse_row(old), None),
@@ -250,7 +318,6 @@ async fn spool_differences(
             if new.as_ref().is_some_and(|new| new.values[index] == value) {
                 continue;
             }
-            has_restored_value[index] |= new.is_none() && value.is_some();
             if old.lossy_indexes.contains(&index) {
                 return Err(refuse_request(format!(
                     "a script cannot restore a value of column {}.{} (type {}), which its text in UTF-8 does not represent exactly; \
@@ -284,11 +351,6 @@ async fn spool_differences(
             .write_change(leaf.to_owned(), id_flags, &old, new.as_deref())
             .await?;
     }
-    // With `overwrite`, every row gets its old value.
-    if !overwrites {
-        let indexes = Vec::from_iter((0..table.columns.len()).filter(|it| has_restored_value[*it]));
-        check_type_changes(comparison, table, indexes).await?;
-    }
     if let Some(new) = table.new.as_ref().filter(|new| new.is_partitioned) {
         let router = Router::prepare(&comparison.new, new, &columns).await?;
         writers.route_rows(&router, unrouted_rows).await?;
@@ -303,7 +365,8 @@ async fn spool_differences(
         if new_leaf.is_none() && columns.iter().any(is_renamed) {
             // It follows the renames of its parent's columns only after the rows.
             let own_columns = load_columns(comparison, &name, &name).await?;
-            for ColumnPair { old, new, .. } in own_columns.into_iter().flat_map(|(_, pairs)| pairs)
+            for ColumnPair { old, new, .. } in
+                own_columns.into_iter().flat_map(|(_, _, pairs)| pairs)
             {
                 if let Some(column) = columns.iter_mut().find(|it| it.definition.name == old.name) {
                     column.identity = Identity::Name(new.unwrap_or(old).name);

@@ -133,11 +133,7 @@ impl Session {
         query: &str,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<T>> {
-        let prefix = if query.starts_with(TRUSTED_STATEMENT_PREFIX) {
-            TRUSTED_STATEMENT_PREFIX
-        } else {
-            ""
-        };
+        let prefix = get_trust_prefix(query);
         let query =
             format!("{prefix}SELECT pg_catalog.row_to_json(record.*)::text FROM ({query}) record");
         let records: Vec<String> = self.query_values(&query, parameters).await?;
@@ -166,6 +162,15 @@ impl Session {
             error = cause;
         }
         Err(convert_error(&self.branch, &error))
+    }
+}
+
+/// Returns the prefix that a statement needs if it encloses `query`.
+pub(crate) fn get_trust_prefix(query: &str) -> &'static str {
+    if query.starts_with(TRUSTED_STATEMENT_PREFIX) {
+        TRUSTED_STATEMENT_PREFIX
+    } else {
+        ""
     }
 }
 

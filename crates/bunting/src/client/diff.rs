@@ -27,6 +27,12 @@ pub struct DiffOptions {
     /// Let the script also give changed rows their old values, even if the change was intended
     #[arg(long, requires = "sql")]
     overwrite: bool,
+    /// Let the script skip the rows that would violate a constraint, and the rows that depend on them
+    #[arg(long, requires = "sql")]
+    skip_conflicts: bool,
+    /// State that both branches have had the same ALTER TABLE ... TYPE statements, so the old values need no conversion
+    #[arg(long, requires = "sql")]
+    without_conversion: bool,
     /// [default: app]
     #[arg(long)]
     database: Option<String>,
@@ -44,6 +50,8 @@ pub async fn compare_branches(
         tables,
         sql,
         overwrite,
+        skip_conflicts,
+        without_conversion,
         database,
     } = options;
     let request = api::Diff {
@@ -53,6 +61,8 @@ pub async fn compare_branches(
         tables,
         sql,
         overwrite,
+        skip_conflicts,
+        without_conversion,
     };
     let response = service
         .open_stream(Method::POST, &["tenants", &tenant, "diff"], &request)

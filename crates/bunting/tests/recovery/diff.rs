@@ -306,7 +306,15 @@ async fn a_script_recognizes_an_edited_large_object_after_vacuum_full() {
     ] {
         run_sql(&main, sql).await;
     }
-    let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
+    let arguments = [
+        "diff",
+        "shop",
+        "before",
+        "main",
+        "--table=t",
+        "--sql",
+        "--skip-conflicts",
+    ];
     run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
     let query = "SELECT ARRAY(SELECT id FROM t ORDER BY 1)";
     assert_eq!(
@@ -347,7 +355,15 @@ async fn a_script_tells_an_edited_large_object_from_a_recreated_one() {
     ] {
         run_sql(branch, sql).await;
     }
-    let arguments = ["diff", "shop", "before", "main", "--table", "t", "--sql"];
+    let arguments = [
+        "diff",
+        "shop",
+        "before",
+        "main",
+        "--table=t",
+        "--sql",
+        "--skip-conflicts",
+    ];
     run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
     let query = "SELECT string_agg(id || encode(lo_get(body), 'escape'), ' ' ORDER BY id) FROM t";
     assert_eq!(
@@ -357,162 +373,74 @@ async fn a_script_tells_an_edited_large_object_from_a_recreated_one() {
 }
 
 #[tokio::test]
-async fn a_deleted_row_follows_later_changes_of_a_table_that_is_also_updated() {
+async fn a_script_is_refused_until_both_branches_have_had_a_conversion() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let cases = [
         (
-            "ALTER total TYPE numeric(9, 2), ALTER id TYPE bigint; VACUUM FULL $t",
-            Some("(1,12.00)"),
-        ),
-        ("ALTER total TYPE bigint USING total * 100", None),
-        (
-            "ALTER total TYPE bigint USING CASE WHEN id < 3 THEN 0 ELSE total END",
-            None,
+            "ALTER total TYPE numeric(9, 2), ALTER id TYPE bigint",
+            "id is integer",
         ),
         (
-            "ADD days int DEFAULT 30; ALTER TABLE $t ALTER days SET DEFAULT 7; VACUUM FULL $t",
-            Some("(1,12,30)"),
+            "ALTER total TYPE bigint USING abs(total)",
+            "total is integer",
         ),
         (
-            "ADD days int; ALTER TABLE $t ALTER days SET DEFAULT 7; TRUNCATE $t",
-            Some("(1,12,)"),
+            "ALTER total TYPE int USING abs(total)",
+            "may have converted",
         ),
-        ("ALTER total TYPE int USING total * 100", None),
-        ("ADD number serial", Some("(1,12,4)")),
+        ("ALTER id TYPE int USING id + 10", "may have converted"),
         (
-            "ALTER total SET DEFAULT 1 & TRUNCATE $t & INSERT INTO $t VALUES (2, 5)",
-            Some("(1,12)"),
-        ),
-        (
-            "ALTER total TYPE int USING total * 100; DELETE FROM $t WHERE id > 1",
-            None,
-        ),
-        (
-            "ALTER total TYPE bigint USING total * (4 - id); DELETE FROM $t WHERE id = 2",
-            None,
-        ),
-        // `&` separates the statements of one transaction.
-        (
-            "ALTER total TYPE bigint USING total * (4 - id) & UPDATE $t SET id = id WHERE id = 2",
-            None,
-        ),
-        (
-            "ALTER total TYPE bigint USING total * 100 & UPDATE $t SET total = 12 WHERE id = 3",
-            None,
+            "ADD days int DEFAULT 30; ALTER TABLE $t ALTER days SET DEFAULT 7",
+            "columns: days",
         ),
     ];
-    for (index, (change, expected)) in cases.into_iter().enumerate() {
+    for (index, (change, cause)) in cases.into_iter().enumerate() {
         let name = format!("t{index}");
-        let run_statements = async |branch, statements: &str| {
-            for statement in statements.replace("$t", &name).split(';') {
-                run_sql(branch, &statement.replace('&', ";")).await;
-            }
-        };
-        run_statements(&main, "CREATE TABLE $t (id int PRIMARY KEY, total int); INSERT INTO $t SELECT generate_series(1, 3), 12").await;
+        let setup = "CREATE TABLE $t (id int PRIMARY KEY, total int); INSERT INTO $t VALUES (1, -12), (2, 12)";
+        run_sql(&main, &setup.replace("$t", &name)).await;
         let old = cluster.create_branch(&main, &name).await;
-        run_statements(&main, &format!(
-            "DELETE FROM $t WHERE id = 1; UPDATE $t SET total = 13 WHERE id = 2; ALTER TABLE $t {change}; INSERT INTO $t VALUES (4)"
-        )).await;
+        let change = format!("ALTER TABLE $t {change}").replace("$t", &name);
+        run_sql(&main, &format!("DELETE FROM {name} WHERE id = 1; {change}")).await;
         let arguments = ["diff", "shop", &name, "main", "--table", &name, "--sql"];
-        let query = format!("SELECT t::text FROM {name} t WHERE id = 1");
-        let Some(expected) = expected else {
-            let failure = cluster.expect_failure(&arguments).await;
-            assert!(
-                failure.get_message().contains("total is integer"),
-                "{failure:?}"
-            );
-            run_statements(&old, &format!("ALTER TABLE $t {change}")).await;
-            run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
-            assert_eq!(
-                query_text(&main.connect_client().await, &query).await,
-                query_text(&old.connect_client().await, &query).await,
-                "{change}"
-            );
-            continue;
-        };
+        let failure = cluster.expect_failure(&arguments).await;
+        assert!(failure.get_message().contains(cause), "{failure:?}");
+
+        run_sql(&old, &change).await;
+        let arguments = [&arguments[..], &["--without-conversion"]].concat();
         run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+        let query = format!("SELECT array_agg(t ORDER BY id) FROM {name} t");
         assert_eq!(
             query_text(&main.connect_client().await, &query).await,
-            expected,
+            query_text(&old.connect_client().await, &query).await,
             "{change}"
         );
     }
+
+    // Each branch has had another conversion.
+    let old = cluster.create_branch(&main, "old").await;
+    run_sql(&old, "ALTER TABLE t2 ALTER total TYPE int USING total * 2").await;
+    run_sql(&main, "ALTER TABLE t2 ALTER total TYPE int USING total * 3").await;
+    let arguments = ["diff", "shop", "old", "main", "--table=t2", "--sql"];
+    let failure = cluster.expect_failure(&arguments).await;
+    assert!(
+        failure.get_message().contains("may have converted"),
+        "{failure:?}"
+    );
 }
 
-/// Asserts that a script restores a row that was deleted after `transactions`. `partitioning` ends the table's `CREATE TABLE`.
-async fn assert_row_restored_after(partitioning: &str, transactions: &[&str]) {
+#[tokio::test]
+async fn lists_a_changed_large_object_of_another_role() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let setup = format!(
-        "CREATE TABLE t (id int PRIMARY KEY, total int) {partitioning}; INSERT INTO t SELECT generate_series(1, 3), 12"
-    );
-    run_sql(&main, &setup).await;
-    cluster.create_branch(&main, "old").await;
-    for transaction in transactions {
-        run_sql(&main, transaction).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, body oid); INSERT INTO t VALUES (1, 70000);
+        CREATE ROLE web; GRANT web TO owner; SET ROLE web; SELECT lo_from_bytea(70000, 'abc')";
+    run_sql(&main, setup).await;
+    cluster.create_branch(&main, "before").await;
+    run_sql(&main, "SET ROLE web; SELECT lo_put(70000, 0, 'z')").await;
+    let arguments = ["diff", "shop", "before", "main", "--table=t"];
+    for arguments in [&arguments[..4], &arguments] {
+        let diff = cluster.run_command(arguments).await;
+        assert_eq!(list_fields(&diff["schema"], "name"), ["70000"]);
     }
-    run_sql(&main, "DELETE FROM t WHERE id = 1").await;
-    let arguments = ["diff", "shop", "old", "main", "--table", "t", "--sql"];
-    let output = cluster
-        .build_command()
-        .args(arguments)
-        .output()
-        .await
-        .unwrap();
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        !stderr.contains("is integer in branch"),
-        "known issue: a type change that kept the values is refused"
-    );
-    assert!(output.status.success(), "{stderr}");
-    run_sql(&main, &String::from_utf8_lossy(&output.stdout)).await;
-    let query = "SELECT t::text FROM t WHERE id = 1";
-    assert_eq!(
-        query_text(&main.connect_client().await, query).await,
-        "(1,12)"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a type change that kept the values is refused")]
-async fn restores_a_row_of_a_table_that_one_commit_inserted_into_and_widened() {
-    assert_row_restored_after(
-        "",
-        &["ALTER TABLE t ALTER id TYPE bigint; INSERT INTO t VALUES (7, 7)"],
-    )
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a type change that kept the values is refused")]
-async fn restores_a_row_of_a_table_that_one_commit_updated_and_widened() {
-    assert_row_restored_after(
-        "",
-        &["ALTER TABLE t ALTER total TYPE bigint; UPDATE t SET total = 9 WHERE id = 3"],
-    )
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a type change that kept the values is refused")]
-async fn restores_a_row_of_a_partitioned_table_that_one_commit_updated_and_widened() {
-    assert_row_restored_after(
-        "PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF t DEFAULT",
-        &["ALTER TABLE t ALTER total TYPE bigint; UPDATE t SET total = 9 WHERE id = 3"],
-    )
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a type change that kept the values is refused")]
-async fn restores_a_row_after_a_conversion_and_its_reversal() {
-    assert_row_restored_after(
-        "",
-        &[
-            "ALTER TABLE t ALTER total TYPE bigint USING total * 100",
-            "ALTER TABLE t ALTER total TYPE int USING total / 100",
-        ],
-    )
-    .await;
 }

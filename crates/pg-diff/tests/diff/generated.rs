@@ -3,7 +3,7 @@
 //! The servers are copies of one directory, so they assign equal OIDs as two branches do. The full read
 //! knows each original table and column by its comment. `BUNTING_TEST_DIFF_SEEDS` selects other seeds, as in `100..200`.
 
-use crate::{join_script, open_session, open_stream, run_comparison};
+use crate::{build_request, join_script, open_session, open_stream, run_request};
 use api::{Change, ColumnValues, DiffEntry, RowDifference};
 use pg_diff::{Branches, Session};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -253,7 +253,11 @@ impl Servers {
             open_session(&self.0[0], "app").await,
             open_session(&self.0[1], "app").await,
         ];
-        run_comparison(self.clone(), sessions, &[name], writes_sql).await
+        let request = api::Diff {
+            skip_conflicts: writes_sql,
+            ..build_request(&[name], writes_sql)
+        };
+        run_request(self.clone(), sessions, request).await
     }
 }
 

@@ -1,6 +1,6 @@
 //! Comparisons of two databases of a stock server: `old`, and a damaged copy `new`.
 
-mod altered_columns;
+mod conversions;
 mod exactness;
 mod generated;
 
@@ -34,19 +34,14 @@ impl Branches for Databases {
     }
 }
 
-async fn run_comparison(
-    branches: impl Branches + 'static,
-    [old, new]: [Session; 2],
-    tables: &[&str],
-    writes_sql: bool,
-) -> Result<Vec<DiffEntry>, ApiError> {
-    let request = api::Diff {
+/// With `writes_sql`, requests a script with `overwrite`.
+fn build_request(tables: &[&str], writes_sql: bool) -> api::Diff {
+    api::Diff {
         tables: tables.iter().map(|table| table.to_string()).collect(),
         sql: writes_sql,
         overwrite: writes_sql,
         ..api::Diff::default()
-    };
-    run_request(branches, [old, new], request).await
+    }
 }
 
 async fn run_request(
@@ -119,15 +114,27 @@ impl Databases {
         tables: &[&str],
         writes_sql: bool,
     ) -> Result<Vec<DiffEntry>, ApiError> {
+        self.run_request(build_request(tables, writes_sql)).await
+    }
+
+    async fn run_request(&self, request: api::Diff) -> Result<Vec<DiffEntry>, ApiError> {
         let sessions = [
             self.open_session("old").await,
             self.open_session("new").await,
         ];
-        run_comparison(self.clone(), sessions, tables, writes_sql).await
+        run_request(self.clone(), sessions, request).await
     }
 
     async fn build_script(&self, tables: &[&str]) -> String {
         join_script(&self.compare_tables(tables, true).await.unwrap())
+    }
+
+    async fn build_skipping_script(&self, tables: &[&str]) -> String {
+        let request = api::Diff {
+            skip_conflicts: true,
+            ..build_request(tables, true)
+        };
+        join_script(&self.run_request(request).await.unwrap())
     }
 
     fn run_sql(&self, database: &str, sql: &str) -> String {
@@ -273,7 +280,9 @@ async fn puts_back_dropped_objects_and_rows_with_foreign_keys() {
         "DELETE FROM staff WHERE id <= 15000; UPDATE staff SET name = '' WHERE id > 19990;
          ALTER TABLE tasks DROP note; DROP SCHEMA archive CASCADE",
     );
-    let script = databases.build_script(&["tasks", "notes", "staff"]).await;
+    let script = databases
+        .build_skipping_script(&["tasks", "notes", "staff"])
+        .await;
     databases.run_sql(
         "new",
         "UPDATE staff SET name = 'newer' WHERE id = 20000; INSERT INTO staff VALUES (20001)",
@@ -386,37 +395,47 @@ async fn restores_inheritance_children_and_partitions() {
 }
 
 #[tokio::test]
-async fn refuses_a_script_only_if_a_new_type_changes_values() {
-    let cases = [
-        ("numeric(10,2)", "1.25", "numeric(10,0)", false),
-        ("numeric", "1.5", "int", false),
-        ("float8", "0.1234567891", "real", false),
-        ("timestamp", "2027-01-02 03:04", "date", false),
-        ("text", "abc", "varchar(2)", false),
-        ("int", "1", "bigint", true),
-        ("int", "1", "numeric(10,2)", true),
-        ("date", "2027-01-02", "timestamp", true),
-        ("varchar(5)", "abc", "text", true),
-    ];
-    let (mut setup, mut damage) = (String::new(), String::new());
-    for (index, (old_type, value, new_type, _)) in cases.iter().enumerate() {
-        setup += &format!(
-            "CREATE TABLE t{index} (id int PRIMARY KEY, v {old_type}); INSERT INTO t{index} VALUES (1, '{value}');"
-        );
-        damage += &format!("ALTER TABLE t{index} ALTER v TYPE {new_type} USING v::{new_type};");
+async fn refuses_a_script_that_would_skip_a_row() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 5), (2, -5)",
+        "DELETE FROM t",
+    );
+    let script = databases.build_script(&["t"]).await;
+    databases.run_sql("new", "ALTER TABLE t ADD CHECK (total > 0)");
+    databases.run_sql("new", &format!("\\set ON_ERROR_STOP off\n{script}"));
+    assert_eq!(databases.run_sql("new", "TABLE t"), "");
+    let error = databases.compare_tables(&["t"], true).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Conflict);
+    for expected in [r#"public.t {"id":"2"}"#, "--skip-conflicts"] {
+        assert!(error.message.contains(expected), "{error:?}");
     }
-    let databases = Databases::create(&setup, &damage);
-    for (index, (.., is_exact)) in cases.into_iter().enumerate() {
-        match databases
-            .compare_tables(&[&format!("t{index}")], true)
-            .await
-        {
-            Ok(_) => assert!(is_exact, "t{index}"),
-            Err(error) => assert!(
-                !is_exact && error.message.contains("cannot store the old values"),
-                "{error:?}"
-            ),
-        }
+    databases.run_sql("new", &databases.build_skipping_script(&["t"]).await);
+    assert_eq!(databases.run_sql("new", "TABLE t"), "1|5");
+}
+
+#[tokio::test]
+async fn lists_large_objects_that_differ() {
+    let databases = Databases::create(
+        "CREATE TABLE t (id int PRIMARY KEY, body oid); CREATE TABLE other (id int PRIMARY KEY);
+         INSERT INTO t SELECT id, lo_from_bytea(id, repeat('a', 2 << 20)::bytea) FROM generate_series(99998, 100001) id;
+         SELECT lo_create(70000), lo_create(70001)",
+        "SELECT lo_put(99999, (2 << 20) - 1, 'b'), lo_unlink(100000), lo_put(100001, 0, 'a'), lo_put(70000, 0, 'a'), lo_create(200000);
+         GRANT SELECT ON LARGE OBJECT 70001 TO PUBLIC",
+    );
+    for (tables, expected) in [
+        (&["t"][..], "Changed 99999, Missing 100000"),
+        (&["other"], ""),
+        (
+            &[],
+            "Changed 70000, Changed 70001, Changed 99999, Missing 100000, Added 200000",
+        ),
+    ] {
+        let entries = databases.compare_tables(tables, false).await.unwrap();
+        let differences = Vec::from_iter(entries.iter().filter_map(|entry| match entry {
+            DiffEntry::Schema(it) => Some(format!("{:?} {}", it.change, it.name)),
+            _ => None,
+        }));
+        assert_eq!(differences.join(", "), expected);
     }
 }
 
@@ -446,6 +465,11 @@ async fn matches_renamed_objects_and_equal_keys() {
          INSERT INTO t VALUES ('a', 1, 'x'), ('b', 2, 'y'); CREATE VIEW v AS TABLE t",
         "ALTER TABLE t RENAME name TO full_name; ALTER TABLE t RENAME email TO address; ALTER TABLE t ADD name text;
          DELETE FROM t WHERE version = 2; UPDATE t SET address = 'A', version = 1.0; ALTER TABLE t RENAME TO users",
+    );
+    // The missing row needs a value for the added column.
+    databases.run_sql(
+        "old",
+        "ALTER TABLE t RENAME name TO full_name; ALTER TABLE t ADD name text",
     );
     databases.run_sql("new", &databases.build_script(&["t"]).await);
     databases.assert_same_results(&["TABLE v"]);

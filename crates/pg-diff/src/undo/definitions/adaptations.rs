@@ -7,7 +7,7 @@ use super::objects::Name;
 use crate::{Result, Session};
 use postgres_protocol::escape::escape_identifier;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
 const PG_CLASS_OID: u32 = 1259;
 
@@ -39,15 +39,9 @@ pub(super) struct NameHolder {
     constraint_oid: Option<u32>,
 }
 
-/// A column is a table's OID and an `attnum` in the old branch.
-#[derive(Default)]
 pub struct ParentChanges {
-    /// They need their old names while a child is attached, which then follows their rename.
+    /// Old table OIDs and column numbers. They need their old names while a child is attached, which then follows their rename.
     pub renamed_columns: Vec<(u32, i16)>,
-    /// Give a recreated child's column the type that it has in the parent.
-    pub type_commands: BTreeMap<(u32, i16), String>,
-    /// The literals for the columns that a parent has gained, by table OID and column name.
-    pub added_values: BTreeMap<u32, BTreeMap<String, String>>,
 }
 
 fn build_address((oid, number): (u32, i16)) -> Address {
@@ -134,25 +128,6 @@ impl SchemaReversal {
         creation
             .referenced
             .extend(changes.renamed_columns.into_iter().map(build_address));
-        for (column, command) in changes.type_commands {
-            let address = build_address(column);
-            let is_table = |it: &Statement| {
-                (it.address, it.kind) == (address.get_whole_object(), StatementKind::Definition)
-            };
-            if let Some(index) = creation.statements[..creation.early_count]
-                .iter()
-                .position(is_table)
-            {
-                creation.statements.insert(
-                    index + 1,
-                    Statement::new(address, StatementKind::Property, command),
-                );
-                creation.early_count += 1;
-                // The verification would expect the old type.
-                self.changes
-                    .retain(|change| change.get_address() != address);
-            }
-        }
         // `statements.sql` aligns only partitions.
         let query = "SELECT json_build_array(inhrelid::regclass, inhparent::regclass)::text
             FROM pg_inherits WHERE inhrelid = $1 AND pg_partition_root(inhrelid) IS NULL ORDER BY inhseqno";
@@ -166,14 +141,6 @@ impl SchemaReversal {
                 let alignments = texts
                     .map(|text| Statement::new(attachment.address, StatementKind::Alignment, text));
                 creation.statements.splice(index..index, alignments);
-            }
-        }
-        for statement in &mut creation.statements {
-            if statement.kind == StatementKind::Alignment
-                && let Some(values) = changes.added_values.get(&statement.address.oid)
-                && let Some(names) = statement.text.strip_suffix(']')
-            {
-                statement.text = format!("{names}, {}]", serde_json::json!(values));
             }
         }
         Ok(())

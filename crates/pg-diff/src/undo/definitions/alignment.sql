@@ -1,13 +1,12 @@
 -- The commands that give a table the columns and constraints which its partitioned table has gained
 -- since it was a partition. $1 is a JSON array of both names. $2 is a JSON object with the expressions for the values
--- of the rows, by either table's OID and column name. A comparison's script has them as a third element of $1, by column name.
+-- of the rows, by either table's OID and column name.
 WITH tables AS (SELECT ($1::text::json ->> 0)::regclass AS child, to_regclass($1::text::json ->> 1) AS parent)
 SELECT format('ALTER TABLE %s %s', child, action) FROM tables, LATERAL (
   SELECT attnum AS number, concat_ws(' ', 'ADD', quote_ident(attname), format_type(atttypid, atttypmod),
       'COLLATE ' || nullif(attcollation, 0)::regcollation, CASE WHEN attnotnull THEN 'NOT NULL' END,
       CASE attgenerated
         WHEN '' THEN 'DEFAULT (' || coalesce(
-            $1::text::json -> 2 ->> attname::text,
             $2::text::json -> child::oid::text ->> attname::text,
             $2::text::json -> parent::oid::text ->> attname::text,
             (SELECT quote_literal((p.attmissingval::text::text[])[1]) FROM (SELECT relid FROM pg_partition_tree(parent) UNION ALL SELECT parent) tree

@@ -1,0 +1,216 @@
+//! Refuses a script whose old values may need a conversion in the new branch.
+//!
+//! The catalog keeps neither a `USING` expression nor, after a rewrite, the first default of an added
+//! column. So a script copies values only between columns that are provably unconverted.
+
+use crate::executor::catalog::{Column, list_columns};
+use crate::table::{ColumnPair, Table};
+use crate::{Branches, Comparison, Result, Session, refuse_request};
+use serde::Deserialize;
+use std::collections::HashMap;
+
+/// No statement updates the row of the system column `ctid`, so it shows the table's creation.
+const LIST_RELATIONS: &str = "
+SELECT c.oid::int8, relfilenode::int8 AS filenode, ctid_row.xmin::text AS first_version,
+  (SELECT coalesce(json_object_agg(attname, json_build_array(attnum, a.xmin::text)), '{}')
+   FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) AS columns
+FROM pg_class c JOIN pg_attribute ctid_row ON (attrelid, attnum) = (c.oid, -1) WHERE c.oid = ANY ($1)";
+
+/// The definitions of the user-defined types that the columns of table $1 contain.
+const LIST_TYPE_PARTS: &str = "
+WITH RECURSIVE parts (column_number, oid) AS (
+  SELECT attnum, atttypid FROM pg_attribute WHERE attrelid = $1 AND atttypid >= 16384
+  UNION
+  SELECT column_number, unnest(ARRAY[typbasetype, typelem]
+    || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+    || ARRAY(SELECT unnest(ARRAY[rngtypid, rngsubtype]) FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))
+  FROM parts, LATERAL (SELECT * FROM pg_type WHERE oid = parts.oid AND oid >= 16384 OFFSET 0) t)
+SELECT column_number, label_oid::int8, format('type %s %s', t.oid::regtype, definition) AS definition
+FROM parts JOIN pg_type t USING (oid), LATERAL (
+  SELECT e.oid, 'with the label ' || quote_literal(enumlabel) FROM pg_enum e WHERE enumtypid = t.oid
+  UNION ALL SELECT NULL, 'over ' || format_type(typbasetype, typtypmod) WHERE typtype = 'd'
+  UNION ALL SELECT NULL, 'over ' || rngsubtype::regtype FROM pg_range WHERE rngtypid = t.oid
+  UNION ALL SELECT NULL, 'with the attributes (' || string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum) || ')'
+  FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped HAVING count(*) > 0
+) definitions (label_oid, definition)";
+
+/// A table, or one of its partitions with rows of its own.
+#[derive(Deserialize)]
+struct Relation {
+    oid: u32,
+    /// 0 for a partitioned table. A table's first file has the number of its OID.
+    filenode: u32,
+    /// The transaction that created it.
+    first_version: String,
+    /// By name: the column's number, and the transaction that last changed its definition.
+    columns: HashMap<String, (i16, String)>,
+}
+
+#[derive(Deserialize)]
+struct TypePart {
+    column_number: i16,
+    label_oid: Option<u32>,
+    definition: String,
+}
+
+/// A table and its partitions in one branch, and those of them that existed where the branches diverged.
+struct TableVersions {
+    current: Vec<Relation>,
+    inherited: Vec<Relation>,
+}
+
+impl TableVersions {
+    async fn load(session: &Session, ancestor: Option<&Session>, table: &Table) -> Result<Self> {
+        let oids = Vec::from_iter(table.leaves.iter().map(|leaf| leaf.oid).chain([table.oid]));
+        let current = session.query_records(LIST_RELATIONS, &[&oids]).await?;
+        let inherited = match ancestor {
+            Some(ancestor) => ancestor.query_records(LIST_RELATIONS, &[&oids]).await?,
+            None => Vec::new(),
+        };
+        Ok(Self { current, inherited })
+    }
+
+    /// A conversion both rewrites a table and updates the column's row of `pg_attribute`.
+    /// That of a partitioned table rewrites every partition.
+    fn may_have_converted(&self, column: &Column) -> bool {
+        let inherited = HashMap::<_, _>::from_iter(self.inherited.iter().map(|it| (it.oid, it)));
+        let has_inherited_file = |relation: &Relation| {
+            let earlier = inherited.get(&relation.oid);
+            relation.filenode != 0 && earlier.is_some_and(|it| it.filenode == relation.filenode)
+        };
+        self.current.iter().any(|relation| {
+            let Some(version) = relation.columns.get(&column.name) else {
+                return true;
+            };
+            let (has_same_file, has_same_column) = match inherited.get(&relation.oid) {
+                Some(earlier) => (
+                    earlier.filenode == relation.filenode,
+                    earlier.columns.values().any(|it| it == version),
+                ),
+                None => (
+                    relation.filenode == relation.oid,
+                    version.1 == relation.first_version,
+                ),
+            };
+            match relation.filenode {
+                _ if has_same_column => false,
+                0 => !self.current.iter().any(has_inherited_file),
+                _ => !has_same_file,
+            }
+        })
+    }
+}
+
+/// Refuses unless each of `columns` that a script can match or write has one type in both branches,
+/// and either neither branch can have converted it or the request has `without_conversion`.
+pub(crate) async fn check_shared_columns(
+    comparison: &Comparison<impl Branches>,
+    [old_table, new_table]: [&Table; 2],
+    columns: &[ColumnPair],
+) -> Result<()> {
+    let Comparison { old, new, .. } = comparison;
+    let pairs = columns
+        .iter()
+        .filter_map(|it| Some((&it.old, it.new.as_ref()?)));
+    let pairs = Vec::from_iter(
+        pairs.filter(|(old, new)| new.generation_expression.is_none() || old.is_in_primary_key),
+    );
+    let old_parts: Vec<TypePart> = old
+        .query_records(LIST_TYPE_PARTS, &[&old_table.oid])
+        .await?;
+    let new_parts: Vec<TypePart> = new
+        .query_records(LIST_TYPE_PARTS, &[&new_table.oid])
+        .await?;
+    let mut suspected_names = Vec::new();
+    for (old_column, new_column) in &pairs {
+        let name = &old_column.quoted_name;
+        if old_column.type_name != new_column.type_name {
+            let cause = format!(
+                "column {name} is {} in branch {:?}, and {} in branch {:?}",
+                old_column.type_name, old.branch, new_column.type_name, new.branch
+            );
+            return Err(refuse_table(old_table, &cause));
+        }
+        let new_parts = Vec::from_iter(
+            new_parts
+                .iter()
+                .filter(|it| it.column_number == new_column.number),
+        );
+        for part in old_parts
+            .iter()
+            .filter(|it| it.column_number == old_column.number)
+        {
+            if new_parts.iter().all(|it| it.definition != part.definition) {
+                let cause = format!(
+                    "column {name} has {} only in branch {:?}",
+                    part.definition, old.branch
+                );
+                return Err(refuse_table(old_table, &cause));
+            }
+            // Another label has taken the name of a renamed one.
+            let is_renamed = |it: &&TypePart| {
+                it.label_oid.is_some()
+                    && it.label_oid == part.label_oid
+                    && it.definition != part.definition
+            };
+            suspected_names.extend(new_parts.iter().any(is_renamed).then_some(&**name));
+        }
+    }
+    if comparison.request.without_conversion {
+        return Ok(());
+    }
+    let ancestor = comparison.get_ancestor_session().await?;
+    let old_versions = TableVersions::load(old, ancestor, old_table).await?;
+    let new_versions = TableVersions::load(new, ancestor, new_table).await?;
+    for (old_column, new_column) in pairs {
+        if old_versions.may_have_converted(old_column)
+            || new_versions.may_have_converted(new_column)
+        {
+            suspected_names.push(&old_column.quoted_name);
+        }
+    }
+    suspected_names.sort();
+    suspected_names.dedup();
+    if suspected_names.is_empty() {
+        return Ok(());
+    }
+    Err(refuse_request(format!(
+        "a script cannot restore the rows of {}, because a branch may have converted these columns since the two diverged: {}. \
+         Run each ALTER TABLE ... TYPE and ALTER TYPE that only one of the branches {:?} and {:?} has had in the other one, \
+         then repeat this command with --without-conversion",
+        old_table.name,
+        suspected_names.join(", "),
+        old.branch,
+        new.branch
+    )))
+}
+
+/// Refuses a stored column that only `new_table` has, because a row that the script inserts has no value for it.
+pub(crate) async fn check_added_columns(
+    comparison: &Comparison<impl Branches>,
+    [old_table, new_table]: [&Table; 2],
+    columns: &[ColumnPair],
+) -> Result<()> {
+    let mut added = list_columns(&comparison.new, new_table.oid).await?;
+    added.retain(|column| {
+        let mut shared = columns.iter().flat_map(|pair| &pair.new);
+        column.generation_expression.is_none() && shared.all(|it| it.number != column.number)
+    });
+    if added.is_empty() {
+        return Ok(());
+    }
+    let cause = format!(
+        "only branch {:?} has these columns: {}",
+        comparison.new.branch,
+        Vec::from_iter(added.into_iter().map(|it| it.quoted_name)).join(", ")
+    );
+    Err(refuse_table(old_table, &cause))
+}
+
+fn refuse_table(table: &Table, cause: &str) -> api::ApiError {
+    refuse_request(format!(
+        "a script cannot restore the rows of {}, because {cause}. Run the same ALTER statements, and any UPDATE that fills a column, \
+         in the branch that lacks them, then repeat this command with --without-conversion",
+        table.name
+    ))
+}
