@@ -18,6 +18,18 @@ fn main() {
     // Beside `OUT_DIR`'s package directory, so that check, clippy and test builds share it.
     let target_directory = output_directory.join("../../pg-shim-target");
     let target = env::var("TARGET").expect("cargo must set TARGET");
+    // Fat LTO adds 20 s to each edit of the shim or its dependencies (journal/test-loop.md).
+    let settings: &[_] = match env::var("PROFILE").as_deref() {
+        Ok("release") => &[("LTO", "fat")],
+        _ => &[
+            ("LTO", "false"),
+            ("OPT_LEVEL", "1"),
+            ("INCREMENTAL", "true"),
+        ],
+    };
+    let variables = settings
+        .iter()
+        .map(|(name, value)| (format!("CARGO_PROFILE_RELEASE_{name}"), value));
     let status = Command::new(get_path("CARGO"))
         .args(["build", "--release", "--target", &target, "--manifest-path"])
         .arg(get_manifest(PACKAGES[0]))
@@ -25,7 +37,7 @@ fn main() {
         .arg("--target-dir")
         .arg(&target_directory)
         .env("CARGO_PROFILE_RELEASE_PANIC", "abort")
-        .env("CARGO_PROFILE_RELEASE_LTO", "fat")
+        .envs(variables)
         .env("CARGO_PROFILE_RELEASE_DEBUG", "false")
         .env_remove("CARGO_ENCODED_RUSTFLAGS")
         .env_remove("RUSTC_WORKSPACE_WRAPPER")
