@@ -95,7 +95,7 @@ groups:
         for: 15m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} holds the only copy of suspended unlogged tables. Its log names the error."
+          summary: "{{ $labels.instance }} holds the only copy of unlogged tables that an earlier release staged. Its log names the error."
       - alert: BuntingSavedStateDamaged
         expr: increase(bunting_compute_saved_state_losses_total[1h]) > 0
         labels: { severity: ticket }

@@ -57,6 +57,18 @@ pub struct TenantSettings {
     pub page_reads_per_second: Option<u64>,
     pub idle_timeout_seconds: Option<u64>,
     pub early_lock_release: Option<bool>,
+    /// Applies at once to new tables and sequences, and to existing ones at the next start.
+    pub unlogged_tables: Option<UnloggedTables>,
+}
+
+/// What `UNLOGGED` means for tables and sequences.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum UnloggedTables {
+    /// They are logged, so they survive every failure and are in copies. The default.
+    Logged,
+    /// They stay out of the log, and every stop of a compute empties them.
+    Ephemeral,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -62,7 +62,7 @@ enum Scenario {
     Shards(WithSetup<scenarios::shards::Options>),
     /// The rate at which one page node ingests one branch's log
     Ingest(WithSetup<scenarios::ingest::Options>),
-    /// Commits beside rewrites and idle transactions; cascades; temporary and unlogged tables
+    /// Commits beside rewrites and idle transactions; cascades; temporary tables
     Migrations(WithSetup<scenarios::migrations::Options>),
     /// pgbench's load and scripts
     Pgbench(WithSetup<scenarios::pgbench::Options>),

@@ -273,16 +273,12 @@ impl Backend {
         let Some(name) = self.cache.get_file_name(file) else {
             return Ok(());
         };
-        if kind == WriteKind::Shutdown {
-            self.cache.record_shutdown_step();
-        }
         if number < self.cache.get_block_count(file) {
             // Only the saved state outlives the cache. Whether it can hold a block does not depend on
             // the page's content, so it never gets a version that a discarded write has replaced.
             if kind == WriteKind::Shutdown
                 && !can_hold_sequence(name, number)
                 && Pin::for_write(name, number, page, kind, 0) != Pin::Permanent
-                && !self.retry_on_timeout(|| self.cache.is_unlogged(name))
             {
                 return Ok(());
             }
@@ -325,7 +321,7 @@ impl Backend {
             pin = slot.get_pin();
         }
         let mut result = block.store_page(slot, page, pin, WRITTEN);
-        // A failed shutdown empties the unlogged tables. This takes no more memory than the buffers do.
+        // A failed shutdown loses the saved state. This takes no more memory than the buffers do.
         if result.is_err() && kind == WriteKind::Shutdown {
             result = block.store_page_in_memory(slot, page, pin);
         }

@@ -42,7 +42,7 @@ pub use misses::Wait;
 pub use name::{FileDirectory, FileName};
 pub use page::{
     Barrier, Page, Pin, WriteKind, can_hold_sequence, find_brin_range_map, has_logged_lsn,
-    mark_page_unlogged,
+    mark_page_unlogged, prepare_page_for_logging,
 };
 pub use patch::PagePatch;
 pub use preload::PageDigest;

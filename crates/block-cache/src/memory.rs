@@ -53,8 +53,6 @@ pub(crate) struct Header {
     pub window_share_count: AtomicU32,
     /// How often the host has halved the reserve since an allocation failed.
     pub reserve_halving_count: AtomicU32,
-    /// Increases with each step of a clean stop.
-    pub shutdown_step_count: AtomicU64,
 }
 
 const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
@@ -230,14 +228,6 @@ impl BlockCache {
 
     pub fn get_slot_count(&self) -> u32 {
         self.geometry.slot_count
-    }
-
-    pub fn record_shutdown_step(&self) {
-        self.get_header().shutdown_step_count.fetch_add(1, SeqCst);
-    }
-
-    pub fn count_shutdown_steps(&self) -> u64 {
-        self.get_header().shutdown_step_count.load(SeqCst)
     }
 
     pub fn set_settled_lsn(&self, lsn: Lsn) {

@@ -131,8 +131,43 @@ pub fn mark_page_unlogged(page: &mut Page) {
     }
 }
 
+/// Adapts a page of an unlogged relation to a logged file that has no visibility map.
+pub fn prepare_page_for_logging(page: &mut Page) {
+    let flags = read_u16(page, FLAGS_OFFSET) & !FLAG_ALL_VISIBLE;
+    page[FLAGS_OFFSET..][..2].copy_from_slice(&flags.to_le_bytes());
+    // An unlogged GiST page has the value of a counter as the LSN of its last split. If that exceeded
+    // the parent's real LSN, a scan would also visit the right sibling, and return its rows twice.
+    if get_special_bytes(page) == size_of::<pg_abi::GISTPageOpaqueData>()
+        && u32::from(read_u16(page, PAGE_BYTES - 2)) == pg_abi::GIST_PAGE_ID
+    {
+        let special_offset = usize::from(read_u16(page, SPECIAL_OFFSET));
+        let split_offset = std::mem::offset_of!(pg_abi::GISTPageOpaqueData, nsn);
+        page[special_offset + split_offset..][..size_of::<u64>()].fill(0);
+    }
+}
+
 /// Returns a value that changes with every logged change: the page's LSN, and the all-visible
 /// flag, which PostgreSQL sets without advancing the LSN.
 pub(crate) fn get_logged_version(page: &Page) -> u64 {
     get_lsn(page) << 1 | u64::from(read_u16(page, FLAGS_OFFSET) & FLAG_ALL_VISIBLE != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logged_copy_loses_the_split_counter_of_gist_and_the_all_visible_flag() {
+        // A hash page has a special area of the same size.
+        for (page_id, expected_byte) in [(pg_abi::GIST_PAGE_ID, 0), (pg_abi::HASHO_PAGE_ID, 0xFF)] {
+            let (mut page, special_offset) = ([0xFF; PAGE_BYTES], PAGE_BYTES - 16);
+            page[SPECIAL_OFFSET..][..2].copy_from_slice(&(special_offset as u16).to_le_bytes());
+            page[PAGE_BYTES - 2..].copy_from_slice(&(page_id as u16).to_le_bytes());
+            let mut expected = page;
+            expected[special_offset..][..8].fill(expected_byte);
+            expected[FLAGS_OFFSET] &= !(FLAG_ALL_VISIBLE as u8);
+            prepare_page_for_logging(&mut page);
+            assert_eq!(page, expected, "{page_id:#x}");
+        }
+    }
 }

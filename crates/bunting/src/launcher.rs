@@ -28,7 +28,7 @@ pub struct UpOptions {
 pub struct DownOptions {
     #[command(flatten)]
     directory: DataDirectory,
-    /// Send SIGKILL at once. Committed data is safe; unlogged tables are emptied
+    /// Send SIGKILL at once. Committed data is safe
     #[arg(long)]
     kill: bool,
 }

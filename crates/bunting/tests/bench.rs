@@ -181,7 +181,6 @@ async fn migrations_scenario_checks_every_phase() {
         "cascade.statement.seconds",
         "idle_transaction.400.tps_percent",
         "outage.commit_max_ms",
-        "unlogged.unlogged.seconds",
     ];
     assert_positive(&report["bunting"], &names);
 }

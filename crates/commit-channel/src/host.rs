@@ -205,6 +205,22 @@ impl HostEnd {
         control.drain_event.notify_all();
     }
 
+    /// Without `is_ephemeral`, PostgreSQL creates every `UNLOGGED` relation logged.
+    pub fn set_unlogged_ephemeral(&self, is_ephemeral: bool) {
+        let control = &self.shared.control;
+        control.is_unlogged_ephemeral.store(is_ephemeral, SeqCst);
+    }
+
+    /// While `is_converting`, autovacuum waits, and PostgreSQL accepts [`crate::CONVERSION_STATEMENT`].
+    pub fn set_converting(&self, is_converting: bool) {
+        let control = &self.shared.control;
+        control.is_converting.store(is_converting, SeqCst);
+    }
+
+    pub fn is_converting(&self) -> bool {
+        self.shared.control.is_converting.load(SeqCst)
+    }
+
     pub fn get_activity(&self) -> Activity {
         let control = &self.shared.control;
         // A client records its disconnect time before it lowers the count.

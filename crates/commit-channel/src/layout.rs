@@ -67,6 +67,9 @@ pub(crate) struct Control {
     /// A [`crate::DrainPhase`].
     pub drain_phase: AtomicU8,
     pub drain_event: Event,
+    pub is_unlogged_ephemeral: AtomicBool,
+    /// Set from the start until the unlogged relations are logged.
+    pub is_converting: AtomicBool,
     pub is_space_requested: AtomicBool,
     pub space_event: Event,
     /// One more than the highest index of `waiters` ever used.

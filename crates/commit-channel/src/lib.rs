@@ -35,6 +35,9 @@ pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
 /// The file, relative to the data directory, that holds the owner's SCRAM verifier.
 pub const OWNER_VERIFIER_FILE: &str = "owner_verifier";
 
+/// When a superuser sends this text, the shim logs the unlogged relations of every database.
+pub const CONVERSION_STATEMENT: &str = "SET bunting.unlogged_tables = 'logged'";
+
 #[cfg(test)]
 mod tests;
 

@@ -217,6 +217,14 @@ impl PostgresEnd {
         })
     }
 
+    pub fn is_unlogged_ephemeral(&self) -> bool {
+        self.shared.control.is_unlogged_ephemeral.load(SeqCst)
+    }
+
+    pub fn is_converting(&self) -> bool {
+        self.shared.control.is_converting.load(SeqCst)
+    }
+
     pub fn is_in_drain_phase(&self, phase: DrainPhase) -> bool {
         self.shared.control.drain_phase.load(SeqCst) == phase as u8
     }

@@ -17,14 +17,14 @@ use rpc::{
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use types::{ComputeSpec, Lsn};
+use types::{ComputeSpec, UnloggedTables};
 
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,12 +42,7 @@ pub struct HostedCompute {
     usage: Mutex<Usage>,
     last_poll: watch::Sender<Option<SuccessorPoll>>,
     pub ended_designations: Mutex<log_client::EndedDesignations>,
-    /// Set once PostgreSQL is ready, before the run's first commit.
-    storage: OnceLock<Weak<ComputeStorage>>,
-    has_lost_unlogged_data: AtomicBool,
     is_draining: AtomicBool,
-    /// Cancelled once a later spec names another host.
-    pub reassigned: CancellationToken,
     exited: CancellationToken,
 }
 
@@ -136,10 +131,7 @@ impl HostedCompute {
                 has_had_client: false,
             }),
             last_poll: watch::Sender::new(None),
-            storage: OnceLock::new(),
-            has_lost_unlogged_data: AtomicBool::new(false),
             is_draining: AtomicBool::new(false),
-            reassigned: CancellationToken::new(),
             exited: CancellationToken::new(),
         }
     }
@@ -163,11 +155,11 @@ impl HostedCompute {
         self.spec.subscribe()
     }
 
-    /// Adopts `spec` if it is newer. If it has a higher writer generation, stops the server instead
+    /// Adopts `spec` if it is newer. If it has a higher writer generation, kills the server instead
     /// and returns false.
     pub fn update_spec(&self, spec: &ComputeSpec) -> bool {
         if spec.writer_generation > self.writer_generation {
-            self.stop_for_successor(spec);
+            self.request_stop(StopMode::Kill);
             return false;
         }
         if spec.writer_generation < self.writer_generation {
@@ -183,19 +175,6 @@ impl HostedCompute {
             is_newer
         });
         true
-    }
-
-    /// The next generation waits for this run's end, unless this host is down. So a server with
-    /// unlogged relations can still save them, for which it needs the current page nodes.
-    fn stop_for_successor(&self, successor: &ComputeSpec) {
-        if successor.host != self.get_spec().host {
-            self.reassigned.cancel();
-        }
-        self.request_lossless_stop();
-        let mut spec = ComputeSpec::clone(&self.get_spec());
-        spec.branch.page_shards = successor.branch.page_shards.clone();
-        spec.branch.catalog_version = successor.branch.catalog_version;
-        self.update_spec(&spec);
     }
 
     /// Returns `None` unless the server runs.
@@ -269,6 +248,10 @@ impl HostedCompute {
         let Some(guard) = self.try_acquire_guard() else {
             return self.wait_until_released().await.map(|()| None);
         };
+        let unlogged_tables = self.get_spec().settings.unlogged_tables;
+        guard
+            .get_channel()
+            .set_unlogged_ephemeral(unlogged_tables == UnloggedTables::Ephemeral);
         guard.endpoint.apply_owner_verifier(self).await?;
         Ok(Some(guard))
     }
@@ -291,7 +274,7 @@ impl HostedCompute {
         }
     }
 
-    /// Returns once the server has the latest spec's password, or has stopped.
+    /// Returns once the server has the latest spec's password and setting for unlogged tables, or has stopped.
     pub async fn apply_owner_verifier(self: &Arc<Self>) -> rpc::Result<()> {
         self.acquire_guard().await.map(drop)
     }
@@ -303,30 +286,6 @@ impl HostedCompute {
                 *request = Some(mode);
             }
         });
-    }
-
-    /// Kills the server, or suspends it if a kill would empty unlogged relations.
-    pub fn request_lossless_stop(&self) {
-        self.request_stop(if self.has_unlogged_relations() {
-            StopMode::Suspend
-        } else {
-            StopMode::Kill
-        });
-    }
-
-    pub fn has_unlogged_relations(&self) -> bool {
-        let storage = self.storage.get().and_then(Weak::upgrade);
-        storage.is_some_and(|storage| storage.has_unlogged_relations())
-    }
-
-    /// Returns a value that changes while a clean stop makes progress.
-    pub fn get_stop_progress(&self) -> Option<(u64, Option<Lsn>)> {
-        let storage = self.storage.get()?.upgrade()?;
-        Some((storage.count_shutdown_steps(), storage.get_committed_lsn()))
-    }
-
-    pub fn record_storage(&self, storage: &Arc<ComputeStorage>) {
-        self.storage.get_or_init(|| Arc::downgrade(storage));
     }
 
     pub fn has_had_client(&self) -> bool {
@@ -366,15 +325,6 @@ impl HostedCompute {
 
     pub fn mark_released(&self, start_result: rpc::Result<()>) {
         self.phase.send_replace(Phase::Released(start_result));
-    }
-
-    /// Records that the server had unlogged relations and ended without saving them.
-    pub fn mark_unlogged_data_lost(&self) {
-        self.has_lost_unlogged_data.store(true, SeqCst);
-    }
-
-    pub fn has_lost_unlogged_data(&self) -> bool {
-        self.has_lost_unlogged_data.load(SeqCst)
     }
 
     pub fn mark_exited(&self) {

@@ -3,7 +3,6 @@
 use crate::{
     compute::{ComputeGuard, HostedCompute},
     copy_starts::CopyStarts,
-    late_moves::LateMoves,
     lifecycle,
     load::LoadReporter,
     log::{LogThreads, start_log_threads},
@@ -43,7 +42,6 @@ pub struct Host {
     pub accounts: Accounts,
     pub launcher: Launcher,
     pub copy_starts: CopyStarts,
-    pub late_moves: LateMoves,
     pub snapshots: Snapshots,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
@@ -102,7 +100,6 @@ impl Host {
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
             copy_starts: CopyStarts::new(options.concurrent_copy_starts),
-            late_moves: LateMoves::default(),
             snapshots: Snapshots::default(),
             log_threads: start_log_threads(
                 &node.client,
@@ -114,7 +111,7 @@ impl Host {
                 node.client.clone(),
                 node.objects.clone(),
                 node.directory.clone(),
-                node.address.clone(),
+                node.address.name.clone(),
                 &node.data_directory,
             )?,
             succession: Succession::new(&node.client),
@@ -282,7 +279,6 @@ impl Host {
             .usage
             .get_cpu_percent(self.load.capacity.millicores);
         !registry.computes.contains_key(&request.key)
-            && !self.storage.list_uploads().contains(&request.key)
             && (registry.releases.is_held(assignment, now)
                 || cpu_percent >= request.cpu_percent_min
                 || self.node.shutdown.is_cancelled())

@@ -8,7 +8,6 @@ mod compute;
 mod copy_starts;
 mod host;
 mod ingress;
-mod late_moves;
 mod lifecycle;
 mod load;
 mod log;
@@ -52,7 +51,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         "the reachability monitor",
         node::watch_reachability(node.clone(), &[Role::LogNode, Role::PageNode]),
     );
-    tasks::spawn_critical_loop("the report of replicas", host.clone().report_replicas());
+    tasks::spawn_critical_task(
+        "the report of staged states",
+        host.clone().report_staged_states(),
+    );
     node.serve_requests(router, None).await?;
     tokio::join!(host.suspend_all(), host.succession.wait_for_retirements());
     if let Some(path) = &host.session_socket_path {

@@ -11,7 +11,7 @@ use crate::{
 use rpc::{
     ErrorKind,
     compute::StopMode,
-    controller::{BranchSelector, GetComputeSpec, GetStoppingSpec},
+    controller::{BranchSelector, GetComputeSpec},
 };
 use std::{
     convert::Infallible,
@@ -22,10 +22,8 @@ use tokio::time::sleep;
 use types::PageShard;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
-/// Applies only without unlogged relations, where a kill loses nothing that cannot be recomputed.
+/// The kill after it loses nothing that cannot be recomputed.
 const SUSPEND_TIMEOUT: Duration = Duration::from_secs(60);
-/// Ends the shutdown of a compute whose branch has left this host, if it makes no progress.
-const REASSIGNED_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Shortens `START_TIMEOUT` and `SUSPEND_TIMEOUT` once the host is stopping.
 const HOST_STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
@@ -54,7 +52,6 @@ enum Outcome {
 pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
     let start_time = Instant::now();
     let initial_spec = compute.get_spec();
-    host.revoke_other_hosts(&initial_spec).await;
     let step_detector = crate::log::StepDetector::new();
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {
@@ -125,61 +122,50 @@ impl Run<'_> {
     async fn start_and_supervise(&self) -> rpc::Result<(Server, Outcome)> {
         let server = self.start_server().await?;
         self.compute.mark_running(server.endpoint.clone());
-        let outcome = self
-            .run_until_stopped(&server, self.wait_for_exit_or_suspend(&server))
-            .await;
-        Ok((server, outcome))
-    }
-
-    /// Supervises `server` until `exit` or a failure ends it, and saves the state of a clean stop.
-    async fn run_until_stopped(
-        &self,
-        server: &Server,
-        exit: impl Future<Output = Outcome>,
-    ) -> Outcome {
-        let mut outcome = self.supervise_server(server, exit).await;
+        let mut outcome = self.supervise_server(&server).await;
         if outcome == Outcome::Suspended {
-            outcome = self.save_state(server).await;
+            outcome = self.save_state(&server).await;
         }
         self.compute.mark_stopping();
         server.kill();
-        if outcome != Outcome::Suspended && server.storage.has_unlogged_relations() {
-            self.compute.mark_unlogged_data_lost();
-        }
-        outcome
+        Ok((server, outcome))
     }
 
     async fn start_server(&self) -> rpc::Result<Server> {
         let start_time = Instant::now();
         check_successors(self.host, &self.compute.get_spec()).await;
         let fail = |message: &str| Err(ErrorKind::Unavailable.with_message(message));
-        let mut started = None;
         let start = async {
-            let server = started.insert(Server::start(self.host, self.compute, &self.log).await?);
-            self.compute.record_storage(&server.storage);
+            let server = Server::start(self.host, self.compute, &self.log).await?;
+            let spec = self.compute.get_spec();
             server
-                .prepare_for_clients(self.host, &self.compute.get_spec())
-                .await
+                .prepare_for_clients(self.host, &spec, &self.log)
+                .await?;
+            Ok(server)
         };
-        let result = tokio::select! {
+        let server = tokio::select! {
             result = start => result,
             error = self.log.wait_for_failure() => Err(error),
             () = self.compute.wait_for_stop_request(StopMode::Kill) => fail("the start was cancelled"),
-            () = self.wait_for_timeout(START_TIMEOUT) => fail("the start timed out"),
+            () = self.wait_for_start_timeout() => fail("the start timed out"),
             () = self.wait_for_shard_move() => fail("the page shards have moved"),
             never = self.track_spec(None) => match never {},
-        };
-        // The first commit may have reached the log, and then only a new saved state is valid.
-        if let (Err(error), Some(server)) = (&result, &started)
-            && error.kind == ErrorKind::Unavailable
-            && server.storage.has_unlogged_relations()
-        {
-            let shutdown = self.run_shutdown_step(server, server.shut_down(&self.log));
-            self.run_until_stopped(server, shutdown).await;
-        }
-        result?;
+        }?;
         metrics::histogram!("bunting_compute_start_duration_seconds").record(start_time.elapsed());
-        Ok(started.expect("a successful start must have a server"))
+        Ok(server)
+    }
+
+    /// A conversion of unlogged relations continues for as long as it writes log.
+    async fn wait_for_start_timeout(&self) {
+        let channel = self.log.get_channel();
+        loop {
+            let earlier_lsn = channel.get_durable_lsn();
+            self.wait_for_timeout(START_TIMEOUT).await;
+            let has_progressed = channel.is_converting() && channel.get_durable_lsn() > earlier_lsn;
+            if !has_progressed || self.host.node.shutdown.is_cancelled() {
+                return;
+            }
+        }
     }
 
     /// A start uses the page nodes of its first spec, so it must be repeated if they are replaced.
@@ -200,11 +186,7 @@ impl Run<'_> {
         }
     }
 
-    async fn supervise_server(
-        &self,
-        server: &Server,
-        exit: impl Future<Output = Outcome>,
-    ) -> Outcome {
+    async fn supervise_server(&self, server: &Server) -> Outcome {
         tokio::select! {
             biased;
             () = self.compute.wait_for_stop_request(StopMode::Kill) => Outcome::Killed,
@@ -212,12 +194,11 @@ impl Run<'_> {
                 tracing::warn!(%error, "the log writer stopped");
                 if error.kind == ErrorKind::Internal { Outcome::Crashed } else { Outcome::Fenced }
             }
-            outcome = exit => outcome,
+            outcome = self.wait_for_exit_or_suspend(server) => outcome,
             () = wait_until_paused(server) => {
                 tracing::warn!("PostgreSQL is paused");
                 Outcome::Crashed
             }
-            () = self.wait_for_reassigned_stop_timeout() => Outcome::Killed,
             never = self.watch_idleness() => match never {},
             never = self.watch_for_fence() => match never {},
             never = self.share_host(server) => match never {},
@@ -238,22 +219,13 @@ impl Run<'_> {
             }
             () = self.compute.wait_for_stop_request(StopMode::Suspend) => {}
         }
-        self.run_shutdown_step(server, server.shut_down(&self.log))
-            .await
+        self.run_shutdown_step(server.shut_down(&self.log)).await
     }
 
-    async fn run_shutdown_step(
-        &self,
-        server: &Server,
-        step: impl Future<Output = anyhow::Result<()>>,
-    ) -> Outcome {
-        let is_expired = async {
-            self.wait_for_timeout(SUSPEND_TIMEOUT).await;
-            !server.storage.has_unlogged_relations()
-        };
+    async fn run_shutdown_step(&self, step: impl Future<Output = anyhow::Result<()>>) -> Outcome {
         let result = tokio::select! {
             result = step => result,
-            true = is_expired => Err(anyhow::anyhow!("it timed out")),
+            () = self.wait_for_timeout(SUSPEND_TIMEOUT) => Err(anyhow::anyhow!("it timed out")),
         };
         let Err(error) = result else {
             return Outcome::Suspended;
@@ -265,7 +237,7 @@ impl Run<'_> {
     /// Needs no log, so a log writer that fails by now does not interrupt it.
     async fn save_state(&self, server: &Server) -> Outcome {
         tokio::select! {
-            outcome = self.run_shutdown_step(server, server.storage.save_state()) => outcome,
+            outcome = self.run_shutdown_step(server.storage.save_state()) => outcome,
             () = self.compute.wait_for_stop_request(StopMode::Kill) => Outcome::Killed,
         }
     }
@@ -274,19 +246,6 @@ impl Run<'_> {
         let shutdown = &self.host.node.shutdown;
         if shutdown.run_until_cancelled(sleep(timeout)).await.is_none() {
             sleep(HOST_STOP_TIMEOUT).await;
-        }
-    }
-
-    /// A host that is cut off from the log nodes learns of no fence, and its shutdown cannot end.
-    async fn wait_for_reassigned_stop_timeout(&self) {
-        self.compute.reassigned.cancelled().await;
-        let (mut progress, mut progress_time) = (None, Instant::now());
-        while progress_time.elapsed() < REASSIGNED_STOP_TIMEOUT {
-            sleep(PAUSE_POLL_INTERVAL).await;
-            let current_progress = self.compute.get_stop_progress();
-            if current_progress != progress {
-                (progress, progress_time) = (current_progress, Instant::now());
-            }
         }
     }
 
@@ -411,8 +370,7 @@ impl Run<'_> {
                     }
                 }
                 if self.refresh_spec().await == Err(ErrorKind::NotFound) {
-                    self.compute.request_lossless_stop();
-                    self.refresh_stopping_spec().await;
+                    self.compute.request_stop(StopMode::Kill);
                 }
                 sleep(SPEC_REFRESH_INTERVAL).await;
             }
@@ -420,18 +378,6 @@ impl Run<'_> {
         tokio::select! {
             never = apply => never,
             never = refresh => never,
-        }
-    }
-
-    async fn refresh_stopping_spec(&self) {
-        let spec = self.compute.get_spec();
-        let request = GetStoppingSpec {
-            tenant_name: spec.tenant_name.clone(),
-            key: spec.branch.log.key,
-        };
-        match self.host.node.directory.call_controller(&request).await {
-            Ok(spec) => self.host.record_spec(&spec),
-            Err(error) => tracing::debug!(%error, "cannot refresh the spec of a deleted branch"),
         }
     }
 

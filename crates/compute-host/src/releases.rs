@@ -21,7 +21,7 @@ pub type Assignment = (BranchKey, u32);
 pub struct Releases {
     /// When starts are refused.
     holds: HashMap<Assignment, Range<Instant>>,
-    /// One entry for each handover that waits for its compute's stop or upload.
+    /// One entry for each handover that waits for its compute's stop.
     handovers: Vec<Assignment>,
 }
 

@@ -15,7 +15,7 @@ use commit_channel::{
     EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY,
     PROCESS_MEMORY_VARIABLE, WAKEUP_VARIABLE,
 };
-use compute_storage::ComputeStorage;
+use compute_storage::{ComputeStorage, Terms};
 use futures::future::OptionFuture;
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
@@ -47,7 +47,6 @@ pub struct Server {
 struct FirstSession {
     directory: Arc<DataDirectory>,
     build: Build,
-    must_commit: bool,
     is_template: bool,
 }
 
@@ -77,9 +76,13 @@ impl Server {
         let _permit =
             OptionFuture::from(is_new_copy.then(|| host.copy_starts.acquire_permit())).await;
         let owner = directory.get_owner_id().map(|id| (id, id));
-        let prepared = host
-            .storage
-            .prepare(&spec, start.end.lsn, directory.get_path(), owner);
+        let terms = Terms {
+            previous: start.end.term,
+            current: term,
+        };
+        let prepared =
+            host.storage
+                .prepare_writer(&spec, start.end.lsn, terms, directory.get_path(), owner);
         let prepared = prepared.await.map_err(|error| {
             // A retry cannot help, so the client gets this error at once.
             match error.downcast_ref::<rpc::Error>().map(|error| error.kind) {
@@ -89,6 +92,7 @@ impl Server {
         })?;
         let preparation_time = start_time.elapsed();
 
+        log.get_channel().set_converting(prepared.needs_conversion);
         let storage = Arc::new(prepared.storage);
         let lag_max = host.options.ingest_lag_max.as_u64();
         let checkpoint_end =
@@ -127,7 +131,6 @@ impl Server {
         let first_session = FirstSession {
             directory: directory.clone(),
             build,
-            must_commit: prepared.must_commit,
             is_template,
         };
         let pid = postmaster.get_id();
@@ -171,12 +174,16 @@ impl Server {
     }
 
     /// Runs the host's own sessions, after which clients can log in.
-    pub async fn prepare_for_clients(&self, host: &Host, spec: &ComputeSpec) -> rpc::Result<()> {
+    pub async fn prepare_for_clients(
+        &self,
+        host: &Host,
+        spec: &ComputeSpec,
+        log: &LogSender,
+    ) -> rpc::Result<()> {
         let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
         let FirstSession {
             ref directory,
             build,
-            must_commit,
             is_template,
         } = self.first_session;
         let installation = host.get_installation(spec.postgres_version);
@@ -188,11 +195,16 @@ impl Server {
             crate::postgres::run_self_test(directory).await?;
         }
         // The self-test ends with a real commit. The shim aborts if one passes without the quorum.
-        let must_commit = build.needs_self_test || must_commit;
-        crate::postgres::run_first_session(directory, must_commit, is_template)
+        crate::postgres::run_first_session(directory, build.needs_self_test, is_template)
             .await
             .map_err(unavailable)?;
         installation.record_self_test(build);
+        if log.get_channel().is_converting() {
+            crate::postgres::convert_unlogged_relations(directory)
+                .await
+                .map_err(unavailable)?;
+            log.get_channel().set_converting(false);
+        }
         Ok(())
     }
 

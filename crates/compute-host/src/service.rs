@@ -6,9 +6,8 @@ use rpc::{
     ErrorKind, Router,
     compute::{
         BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
-        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReadStagedObject,
-        ReleaseCompute, ReplicateState, ReserveHost, RevokeCompute, StartCompute, StopCompute,
-        StoreStateCopy, UpdateCompute,
+        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost,
+        RevokeCompute, StartCompute, StopCompute, StoreStateCopy, UpdateCompute,
     },
     ingress::{CancelQuery, GetSessionSocket},
 };
@@ -70,14 +69,6 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             let result = host.storage.store_state_copy(request.key, &request.state);
             result.map_err(|error| ErrorKind::Unavailable.with_message(error))
         })
-        .add_route(host.clone(), |host, request: ReplicateState| async move {
-            let result = host.storage.replicate_state(request).await;
-            result.map_err(|error| ErrorKind::Unavailable.with_message(error))
-        })
-        .add_route(host.clone(), |host, request: ReadStagedObject| async move {
-            let result = host.storage.read_staged_object(request).await;
-            result.map_err(|error| ErrorKind::Unavailable.with_message(error))
-        })
         .add_route(host.clone(), |host, request: CompleteMove| async move {
             host.complete_move(request).await
         })
@@ -85,7 +76,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.release_compute(&request))
         })
         .add_route(host.clone(), |host, request: HasUnsavedState| async move {
-            host.has_unsaved_state(request.key)
+            Ok(host.storage.has_staged_state(|key| key == request.key))
         })
         .add_route(host.clone(), |host, request: GetCompute| async move {
             Ok(host
@@ -109,7 +100,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             let is_purged = |key: BranchKey| {
                 key.tenant == request.tenant && request.branch.is_none_or(|id| id == key.branch)
             };
-            let result = host.storage.purge_branches(is_purged).await;
+            let result = host.storage.purge_branches(is_purged);
             result
                 .and_then(|()| block_in_place(|| host.verifiers.remove_verifiers(is_purged)))
                 .map_err(|error| ErrorKind::Internal.with_message(error))

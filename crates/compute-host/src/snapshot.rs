@@ -27,7 +27,7 @@ use std::{
     time::Duration,
 };
 use tokio::{io::unix::AsyncFd, sync::OnceCell};
-use types::ComputeSpec;
+use types::{ComputeSpec, UnloggedTables};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
@@ -101,6 +101,7 @@ impl SnapshotServer {
 
         let channel = HostEnd::create()?;
         channel.set_start_lsn(snapshot.lsn.0 + prepared.checkpoint_wal.len() as u64);
+        channel.set_unlogged_ephemeral(spec.settings.unlogged_tables == UnloggedTables::Ephemeral);
         channel.set_lease(u64::MAX);
         channel.set_verified_time(u64::MAX);
         let (mut command, buffers) =

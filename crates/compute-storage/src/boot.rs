@@ -3,8 +3,8 @@
 use crate::{
     ComputeStorage, HostState, Prepared,
     compute::ComputeFiles,
+    earlier_release::{Terms, load_convertible_state},
     fetch::create_fetch_permits,
-    last_stop,
     overlay::{Overlay, PageObjects, SpillFile},
     page_client::PageClient,
     saved_state::SavedState,
@@ -20,7 +20,7 @@ use pg_boot::{BootCheckpoint, DataDirectory, Owner, ends_with_checkpoint};
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
 use tokio::{net::UnixDatagram, sync::Semaphore};
 use types::boot::BootState;
-use types::{BlockRange, ComputeSpec, Fork, Lsn, PAGE_BYTES, Timestamp};
+use types::{BlockRange, ComputeSpec, Lsn, PAGE_BYTES, Timestamp, UnloggedTables};
 
 /// Twice the saved state that is loaded at start.
 const DISK_BUDGET_BYTES_MIN: u64 = 8 << 20;
@@ -53,7 +53,8 @@ pub struct BootRequest {
     pub end_lsn: Lsn,
     pub data_directory: PathBuf,
     pub owner: Option<Owner>,
-    pub is_snapshot: bool,
+    /// `None` for a snapshot compute.
+    pub terms: Option<Terms>,
 }
 
 type Descriptors = Vec<(&'static str, OwnedFd)>;
@@ -65,7 +66,8 @@ impl BootRequest {
             owner: self.owner,
         };
         let mut pages = PageClient::new(self.host.clients.clone(), self.spec.clone(), self.end_lsn);
-        pages.is_snapshot = self.is_snapshot;
+        let is_snapshot = self.terms.is_none();
+        pages.is_snapshot = is_snapshot;
         let create_skeleton = async { tokio::task::block_in_place(|| directory.create_skeleton()) };
         let (state, created) =
             tokio::join!(biased; pages.get_boot_state(self.end_lsn), create_skeleton);
@@ -73,8 +75,16 @@ impl BootRequest {
         let state = state.context("cannot get the boot state")?;
         let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
         let unlogged_relations = pg_boot::list_unlogged_relations(&state);
-        let (mut saved, must_commit) = self.load_saved_state(&pages, &state).await?;
+        let needs_conversion = !is_snapshot
+            && !unlogged_relations.is_empty()
+            && self.spec.settings.unlogged_tables == UnloggedTables::Logged;
+        let mut saved = self
+            .load_saved_state(&pages, &state, needs_conversion)
+            .await?;
         if let Some(saved) = &mut saved {
+            saved.retain_relations(|relation| {
+                needs_conversion || !unlogged_relations.contains(&relation)
+            });
             saved.remove_index_pages(|relation| unlogged_relations.contains(&relation));
         }
 
@@ -82,7 +92,7 @@ impl BootRequest {
         pages.ended_transactions.get_mut().limit_full_xid = counters.next_full_xid;
         let mut files = split_into_segments(pg_boot::list_file_extents(&state, &counters));
         files.extend(saved.iter().flat_map(SavedState::iter_file_sizes));
-        let preload = (!self.is_snapshot).then(|| self.host.preloads.take_preload(pages.key));
+        let preload = (!is_snapshot).then(|| self.host.preloads.take_preload(pages.key));
         let (cache_files, preloaded) = preload.flatten().unzip();
         let cache_files = cache_files.map_or_else(|| self.host.create_cache_files(), Ok)?;
         let (compute, descriptors) = self.create_compute(pages, &files, cache_files)?;
@@ -98,7 +108,7 @@ impl BootRequest {
         if reservations.is_some() {
             warmup::prefetch_session_catalogs(&storage.compute, &state).await;
         }
-        if !self.is_snapshot && may_load_pages(&self.spec) {
+        if !is_snapshot && may_load_pages(&self.spec) {
             storage
                 .compute
                 .spawn_task(|compute| maintain_working_set(compute, reservations));
@@ -111,56 +121,47 @@ impl BootRequest {
             storage,
             checkpoint_wal: checkpoint.wal,
             descriptors,
-            must_commit,
+            needs_conversion,
         })
     }
 
-    /// State exists only where this branch's own log ends with the checkpoint of a clean stop. With
-    /// unlogged relations, the records of failed starts may follow. Also returns
-    /// `Prepared::must_commit`.
+    /// State exists only where this branch's own log ends with the checkpoint of a clean stop.
     async fn load_saved_state(
         &self,
         pages: &PageClient,
         state: &BootState,
-    ) -> anyhow::Result<(Option<SavedState>, bool)> {
-        let (log, store) = (&self.spec.branch.log, &self.host.saved_store);
-        if self.is_snapshot || self.end_lsn == log.start.lsn {
-            return Ok((None, false));
+        needs_conversion: bool,
+    ) -> anyhow::Result<Option<SavedState>> {
+        let (host, log) = (&self.host, &self.spec.branch.log);
+        let Some(terms) = self.terms.filter(|_| self.end_lsn != log.start.lsn) else {
+            return Ok(None);
+        };
+        if needs_conversion {
+            return load_convertible_state(host, pages, log, state, terms).await;
         }
-        let is_irreplaceable = has_unlogged_relations(state);
-        if ends_with_checkpoint(state)? {
-            let lsn = state.last_record_lsn;
-            let saved = tokio::select! {
-                biased;
-                result = store.load_state(log.key, lsn, is_irreplaceable) => result?,
-                // A start saves no state, so an outage of the object store need not delay this one.
-                true = last_stop::is_marked_as_start(&self.host, log, lsn), if is_irreplaceable => None,
-            };
-            if saved.is_some() || !is_irreplaceable {
-                return Ok((saved, is_irreplaceable));
-            }
+        if !ends_with_checkpoint(state)? {
+            host.saved_store.discard_objects(log.key, self.end_lsn);
+            return Ok(None);
         }
-        if is_irreplaceable {
-            let stop_lsns = last_stop::list_stop_lsns(&self.host, pages, log, state).await?;
-            if !stop_lsns.is_empty() {
-                let saved = last_stop::load_last_state(&self.host, log, &stop_lsns);
-                return Ok((saved.await?, true));
-            }
+        // The local copy of such a state refers to page objects that are not uploaded.
+        if host.staged_uploads.is_pending(|branch| branch == log.key) {
+            return Ok(None);
         }
-        store.discard_objects(log.key, self.end_lsn).await;
-        Ok((None, false))
+        Ok(host
+            .saved_store
+            .load_state(log.key, state.last_record_lsn)
+            .await)
     }
 
     fn create_overlay(&self) -> Overlay {
         let (host, branch) = (&self.host, self.spec.branch.log.key);
-        let staging = host.saved_store.staging.clone();
         let file = SpillFile::new(
             host.cache_directory.clone(),
             host.options.spill_budget.as_u64(),
             host.is_disk_low.subscribe(),
         );
         Overlay::new(
-            PageObjects::new(branch, self.end_lsn, host.objects.clone(), staging),
+            PageObjects::new(branch, self.end_lsn, host.objects.clone()),
             file,
         )
     }
@@ -210,11 +211,6 @@ impl BootRequest {
         }
         Ok((Arc::new(compute), descriptors))
     }
-}
-
-fn has_unlogged_relations(state: &BootState) -> bool {
-    let mut forks = state.databases.iter().flat_map(|files| &files.forks);
-    forks.any(|size| size.fork == Fork::Init)
 }
 
 /// Returns each segment's block count. An empty fork has one empty segment.

@@ -8,34 +8,33 @@ mod boot;
 pub mod branch_files;
 mod compute;
 mod disk_space;
+mod earlier_release;
 mod eviction;
 mod fetch;
 mod hedging;
-mod last_stop;
 mod misses;
 mod overlay;
 mod pacer;
 mod page_client;
 mod pins;
-mod replicas;
 mod saved_state;
 mod saved_store;
 mod spill;
-mod staging;
 mod state_verification;
 mod warmup;
 mod working_set;
 
+pub use earlier_release::Terms;
 pub use state_verification::verify_saved_state;
 pub use working_set::PreloadMode;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
 use compute::ComputeFiles;
+use earlier_release::StagedUploads;
 use object_client::ObjectClient;
 use pg_boot::Owner;
-use replicas::{ReplicaSource, Replicas};
-use rpc::compute::{ComputeWorkingSet, ReadStagedObject, ReplicateState};
+use rpc::compute::ComputeWorkingSet;
 use saved_store::SavedStore;
 use std::{
     os::fd::OwnedFd,
@@ -114,9 +113,10 @@ struct HostState {
     clients: page_client::Clients,
     objects: ObjectClient,
     nodes: node::NodeDirectory,
+    name: String,
     cache_directory: PathBuf,
     saved_store: SavedStore,
-    replicas: Arc<Replicas>,
+    staged_uploads: Arc<StagedUploads>,
     preloads: working_set::Preloads,
     is_disk_low: watch::Sender<bool>,
     handle: Handle,
@@ -137,20 +137,18 @@ pub struct Prepared {
     pub checkpoint_wal: Bytes,
     /// Descriptors for PostgreSQL to inherit, each with the variable that must hold its number.
     pub descriptors: Vec<(&'static str, OwnedFd)>,
-    /// Whether a commit must be durable before the first client is served. A change of an unlogged
-    /// relation needs no log, so only that commit tells a crash from a start that served nobody.
-    pub must_commit: bool,
+    /// Whether the branch has unlogged relations that must be logged before a client is served.
+    pub needs_conversion: bool,
 }
 
 impl StorageHost {
-    /// Uses three subdirectories of `host_directory`. Everything in `cache` can be lost, `staging`
-    /// holds the saved states that are not uploaded yet, and `replicas` those of other hosts.
+    /// Uses the subdirectory `cache` of `host_directory`, all of which can be lost.
     pub fn new(
         options: StorageOptions,
         client: rpc::Client,
         objects: ObjectClient,
         nodes: node::NodeDirectory,
-        address: NodeAddress,
+        name: String,
         host_directory: &Path,
     ) -> anyhow::Result<Self> {
         boot::check_disk_budget(options.disk_budget.as_u64())?;
@@ -163,29 +161,16 @@ impl StorageHost {
             .build()?;
         let runtime_guard = runtime.enter();
         let is_disk_low = watch::Sender::new(false);
-        let saved_store = SavedStore::open(
-            cache_directory.join("saved"),
-            host_directory.join("staging"),
-            objects.clone(),
-            is_disk_low.subscribe(),
-        )?;
+        let saved_store = SavedStore::open(cache_directory.join("saved"), objects.clone())?;
         tasks::spawn_critical_loop(
             "saved state expiry",
             saved_store.clone().expire_local_copies(),
         );
-        let replicas = Replicas::open(
-            host_directory.join("replicas"),
-            &client,
-            objects.clone(),
-            is_disk_low.subscribe(),
-        )?;
-        let source = ReplicaSource {
-            staging: saved_store.staging.clone(),
-            client: client.clone(),
-            nodes: nodes.clone(),
-            address,
-        };
-        tasks::spawn_critical_loop("saved state replication", source.replicate_states());
+        let staged_uploads = Arc::new(StagedUploads::find_states(host_directory)?);
+        tasks::spawn_critical_task(
+            "the upload of staged states",
+            (staged_uploads.clone()).upload_states(objects.clone(), saved_store.clone()),
+        );
         tasks::spawn_critical_loop("memory release", node::release_freed_memory());
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
         tasks::spawn_critical_loop(
@@ -199,9 +184,10 @@ impl StorageHost {
             client,
             objects,
             nodes,
+            name,
             cache_directory,
             saved_store,
-            replicas,
+            staged_uploads,
             preloads: Default::default(),
             is_disk_low,
             handle: runtime.handle().clone(),
@@ -211,59 +197,15 @@ impl StorageHost {
     }
 
     /// Cancels the uploads of the purged branches, and removes their saved state from this host.
-    pub async fn purge_branches(
-        &self,
-        is_purged: impl Fn(BranchKey) -> bool,
-    ) -> std::io::Result<()> {
-        self.shared.replicas.purge_branches(&is_purged).await;
-        self.shared.saved_store.purge_branches(is_purged).await
+    pub fn purge_branches(&self, is_purged: impl Fn(BranchKey) -> bool) -> std::io::Result<()> {
+        self.shared.staged_uploads.purge_branches(&is_purged)?;
+        self.shared.saved_store.purge_branches(is_purged)
     }
 
-    pub async fn replicate_state(&self, request: ReplicateState) -> anyhow::Result<()> {
-        let apply = self.shared.replicas.clone().apply_request(request);
-        self.shared.handle.spawn(apply).await?
-    }
-
-    pub async fn read_staged_object(
-        &self,
-        request: ReadStagedObject,
-    ) -> anyhow::Result<Option<Bytes>> {
-        let staging = self.shared.saved_store.staging.clone();
-        let read = async move { staging.read_object(request.key, &request.object_key) };
-        self.shared.handle.spawn(read).await?
-    }
-
-    /// Returns whether this host uploads a state of `branch` that another host has saved. Fails if
-    /// that replica is damaged.
-    pub fn check_replica(&self, branch: BranchKey) -> Result<bool, String> {
-        let staging = &self.shared.replicas.staging;
-        staging
-            .get_local_error(branch)
-            .map_or(Ok(staging.has_upload(branch)), Err)
-    }
-
-    pub fn has_replicas(&self) -> bool {
-        !self.shared.replicas.staging.list_uploads().is_empty()
-    }
-
-    /// Returns once no replica on this host is the last copy of its state.
-    pub async fn wait_for_last_copies(&self) {
-        self.shared.replicas.wait_for_last_copies().await;
-    }
-
-    /// Lists the branches whose state this host has saved, and not uploaded yet.
-    pub fn list_uploads(&self) -> Vec<BranchKey> {
-        self.shared.saved_store.staging.list_uploads()
-    }
-
-    /// Returns once the object store has the branch's saved state. Fails if the upload keeps
-    /// failing, which does not end the upload.
-    pub async fn wait_for_upload(&self, branch: BranchKey) -> anyhow::Result<()> {
-        self.shared
-            .saved_store
-            .staging
-            .wait_for_upload(branch)
-            .await
+    /// Returns whether this host's disk has unlogged rows of a selected branch that an earlier release
+    /// staged, and that the object store lacks.
+    pub fn has_staged_state(&self, is_selected: impl Fn(BranchKey) -> bool) -> bool {
+        self.shared.staged_uploads.is_pending(is_selected)
     }
 
     /// Keeps another host's encoded saved state for the branch's next start.
@@ -284,18 +226,19 @@ impl StorageHost {
 
     /// Fills the empty `data_directory` for a start at `end_lsn`, the committed end of the log.
     /// After an error, retry with a newer spec and an empty directory.
-    pub async fn prepare(
+    pub async fn prepare_writer(
         &self,
         spec: &ComputeSpec,
         end_lsn: Lsn,
+        terms: Terms,
         data_directory: &Path,
         owner: Option<Owner>,
     ) -> anyhow::Result<Prepared> {
-        self.boot_compute(spec, end_lsn, data_directory, owner, false)
+        self.boot_compute(spec, end_lsn, data_directory, owner, Some(terms))
             .await
     }
 
-    /// Like `prepare`, for a compute whose WAL is discarded. It reads every page at `lsn`, keeps
+    /// Like `prepare_writer`, for a compute whose WAL is discarded. It reads every page at `lsn`, keeps
     /// every page that it writes, and neither loads nor deletes the branch's saved state.
     pub async fn prepare_snapshot(
         &self,
@@ -304,7 +247,7 @@ impl StorageHost {
         data_directory: &Path,
         owner: Option<Owner>,
     ) -> anyhow::Result<Prepared> {
-        self.boot_compute(spec, lsn, data_directory, owner, true)
+        self.boot_compute(spec, lsn, data_directory, owner, None)
             .await
     }
 
@@ -314,10 +257,10 @@ impl StorageHost {
         end_lsn: Lsn,
         data_directory: &Path,
         owner: Option<Owner>,
-        is_snapshot: bool,
+        terms: Option<Terms>,
     ) -> anyhow::Result<Prepared> {
         let request = boot::BootRequest {
-            is_snapshot,
+            terms,
             host: self.shared.clone(),
             spec: spec.clone(),
             end_lsn,
@@ -371,26 +314,12 @@ impl ComputeStorage {
         })
     }
 
-    pub fn has_unlogged_relations(&self) -> bool {
-        saved_state::has_unlogged_relations(&self.compute)
-    }
-
-    /// Increases while the shutdown checkpoint writes pages, and while `save_state` stores them.
-    pub fn count_shutdown_steps(&self) -> u64 {
-        self.compute.cache.count_shutdown_steps()
-    }
-
-    pub fn get_committed_lsn(&self) -> Option<Lsn> {
-        self.compute.pages.get_committed_lsn()
-    }
-
-    /// Makes `save_state` send a copy to `host`, unless the state has unlogged relations.
+    /// Makes `save_state` send a copy to `host`.
     pub fn set_next_host(&self, host: Option<NodeAddress>) {
         *self.compute.next_host.lock() = host;
     }
 
     /// Saves what WAL omits. PostgreSQL must have exited, with its shutdown checkpoint committed.
-    /// Returns once unlogged relations are on the host's disk or in the object store.
     pub async fn save_state(&self) -> anyhow::Result<()> {
         let save = saved_state::save_state(self.compute.clone());
         AbortOnDropHandle::new(self.compute.host.handle.spawn(save)).await?

@@ -1,17 +1,17 @@
-//! What WAL omits and a clean stop keeps: unlogged relations, exact sequence values,
-//! cumulative statistics, file sizes, and the last changes of free-space maps.
+//! What WAL omits and a clean stop keeps: exact sequence values, cumulative statistics, file sizes, and
+//! the last changes of free-space maps. A start can do without all of it. Earlier releases also saved
+//! unlogged relations.
 
 use crate::{
     compute::{ComputeFiles, retry_on_timeout},
     overlay::{Location, OverlayBlock},
-    staging::StateWriter,
 };
 use anyhow::{Context, ensure};
 use block_cache::{
     BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus, can_hold_sequence,
 };
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::OptionFuture};
+use futures::{StreamExt, TryStreamExt};
 use pg_boot::{ControlFile, DataDirectory};
 use rpc::compute::StoreStateCopy;
 use rustix::{
@@ -79,6 +79,12 @@ impl SavedState {
         }
     }
 
+    pub fn retain_relations(&mut self, is_retained: impl Fn(RelationId) -> bool) {
+        self.segments.retain(
+            |segment| matches!(segment.name.file, FileId::Relation(relation, _) if is_retained(relation)),
+        );
+    }
+
     pub fn iter_file_sizes(&self) -> impl Iterator<Item = (FileName, u32)> {
         self.segments
             .iter()
@@ -134,16 +140,6 @@ impl SavedState {
     }
 }
 
-/// Why a file's pages are saved, in the order of preference for being inline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Content {
-    /// Only pages with a permanent pin: sequences, and free-space maps that are not yet logged.
-    Logged,
-    Unlogged,
-    /// No page: the visibility map of a logged relation, of which WAL omits the empty pages.
-    SizeOnly,
-}
-
 /// A page whose only copy ends with the compute.
 enum LocalPage {
     Cached(SlotSnapshot),
@@ -152,7 +148,7 @@ enum LocalPage {
 
 struct StateBuilder<'a> {
     compute: &'a ComputeFiles,
-    files: HashMap<FileHandle, (FileName, Content)>,
+    files: HashMap<FileHandle, FileName>,
     pages: BTreeMap<BlockKey, SavedPage>,
     object_indexes: HashMap<String, u32>,
 }
@@ -161,19 +157,11 @@ impl<'a> StateBuilder<'a> {
     async fn new(compute: &'a ComputeFiles) -> Self {
         let mut files = HashMap::new();
         for (file, name) in compute.cache.iter_files() {
-            let (FileId::Relation(_, fork), None) = (name.file, name.transient_id) else {
-                continue;
-            };
-            let content = match (
-                fork,
-                retry_on_timeout(|| compute.cache.is_unlogged(name)).await,
-            ) {
-                (Fork::Init, _) => continue,
-                (Fork::VisibilityMap, false) => Content::SizeOnly,
-                (_, true) => Content::Unlogged,
-                (_, false) => Content::Logged,
-            };
-            files.insert(file, (name, content));
+            if matches!((name.file, name.transient_id), (FileId::Relation(..), None))
+                && !retry_on_timeout(|| compute.cache.is_unlogged(name)).await
+            {
+                files.insert(file, name);
+            }
         }
         Self {
             compute,
@@ -183,16 +171,16 @@ impl<'a> StateBuilder<'a> {
         }
     }
 
+    /// Saves sequences, and free-space maps that are not yet logged. Of a visibility map, WAL omits
+    /// only the empty pages, so its size suffices.
     fn is_page_saved(&self, key: BlockKey, pin: Pin) -> bool {
-        let file = self.files.get(&key.get_file());
-        file.is_some_and(|(_, content)| match content {
-            Content::Logged => pin == Pin::Permanent,
-            Content::Unlogged => true,
-            Content::SizeOnly => false,
-        }) && !self.compute.cache.is_block_removed(key)
+        let name = self.files.get(&key.get_file());
+        name.is_some_and(|name| !matches!(name.file, FileId::Relation(_, Fork::VisibilityMap)))
+            && pin == Pin::Permanent
+            && !self.compute.cache.is_block_removed(key)
     }
 
-    async fn collect_pages(&mut self, writer: Option<&StateWriter>) -> anyhow::Result<()> {
+    async fn collect_pages(&mut self) -> anyhow::Result<()> {
         let compute = self.compute;
         let mut stored = compute.overlay.take_blocks();
         let mut local_pages = Vec::new();
@@ -208,7 +196,7 @@ impl<'a> StateBuilder<'a> {
         stored.retain(|key, block| self.is_page_saved(*key, block.pin));
         let spilled = stored.extract_if(.., |_, block| block.is_on_disk());
         local_pages.extend(spilled.map(|(key, block)| (key, LocalPage::Spilled(block))));
-        local_pages.sort_by_cached_key(|(key, _)| (self.files[&key.get_file()].1, *key));
+        local_pages.sort_by_key(|(key, _)| *key);
         let (inline, others) = local_pages.split_at(local_pages.len().min(INLINE_PAGE_COUNT_MAX));
         let pages = read_local_pages(compute, inline).await?;
         for ((key, _), page) in inline.iter().zip(pages.chunks(PAGE_BYTES)) {
@@ -217,7 +205,7 @@ impl<'a> StateBuilder<'a> {
         }
         let uploads: Vec<_> = others
             .chunks(OBJECT_PAGE_COUNT)
-            .map(|batch| store_pages(compute, batch, writer))
+            .map(|batch| store_pages(compute, batch))
             .collect();
         let uploads = futures::stream::iter(uploads).buffer_unordered(CONCURRENT_UPLOADS_MAX);
         let uploaded: Vec<_> = uploads.try_concat().await?;
@@ -250,14 +238,11 @@ impl<'a> StateBuilder<'a> {
             pages.insert(key.get_block(), page);
         }
         // WAL omits trailing empty pages, and the file of a failed index build on an unlogged table.
-        let segments = self
-            .files
-            .into_iter()
-            .map(|(file, (name, _))| SavedSegment {
-                name,
-                block_count: self.compute.cache.get_block_count(file),
-                pages: pages_by_file.remove(&file).unwrap_or_default(),
-            });
+        let segments = self.files.into_iter().map(|(file, name)| SavedSegment {
+            name,
+            block_count: self.compute.cache.get_block_count(file),
+            pages: pages_by_file.remove(&file).unwrap_or_default(),
+        });
         let mut object_keys: Vec<_> = self.object_indexes.into_iter().collect();
         object_keys.sort_unstable_by_key(|(_, index)| *index);
         let object_keys = object_keys.into_iter().map(|(key, _)| key);
@@ -291,31 +276,20 @@ async fn read_local_pages(
     Ok(bytes.into())
 }
 
-/// Without a `writer`, the pages are recomputable, and a failed upload returns no blocks.
+/// A failed upload returns no blocks.
 async fn store_pages(
     compute: &ComputeFiles,
     pages: &[(BlockKey, LocalPage)],
-    writer: Option<&StateWriter>,
 ) -> anyhow::Result<Vec<(BlockKey, OverlayBlock)>> {
     let (objects, bytes) = (
         &compute.overlay.objects,
         read_local_pages(compute, pages).await?,
     );
-    let object = match writer {
-        Some(writer) => Some(objects.stage_pages(writer, bytes.clone()).await),
-        None => objects.upload_pages(bytes.clone()).await.ok(),
-    };
-    compute.cache.record_shutdown_step();
+    let object = objects.upload_pages(bytes.clone()).await.ok();
     let blocks = object
         .iter()
         .flat_map(|object| OverlayBlock::list_in_object(object, &bytes));
     Ok(pages.iter().map(|(key, _)| *key).zip(blocks).collect())
-}
-
-/// Takes no lock, so it also works while PostgreSQL is paused.
-pub fn has_unlogged_relations(compute: &ComputeFiles) -> bool {
-    let mut files = compute.cache.iter_files();
-    files.any(|(_, name)| matches!(name.file, FileId::Relation(_, Fork::Init)))
 }
 
 /// Opens a file that PostgreSQL's user controls, without following a symbolic link.
@@ -368,10 +342,7 @@ pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
         .map(|bytes| (STATISTICS_PATH.to_owned(), bytes));
     let mut builder = StateBuilder::new(&compute).await;
     let (store, branch) = (&compute.host.saved_store, compute.pages.key);
-    // Even without unlogged relations, the state may refer to page objects that are still staged.
-    let is_staged = has_unlogged_relations(&compute) || store.staging.has_upload(branch);
-    let writer = OptionFuture::from(is_staged.then(|| store.staging.begin_state(branch))).await;
-    builder.collect_pages(writer.as_ref()).await?;
+    builder.collect_pages().await?;
     let (object_keys, segments) = builder.into_parts();
     let state = SavedState {
         stop_lsn,
@@ -390,5 +361,5 @@ pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
             .await
             .ok()
     };
-    store.store_state(branch, state, writer, send_copy).await
+    store.store_state(branch, state, send_copy).await
 }

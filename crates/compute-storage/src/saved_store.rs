@@ -4,13 +4,12 @@ use crate::{
     branch_files::{create_private_directory, format_file_name, remove_branch_files},
     overlay::{format_key, format_prefix},
     saved_state::SavedState,
-    staging::{Staging, StagingRole, StateWriter},
 };
 use anyhow::Context;
 use bytes::Bytes;
 use object_client::ObjectClient;
-use std::{collections::HashSet, fs, io, path::PathBuf, sync::Arc, time::Duration};
-use tokio::{sync::watch, task::block_in_place};
+use std::{collections::HashSet, fs, io, path::PathBuf, time::Duration};
+use tokio::task::block_in_place;
 use types::{BranchKey, Lsn, envelope::Format};
 
 /// The stored bytes are this envelope, compressed with zstd.
@@ -20,9 +19,8 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const COMPRESSION_LEVEL: i32 = 1;
-const RECOMPUTABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
-const RECOMPUTABLE_STORE_TIMEOUT: Duration = Duration::from_secs(2);
-const IRREPLACEABLE_LOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds how long a deleted branch leaves data on the host.
 const LOCAL_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
@@ -35,19 +33,6 @@ pub fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
     Ok(FORMAT.decode(&zstd::decode_all(bytes)?)?)
 }
 
-/// Like `decode_state`, for the last copy of a state: a failure raises an alert.
-pub fn decode_last_copy(location: &str, bytes: &[u8]) -> anyhow::Result<SavedState> {
-    let result = decode_state(bytes).inspect_err(|_| {
-        metrics::counter!("bunting_compute_saved_state_losses_total").increment(1);
-    });
-    result.with_context(|| {
-        format!(
-            "cannot decode {location}; repair it, or promote a new copy of the branch to continue \
-             with empty unlogged tables"
-        )
-    })
-}
-
 pub fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
     format_key(branch, stop_lsn, "state")
 }
@@ -57,27 +42,12 @@ pub struct SavedStore {
     /// Holds the local copies.
     directory: PathBuf,
     objects: ObjectClient,
-    pub staging: Arc<Staging>,
 }
 
 impl SavedStore {
-    /// Resumes uploads on the current runtime.
-    pub fn open(
-        directory: PathBuf,
-        staging_directory: PathBuf,
-        objects: ObjectClient,
-        is_disk_low: watch::Receiver<bool>,
-    ) -> anyhow::Result<Self> {
+    pub fn open(directory: PathBuf, objects: ObjectClient) -> anyhow::Result<Self> {
         create_private_directory(&directory)?;
-        let role = StagingRole::Source {
-            copy_directory: directory.clone(),
-        };
-        let staging = Staging::open(staging_directory, role, objects.clone(), is_disk_low)?;
-        Ok(Self {
-            directory,
-            objects,
-            staging,
-        })
+        Ok(Self { directory, objects })
     }
 
     fn get_local_path(&self, branch: BranchKey) -> PathBuf {
@@ -89,65 +59,49 @@ impl SavedStore {
         block_in_place(|| fs::write(self.get_local_path(branch), bytes))
     }
 
-    /// Returns `None` if the stop at `stop_lsn` saved nothing, as when its host crashed first. If
-    /// no copy is readable, fails for irreplaceable state and returns `None` for other.
-    pub async fn load_state(
+    pub fn read_local_copy(&self, branch: BranchKey) -> Option<Bytes> {
+        fs::read(self.get_local_path(branch)).ok().map(Bytes::from)
+    }
+
+    /// Returns `None` if the stop at `stop_lsn` saved nothing, as when its host crashed first.
+    pub async fn read_state(
         &self,
         branch: BranchKey,
         stop_lsn: Lsn,
-        is_irreplaceable: bool,
+        timeout: Duration,
     ) -> anyhow::Result<Option<SavedState>> {
-        let local_copy = fs::read(self.get_local_path(branch)).ok();
+        let local_copy = self.read_local_copy(branch);
         let local_state = local_copy.and_then(|bytes| decode_state(&bytes).ok());
         if let Some(state) = local_state.filter(|state| state.stop_lsn == stop_lsn) {
             return Ok(Some(state));
         }
-        let staging_error = match self.staging.read_state(branch) {
-            Ok(Some((state, _))) if state.stop_lsn == stop_lsn => return Ok(Some(state)),
-            result => result.err(),
-        };
-        let objects = self.objects.with_timeout(if is_irreplaceable {
-            IRREPLACEABLE_LOAD_TIMEOUT
-        } else {
-            RECOMPUTABLE_LOAD_TIMEOUT
-        });
         let key = format_state_key(branch, stop_lsn);
-        let state = match objects.get_object(&key).await {
-            Ok(None) => staging_error.map_or(Ok(None), Err),
-            Ok(Some(object)) => decode_last_copy(&key, &object.bytes).map(Some),
-            Err(error) => Err(error.into()),
-        };
-        match state {
-            Err(error) if !is_irreplaceable => {
-                tracing::warn!("starting without the statistics in {key}: {error:#}");
-                Ok(None)
-            }
-            state => state.context("cannot load the unlogged relations"),
-        }
+        let object = self.objects.with_timeout(timeout).get_object(&key).await?;
+        let state = object.map(|object| decode_state(&object.bytes)).transpose();
+        state.with_context(|| format!("object {key} is damaged; repair it"))
     }
 
-    /// Without a `writer`, the state is recomputable, and a failed upload is not repeated. The upload
-    /// is then not waited for once `send_copy` has given the state to the next host.
+    /// Like `read_state`, for a start that can do without the state.
+    pub async fn load_state(&self, branch: BranchKey, stop_lsn: Lsn) -> Option<SavedState> {
+        let result = self.read_state(branch, stop_lsn, LOAD_TIMEOUT).await;
+        result.unwrap_or_else(|error| {
+            tracing::warn!(%branch, "starting without the saved statistics: {error:#}");
+            None
+        })
+    }
+
+    /// A failed upload is not repeated, and is not waited for once `send_copy` has given the state to
+    /// the next host.
     pub async fn store_state(
         &self,
         branch: BranchKey,
         state: SavedState,
-        writer: Option<StateWriter>,
         send_copy: impl AsyncFnOnce(Bytes) -> Option<()>,
     ) -> anyhow::Result<()> {
         let bytes = block_in_place(|| encode_state(&state))?;
-        let write_local_copy = || {
-            if let Err(error) = self.write_local_copy(branch, &bytes) {
-                tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
-            }
-        };
-        if let Some(writer) = writer {
-            // After a crash, a copy without a staged state would refer to page files that are deleted.
-            writer.finish_state(state, bytes.clone()).await;
-            write_local_copy();
-            return Ok(());
+        if let Err(error) = self.write_local_copy(branch, &bytes) {
+            tracing::warn!(%branch, %error, "cannot write the local copy of the saved state");
         }
-        write_local_copy();
         let SavedState {
             stop_lsn,
             object_keys,
@@ -167,15 +121,14 @@ impl SavedStore {
         });
         // The upload continues in the background.
         tokio::select! {
-            _ = tokio::time::timeout(RECOMPUTABLE_STORE_TIMEOUT, upload) => {}
+            _ = tokio::time::timeout(STORE_TIMEOUT, upload) => {}
             Some(()) = copy => {}
         }
         Ok(())
     }
 
     /// Deletes, in the background, what the terms before a crash at `end_lsn` spilled or saved.
-    pub async fn discard_objects(&self, branch: BranchKey, end_lsn: Lsn) {
-        self.staging.discard_state(branch).await;
+    pub fn discard_objects(&self, branch: BranchKey, end_lsn: Lsn) {
         let objects = self.objects.clone();
         tokio::spawn(delete_obsolete_objects(
             objects,
@@ -185,9 +138,7 @@ impl SavedStore {
         ));
     }
 
-    /// Cancels the uploads of the purged branches, and removes their files.
-    pub async fn purge_branches(&self, is_purged: impl Fn(BranchKey) -> bool) -> io::Result<()> {
-        self.staging.purge_branches(&is_purged).await;
+    pub fn purge_branches(&self, is_purged: impl Fn(BranchKey) -> bool) -> io::Result<()> {
         block_in_place(|| remove_branch_files(&self.directory, is_purged))
     }
 
@@ -213,7 +164,7 @@ impl SavedStore {
 
 /// Later terms use only `retained_keys` and keys with a higher LSN, so this is safe at any delay.
 /// After a failure, the next clean stop deletes the objects.
-pub async fn delete_obsolete_objects(
+async fn delete_obsolete_objects(
     objects: ObjectClient,
     branch: BranchKey,
     stop_lsn: Lsn,

@@ -231,7 +231,7 @@ async fn expire_blocks(checker: &mut PinChecker<'_>, batch: Vec<(BlockKey, Overl
                 ingested_blocks.push(block);
             }
             Location::Disk { .. } => has_blocks = true,
-            Location::Object { object, .. } => has_blocks |= object.occupies_space(),
+            Location::Object { object, .. } => has_blocks |= object.is_temporary(),
         }
     }
     if !ingested_blocks.is_empty()

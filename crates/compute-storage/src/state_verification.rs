@@ -90,7 +90,7 @@ async fn verify_pages(
 }
 
 /// The index and checksum of each page that a state uses, by object key.
-pub type PageChecksums = BTreeMap<String, Vec<(usize, u32)>>;
+type PageChecksums = BTreeMap<String, Vec<(usize, u32)>>;
 
 pub fn list_page_checksums(state: &SavedState) -> PageChecksums {
     let mut pages_by_key = BTreeMap::<&str, Vec<_>>::new();

@@ -108,24 +108,6 @@ pub async fn fail_over(
     }
 }
 
-/// Moves the page shards off nodes that are down, even if `tenant` is marked as deleted. The clean
-/// stop before a fence needs them.
-pub async fn fail_over_stored_shards(
-    environment: &impl Environment,
-    tenant: &TenantRecord,
-) -> Result<Arc<TenantRecord>> {
-    let nodes = Vec::from_iter(tenant.page_shards.iter().flat_map(PageShard::iter_nodes));
-    let shards = shards::plan_takeovers(&get_topology_with(environment, &nodes).await?, tenant);
-    if !tenant.is_deleted || shards.is_empty() {
-        return fail_over(environment, Arc::new(tenant.clone()), None).await;
-    }
-    let update = environment.update_logs(tenant, move |record| {
-        shards.iter().for_each(|change| change.apply_to(record));
-        Ok(())
-    });
-    Ok(update.await?)
-}
-
 /// Returns `None` if a node has returned before its work was moved.
 async fn attempt_failover(
     environment: &impl Environment,

@@ -60,7 +60,7 @@ pub async fn call_across_pause<R: rpc::Request>(
 
 /// Returns true once the compute host `host` is up, and false once it refuses connections or
 /// `may_return` does not hold.
-pub(crate) async fn wait_for_return(
+async fn wait_for_return(
     environment: &impl Environment,
     host: &NodeAddress,
     may_return: impl Fn(&NodeView) -> bool,
@@ -146,7 +146,7 @@ async fn discover_nodes(
 }
 
 /// Like `discover_nodes`, but also notices a compute host that has returned during a pause of this
-/// controller. A failover from that host would empty its unlogged tables.
+/// controller. A failover from that host would end its sessions.
 pub async fn get_topology_with(
     environment: &impl Environment,
     nodes: &[&NodeAddress],

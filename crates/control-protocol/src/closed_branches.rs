@@ -27,7 +27,7 @@ pub async fn fence_closed_branches<E: Environment>(
     ids: [BranchId; 2],
 ) -> Result<impl Fn(&TenantRecord) -> std::result::Result<(), Refusal> + use<E>> {
     let branches = ids.iter().filter_map(|id| find_closed_branch(tenant, *id));
-    try_join_all(branches.map(|branch| fences::stop_and_fence(environment, tenant, branch, true)))
+    try_join_all(branches.map(|branch| fences::fence_if_needed(environment, tenant, branch)))
         .await?;
     let fenced = tenant.clone();
     Ok(move |record: &TenantRecord| {
@@ -72,7 +72,7 @@ pub async fn wait_for_archive(
     let branch = find_closed_branch(tenant, id)?;
     let upload = pin!(async {
         environment.sleep_for(ARCHIVE_CHECK_DELAY).await;
-        fences::stop_and_fence(environment, tenant, branch, true).await?;
+        fences::fence_if_needed(environment, tenant, branch).await?;
         let head = logs::resolve_head(environment, tenant, branch).await?;
         logs::archive_head(environment, &head).await
     });

@@ -6,23 +6,17 @@
 
 use crate::{
     Environment, RecordChange,
-    calls::{call_while_up, get_topology_with},
+    calls::call_while_up,
     closed_branches::{find_closed_branch, wait_for_exchange},
     computes::{self, STOP_TIMEOUT},
     error::{Error, Result},
     logs,
-    records::{get_available_tenant, is_purging, map_branches},
-    stalled_hosts::wait_for_stalled_host,
+    records::{is_purging, map_branches},
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
-use futures::future::join_all;
-use node::Role;
-use rpc::{
-    compute::{RevokeCompute, StopMode},
-    controller::RevokeOtherHosts,
-};
+use rpc::compute::{RevokeCompute, StopMode};
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, NodeAddress};
+use types::BranchId;
 
 /// Exceeds the time of a catalog write, and that in which a successor normally wins its election.
 pub const FENCE_MAINTENANCE_DELAY: Duration = Duration::from_secs(10);
@@ -73,8 +67,7 @@ pub async fn record_fences(
         .filter(|branch| is_selected(branch))
         .collect();
     let results = map_branches(selected.into_iter(), async |branch| {
-        // Clients wait for a closed branch, which stays on its host.
-        stop_and_fence(environment, tenant, branch, branch.is_closed()).await?;
+        fence_if_needed(environment, tenant, branch).await?;
         Ok((branch.id, branch.writer_generation))
     })
     .await;
@@ -131,7 +124,7 @@ pub async fn fence_previous_holders(
 ) -> Result<()> {
     for branch in tenant.iter_branches() {
         if branch.reserves_name(name) {
-            stop_and_fence(environment, tenant, branch, true).await?;
+            fence_if_needed(environment, tenant, branch).await?;
         }
     }
     Ok(())
@@ -142,140 +135,32 @@ pub async fn fence_if_needed(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
-    stop_and_fence(environment, tenant, branch, false).await
-}
-
-pub(crate) async fn stop_and_fence(
-    environment: &impl Environment,
-    tenant: &TenantRecord,
-    branch: &BranchRecord,
-    skips_upload_wait: bool,
-) -> Result<()> {
     if !needs_fence(branch) {
         return Ok(());
     }
-    // A clean stop keeps unlogged tables and releases the lease. The fence does not need it, and
-    // without a quorum of disks it cannot complete.
+    // A clean stop keeps the exact values of sequences, and releases the lease. The fence does not
+    // need it, and without a quorum of disks it cannot complete.
     let is_erased = tenant.is_deleted && tenant.recoverable_since.is_none();
+    let request = RevokeCompute {
+        key: tenant.get_key(branch),
+        writer_generation: branch.writer_generation,
+        is_for_other_host: false,
+    };
     let mut has_stop_failed = false;
     if !is_erased
         && !logs::is_quorum_destroyed(environment, branch)
         && let Err(error) =
-            suspend_revoked_compute(environment, tenant, branch, skips_upload_wait).await
+            call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await
     {
         tracing::warn!(branch = %branch.id, %error, "fencing a compute that did not stop");
         has_stop_failed = true;
     }
     logs::fence_log(environment, tenant, branch).await?;
     if has_stop_failed && (tenant.is_deleted || branch.state != BranchState::Live) {
-        // A host that is cut off from the log nodes would wait in that shutdown for ever.
+        // A host that is cut off from the log nodes learns of no fence.
         let _ = computes::stop_compute(environment, tenant, branch, StopMode::Kill).await;
     }
     Ok(())
-}
-
-async fn suspend_revoked_compute(
-    environment: &impl Environment,
-    tenant: &TenantRecord,
-    branch: &BranchRecord,
-    skips_upload_wait: bool,
-) -> Result<()> {
-    let (key, writer_generation) = (tenant.get_key(branch), branch.writer_generation);
-    let request = RevokeCompute {
-        key,
-        writer_generation,
-        skips_upload_wait,
-        is_for_other_host: false,
-    };
-    let other_hosts_request = RevokeOtherHosts {
-        key,
-        writer_generation,
-        assigned_host: branch.compute_host.clone(),
-        tenant_name: None,
-    };
-    let response = loop {
-        let host = &branch.compute_host;
-        let (response, mut down_hosts) = futures::join!(
-            revoke_host(environment, host, &request),
-            revoke_live_hosts(environment, &other_hosts_request)
-        );
-        if response.is_err() && environment.get_topology().is_down(host) {
-            down_hosts.push(host.clone());
-        }
-        if !wait_for_stalled_host(environment, tenant, branch, &down_hosts).await {
-            break response;
-        }
-    };
-    match response {
-        // A host of the previous release stops any generation, so it must not be asked after a move.
-        Err(error) if error.kind == rpc::ErrorKind::InvalidRequest => {
-            if tenant.is_deleted
-                || branch.is_closed()
-                || branch.iter_reserved_names().next().is_some()
-            {
-                computes::stop_compute(environment, tenant, branch, StopMode::Suspend).await?;
-            }
-            Ok(())
-        }
-        result => Ok(result?),
-    }
-}
-
-/// Precedes an election on `request.assigned_host`.
-pub async fn revoke_other_hosts(environment: &impl Environment, request: &RevokeOtherHosts) {
-    let wait_for_host = async |hosts: Vec<NodeAddress>| {
-        let name = request.tenant_name.as_ref().filter(|_| !hosts.is_empty())?;
-        let mut tenant = get_available_tenant(environment, name, Duration::MAX)
-            .await
-            .ok()?;
-        let cached = tenant.get_branch(request.key.branch);
-        if !cached.is_ok_and(|branch| branch.writer_generation >= request.writer_generation) {
-            tenant = get_available_tenant(environment, name, Duration::ZERO)
-                .await
-                .ok()?;
-        }
-        let branch = tenant.get_branch(request.key.branch).ok()?;
-        Some(wait_for_stalled_host(environment, &tenant, branch, &hosts).await)
-    };
-    while wait_for_host(revoke_live_hosts(environment, request).await).await == Some(true) {}
-}
-
-/// The record does not say where an earlier generation runs, so this calls every host that is up.
-/// Returns the hosts that have missed the call because they are down.
-async fn revoke_live_hosts(
-    environment: &impl Environment,
-    request: &RevokeOtherHosts,
-) -> Vec<NodeAddress> {
-    let (topology, revocation) = (environment.get_topology(), &request.build_host_request());
-    let mut calls = Vec::new();
-    for view in topology.iter_role(Role::ComputeHost) {
-        let host = &view.record.node;
-        if *host == request.assigned_host {
-            continue;
-        }
-        calls.push(async move {
-            if get_topology_with(environment, &[host]).await.ok()?.is_down(host) {
-                return Some(host.clone());
-            }
-            let error = revoke_host(environment, host, revocation).await.err()?;
-            tracing::warn!(branch = %revocation.key, host = host.name, %error, "cannot revoke the earlier writer generations");
-            environment.get_topology().is_down(host).then(|| host.clone())
-        });
-    }
-    join_all(calls).await.into_iter().flatten().collect()
-}
-
-async fn revoke_host(
-    environment: &impl Environment,
-    host: &NodeAddress,
-    request: &RevokeCompute,
-) -> rpc::Result<()> {
-    loop {
-        match call_while_up(environment, host, request, STOP_TIMEOUT).await {
-            Err(error) if error.kind == rpc::ErrorKind::LimitExceeded => {}
-            response => return response,
-        }
-    }
 }
 
 /// `fenced` holds the writer generation with which each branch's log was fenced.

@@ -28,7 +28,6 @@ pub mod reversed_failovers;
 pub mod revocations;
 pub mod shards;
 pub mod shedding;
-mod stalled_hosts;
 pub mod successors;
 mod versions;
 pub mod window;

@@ -24,7 +24,7 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Must precede the success of the revocation that `tenant` holds.
 pub async fn store_revocation(environment: &impl Environment, tenant: &TenantRecord) -> Result<()> {
-    let fence = |branch| fences::stop_and_fence(environment, tenant, branch, true);
+    let fence = |branch| fences::fence_if_needed(environment, tenant, branch);
     try_for_each_branch(tenant.iter_branches(), fence).await?;
     let live_branches = tenant
         .iter_branches()

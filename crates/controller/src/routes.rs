@@ -13,10 +13,7 @@ use control_protocol::{
 use futures::stream::FuturesUnordered;
 use rpc::{
     compute::StartCompute,
-    controller::{
-        BranchSelector, GetComputeSpec, GetStoppingSpec, IsNodeDown, ReadCurrentLog, RereadTenant,
-        RevokeOtherHosts,
-    },
+    controller::{BranchSelector, GetComputeSpec, ReadCurrentLog, RereadTenant},
     succession::{DesignateSuccessor, ResolveSuccessors},
 };
 use std::{sync::Arc, time::Duration};
@@ -33,39 +30,9 @@ pub async fn get_compute_spec(
     Ok(resolve_spec(&controller, &request).await?)
 }
 
-pub async fn get_stopping_spec(
-    controller: Arc<Controller>,
-    request: GetStoppingSpec,
-) -> rpc::Result<ComputeSpec> {
-    let GetStoppingSpec { tenant_name, key } = request;
-    let resolve = async {
-        let tenant = controller.catalog.read_stored_tenant(&tenant_name).await?;
-        if tenant.id != key.tenant || !fences::needs_fence(tenant.get_branch(key.branch)?) {
-            let message = format!("branch {key} has no pending fence");
-            return Err(Error::new(api::ErrorCode::NotFound, message));
-        }
-        let tenant = assignments::fail_over_stored_shards(controller.as_ref(), &tenant).await?;
-        Ok(tenant.build_compute_spec(tenant.get_branch(key.branch)?))
-    };
-    Ok(resolve.await?)
-}
-
 pub async fn reread_tenant(controller: Arc<Controller>, request: RereadTenant) -> rpc::Result<()> {
     controller.get_current_tenant(&request.tenant_name).await?;
     Ok(())
-}
-
-pub async fn revoke_other_hosts(
-    controller: Arc<Controller>,
-    request: RevokeOtherHosts,
-) -> rpc::Result<()> {
-    fences::revoke_other_hosts(controller.as_ref(), &request).await;
-    Ok(())
-}
-
-pub async fn is_node_down(controller: Arc<Controller>, request: IsNodeDown) -> rpc::Result<bool> {
-    let topology = controller.get_topology();
-    Ok(topology.is_listed(&request.node) && topology.is_down(&request.node))
 }
 
 /// Sends `request` to the other controllers that answer pings, and yields the results as they arrive.

@@ -14,7 +14,7 @@ use control_protocol::{
 use futures::StreamExt;
 use rand::distr::{Alphanumeric, SampleString};
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, ComputeSettings, PageShard, Password, TenantId, Timestamp};
+use types::{BranchId, ComputeSettings, PageShard, Password, TenantId, Timestamp, UnloggedTables};
 
 const SECRET_CHARACTER_COUNT: usize = 28;
 
@@ -107,6 +107,10 @@ pub async fn update_settings(
         }
     }
     check_settings(&new)?;
+    if new.unlogged_tables == Some(api::UnloggedTables::Ephemeral) {
+        let subject = "--unlogged-tables ephemeral";
+        crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
+    }
     let tenant = controller.read_expected_tenant(name, &request).await?;
     let update = controller.update_once(&tenant, request, None, move |record| {
         let settings = &mut record.settings;
@@ -125,6 +129,11 @@ pub async fn update_settings(
             new.idle_timeout_seconds.map(Duration::from_secs),
         );
         settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
+        settings.unlogged_tables = match new.unlogged_tables {
+            None => settings.unlogged_tables,
+            Some(api::UnloggedTables::Logged) => UnloggedTables::Logged,
+            Some(api::UnloggedTables::Ephemeral) => UnloggedTables::Ephemeral,
+        };
         Ok(())
     });
     let tenant = update.await?;

@@ -15,7 +15,7 @@ const STOP_ORDER: [&[Role]; 4] = [
     &[Role::ObjectStore],
 ];
 const GRACEFUL_STOP_TIMEOUT: Duration = Duration::from_secs(10);
-/// A compute host writes unlogged tables to its disk, and then waits for their upload.
+/// A compute host of an earlier release waits for the upload of unlogged tables.
 const COMPUTE_HOST_STOP_TIMEOUT: Duration = Duration::from_secs(90);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -58,6 +58,7 @@ unsafe extern "C" fn run_executor(
     // SAFETY: the arguments are PostgreSQL's, and the executor has started.
     unsafe {
         crate::extensions::check_relations((*query).plannedstmt);
+        crate::unlogged::rewrite_destination((*query).dest);
         prefetch::track_query(query, || {
             commit::deliver_deferred_cancel();
             commit::record_plan(query);

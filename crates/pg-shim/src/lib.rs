@@ -41,6 +41,7 @@ mod server_log;
 mod service_functions;
 mod service_role;
 mod settings;
+mod unlogged;
 mod utility;
 mod verifiers;
 

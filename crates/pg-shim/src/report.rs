@@ -5,6 +5,8 @@ use std::ffi::{CStr, c_int};
 
 #[derive(Clone, Copy)]
 pub enum Level {
+    /// Informs the client, and returns.
+    Notice = crate::abi::NOTICE as isize,
     /// Aborts the transaction.
     Error = crate::abi::ERROR as isize,
     /// Ends the session.
@@ -26,12 +28,14 @@ pub fn pack_sqlstate(sqlstate: [u8; 5]) -> c_int {
 impl Report {
     /// # Safety
     ///
-    /// Does not return, but jumps over the callers, which must hold no value with a destructor.
+    /// Above `Level::Notice`, does not return, but jumps over the callers, which must hold no value with a destructor.
     pub unsafe fn raise_error(&self) {
         let code = pack_sqlstate(self.sqlstate);
         // SAFETY: this is the call sequence of PostgreSQL's `ereport` macro.
         unsafe {
-            errstart(self.level as c_int, std::ptr::null());
+            if !errstart(self.level as c_int, std::ptr::null()) {
+                return;
+            }
             errcode(code);
             errmsg_internal(c"%s".as_ptr(), self.message.as_ptr());
             errhint(c"%s".as_ptr(), self.hint.as_ptr());

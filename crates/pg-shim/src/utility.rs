@@ -29,6 +29,7 @@ unsafe extern "C" fn process_utility(
     unsafe {
         crate::commit::deliver_deferred_cancel();
         self_test::run_if_requested(statement, text);
+        let statement = crate::unlogged::prepare_command(statement, text);
         let adds_members = service_role::check_command((*statement).utilityStmt, context);
         let copies_sequence = sequences::may_copy_sequence((*statement).utilityStmt);
         let runs_scripts = crate::extensions::begin_statement((*statement).utilityStmt);

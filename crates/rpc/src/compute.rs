@@ -2,15 +2,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 use types::{
     BranchId, BranchKey, ComputeSpec, EndedTransactions, Lsn, MajorVersion, NodeAddress,
     TemplateInfo, TenantId, Term,
     host_load::{HostLoad, Reservation},
 };
-
-/// A host that stalls for less than this keeps the unlogged tables of its running computes.
-pub const UNLOGGED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 crate::define_requests! {
     StartCompute => ComputeStatus,
@@ -23,8 +19,6 @@ crate::define_requests! {
     GetWorkingSet => Option<ComputeWorkingSet>,
     HandOverCompute => HandOverOutcome,
     StoreStateCopy => (),
-    ReplicateState => (),
-    ReadStagedObject => Option<Bytes>,
     CompleteMove => (),
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
@@ -51,13 +45,12 @@ pub struct UpdateCompute {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StopMode {
-    /// A clean shutdown, which saves unlogged tables, statistics and free-space maps.
+    /// A clean shutdown, which saves sequences, statistics and free-space maps.
     Suspend,
     Kill,
 }
 
 /// Returns once every process of the compute has exited. The next connection starts it again.
-/// A suspension also waits until the object store has the unlogged tables, and fails if it cannot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StopCompute {
     pub key: BranchKey,
@@ -73,28 +66,25 @@ pub struct StopCompute {
 
 /// Precedes a fence. The host starts no more computes below `writer_generation`, and suspends the
 /// one that runs, as for [`StopCompute`]. A compute of that generation or a later one continues.
-/// Fails with `LimitExceeded` if the stop outlasts the call but makes progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeCompute {
     pub key: BranchKey,
     pub writer_generation: u32,
-    /// Makes the call return once the saved state is on the host's disk.
-    #[serde(default)]
-    pub skips_upload_wait: bool,
-    /// The catalog names another host than the receiver, which therefore kills a compute without
-    /// unlogged relations.
+    /// The catalog names another host than the receiver, which therefore kills the compute. Only
+    /// earlier releases set it.
     #[serde(default)]
     pub is_for_other_host: bool,
 }
 
-/// Returns whether a suspension has begun whose unlogged tables the object store does not have yet.
+/// Returns whether the host has unlogged rows from a stop of an earlier release that the object store
+/// does not have yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HasUnsavedState {
     pub key: BranchKey,
 }
 
 /// Prepares a move that ends no session. Returns true if the host has no compute of the branch, not
-/// even one that starts, stops or uploads its state, and for some seconds starts none under
+/// even one that starts or stops, and for some seconds starts none under
 /// `writer_generation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseCompute {
@@ -157,24 +147,6 @@ pub enum HandOverOutcome {
 pub struct StoreStateCopy {
     pub key: BranchKey,
     pub state: Bytes,
-}
-
-/// Repeated by `source` while its upload of `state_key` is pending. In the background, the receiver
-/// copies that state with its page objects, and uploads them too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicateState {
-    pub key: BranchKey,
-    pub source: NodeAddress,
-    pub state_key: String,
-    /// Makes the receiver drop its replica instead, unless that is of a later stop.
-    pub is_obsolete: bool,
-}
-
-/// Returns `None` if the object is uploaded or obsolete.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadStagedObject {
-    pub key: BranchKey,
-    pub object_key: String,
 }
 
 /// Sent to the target of a move that the catalog has recorded. Like [`StartCompute`], but also tells

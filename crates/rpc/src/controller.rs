@@ -1,15 +1,11 @@
 //! Requests that a controller serves to other nodes.
 
-use crate::compute::RevokeCompute;
 use serde::{Deserialize, Serialize};
-use types::{BranchId, BranchKey, ComputeSpec, LogSpec, NodeAddress, Successor};
+use types::{BranchId, ComputeSpec, LogSpec, Successor};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
     RereadTenant => (),
-    RevokeOtherHosts => (),
-    GetStoppingSpec => ComputeSpec,
-    IsNodeDown => bool,
     ResolveHostName => (String, String),
     FindTenantName => Option<String>,
     ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
@@ -30,14 +26,6 @@ pub struct GetComputeSpec {
     pub branch: BranchSelector,
     /// The catalog version of a spec that did not work. The controller then rereads the catalog.
     pub failed_version: Option<u64>,
-}
-
-/// Like [`GetComputeSpec`], for the compute of a deleted branch or tenant whose fence is pending.
-/// Its clean stop needs working page nodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetStoppingSpec {
-    pub tenant_name: String,
-    pub key: BranchKey,
 }
 
 /// Returns a live branch's log, writer generation and successors from the object store, never from
@@ -64,33 +52,4 @@ pub struct FindTenantName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RereadTenant {
     pub tenant_name: String,
-}
-
-/// Returns the controller's diagnosis. A node that is down can still answer requests.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IsNodeDown {
-    pub node: NodeAddress,
-}
-
-/// Precedes the first election of `writer_generation`. Returns once each compute host other than
-/// `assigned_host` has answered [`RevokeCompute`] or is down.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RevokeOtherHosts {
-    pub key: BranchKey,
-    pub writer_generation: u32,
-    pub assigned_host: NodeAddress,
-    /// Without it, the controller waits for no host that is down.
-    pub tenant_name: Option<String>,
-}
-
-impl RevokeOtherHosts {
-    pub fn build_host_request(&self) -> RevokeCompute {
-        RevokeCompute {
-            key: self.key,
-            writer_generation: self.writer_generation,
-            // The next start waits for the upload.
-            skips_upload_wait: true,
-            is_for_other_host: true,
-        }
-    }
 }

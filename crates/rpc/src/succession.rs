@@ -70,8 +70,6 @@ pub struct WriterReport {
     pub state: WriterState,
     /// Present if it is newer than the request's `catalog_version`.
     pub spec: Option<ComputeSpec>,
-    #[serde(default)]
-    pub has_unlogged_relations: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

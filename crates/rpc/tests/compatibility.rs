@@ -86,8 +86,8 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
-    check_calls! { RevokeOtherHosts, HasUnsavedState, IsNodeDown, ReplicateState, ReadStagedObject }
-    check_calls! { PingPeer, ExchangeDestroyedDisks, GetSessionSocket, GetStoppingSpec }
+    check_calls! { HasUnsavedState }
+    check_calls! { PingPeer, ExchangeDestroyedDisks, GetSessionSocket }
     check_calls! { FindTransactionStart }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }
     check_types! {

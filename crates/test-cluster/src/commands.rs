@@ -182,6 +182,17 @@ impl TestCluster {
             .await
     }
 
+    /// Makes `UNLOGGED` take effect in the tenant of `branch`.
+    pub async fn make_unlogged_ephemeral(&self, branch: &Branch) {
+        self.run_command(&[
+            "tenant",
+            "set",
+            &branch.tenant,
+            "--unlogged-tables=ephemeral",
+        ])
+        .await;
+    }
+
     pub async fn suspend_compute(&self, branch: &Branch) {
         self.run_command(&["compute", "suspend", &branch.tenant, &branch.name])
             .await;

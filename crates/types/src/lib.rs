@@ -38,6 +38,7 @@ pub use provenance;
 pub use rate::RateSchedule;
 pub use spec::{
     Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, Replica, TemplateInfo,
+    UnloggedTables,
 };
 pub use successor::{Attestation, DesignationId, Successor};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};

@@ -87,6 +87,18 @@ pub struct ComputeSettings {
     pub page_reads_per_second: Option<u64>,
     pub idle_timeout: Option<Duration>,
     pub early_lock_release: Option<bool>,
+    #[serde(default)]
+    pub unlogged_tables: UnloggedTables,
+}
+
+/// What `UNLOGGED` means for a tenant's tables and sequences.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnloggedTables {
+    /// They are created logged, and a start converts the existing ones.
+    #[default]
+    Logged,
+    /// They stay out of the log, and every stop empties them.
+    Ephemeral,
 }
 
 /// A secret that `Debug` does not print.

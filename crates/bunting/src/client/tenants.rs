@@ -101,6 +101,9 @@ pub struct SettingOptions {
     /// Release row locks before a commit is durable
     #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     early_lock_release: Option<bool>,
+    /// What UNLOGGED means for tables and sequences
+    #[arg(long, value_name = "MODE", ignore_case = true)]
+    unlogged_tables: Option<api::UnloggedTables>,
 }
 
 impl From<SettingOptions> for api::TenantSettings {
@@ -118,6 +121,7 @@ impl From<SettingOptions> for api::TenantSettings {
                 .idle_timeout
                 .map(|timeout| timeout.as_secs_f64().ceil() as u64),
             early_lock_release: options.early_lock_release,
+            unlogged_tables: options.unlogged_tables,
         }
     }
 }
@@ -288,6 +292,12 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
         (
             "Early lock release",
             settings.early_lock_release.map(|value| value.to_string()),
+        ),
+        (
+            "Unlogged tables",
+            settings
+                .unlogged_tables
+                .map(|mode| format!("{mode:?}").to_lowercase()),
         ),
     ];
     output.print_result(tenant, || format_fields(fields))

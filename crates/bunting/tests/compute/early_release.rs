@@ -23,6 +23,7 @@ const READ_HOT_ROW: &str = "SELECT count(*) FROM counters WHERE id = 1 AND value
 
 async fn create_tables(cluster: &TestCluster, tenant: &str) -> Branch {
     let main = cluster.create_tenant(tenant).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let client = main.connect_client().await;
     client.batch_execute(SCHEMA).await.unwrap();
     client.batch_execute("VACUUM ANALYZE").await.unwrap();

@@ -22,7 +22,7 @@ async fn compute_suspends_only_without_clients_and_wakes_on_connect() {
     let main = cluster.create_tenant("shop").await;
     configure_tenant(&cluster, &main, &["--idle-timeout", "500ms"]).await;
     let client = main.connect_client().await;
-    let sql = "CREATE TABLE items AS SELECT 1 AS id; CREATE UNLOGGED TABLE cache AS SELECT 2 AS id";
+    let sql = "CREATE TABLE items AS SELECT 1 AS id; CREATE TABLE cache AS SELECT 2 AS id";
     client.batch_execute(sql).await.unwrap();
     sleep(Duration::from_secs(2)).await;
     assert_eq!(query_i64(&client, "SELECT id FROM items").await, 1);

@@ -151,41 +151,15 @@ async fn route_to_a_promoted_branch_follows_the_fence_of_the_replaced_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn signal_to_the_postmaster_keeps_unlogged_tables_and_no_route_waits_for_their_upload() {
+async fn signal_to_the_postmaster_is_a_clean_stop() {
     let cluster = TestCluster::start().await;
-    let main = create_unlogged_table(&cluster, "shop").await;
+    let main = cluster.create_tenant("shop").await;
+    let sql = "CREATE SEQUENCE IF NOT EXISTS tickets; SELECT nextval('tickets')";
+    assert_eq!(query_i64(&main.connect_client().await, sql).await, 1);
     let postmaster = ProcessId::find(cluster.get_postmaster_pid(&main).await as i32).unwrap();
     postmaster.send_signal(Signal::INT).unwrap();
     wait_until("PostgreSQL exits", async || !postmaster.is_alive()).await;
-    assert_eq!(count_rows(&main).await, 1000);
-
-    cluster.create_branch(&main, "copy").await;
-    cluster
-        .inject_faults(&["--latency-ms=300000", "--method=PUT", "--prefix=compute/"])
-        .await;
-    let sql =
-        "CREATE UNLOGGED TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)";
-    main.connect_client()
-        .await
-        .batch_execute(sql)
-        .await
-        .unwrap();
-    let reach_copy = wait_until("main is the copy", async || {
-        let Ok(client) = test_cluster::try_connect(&main.url).await else {
-            return false;
-        };
-        let rows = client
-            .query("SELECT WHERE to_regclass('large') IS NULL", &[])
-            .await;
-        rows.is_ok_and(|rows| !rows.is_empty())
-    });
-    tokio::select! {
-        () = reach_copy => {}
-        _ = cluster.run_command(&["branch", "promote", "shop", "copy", "--skip-sequences"]) => {
-            panic!("the route has waited as long as the upload")
-        }
-    }
-    cluster.clear_faults().await;
+    assert_eq!(query_i64(&main.wait_for_connection().await, sql).await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -230,33 +204,6 @@ async fn deletion_ends_a_compute_whose_host_is_cut_off_from_the_log() {
             == 0.0
     })
     .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn fence_waits_for_as_long_as_the_shutdown_makes_progress() {
-    let cluster = TestCluster::start().await;
-    let main = create_unlogged_table(&cluster, "shop").await;
-    let session = main.connect_client().await;
-    session
-        .batch_execute("CREATE TABLE notes (content text)")
-        .await
-        .unwrap();
-    cluster
-        .run_command(&["tenant", "set", "shop", "--log-rate=2000"])
-        .await;
-    // The shutdown checkpoint follows 100 s of log, which exceeds the timeout of one request.
-    let sql = "DO $$ BEGIN FOR number IN 1..190 LOOP
-        INSERT INTO notes VALUES (repeat('x', 1000)); ROLLBACK; END LOOP; END $$";
-    session.batch_execute(sql).await.unwrap();
-    for command in ["delete", "undelete"] {
-        cluster
-            .run_command(&["branch", command, "shop", "main"])
-            .await;
-    }
-    cluster
-        .run_command(&["tenant", "set", "shop", "--log-rate=0"])
-        .await;
-    assert_eq!(count_rows(&main).await, 1000);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,9 +22,9 @@ async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
     let second_host = workload.get_compute_host().await;
     assert_ne!(second_host, first_host);
 
-    // Only a clean stop keeps the rows of an unlogged table.
+    // Only a clean stop keeps the exact value of a sequence.
     cluster.start_node(&first_host).await;
-    let sql = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 100)";
+    let sql = "CREATE SEQUENCE tickets; SELECT nextval('tickets')";
     workload
         .main
         .connect_client()
@@ -38,8 +38,7 @@ async fn compute_moves_off_a_killed_host_and_off_a_stopped_one() {
     workload.check_branch().await;
     assert_eq!(workload.get_compute_host().await, first_host);
     let client = workload.main.connect_client().await;
-    let row_count = query_i64(&client, "SELECT count(*) FROM sessions").await;
-    assert_eq!(row_count, 100);
+    assert_eq!(query_i64(&client, "SELECT nextval('tickets')").await, 2);
     workload.check_new_commits().await;
 }
 

@@ -11,7 +11,7 @@ async fn controller_that_has_not_listed_a_new_host_leaves_its_compute_running() 
     let cluster = configure_cluster("--controllers 2").start().await;
     cluster.pause_node("controller-2");
     let main = cluster.create_tenant("shop").await;
-    let sql = "CREATE UNLOGGED TABLE items AS SELECT generate_series(1, 100)";
+    let sql = "CREATE SEQUENCE tickets; SELECT nextval('tickets')";
     main.connect_client()
         .await
         .batch_execute(sql)
@@ -35,7 +35,8 @@ async fn controller_that_has_not_listed_a_new_host_leaves_its_compute_running() 
     )
     .await;
     let client = main.wait_for_connection().await;
-    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 100);
+    // A fence would have made the sequence skip values.
+    assert_eq!(query_i64(&client, "SELECT nextval('tickets')").await, 2);
     let catalog = catalog::Catalog::new(&cluster.connect_object_store());
     let tenant = catalog.read_stored_tenant("shop").await.unwrap();
     assert_eq!(

@@ -242,33 +242,3 @@ async fn waiting_drain_fails_after_an_undrain_and_does_not_reverse_it() {
     assert!(failure.unwrap().get_message().contains("was cancelled"));
     wait_for_node_state(&cluster, "page-2", "up").await;
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn drain_waits_for_the_upload_of_a_deleted_tenant() {
-    let cluster = configure_cluster("--compute-hosts 2").start().await;
-    let main = crate::clean_stops::create_unlogged_table(&cluster, "shop").await;
-    let details = cluster.show_branch(&main).await;
-    let host = details["compute"]["host"].as_str().unwrap();
-    cluster
-        .inject_faults(&["--outage", "--method=PUT", "--prefix=compute/"])
-        .await;
-    cluster.run_command(&["tenant", "delete", "shop"]).await;
-    let drain_host = async {
-        cluster
-            .run_command(&["node", "drain", host, "--wait"])
-            .await;
-        // The other host may hold a copy of a pending upload.
-        for name in ["compute-1", "compute-2"] {
-            cluster.kill_node(name);
-            cluster.wipe_node(name);
-            cluster.start_node(name).await;
-        }
-    };
-    let end_outage = async {
-        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-        cluster.clear_faults().await;
-    };
-    tokio::join!(drain_host, end_outage);
-    cluster.run_command(&["tenant", "undelete", "shop"]).await;
-    assert_eq!(crate::clean_stops::count_rows(&main).await, 1000);
-}

@@ -52,7 +52,7 @@ async fn stall_host(cluster: &TestCluster, fault: &[&str]) -> bool {
     get_assigned_host(cluster).await != host
 }
 
-const CREATE_TABLE: &str = "CREATE UNLOGGED TABLE carts AS SELECT generate_series(1, 100)";
+const CREATE_TABLE: &str = "CREATE TABLE carts AS SELECT generate_series(1, 100)";
 const COUNT_ROWS: &str = "SELECT count(*) FROM carts";
 
 #[tokio::test(flavor = "multi_thread")]
@@ -69,7 +69,7 @@ async fn host_that_returns_during_an_outage_keeps_its_compute() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn move_that_is_in_flight_when_its_host_returns_keeps_unlogged_tables() {
+async fn move_that_is_in_flight_when_its_host_returns_keeps_its_rows() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
     let session = main.connect_client().await;

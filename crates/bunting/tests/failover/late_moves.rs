@@ -1,9 +1,8 @@
-//! A move keeps unlogged tables, however late its steps are.
+//! A move keeps every row, however late its steps are.
 
 use crate::{
     clean_stops::{count_rows, create_unlogged_table, get_main_spec},
     internal_api::create_client,
-    partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node},
     workload::{configure_cluster, wait_for_node_state},
 };
 use catalog::Catalog;
@@ -169,61 +168,4 @@ async fn move_and_drain_wait_for_a_paused_source() {
         assert_ne!(get_main_spec(&cluster, "shop").await.host.name, source);
         assert_eq!(count_rows(&main).await, 1000, "{command:?}");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn start_waits_for_the_failing_upload_of_a_source_that_is_up() {
-    let cluster = TestCluster::start().await;
-    let main = create_unlogged_table(&cluster, "shop").await;
-    let target_name = cluster.add_node("compute-host").await;
-    let late_move = LateMove::hand_over(&cluster, &main, &target_name).await;
-    // The restart ends the source's hold on starts.
-    cluster.restart_node("compute-1").await;
-    wait_for_node_state(&cluster, "compute-1", "up").await;
-    assert_eq!(count_rows(&main).await, 1000);
-    cluster
-        .inject_faults(&["--denial-rate=1", "--method=PUT", "--prefix=compute/"])
-        .await;
-    tokio::join!(
-        async {
-            late_move.write_catalog().await;
-            // The start may time out before the upload's next attempt.
-            let _ = cluster
-                .try_run(&["compute", "restart", "shop", "main"])
-                .await;
-        },
-        async {
-            // Exceeds the time for which a start waits for a host that is down.
-            sleep(Duration::from_secs(45)).await;
-            cluster.clear_faults().await;
-        }
-    );
-    assert_eq!(count_rows(&main).await, 1000);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn start_stops_waiting_for_the_upload_of_a_host_that_is_down_but_answers() {
-    let cluster = TestCluster::start().await;
-    let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
-    let storage_nodes = ["object-store", "page-1"];
-    std::fs::write(&connectivity_file, "").unwrap();
-    cut_off_node(&cluster, "compute-1", &storage_nodes).await;
-    wait_for_node_state(&cluster, "compute-1", "up").await;
-    let main = create_unlogged_table(&cluster, "shop").await;
-    cluster.add_node("compute-host").await;
-    cluster
-        .inject_faults(&["--denial-rate=1", "--method=PUT", "--prefix=compute/"])
-        .await;
-    cluster
-        .expect_failure(&["compute", "suspend", "shop", "main"])
-        .await;
-    std::fs::remove_file(&connectivity_file).unwrap();
-    // The restarts end the established connections.
-    for name in storage_nodes {
-        cluster.restart_node(name).await;
-    }
-    cluster.clear_faults().await;
-    wait_for_node_state(&cluster, "compute-1", "down").await;
-    main.wait_for_connection().await;
-    assert_ne!(get_main_spec(&cluster, "shop").await.host.name, "compute-1");
 }

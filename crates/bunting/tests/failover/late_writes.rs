@@ -261,7 +261,7 @@ async fn replaced_branch_reopens_while_the_promoted_compute_is_slow_to_stop() {
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
     client
-        .batch_execute("CREATE UNLOGGED TABLE carts (id int)")
+        .batch_execute("CREATE TABLE carts (id int)")
         .await
         .unwrap();
     let copy = cluster.create_branch(&main, "copy").await;

@@ -27,7 +27,6 @@ mod partitioned_controllers;
 mod repair_order;
 mod self_checks;
 mod sessions;
-mod stalled_hosts;
 mod stalled_reads;
 mod stalled_sessions;
 mod standbys;

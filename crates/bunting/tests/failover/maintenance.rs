@@ -60,20 +60,16 @@ async fn drained_nodes_can_be_killed_with_no_effect() {
         "{failure:?}"
     );
 
-    // The drain stops the compute cleanly, which keeps the rows of an unlogged table.
-    let sql = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 100)";
+    // The drain stops the compute cleanly, which keeps the exact value of a sequence.
+    let sql = "CREATE SEQUENCE tickets; SELECT nextval('tickets')";
     main.connect_client()
         .await
         .batch_execute(sql)
         .await
         .unwrap();
     drain_and_kill(&workload.get_compute_host().await).await;
-    let row_count = query_i64(
-        &main.connect_client().await,
-        "SELECT count(*) FROM sessions",
-    )
-    .await;
-    assert_eq!(row_count, 100);
+    let client = main.connect_client().await;
+    assert_eq!(query_i64(&client, "SELECT nextval('tickets')").await, 2);
     workload.check_branch().await;
     workload.check_new_commits().await;
 }

@@ -46,10 +46,10 @@ async fn page_node_and_controller_without_the_store_count_as_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn suspended_branch_leaves_a_host_with_an_unusable_disk_and_keeps_unlogged_rows() {
+async fn suspended_branch_leaves_a_host_with_an_unusable_disk() {
     let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
     let (cluster, main) = (&workload.cluster, &workload.main);
-    let sql = "CREATE UNLOGGED TABLE items AS SELECT generate_series(1, 100)";
+    let sql = "CREATE TABLE items AS SELECT generate_series(1, 100)";
     main.connect_client()
         .await
         .batch_execute(sql)

@@ -80,7 +80,7 @@ async fn successor_ignores_its_own_pause_log_outages_and_clean_stops() {
     let workload = start_workload().await;
     let (cluster, main) = (&workload.cluster, &workload.main);
     let client = main.connect_client().await;
-    let sql = "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 100)";
+    let sql = "CREATE TABLE sessions AS SELECT generate_series(1, 100)";
     client.batch_execute(sql).await.unwrap();
     let [writer, successor] = wait_for_successor(&workload).await;
     for names in [

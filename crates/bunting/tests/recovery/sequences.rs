@@ -142,6 +142,7 @@ pub fn select_database(branch: &Branch, database: &str) -> Branch {
 async fn promotion_advances_every_kind_of_shared_sequence() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
+    cluster.make_unlogged_ephemeral(&main).await;
     for name in ["second", "closed"] {
         run_sql(&main, &format!("CREATE DATABASE {name}")).await;
         // `ids` follows several batches of other sequences.
@@ -475,6 +476,7 @@ async fn a_locked_unreadable_sequence_does_not_leave_a_promotion_pending() {
 async fn promotion_lists_each_shared_unlogged_sequence_that_was_set_back() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let sql = "CREATE UNLOGGED SEQUENCE assigned; CREATE UNLOGGED SEQUENCE initial;
         CREATE UNLOGGED SEQUENCE used; CREATE SEQUENCE converted; CREATE SEQUENCE logged";
     run_sql(&main, sql).await;
@@ -501,6 +503,7 @@ async fn promotion_lists_each_shared_unlogged_sequence_that_was_set_back() {
 async fn promotion_lists_a_sequence_that_was_unlogged_temporarily() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let sql = "CREATE SEQUENCE dropped; CREATE SEQUENCE converted; CREATE SEQUENCE recreated; CREATE SEQUENCE logged";
     run_sql(&main, sql).await;
     cluster.create_branch(&main, "copy").await;
@@ -520,59 +523,5 @@ async fn promotion_lists_a_sequence_that_was_unlogged_temporarily() {
     assert_eq!(
         crate::list_fields(resets, "change"),
         ["dropped", "restarted", "dropped"]
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn promotion_skips_the_stored_keys_of_an_unlogged_sequence_that_was_set_back() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    let sql = "CREATE UNLOGGED TABLE jobs (id serial PRIMARY KEY); CREATE TABLE converted (id serial PRIMARY KEY);
-        CREATE UNLOGGED TABLE descending (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE);
-        CREATE TABLE sources (id int, key int GENERATED ALWAYS AS (id + 'jobs_id_seq'::regclass::int) STORED UNIQUE);
-        CREATE UNLOGGED TABLE shifted (id int GENERATED ALWAYS AS IDENTITY (MINVALUE 2001 MAXVALUE 2999), shop int, UNIQUE (shop, id))";
-    run_sql(&main, sql).await;
-    cluster.create_branch(&main, "copy").await;
-    run_sql(
-        &main,
-        "ALTER TABLE converted SET UNLOGGED; INSERT INTO jobs VALUES (2147483647)",
-    )
-    .await;
-    let tables = ["jobs", "converted", "descending", "shifted"];
-    for table in tables {
-        run_sql(
-            &main,
-            &format!("INSERT INTO {table} SELECT FROM generate_series(1, 100)"),
-        )
-        .await;
-    }
-    run_sql(
-        &main,
-        "SELECT setval(seqrelid, seqstart) FROM pg_sequence; ALTER TABLE converted SET LOGGED",
-    )
-    .await;
-    cluster.run_command(&PROMOTE_COPY).await;
-    for (table, expected_id) in tables.into_iter().zip([101, 101, -101, 2101]) {
-        let sql = format!("INSERT INTO {table} DEFAULT VALUES RETURNING id");
-        assert_eq!(query_value(&main, &sql).await, expected_id, "{table}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: nothing records the values of an unlogged sequence")]
-async fn promotion_skips_the_unstored_values_of_an_unlogged_sequence_that_was_set_back() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_sql(&main, "CREATE UNLOGGED SEQUENCE ids").await;
-    cluster.create_branch(&main, "copy").await;
-    run_sql(
-        &main,
-        "SELECT nextval('ids') FROM generate_series(1, 100); SELECT setval('ids', 1)",
-    )
-    .await;
-    cluster.run_command(&PROMOTE_COPY).await;
-    assert!(
-        query_value(&main, "SELECT nextval('ids')").await > 100,
-        "known issue: nothing records the values of an unlogged sequence"
     );
 }

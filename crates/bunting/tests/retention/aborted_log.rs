@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use test_cluster::{get_current_time, query_i64, wait_for_value, wait_until};
+use test_cluster::{get_current_time, wait_for_value, wait_until};
 
 use crate::support::*;
 
@@ -15,10 +15,6 @@ async fn check_expiry(is_rolled_back: bool) {
     let cluster = builder.start().await;
     let database = Database::create(&cluster, 10, 1).await;
     let client = database.branch.wait_for_connection().await;
-    client
-        .batch_execute("CREATE UNLOGGED TABLE carts AS SELECT 7")
-        .await
-        .unwrap();
     let load =
         "BEGIN; CREATE TABLE staging AS SELECT md5(id::text) FROM generate_series(1, 300000) id";
     let load_lsn = read_flushed_lsn(&client).await + (12 << 20);
@@ -49,11 +45,7 @@ async fn check_expiry(is_rolled_back: bool) {
             .then_some(())
     })
     .await;
-    let client = database.branch.wait_for_connection().await;
-    assert_eq!(
-        query_i64(&client, "SELECT count(*) FROM carts").await,
-        i64::from(is_rolled_back)
-    );
+    database.branch.wait_for_connection().await;
     wipe_caches(&cluster).await;
     check_restore().await;
     database.check_head().await;

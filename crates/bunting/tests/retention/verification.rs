@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use test_cluster::{TestCluster, WAIT_TIMEOUT, wait_for_value, wait_until};
+use test_cluster::{TestCluster, WAIT_TIMEOUT, wait_until};
 
 use crate::damage::{expect_problems, flip_bit};
 use crate::support::*;
@@ -35,7 +35,9 @@ async fn verify_names_saved_states_a_missing_template_and_a_gap_in_a_lost_log() 
     let cluster = configure_cleanup(Duration::from_secs(3600)).start().await;
     let database = Database::create(&cluster, 10, 1).await;
     let client = database.branch.wait_for_connection().await;
-    let sql = "CREATE UNLOGGED TABLE items AS SELECT generate_series(1, 200000)";
+    // More pages than the state object holds itself.
+    let sql = "DO $$ BEGIN FOR number IN 1..600 LOOP
+        EXECUTE format('CREATE SEQUENCE ids_%s', number); END LOOP; END $$";
     client.batch_execute(sql).await.unwrap();
     cluster.suspend_compute(&database.branch).await;
     wait_until("the state is uploaded", async || {
@@ -106,34 +108,6 @@ async fn verify_names_a_gap_while_the_horizon_advances_below_it() {
         never = advance_horizon => never,
     };
     assert!(problems.contains("has a gap"), "{problems}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn verify_names_a_saved_state_that_was_uploaded_and_is_missing() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("ledger").await;
-    let client = main.connect_client().await;
-    let sql = "CREATE UNLOGGED TABLE items AS SELECT 1";
-    client.batch_execute(sql).await.unwrap();
-    cluster.suspend_compute(&main).await;
-    let objects = cluster.connect_object_store();
-    let key = wait_for_value("the upload is marked", WAIT_TIMEOUT, async || {
-        let listing = objects.list_objects("compute").await.unwrap();
-        let prefix = listing.last()?.key.strip_suffix("-uploaded")?;
-        Some(format!("{prefix}-state"))
-    })
-    .await;
-    cluster.run_command(&["verify", "ledger"]).await;
-    objects.delete_object(&key).await.unwrap();
-    let problems = expect_problems(&cluster).await;
-    assert!(
-        problems.contains(&format!("{key} is missing")),
-        "{problems}"
-    );
-
-    // The host starts the compute from its local copy.
-    let _client = main.wait_for_connection().await;
-    cluster.run_command(&["verify", "ledger"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -177,7 +177,7 @@ async fn only_suspended_and_new_computes_avoid_an_overloaded_host() {
         .start_node_with_environment("compute-1", &environment)
         .await;
     let (busy, suspended) = tokio::join!(create_tenant(&cluster, 0), create_tenant(&cluster, 1));
-    let sql = "CREATE UNLOGGED TABLE drafts AS SELECT 5 AS number";
+    let sql = "CREATE TABLE drafts AS SELECT 5 AS number";
     suspended
         .connect_client()
         .await

@@ -117,7 +117,7 @@ async fn late_drain_or_removal_leaves_a_running_node_in_service() {
     cluster
         .run_command(&["compute", "move", "shop", "main", "--to", "compute-2"])
         .await;
-    let sql = "CREATE UNLOGGED TABLE carts AS SELECT 1";
+    let sql = "CREATE TABLE carts AS SELECT 1";
     main.connect_client()
         .await
         .batch_execute(sql)

@@ -38,7 +38,7 @@ async fn neighbours_leave_a_compute_that_fills_its_host_once_their_long_transact
     let query =
         tokio::spawn(async move { session.batch_execute("DO 'BEGIN LOOP END LOOP; END'").await });
     let migration = migrator.connect_client().await;
-    let sql = "BEGIN; CREATE UNLOGGED TABLE drafts AS SELECT 5 AS number";
+    let sql = "BEGIN; CREATE TABLE drafts AS SELECT 5 AS number";
     migration.batch_execute(sql).await.unwrap();
     let added_host = cluster.add_node("compute-host").await;
 

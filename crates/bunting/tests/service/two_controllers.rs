@@ -255,7 +255,7 @@ async fn resumed_controller_does_not_fence_a_host_that_has_returned_meanwhile() 
     wait_until("the host is up", async || has_state(0, "up").await).await;
     let session = main.connect_client().await;
     session
-        .batch_execute("CREATE UNLOGGED TABLE carts AS SELECT 1")
+        .batch_execute("CREATE TABLE carts AS SELECT 1")
         .await
         .unwrap();
     let host = cluster.show_branch(&main).await["compute"]["host"].clone();

@@ -43,6 +43,7 @@ async fn each_strategy_logs_every_page_and_the_brin_range_maps() {
 async fn files_that_wal_omits_keep_their_sizes_and_can_be_copied() {
     let cluster = TestCluster::start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let sql = "CREATE UNLOGGED TABLE duplicates AS SELECT 1 AS id FROM generate_series(1, 10);
         CREATE TABLE loaded (id integer) WITH (autovacuum_enabled = off, fillfactor = 10);
         COPY loaded FROM PROGRAM 'seq 23456'";

@@ -122,6 +122,7 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
     let builder = configure_small_computes().with_environment("BUNTING_SPILL_BUDGET", "2MiB");
     let cluster = builder.start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let row_count = get_tenfold_row_count() / 5;
     for kind in ["TEMPORARY", "UNLOGGED"] {
         load_table(&client, kind, "items", row_count).await;
@@ -293,6 +294,7 @@ async fn cache_does_not_grow_while_the_disk_is_low() {
 async fn database_copies_survive_continuous_eviction() {
     let cluster = configure_continuous_eviction("4MiB").start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     load_table(&client, "", "logged", 8000).await;
     load_table(&client, "UNLOGGED", "unlogged", 500).await;
     execute_sql(&client, "VACUUM FREEZE logged").await;
@@ -323,6 +325,7 @@ async fn database_copies_survive_continuous_eviction() {
 async fn database_copy_keeps_an_unlogged_index_that_a_crash_reset() {
     let cluster = configure_continuous_eviction("1MiB").start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let sql = "CREATE UNLOGGED TABLE items (id bigint NOT NULL, payload text NOT NULL);
         CREATE INDEX ON items (id) INCLUDE (payload) WITH (fillfactor = 10)";
     execute_sql(&client, sql).await;

@@ -72,6 +72,7 @@ async fn load_waits_through_an_outage_of_the_spill_objects() {
     let builder = configure_small_computes().with_environment("BUNTING_SPILL_BUDGET", "4MiB");
     let cluster = builder.start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let row_count = 3 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
     let outage = ["--outage", "--prefix=compute/"];
     cluster.inject_faults(&outage).await;
@@ -88,8 +89,6 @@ async fn load_waits_through_an_outage_of_the_spill_objects() {
     );
     // The table's pages are now in the cache, in the spill file and in objects.
     check_table(&client, "items", row_count).await;
-    cluster.suspend_compute(&main).await;
-    check_table(&main.connect_client().await, "items", row_count).await;
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ async fn suspension_waits_for_a_free_descriptor() {
     let builder = TestCluster::builder().with_environment("BUNTING_IDLE_TIMEOUT", "1s");
     let cluster = builder.start().await;
     let (main, client) = create_tenant(&cluster).await;
-    load_table(&client, "UNLOGGED", "items", 100).await;
+    execute_sql(&client, "CREATE SEQUENCE ids; SELECT nextval('ids')").await;
     let host = Pid::from_raw(cluster.get_process("compute-1").pid);
     let limit = Rlimit {
         current: Some(3),
@@ -24,7 +24,8 @@ async fn suspension_waits_for_a_free_descriptor() {
     })
     .await;
     prlimit(host, Resource::Nofile, original_limit).unwrap();
-    check_table(&main.wait_for_connection().await, "items", 100).await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(query_text(&client, "SELECT nextval('ids')").await, "2");
 }
 
 #[tokio::test]

@@ -3,22 +3,22 @@
 mod barrier_worker;
 mod builds;
 mod cancellations;
+mod conversion;
 mod cursors;
 mod database_copies;
 mod eviction;
-mod failed_saves;
 mod failures;
 mod hint_bits;
 mod hooks;
 mod host_resources;
 mod invalidations;
-mod last_stop;
 mod pins;
 mod saved_state;
 mod sequences;
 mod shutdown_writes;
 mod spill;
 mod suites;
+mod unlogged;
 mod working_set;
 mod wraparound;
 

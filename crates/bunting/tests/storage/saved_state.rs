@@ -15,64 +15,6 @@ async fn move_to_empty_host(cluster: &TestCluster, branch: &Branch) -> Client {
     branch.wait_for_connection().await
 }
 
-async fn count_shapes(client: &Client) -> i64 {
-    let sql = "SET enable_seqscan = off;
-        SELECT count(*) FROM shapes WHERE location <@ box '(0, 0), (1e6, 1e6)';
-        RESET enable_seqscan";
-    query_i64(client, sql).await
-}
-
-/// The searches of an unlogged GiST index depend on a counter in the control file.
-async fn add_shapes(client: &Client) {
-    let sql = "INSERT INTO shapes (location)
-        SELECT point(random() * 1000, random() * 1000) FROM generate_series(1, 3000)";
-    execute_sql(client, sql).await;
-}
-
-#[tokio::test]
-async fn unlogged_tables_survive_clean_stops_only() {
-    let cluster = configure_small_computes().start().await;
-    let (main, client) = create_tenant(&cluster).await;
-    let row_count = 2 * get_budget_mebibytes() * PAYLOAD_ROWS_PER_MEBIBYTE;
-    load_table(&client, "UNLOGGED", "items", row_count).await;
-    let sql = "CREATE UNLOGGED TABLE shapes (id serial PRIMARY KEY, location point);
-        CREATE INDEX ON shapes USING gist (location)";
-    execute_sql(&client, sql).await;
-    add_shapes(&client).await;
-
-    cluster.suspend_compute(&main).await;
-    let client = main.connect_client().await;
-    add_shapes(&client).await;
-    cluster
-        .run_command(&["compute", "restart", "shop", "main"])
-        .await;
-    let client = main.connect_client().await;
-    add_shapes(&client).await;
-    let client = move_to_empty_host(&cluster, &main).await;
-    check_table(&client, "items", row_count).await;
-    assert_eq!(count_shapes(&client).await, 9000);
-    assert_eq!(query_i64(&client, "SELECT max(id) FROM shapes").await, 9000);
-
-    cluster.suspend_compute(&main).await;
-    let copy = cluster
-        .create_branch(&main, "copy")
-        .await
-        .connect_client()
-        .await;
-    assert_eq!(count_shapes(&main.connect_client().await).await, 9000);
-    for client in [copy, crash_compute(&cluster, &main).await] {
-        check_table(&client, "items", 0).await;
-        assert_eq!(count_shapes(&client).await, 0);
-        add_shapes(&client).await;
-        assert_eq!(count_shapes(&client).await, 3000);
-    }
-    // The state of the earlier clean stops must not come back.
-    cluster.suspend_compute(&main).await;
-    let client = main.connect_client().await;
-    check_table(&client, "items", 0).await;
-    assert_eq!(count_shapes(&client).await, 3000);
-}
-
 /// Leaves `items` with 4,000 inserted rows, of which 2,000 are deleted and vacuumed.
 async fn create_free_space(client: &Client) {
     load_table(client, "", "items", 4000).await;
@@ -126,38 +68,6 @@ async fn free_space_reaches_branches_and_survives_a_crash() {
     })
     .await;
     assert!(is_free_space_reused(&crash_compute(&cluster, &main).await).await);
-}
-
-#[tokio::test]
-async fn unlogged_tables_survive_a_restart_of_the_cluster() {
-    let cluster = TestCluster::start().await;
-    let (main, client) = create_tenant(&cluster).await;
-    load_table(&client, "UNLOGGED", "items", 6000).await;
-    cluster.run_command(&["down"]).await;
-    cluster.start_all_nodes().await;
-    check_table(&main.wait_for_connection().await, "items", 6000).await;
-}
-
-/// Each failed start has appended its checkpoint to the log before PostgreSQL rejects the setting.
-#[tokio::test]
-async fn unlogged_tables_survive_starts_that_serve_nobody() {
-    let cluster = TestCluster::start().await;
-    let (main, client) = create_tenant(&cluster).await;
-    load_table(&client, "UNLOGGED", "items", 1000).await;
-    cluster.stop_node("compute-1").await;
-    let environment = [("BUNTING_POSTGRES_SETTINGS", "work_mem=invalid")];
-    cluster
-        .start_node_with_environment("compute-1", &environment)
-        .await;
-    let url = main.url.clone();
-    let connection = tokio::spawn(async move { test_cluster::try_connect(&url).await });
-    wait_until("three starts have failed", async || {
-        read_compute_metric(&cluster, "start_failures_total").await >= 3.0
-    })
-    .await;
-    connection.abort();
-    cluster.restart_node("compute-1").await;
-    check_table(&main.wait_for_connection().await, "items", 1000).await;
 }
 
 /// No run lasts as long as PostgreSQL's default interval between autovacuum visits, and no run has

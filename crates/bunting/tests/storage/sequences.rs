@@ -8,6 +8,7 @@ use crate::*;
 async fn check_sequence_after(table_kind: &str, command: &str, database: &str) {
     let cluster = TestCluster::start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let insertion = "INSERT INTO items DEFAULT VALUES RETURNING id";
     let sql = format!(
         "CREATE {table_kind} TABLE items (id integer GENERATED ALWAYS AS IDENTITY (MAXVALUE 999));

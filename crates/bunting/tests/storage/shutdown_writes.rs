@@ -67,15 +67,16 @@ async fn checkpoint_keeps_its_writes_with_exit_on_error() {
         .with_environment("BUNTING_POSTGRES_SETTINGS", "exit_on_error=on");
     let cluster = builder.start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     load_table(&client, "", "items", 100).await;
     execute_sql(&cluster.connect_as_operator(&main).await, "CHECKPOINT").await;
     // This replaces every shared buffer.
     let sql = "CREATE UNLOGGED TABLE filler (id bigint, payload text);
         INSERT INTO filler SELECT id, make_payload(id) FROM generate_series(1, 20000) id";
     execute_sql(&client, sql).await;
+    check_table(&client, "filler", 20000).await;
     check_table(&client, "items", 100).await;
     cluster.suspend_compute(&main).await;
     let client = main.connect_client().await;
     check_table(&client, "items", 100).await;
-    check_table(&client, "filler", 20000).await;
 }

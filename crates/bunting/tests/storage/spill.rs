@@ -2,7 +2,6 @@
 
 use std::os::unix::fs::FileExt;
 
-use local_s3::Method;
 use test_cluster::{query_i64, query_rows, wait_until};
 
 use crate::*;
@@ -68,32 +67,15 @@ async fn migrations_and_commits_need_no_spill() {
 }
 
 #[tokio::test]
-async fn unlogged_table_is_spilled_to_the_disk_and_copied_back_to_it() {
+async fn ephemeral_table_is_spilled_to_the_disk_and_damage_there_restarts_the_compute() {
     let cluster = configure_small_computes().start().await;
     let (main, client) = create_tenant(&cluster).await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let row_count = 3 * get_budget_row_count();
     cluster.inject_faults(&OUTAGE).await;
     load_table(&client, "UNLOGGED", "items", row_count).await;
     check_table(&client, "items", row_count).await;
     cluster.clear_faults().await;
-    cluster.suspend_compute(&main).await;
-
-    let client = main.connect_client().await;
-    let count_reads = async || {
-        let statistics = cluster.get_object_store_statistics().await;
-        statistics.count_requests(Some(Method::Get), Some("compute"))
-    };
-    let lookups = format!(
-        "SELECT count((SELECT 1 FROM items WHERE id = key AND payload = make_payload(id)))
-         FROM (SELECT 1 + abs(hashint4(n) % {row_count}) AS key FROM generate_series(1, 4000) n) keys"
-    );
-    assert_eq!(query_i64(&client, &lookups).await, 4000);
-    wait_until("the lookups need no request", async || {
-        let previous_count = count_reads().await;
-        assert_eq!(query_i64(&client, &lookups).await, 4000);
-        previous_count > 0 && count_reads().await == previous_count
-    })
-    .await;
 
     load_table(&client, "TEMPORARY", "report", row_count).await;
     let pid = cluster.get_postmaster_pid(&main).await;

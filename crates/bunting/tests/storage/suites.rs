@@ -84,6 +84,7 @@ async fn check_suite(suite: Suite) {
         .start()
         .await;
     let main = cluster.create_tenant("suite").await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let installed = suite.install_files(cluster.get_scratch_directory(), EXCLUDED_TESTS);
     let mut lock_session = None;
     if suite == Suite::Regression {

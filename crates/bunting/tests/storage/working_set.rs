@@ -119,7 +119,7 @@ async fn move_keeps_only_the_preloaded_pages_that_did_not_change() {
     let failure = cluster.expect_failure(&build_arguments("page-1")).await;
     assert_eq!(failure.get_code(), "not_found");
     let sql = "CREATE TABLE events (id serial);
-        CREATE UNLOGGED TABLE scratch AS SELECT id FROM generate_series(1, 200000) id;
+        CREATE TABLE scratch AS SELECT id FROM generate_series(1, 200000) id;
         CREATE TABLE shrunk AS SELECT id FROM generate_series(1, 2000) id";
     execute_sql(&client, sql).await;
     execute_sql(&client, SUMMARY).await;
@@ -178,10 +178,9 @@ async fn move_keeps_only_the_preloaded_pages_that_did_not_change() {
         expected
     );
 
-    // Without unlogged tables, the next host gets the exact sequence values from the previous one.
+    // The next host gets the exact sequence values from the previous one.
     cluster.run_command(&["node", "undrain", &target]).await;
     let client = main.connect_client().await;
-    execute_sql(&client, "DROP TABLE scratch").await;
     let sql = "SELECT nextval('events_id_seq')";
     let value = query_i64(&client, sql).await;
     cluster

@@ -221,6 +221,7 @@ pub async fn run_file(file: &ScenarioFile) {
     }
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
+    cluster.make_unlogged_ephemeral(&main).await;
     if let Some(name) = &file.schema_file_name {
         let sql = std::fs::read_to_string(format!("{}/schemas/{name}", crate::DIRECTORY));
         query_rows(&main.connect_client().await, &sql.expect(name)).await;

@@ -67,6 +67,7 @@ async fn init_forks_are_identical_in_a_branch() {
     let builder = TestCluster::builder().with_postgres_versions(&[V18]);
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
+    cluster.make_unlogged_ephemeral(&main).await;
     let operator = cluster.connect_as_operator(&main).await;
     execute_sql(&operator, &SCHEMA.replace("TABLE", "UNLOGGED TABLE")).await;
     let query = PAGE_DIGESTS.replace("main,vm", "init");

@@ -88,6 +88,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
             page_reads_per_second: Some(33),
             idle_timeout: Some(Duration::from_secs(34)),
             early_lock_release: Some(false),
+            unlogged_tables: Default::default(),
         },
         page_shards: vec![PageShard {
             node: build_address("page-1"),

@@ -2,7 +2,7 @@
 
 use super::{ADMIN_ROLE, DataDirectory};
 use anyhow::Context;
-use commit_channel::OPERATOR_SOCKET_DIRECTORY;
+use commit_channel::{CONVERSION_STATEMENT, OPERATOR_SOCKET_DIRECTORY};
 use futures::TryFutureExt;
 use rpc::ErrorKind;
 use rpc::ingress::ServiceSetup;
@@ -55,6 +55,17 @@ pub async fn run_first_session(
         |database| update_owner_role(&socket_directory, database, must_commit, is_template);
     let attempts = attempt(DEFAULT_DATABASE).or_else(|_| attempt(FALLBACK_DATABASE));
     attempts.await.context("the compute's first session failed")
+}
+
+/// Returns once the unlogged relations of every database are logged, and that is durable.
+pub async fn convert_unlogged_relations(directory: &DataDirectory) -> anyhow::Result<()> {
+    let socket_directory = directory.get_short_path().join(OPERATOR_SOCKET_DIRECTORY);
+    let start_time = std::time::Instant::now();
+    tracing::info!("converting the unlogged relations");
+    let client = connect_as_admin(&socket_directory, FALLBACK_DATABASE).await?;
+    client.batch_execute(CONVERSION_STATEMENT).await?;
+    tracing::info!(duration = ?start_time.elapsed(), "converted the unlogged relations");
+    Ok(())
 }
 
 /// Fails if the shim does not authenticate the owner, whom `pg_hba.conf` alone would admit.

@@ -3,7 +3,7 @@
 //! It takes two witnesses: the successor must see no healthy writer, and the log quorum no lease.
 //! Time is counted in ticks, so that a pause of the successor itself does not count.
 
-use rpc::{compute::UNLOGGED_STALL_TIMEOUT, succession::WriterState};
+use rpc::succession::WriterState;
 use std::time::Duration;
 use types::PeakLatency;
 
@@ -11,8 +11,6 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const FAILURE_TIMEOUT_MIN: Duration = Duration::from_millis(375);
 const FAILURE_TIMEOUT_MAX: Duration = Duration::from_millis(1200);
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 6;
-/// This many polls in a row that fail at once show that the writer's host has exited.
-const REFUSED_POLL_COUNT: u32 = 5;
 /// Covers a restart of the compute on its host.
 const STOPPED_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time without a healthy writer or a takeover, the successor retires.
@@ -22,9 +20,6 @@ pub const UNHEALTHY_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Detector {
     /// False until the writer serves, and after it stops: a takeover would discard its saved state.
     is_armed: bool,
-    /// From the last reply. A takeover empties them.
-    pub has_unlogged_relations: bool,
-    refused_poll_count: u32,
     silent_duration: Duration,
     unhealthy_duration: Duration,
     /// The time that lease checks have added to `unhealthy_duration`.
@@ -37,7 +32,6 @@ impl Detector {
     pub fn record_reply(&mut self, state: WriterState, round_trip: Duration) {
         self.round_trip.record_sample(round_trip);
         self.silent_duration = Duration::ZERO;
-        self.refused_poll_count = 0;
         if state != WriterState::Stalled {
             self.is_armed = state == WriterState::Serving;
             self.expired_duration = Duration::ZERO;
@@ -46,15 +40,6 @@ impl Detector {
             self.unhealthy_duration = Duration::ZERO;
             self.check_duration = Duration::ZERO;
         }
-    }
-
-    pub fn record_failed_poll(&mut self, duration: Duration) {
-        let is_refused = duration < FAILURE_TIMEOUT_MIN;
-        self.refused_poll_count = if is_refused {
-            self.refused_poll_count + 1
-        } else {
-            0
-        };
     }
 
     /// `is_lease_expired` is false also if the log was not asked.
@@ -83,11 +68,7 @@ impl Detector {
     pub fn has_writer_failed(&self) -> bool {
         let timeout = (self.round_trip.get_peak() * ROUND_TRIPS_PER_TIMEOUT)
             .clamp(FAILURE_TIMEOUT_MIN, FAILURE_TIMEOUT_MAX);
-        let may_keep_unlogged_rows = self.has_unlogged_relations
-            && self.refused_poll_count < REFUSED_POLL_COUNT
-            && self.unhealthy_duration + self.check_duration < UNLOGGED_STALL_TIMEOUT;
         self.is_armed
-            && !may_keep_unlogged_rows
             && !self.expired_duration.is_zero()
             && self.silent_duration.max(self.expired_duration) >= timeout
     }

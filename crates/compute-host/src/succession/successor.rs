@@ -76,17 +76,15 @@ async fn poll_writer(
             .call_with_timeout(&spec.host.address, &request, POLL_TIMEOUT)
             .await
         {
-            let mut detector = detector.lock();
-            detector.record_reply(report.state, sent_at.elapsed());
-            detector.has_unlogged_relations = report.has_unlogged_relations;
+            detector
+                .lock()
+                .record_reply(report.state, sent_at.elapsed());
             if let Some(spec) = report
                 .spec
                 .filter(|spec| spec.successors.contains(successor))
             {
                 specs.send_replace(Arc::new(spec));
             }
-        } else {
-            detector.lock().record_failed_poll(sent_at.elapsed());
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -214,16 +214,7 @@ impl Overlay {
             return read.await.context("cannot read the spill file");
         };
         let indexes = *page_index as usize..*page_index as usize + blocks.len();
-        if let Some(copy) = object.get_copy().filter(|copy| indexes.end <= copy.len()) {
-            let read_page = move |index, page: &mut [u8]| {
-                DiskPage::read_page(&copy[indexes.start + index], page)
-            };
-            match read_from_disk(blocks, read_page).await {
-                Ok(pages) => return Ok(pages),
-                Err(_) => object.discard_copy(),
-            }
-        }
-        let pages = self.objects.read_pages(object, indexes.clone(), &self.file);
+        let pages = self.objects.read_pages(object, indexes.clone());
         let result = verify_pages(blocks, pages.await?);
         result.with_context(|| format!("cannot read pages {indexes:?} of {}", object.key))
     }

@@ -27,7 +27,6 @@ pub struct SpillFile {
     directory: PathBuf,
     /// Most computes never spill, so the first write creates it.
     file: OnceLock<File>,
-    page_count_max: u32,
     is_disk_low: watch::Receiver<bool>,
     space: Mutex<FreeSpace>,
     size_gauge: metrics::Gauge,
@@ -71,7 +70,6 @@ impl SpillFile {
         Arc::new(Self {
             directory,
             file: OnceLock::new(),
-            page_count_max,
             is_disk_low,
             space: Mutex::new(FreeSpace {
                 holes,
@@ -84,11 +82,6 @@ impl SpillFile {
     pub fn has_space(&self) -> bool {
         let space = self.space.lock();
         !space.reusable.is_empty() || !(space.holes.is_empty() || *self.is_disk_low.borrow())
-    }
-
-    /// Copies of stored objects may take half of the file.
-    pub fn has_space_for_copies(&self) -> bool {
-        self.space.lock().used_count < self.page_count_max / 2 && !*self.is_disk_low.borrow()
     }
 
     fn allocate_page(self: &Arc<Self>) -> Option<DiskPage> {

@@ -54,6 +54,10 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
             page_reads_per_second: settings.page_reads_per_second,
             idle_timeout_seconds: settings.idle_timeout.map(|timeout| timeout.as_secs()),
             early_lock_release: settings.early_lock_release,
+            unlogged_tables: Some(match settings.unlogged_tables {
+                types::UnloggedTables::Logged => api::UnloggedTables::Logged,
+                types::UnloggedTables::Ephemeral => api::UnloggedTables::Ephemeral,
+            }),
         },
     })
 }

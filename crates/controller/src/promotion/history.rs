@@ -148,7 +148,7 @@ impl History {
         Ok(())
     }
 
-    pub fn was_unlogged(&self, database: u32, sequence_oid: u32) -> bool {
+    fn was_unlogged(&self, database: u32, sequence_oid: u32) -> bool {
         self.catalog
             .unlogged_sequences
             .contains(&(database, sequence_oid))

@@ -10,7 +10,6 @@ use super::{
     past_names::PastName,
     sequence::{Sequence, State},
     server::{self, Server},
-    stored_keys::skip_stored_keys,
 };
 use crate::Controller;
 use catalog::{Authority, BranchRecord, BranchState, Refusal, TenantRecord};
@@ -217,13 +216,7 @@ pub(super) async fn merge_servers(
             }
             let mut others = Vec::new();
             if let Some(other) = source.databases.iter().find(|it| it.oid == oid) {
-                let session;
-                (others, session) = source.read_sequences(other).await?;
-                for sequence in others.iter_mut().filter(|it| !it.is_cycling) {
-                    if sequence.is_unlogged || history.was_unlogged(oid, sequence.oid) {
-                        skip_stored_keys(&session, sequence).await?;
-                    }
-                }
+                (others, _) = source.read_sequences(other).await?;
             }
             let past = history.list_sequences(oid, &others);
             if others.is_empty() && past.is_empty() {

@@ -14,7 +14,6 @@ mod past_names;
 pub mod resets;
 mod sequence;
 mod server;
-mod stored_keys;
 
 pub use merge::{archive_log, build_setup};
 

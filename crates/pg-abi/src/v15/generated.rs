@@ -548,6 +548,7 @@ pub const FLOAT8PASSBYVAL: u32 = 1;
 pub const STATUS_OK: u32 = 0;
 pub const STATUS_EOF: i32 = -2;
 pub const DEBUG5: u32 = 10;
+pub const NOTICE: u32 = 18;
 pub const WARNING: u32 = 19;
 pub const ERROR: u32 = 21;
 pub const FATAL: u32 = 22;
@@ -848,7 +849,10 @@ pub const XLOG_BTREE_VACUUM: u32 = 192;
 pub const XLOG_BTREE_REUSE_PAGE: u32 = 208;
 pub const XLOG_BTREE_META_CLEANUP: u32 = 224;
 pub const BGWORKER_SHMEM_ACCESS: u32 = 1;
+pub const BGWORKER_BACKEND_DATABASE_CONNECTION: u32 = 2;
+pub const BGW_NEVER_RESTART: i32 = -1;
 pub const BGW_MAXLEN: u32 = 96;
+pub const BGWORKER_BYPASS_ALLOWCONN: u32 = 1;
 pub const WL_LATCH_SET: u32 = 1;
 pub const WL_SOCKET_READABLE: u32 = 2;
 pub const WL_SOCKET_WRITEABLE: u32 = 4;
@@ -3076,6 +3080,27 @@ pub struct DefElem {
     pub defaction: DefElemAction,
     pub location: ffi::c_int,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PartitionSpec {
+    pub type_: NodeTag,
+    pub strategy: *mut ffi::c_char,
+    pub partParams: *mut List,
+    pub location: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PartitionBoundSpec {
+    pub type_: NodeTag,
+    pub strategy: ffi::c_char,
+    pub is_default: bool,
+    pub modulus: ffi::c_int,
+    pub remainder: ffi::c_int,
+    pub listdatums: *mut List,
+    pub lowerdatums: *mut List,
+    pub upperdatums: *mut List,
+    pub location: ffi::c_int,
+}
 pub const RTE_RELATION: RTEKind = 0;
 pub const RTE_SUBQUERY: RTEKind = 1;
 pub const RTE_JOIN: RTEKind = 2;
@@ -3358,6 +3383,33 @@ pub struct CopyStmt {
     pub filename: *mut ffi::c_char,
     pub options: *mut List,
     pub whereClause: *mut Node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateStmt {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub tableElts: *mut List,
+    pub inhRelations: *mut List,
+    pub partbound: *mut PartitionBoundSpec,
+    pub partspec: *mut PartitionSpec,
+    pub ofTypename: *mut TypeName,
+    pub constraints: *mut List,
+    pub options: *mut List,
+    pub oncommit: OnCommitAction,
+    pub tablespacename: *mut ffi::c_char,
+    pub accessMethod: *mut ffi::c_char,
+    pub if_not_exists: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateSeqStmt {
+    pub type_: NodeTag,
+    pub sequence: *mut RangeVar,
+    pub options: *mut List,
+    pub ownerId: Oid,
+    pub for_identity: bool,
+    pub if_not_exists: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -4452,6 +4504,16 @@ pub struct BackgroundWorker {
     pub bgw_main_arg: Datum,
     pub bgw_extra: [ffi::c_char; 128usize],
     pub bgw_notify_pid: pid_t,
+}
+pub const BGWH_STARTED: BgwHandleStatus = 0;
+pub const BGWH_NOT_YET_STARTED: BgwHandleStatus = 1;
+pub const BGWH_STOPPED: BgwHandleStatus = 2;
+pub const BGWH_POSTMASTER_DIED: BgwHandleStatus = 3;
+pub type BgwHandleStatus = ffi::c_uint;
+#[repr(C)]
+#[derive(Debug)]
+pub struct BackgroundWorkerHandle {
+    _unused: [u8; 0],
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7304,6 +7366,7 @@ unsafe extern "C" {
     pub fn tbm_begin_iterate(tbm: *mut TIDBitmap) -> *mut TBMIterator;
     pub fn tbm_iterate(iterator: *mut TBMIterator) -> *mut TBMIterateResult;
     pub fn tbm_end_iterate(iterator: *mut TBMIterator);
+    pub fn copyObjectImpl(obj: *const ffi::c_void) -> *mut ffi::c_void;
     pub fn lappend(list: *mut List, datum: *mut ffi::c_void) -> *mut List;
     pub fn list_free(list: *mut List);
     pub fn CreateTemplateTupleDesc(natts: ffi::c_int) -> TupleDesc;
@@ -7396,6 +7459,8 @@ unsafe extern "C" {
     pub fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
     pub fn GetCurrentTransactionNestLevel() -> ffi::c_int;
     pub fn CommandCounterIncrement();
+    pub fn StartTransactionCommand();
+    pub fn CommitTransactionCommand();
     pub fn IsTransactionOrTransactionBlock() -> bool;
     pub fn RegisterXactCallback(callback: XactCallback, arg: *mut ffi::c_void);
     pub fn RegisterSubXactCallback(callback: SubXactCallback, arg: *mut ffi::c_void);
@@ -7446,9 +7511,24 @@ unsafe extern "C" {
         is_reload: bool,
     ) -> ffi::c_int;
     pub fn GetNumConfigOptions() -> ffi::c_int;
+    pub fn smgropen(rnode: RelFileNode, backend: BackendId) -> SMgrRelation;
     pub fn smgrcloseall();
+    pub fn smgrextend(
+        reln: SMgrRelation,
+        forknum: ForkNumber,
+        blocknum: BlockNumber,
+        buffer: *mut ffi::c_char,
+        skipFsync: bool,
+    );
+    pub fn smgrnblocks(reln: SMgrRelation, forknum: ForkNumber) -> BlockNumber;
     pub static mut synchronize_seqscans: bool;
     pub fn RegisterBackgroundWorker(worker: *mut BackgroundWorker);
+    pub fn RegisterDynamicBackgroundWorker(
+        worker: *mut BackgroundWorker,
+        handle: *mut *mut BackgroundWorkerHandle,
+    ) -> bool;
+    pub fn WaitForBackgroundWorkerShutdown(arg1: *mut BackgroundWorkerHandle) -> BgwHandleStatus;
+    pub fn BackgroundWorkerInitializeConnectionByOid(dboid: Oid, useroid: Oid, flags: uint32);
     pub fn BackgroundWorkerUnblockSignals();
     pub fn SetLatch(latch: *mut Latch);
     pub fn ResetLatch(latch: *mut Latch);
@@ -7478,6 +7558,11 @@ unsafe extern "C" {
         page_std: bool,
     ) -> XLogRecPtr;
     pub fn log_newpage_buffer(buffer: Buffer, page_std: bool) -> XLogRecPtr;
+    pub fn GetNewRelFileNode(
+        reltablespace: Oid,
+        pg_class: Relation,
+        relpersistence: ffi::c_char,
+    ) -> Oid;
     pub fn get_collation_oid(collname: *mut List, missing_ok: bool) -> Oid;
     pub static mut object_access_hook: object_access_hook_type;
     pub fn getExtensionOfObject(classId: Oid, objectId: Oid) -> Oid;
@@ -7499,6 +7584,12 @@ unsafe extern "C" {
         -> AclMode;
     pub fn pg_proc_aclcheck(proc_oid: Oid, roleid: Oid, mode: AclMode) -> AclResult;
     pub fn has_createrole_privilege(roleid: Oid) -> bool;
+    pub fn RelationCreateStorage(
+        rnode: RelFileNode,
+        relpersistence: ffi::c_char,
+        register_delete: bool,
+    ) -> SMgrRelation;
+    pub fn RelationDropStorage(rel: Relation);
     pub fn get_database_oid(dbname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn defGetString(def: *mut DefElem) -> *mut ffi::c_char;
     pub static mut creating_extension: bool;

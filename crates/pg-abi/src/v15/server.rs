@@ -8,8 +8,8 @@ use super::generated::*;
 use std::ffi::{c_char, c_int};
 
 pub use super::generated::{
-    RelFileNode as RelFileLocator, ShmemVariableCache as TransamVariables,
-    smgrcloseall as smgrdestroyall,
+    GetNewRelFileNode as allocate_file_number, RelFileNode as RelFileLocator,
+    ShmemVariableCache as TransamVariables, smgrcloseall as smgrdestroyall,
 };
 
 /// The two overloads of `pg_logical_emit_message`.
@@ -98,6 +98,11 @@ pub fn get_buffer_file(tag: &BufferTag) -> (Oid, Oid) {
 #[inline]
 pub unsafe fn get_relation_file(relation: Relation) -> (Oid, Oid) {
     unsafe { ((*relation).rd_node.dbNode, (*relation).rd_node.relNode) }
+}
+
+#[inline]
+pub fn set_relation_file(relation: &mut RelationData, file: RelFileLocator) {
+    relation.rd_node = file;
 }
 
 #[inline]

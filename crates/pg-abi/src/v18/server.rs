@@ -5,7 +5,7 @@
 use super::generated::*;
 use std::ffi::{c_char, c_int};
 
-pub use super::generated::pqsignal_be as pqsignal;
+pub use super::generated::{GetNewRelFileNumber as allocate_file_number, pqsignal_be as pqsignal};
 
 pub const EMIT_MESSAGE_OIDS: [Oid; 2] = [
     F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL,
@@ -94,6 +94,11 @@ pub fn get_buffer_file(tag: &BufferTag) -> (Oid, Oid) {
 pub unsafe fn get_relation_file(relation: Relation) -> (Oid, Oid) {
     let file = unsafe { (*relation).rd_locator };
     (file.dbOid, file.relNumber)
+}
+
+#[inline]
+pub fn set_relation_file(relation: &mut RelationData, file: RelFileLocator) {
+    relation.rd_locator = file;
 }
 
 #[inline]

@@ -371,7 +371,10 @@ impl<'a> Describer<'a> {
             (Some(old), Some(new))
                 if has_rows && old.get_file_number() != new.get_file_number() =>
             {
-                if self.summary.rewritten_relations.contains(&oid) {
+                // The conversion of an unlogged table copies its pages without a transient relation.
+                if self.summary.rewritten_relations.contains(&oid)
+                    || old.is_unlogged() != new.is_unlogged()
+                {
                     ("rewrite_table".into(), None)
                 } else {
                     ("truncate".into(), None)

@@ -36,5 +36,6 @@ extern "C" fn handle_transaction_event(_event: XactEvent, _argument: *mut c_void
     // SAFETY: reads a flag of this process.
     if PROCESS_KIND.get().is_none() && unsafe { MyBackendType == B_AUTOVAC_WORKER } {
         register_process(ProcessKind::Autovacuum);
+        crate::unlogged::wait_for_conversion();
     }
 }

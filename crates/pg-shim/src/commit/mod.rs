@@ -49,7 +49,7 @@ pub fn install_hooks() {
 }
 
 /// Returns `None` if no compute host started this server. WAL is then discarded.
-fn get_channel() -> Option<&'static PostgresEnd> {
+pub fn get_channel() -> Option<&'static PostgresEnd> {
     CHANNEL.get()
 }
 

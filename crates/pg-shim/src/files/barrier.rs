@@ -49,7 +49,7 @@ pub fn register_worker() {
     unsafe { RegisterBackgroundWorker(&mut worker) };
 }
 
-fn get_library_path() -> &'static CStr {
+pub fn get_library_path() -> &'static CStr {
     // SAFETY: the address lies in this library, whose name lives as long as it is loaded.
     unsafe {
         let mut library: libc::Dl_info = std::mem::zeroed();

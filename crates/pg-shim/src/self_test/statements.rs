@@ -86,6 +86,16 @@ pub unsafe fn check_parse_trees() -> Outcome {
         check!((*parse(c"DISCARD TEMP").cast::<DiscardStmt>()).target == DISCARD_TEMP);
         let target = (*parse(c"CREATE TEMP TABLE t AS SELECT").cast::<CreateTableAsStmt>()).into;
         check!((*(*target).rel).relpersistence as u8 == RELPERSISTENCE_TEMP);
+        let is_unlogged = |relation: *mut RangeVar| {
+            (*relation).type_ == T_RangeVar
+                && (*relation).relpersistence as u8 == RELPERSISTENCE_UNLOGGED
+        };
+        let table = parse(c"CREATE UNLOGGED TABLE t ()").cast::<CreateStmt>();
+        check!((*table).type_ == T_CreateStmt && is_unlogged((*table).relation));
+        let sequence = parse(c"CREATE UNLOGGED SEQUENCE s").cast::<CreateSeqStmt>();
+        check!((*sequence).type_ == T_CreateSeqStmt && is_unlogged((*sequence).sequence));
+        let copy = parse(c"CREATE UNLOGGED TABLE t AS SELECT").cast::<CreateTableAsStmt>();
+        check!((*copy).type_ == T_CreateTableAsStmt && is_unlogged((*(*copy).into).rel));
     }
     Ok(())
 }

@@ -52,11 +52,9 @@ enum Phase {
     IdleTransaction,
     /// Commits with a small cache in an outage of the object store, beside an idle temporary table
     Outage,
-    /// 1,000 lookups after a suspension, in a logged and in an unlogged table
-    Unlogged,
 }
 
-/// `kind` is empty, `UNLOGGED` or `TEMPORARY`. The notes compress about 2:1.
+/// `kind` is empty or `TEMPORARY`. The notes compress about 2:1.
 async fn load_table(
     client: &Client,
     kind: &str,
@@ -121,10 +119,7 @@ impl Trial<'_> {
                 _ => self.measure_rewrites(figures).await,
             };
         };
-        if !matches!(
-            phase,
-            Phase::Rewrite | Phase::SharedRewrite | Phase::Unlogged
-        ) {
+        if !matches!(phase, Phase::Rewrite | Phase::SharedRewrite) {
             self.shrink_cache().await?;
         }
         let count_requests = async || {
@@ -142,7 +137,6 @@ impl Trial<'_> {
             Phase::Cascade => self.measure_cascade(figures).await?,
             Phase::IdleTransaction => self.measure_idle_transactions(figures).await?,
             Phase::Outage => self.measure_outage(figures).await?,
-            Phase::Unlogged => self.measure_lookups(figures).await?,
         }
         let request_count = count_requests().await? - previous_count;
         figures.add_figure(
@@ -296,35 +290,5 @@ impl Trial<'_> {
             .await?;
         let sql = "SELECT count(DISTINCT note) FROM report";
         check_value(&client, sql, (self.options.row_count / 8).into()).await
-    }
-
-    async fn measure_lookups(&self, figures: &mut Figures) -> anyhow::Result<()> {
-        let row_count = self.options.row_count / 3;
-        let tables = [("", "logged"), ("UNLOGGED", "unlogged")];
-        let client = connect_client(&self.database.url).await?;
-        for (kind, table) in tables {
-            load_table(&client, kind, table, row_count).await?;
-            client
-                .batch_execute(&format!(
-                    "ALTER TABLE {table} ADD PRIMARY KEY (id); ANALYZE {table}"
-                ))
-                .await?;
-        }
-        self.system
-            .get_bunting()?
-            .suspend_compute(&self.database)
-            .await?;
-        self.system.finish_loading().await?;
-        let client = connect_client(&self.database.url).await?;
-        for (_, table) in tables {
-            let sql = format!(
-                "SELECT count((SELECT 1 FROM {table} WHERE id = 1 + abs(hashint4(n) % {row_count})
-                               AND right(note, 32) = md5(id::text))) FROM generate_series(1, 1000) n"
-            );
-            let started_at = Instant::now();
-            check_value(&client, &sql, 1000).await?;
-            self.add_seconds(table, started_at, figures);
-        }
-        Ok(())
     }
 }

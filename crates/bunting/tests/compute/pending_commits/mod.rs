@@ -102,6 +102,7 @@ async fn no_output_depends_on_a_commit_that_is_then_lost() {
     let cluster = TestCluster::start().await;
     let branches = join_all((0..TENANT_COUNT).map(async |index| {
         let branch = cluster.create_tenant(&format!("shop{index}")).await;
+        cluster.make_unlogged_ephemeral(&branch).await;
         let client = branch.connect_client().await;
         client.batch_execute(SCHEMA).await.unwrap();
         client.batch_execute("VACUUM ANALYZE").await.unwrap();

@@ -111,8 +111,6 @@ impl LogNodes for Controller {
     }
 
     async fn fence_writers(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
-        let fence = (log.spec.key.branch, log.writer_generation);
-        self.started_fences.borrow_mut().push(fence);
         let goal = Goal::Fence {
             writer_generation: log.writer_generation,
         };

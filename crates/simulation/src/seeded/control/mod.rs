@@ -27,10 +27,6 @@ pub struct Controller {
     view: RefCell<view::View>,
     /// The open branches of the page node that this controller reaches, if there is one.
     pub page_branches: RefCell<BTreeMap<BranchId, layers::Branch>>,
-    /// The host, branch and writer generation of each `RevokeCompute` that preceded its fence.
-    revocations: RefCell<std::collections::BTreeSet<(types::NodeAddress, types::BranchId, u32)>>,
-    /// The branch and writer generation of each fence that the current move has started.
-    started_fences: RefCell<Vec<(BranchId, u32)>>,
     background_tasks: RefCell<Vec<super::scheduler::Task>>,
     pub store: Rc<StoreClient>,
     catalog: Arc<Catalog>,
@@ -44,8 +40,6 @@ impl Controller {
             host: world.draw_index(LOG_NODE_COUNT..HOST_COUNT),
             view: RefCell::new(view::View::new(world)),
             page_branches: RefCell::default(),
-            revocations: RefCell::default(),
-            started_fences: RefCell::default(),
             background_tasks: RefCell::default(),
             catalog: Catalog::new(&store.objects),
             store,

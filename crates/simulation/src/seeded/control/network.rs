@@ -10,7 +10,7 @@ use rpc::{
         RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
-    page::{CollectGarbage, FindCut, GetBootState, VerifyHorizon, VerifyReport},
+    page::{CollectGarbage, FindCut, VerifyHorizon, VerifyReport},
     succession::{AttestDesignation, OpenDesignation, WatchWriter},
 };
 use std::time::Duration;
@@ -87,17 +87,8 @@ impl Network for Controller {
             CollectGarbage::METHOD => {
                 encode_value(&self.collect_garbage(decode_value(&body)?).await?)
             }
-            // Any branch may have unlogged tables, so a fence waits for each stalled host.
-            GetBootState::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
             // No writer stops on request, so only a fence ends one.
-            StopCompute::METHOD => Err(ErrorKind::Unavailable.with_message("no response")),
-            RevokeCompute::METHOD => {
-                let request: RevokeCompute = decode_value(&body)?;
-                let revocation = (node.clone(), request.key.branch, request.writer_generation);
-                let fence = (request.key.branch, request.writer_generation);
-                if !self.started_fences.borrow().contains(&fence) {
-                    self.revocations.borrow_mut().insert(revocation);
-                }
+            StopCompute::METHOD | RevokeCompute::METHOD => {
                 Err(ErrorKind::Unavailable.with_message("no response"))
             }
             UpdateCompute::METHOD => {

@@ -118,7 +118,6 @@ impl Controller {
                 .await
                 .map(drop);
         }
-        self.started_fences.take();
         if self.world.draw_fault(0.5) {
             self.set_suspected_node(Some(&branch.compute_host));
             let record = if self.world.profile.has_host_returns {
@@ -126,48 +125,14 @@ impl Controller {
             } else {
                 assignments::fail_over(self, record.clone(), Some(branch.id)).await?
             };
-            fences::complete_fences(self, &record).await?;
-            return self.check_source_revocation(&record, branch);
+            return fences::complete_fences(self, &record).await;
         }
         self.set_draining_nodes(std::slice::from_ref(&branch.compute_host));
         if let Some(plan) =
             assignments::plan_assignment_moves(self, &self.get_topology(), record, false).await
         {
-            let record = assignments::move_assignments(self, record.clone(), plan).await?;
-            self.check_source_revocation(&record, branch)?;
+            assignments::move_assignments(self, record.clone(), plan).await?;
             self.world.record_event("hand-over", branch.id);
-        }
-        Ok(())
-    }
-
-    /// The fence after a move must call the previous host if that is up, or it would lose unlogged tables.
-    fn check_source_revocation(
-        &self,
-        record: &TenantRecord,
-        previous: &BranchRecord,
-    ) -> Result<()> {
-        let (branch, source) = (record.get_branch(previous.id)?, &previous.compute_host);
-        let is_revoked = self
-            .revocations
-            .borrow()
-            .iter()
-            .any(|(host, id, generation)| {
-                host == source && *id == branch.id && *generation > previous.writer_generation
-            });
-        // A clean stop needs a quorum of disks.
-        let members = branch.log_configuration.members.iter();
-        let destroyed_members =
-            members.filter(|member| self.world.destroyed_disks.borrow().contains(&member.disk));
-        if branch.compute_host != *source
-            && destroyed_members.count() < 2
-            && fences::needs_fence(branch)
-            && !self.get_topology().is_down(source)
-            && !is_revoked
-        {
-            self.world.check_result(Err(format!(
-                "branch {} was fenced before a revocation on its previous host {}",
-                branch.id, source.name
-            )));
         }
         Ok(())
     }

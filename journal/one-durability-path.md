@@ -1,0 +1,64 @@
+# One durability path
+
+## Problem
+
+Unlogged tables survived a clean stop through a second path: a stop wrote them to the host's disk, uploaded
+them, and replicated them to a second host, and every fence, election and takeover first waited for a host that
+might still stop cleanly. That path was behind 36 journal entries, and made a failover take 10 s. It still lost
+rows in commands that returned 200: after a pause of 2.5 s during a suspension, and when one controller could not
+reach a running host. Each fix was another guess about whether a silent host would return.
+
+## Decision
+
+`UNLOGGED` is ignored by default. `ephemeral` keeps PostgreSQL's behaviour within one run, and promises nothing
+beyond it. So no stop holds anything irreplaceable, and a kill is always safe.
+
+| Option | Why not |
+|---|---|
+| Fix the two waits | A wait for a silent host is either too short to be safe or too long for a failover |
+| Always empty unlogged tables at a stop | An idle compute is suspended within minutes, so an application that works on stock PostgreSQL would lose rows without any fault |
+
+The utility hook sees every route but one: `EXPLAIN ANALYZE` runs `CREATE TABLE AS` itself. The executor hook
+covers that. Changing the tree after parse analysis would cover it too, but a cached plan would then give no notice.
+
+## Conversion
+
+| Option | Result |
+|---|---|
+| `ALTER TABLE ... SET LOGGED` | Fails on a cycle of foreign keys. It rebuilds each index, so a tenant's function that now fails, loops or depends on `search_path` would keep the branch from ever starting. It fires event triggers, and takes a lock for each relation |
+| Log the pages in place, and remove the init fork | No record removes a single fork |
+| Copy the pages to a new logged file, and update `pg_class` (chosen) | Runs no tenant code, and needs no order or lock |
+
+The copy has three traps. An unlogged GiST page holds a counter where a logged one holds the LSN of its last
+split, so that field is cleared. A sequence keeps its count of values that are logged in advance, so a checkpoint
+follows. And history took a new file without a transient relation for a `TRUNCATE`.
+
+Each database is one transaction, so no copy has a logged table beside an index that is still unlogged. A
+background worker connects by OID, which avoids `datallowconn`, login triggers and names that are not UTF-8.
+Autovacuum waits: it could log the freeze of rows that a crash then reloads unfrozen. Init forks without a row in
+`pg_class` are dropped, or every later start would convert again, and need the object store.
+
+## The marker
+
+The reader of a saved state ignores it once the log has advanced, and a conversion advances the log.
+
+| Option | Result |
+|---|---|
+| A committed row that names the state | PostgreSQL must run to read it, but the state is loaded before that. The records before its commit already invalidate the state. It stays after an earlier release has served the branch, and would bring outdated rows back |
+| A record that is searched from the stop's LSN | Reads the whole conversion, and fails once that log has expired |
+| An object named by the LSN of the start's checkpoint | If that checkpoint is never appended, an earlier release can write its own at the same LSN |
+| An object named by the start's term (chosen) | Every frame carries its term, and a term has one writer. The marker precedes the first frame, and any other writer's first frame voids it |
+
+Not solved: a host of the earlier release that starts the branch after an interrupted conversion takes it for a
+crash, as it always has, and deletes the state. Nothing in the log makes that release refuse a start before it deletes.
+
+## The wait for a staged state
+
+The earlier release waited 30 s for a host that was down, and then emptied the tables. Now a start whose log ends
+with a clean stop and whose state is not uploaded asks every compute host, and proceeds only if all deny having it. The search past
+failed starts is kept, because it tells a clean stop from a crash: after a crash, the start must not wait for the dead host.
+
+## Promotion
+
+The search for stored keys of unlogged sequences was a guess, and is removed. Every stop repeats the values of an
+ephemeral sequence, so a promotion promises nothing for them. It still lists each such sequence.
