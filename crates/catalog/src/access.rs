@@ -20,6 +20,22 @@ pub enum TokenScope {
     Branches,
 }
 
+/// Stores the tokens as pairs, because `Format::decode_named` accepts no array as a map's key.
+pub(crate) mod token_list {
+    use super::{TokenHash, TokenScope};
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    type Tokens = std::collections::BTreeMap<TokenHash, TokenScope>;
+
+    pub fn serialize<S: Serializer>(tokens: &Tokens, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(tokens)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Tokens, D::Error> {
+        Vec::deserialize(deserializer).map(Tokens::from_iter)
+    }
+}
+
 /// The branches of one tenant that a request may manage, and whose passwords it may read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Authority {

@@ -34,6 +34,7 @@ pub struct TenantRecord {
     /// The secret from which each branch's owner password is derived.
     pub password_key: Password,
     /// The API tokens that reach only this tenant.
+    #[serde(with = "crate::access::token_list")]
     pub tokens: BTreeMap<TokenHash, TokenScope>,
     /// Incremented by a revocation, so that no request derives a revoked token again.
     pub token_generation: u32,

@@ -47,7 +47,8 @@ pub struct TenantRecord {
     pub template: TemplateId,
     pub postgres_major_version: MajorVersion,
     pub password_key: Password,
-    pub tokens: BTreeMap<TokenHash, TokenScope>,
+    /// Postcard encodes a map in the same way.
+    pub tokens: Vec<(TokenHash, TokenScope)>,
     pub token_generation: u32,
     #[serde(with = "json_text")]
     pub settings: ComputeSettings,

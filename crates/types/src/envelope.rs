@@ -60,7 +60,8 @@ impl Format {
         postcard::from_bytes(self.get_body(input)?).map_err(|error| self.build_corruption(error))
     }
 
-    /// Refuses a field that `T` lacks, because a rewrite of the record would lose it.
+    /// Refuses a field that `T` lacks, because a rewrite of the record would lose it. A map's keys must
+    /// be strings or integers.
     pub fn decode_named<T: DeserializeOwned>(&self, input: &[u8]) -> Result<T, EnvelopeError> {
         let mut deserializer = rmp_serde::Deserializer::from_read_ref(self.get_body(input)?);
         let mut unknown_field = None;
