@@ -6,7 +6,7 @@ use std::time::Duration;
 use test_cluster::{Branch, TestCluster, query_i64, wait_for_value};
 use tokio::time::sleep;
 
-async fn create_orders(cluster: &TestCluster) -> Branch {
+pub async fn create_orders(cluster: &TestCluster) -> Branch {
     let main = cluster.create_tenant("shop").await;
     let sql = "CREATE TABLE orders AS SELECT 7::bigint";
     main.connect_client()
@@ -18,7 +18,7 @@ async fn create_orders(cluster: &TestCluster) -> Branch {
 }
 
 /// The first command's slow write lets the restore and the deletion share the next one.
-async fn restore_beside_deletion(cluster: &TestCluster) -> Option<Branch> {
+pub async fn restore_beside_deletion(cluster: &TestCluster) -> Option<Branch> {
     let faults = [
         "--latency-ms",
         "2000",
@@ -56,41 +56,6 @@ async fn branch_that_is_published_with_its_tenants_deletion_survives() {
         query_i64(&copy.connect_client().await, "TABLE orders").await,
         7
     );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn branch_that_the_earlier_release_erased_is_reported_and_can_be_deleted() {
-    let mut cluster = TestCluster::builder().start_earlier_release().await;
-    let main = create_orders(&cluster).await;
-    let erased = wait_for_value("a copy is erased", Duration::from_secs(240), async || {
-        let copy = restore_beside_deletion(&cluster).await?;
-        let failure = cluster
-            .try_run(&["verify", "shop", &copy.name])
-            .await
-            .err()?;
-        failure.get_message().contains("deleted").then_some(copy)
-    })
-    .await;
-    cluster.upgrade_all_nodes().await;
-    assert_eq!(
-        query_i64(&main.connect_client().await, "TABLE orders").await,
-        7
-    );
-    let failure = cluster.expect_failure(&["verify", "shop"]).await;
-    let expected = format!("branch {}: its log is deleted", erased.name);
-    assert!(failure.get_message().contains(&expected), "{failure:?}");
-    cluster
-        .run_command(&["tenant", "rotate-password", "shop"])
-        .await;
-    cluster
-        .run_command(&["branch", "delete", "shop", &erased.name])
-        .await;
-    let replacement = cluster.create_branch(&main, &erased.name).await;
-    assert_eq!(
-        query_i64(&replacement.connect_client().await, "TABLE orders").await,
-        7
-    );
-    cluster.run_command(&["verify", "shop", &erased.name]).await;
 }
 
 /// Leaves what the purge of an early start leaves: a deleted log, and no object.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use jiff::SignedDuration;
 use serde_json::{Value, json};
-use test_cluster::{Branch, TestClock, TestCluster, connect_client, query_text, wait_for_value};
+use test_cluster::{
+    Branch, Builder, TestClock, TestCluster, connect_client, query_text, wait_for_value,
+};
 
 use crate::branch_access::{
     assert_password_is_refused, assert_passwords_are_separate, rotate_passwords,
@@ -19,15 +21,7 @@ const LOCK_PORT: u16 = 19_999;
 const SUMMARY: &str = "SELECT count(*) || ' ' || sum(total) FROM orders";
 const TIME_FILE: &str = "before-delete";
 const CREDENTIALS_FILE: &str = "credentials.json";
-const STORED_PATHS: [&str; 7] = [
-    CREDENTIALS_FILE,
-    "cluster.json",
-    TIME_FILE,
-    "object-store",
-    "log-1",
-    "log-2",
-    "log-3",
-];
+const STORED_PATHS: [&str; 5] = ["cluster.json", "object-store", "log-1", "log-2", "log-3"];
 const STORED_PREFIXES: [&str; 7] = [
     "catalog",
     "compute",
@@ -38,8 +32,63 @@ const STORED_PREFIXES: [&str; 7] = [
     "templates",
 ];
 
-fn get_fixture_directory() -> PathBuf {
+pub fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+pub async fn lock_fixture_ports() -> TcpListener {
+    let lock = async || TcpListener::bind(("127.0.0.1", LOCK_PORT)).ok();
+    let timeout = Duration::from_secs(300);
+    wait_for_value("the fixture's ports are free", timeout, lock).await
+}
+
+/// Starts `BUNTING_TEST_FIXTURE_BINARY`, or else the current binary.
+pub async fn start_past_cluster(builder: Builder, clock: &TestClock) -> TestCluster {
+    // A writer refuses a log from the future, so the fixture is older than any test machine's clock.
+    clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
+    let mut cluster = builder.with_clock(clock).prepare();
+    if let Some(binary) = std::env::var_os("BUNTING_TEST_FIXTURE_BINARY") {
+        cluster.set_binary(binary.into());
+    }
+    let command = format!("up --detach --base-port {BASE_PORT} --retention 40years");
+    cluster
+        .run_command(&Vec::from_iter(command.split(' ')))
+        .await;
+    cluster
+}
+
+/// Stores `STORED_PATHS` and `other_paths` of the stopped `cluster`.
+pub fn pack_fixture(cluster: &TestCluster, path: &Path, other_paths: &[&str]) {
+    let directory = cluster.get_data_directory();
+    let configuration_path = directory.join("cluster.json");
+    let mut configuration: Value =
+        serde_json::from_slice(&fs::read(&configuration_path).unwrap()).unwrap();
+    configuration["environment"] = json!({});
+    fs::write(configuration_path, configuration.to_string()).unwrap();
+    let mut encoder = zstd::Encoder::new(File::create_new(path).unwrap(), 19).unwrap();
+    // The three journals have the same frames.
+    encoder.long_distance_matching(true).unwrap();
+    encoder.window_log(27).unwrap();
+    let mut archive = tar::Builder::new(encoder.auto_finish());
+    for name in STORED_PATHS.iter().chain(other_paths) {
+        match directory.join(name) {
+            source if source.is_dir() => archive.append_dir_all(name, source).unwrap(),
+            source => archive.append_path_with_name(source, name).unwrap(),
+        }
+    }
+}
+
+/// Every fixture has PostgreSQL 15.
+pub fn prepare_cluster(environment: &[(&str, &str)]) -> TestCluster {
+    let builder = TestCluster::builder().with_postgres_versions(&[test_cluster::MajorVersion::V15]);
+    let add_variable =
+        |builder: Builder, (name, value): &(&str, &str)| builder.with_environment(name, value);
+    environment.iter().fold(builder, add_variable).prepare()
+}
+
+pub fn unpack_fixture(cluster: &TestCluster, path: &Path) {
+    let mut archive = tar::Archive::new(zstd::Decoder::new(File::open(path).unwrap()).unwrap());
+    archive.unpack(cluster.get_data_directory()).unwrap();
 }
 
 /// Leaves a deleted branch with a child, and stores the URLs and the token that clients hold.
@@ -110,23 +159,8 @@ fn is_stopped_cleanly(path: &Path) -> bool {
 /// Leaves layers, manifests, archived log and saved state. A kill also leaves commits that are only
 /// in the journals.
 async fn write_fixture(path: &Path) {
-    // A writer refuses a log from the future, so the fixture is older than any test machine's clock.
     let clock = TestClock::create();
-    clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
-    let mut cluster = TestCluster::builder().with_clock(&clock).prepare();
-    if let Some(binary) = std::env::var_os("BUNTING_TEST_FIXTURE_BINARY") {
-        cluster.set_binary(binary.into());
-    }
-    cluster
-        .run_command(&[
-            "up",
-            "--detach",
-            "--base-port",
-            &BASE_PORT.to_string(),
-            "--retention",
-            "40years",
-        ])
-        .await;
+    let cluster = start_past_cluster(TestCluster::builder(), &clock).await;
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
     let sql = "CREATE TABLE orders (id integer PRIMARY KEY, total integer);
@@ -163,35 +197,14 @@ async fn write_fixture(path: &Path) {
         client.batch_execute("COMMIT").await.unwrap();
         cluster.run_command(&["down", "--kill"]).await;
     }
-
-    let directory = cluster.get_data_directory();
-    fs::write(directory.join(TIME_FILE), time).unwrap();
-    let configuration_path = directory.join("cluster.json");
-    let mut configuration: Value =
-        serde_json::from_slice(&fs::read(&configuration_path).unwrap()).unwrap();
-    configuration["environment"] = json!({});
-    fs::write(configuration_path, configuration.to_string()).unwrap();
-    let mut archive = tar::Builder::new(
-        zstd::Encoder::new(File::create_new(path).unwrap(), 19)
-            .unwrap()
-            .auto_finish(),
-    );
-    for name in STORED_PATHS {
-        match directory.join(name) {
-            source if source.is_dir() => archive.append_dir_all(name, source).unwrap(),
-            source => archive.append_path_with_name(source, name).unwrap(),
-        }
-    }
+    fs::write(cluster.get_data_directory().join(TIME_FILE), time).unwrap();
+    pack_fixture(&cluster, path, &[CREDENTIALS_FILE, TIME_FILE]);
 }
 
 async fn check_fixture(path: &Path) {
-    let cluster = TestCluster::builder()
-        .with_postgres_versions(&[test_cluster::MajorVersion::V15])
-        .prepare();
+    let cluster = prepare_cluster(&[]);
     let directory = cluster.get_data_directory();
-    tar::Archive::new(zstd::Decoder::new(File::open(path).unwrap()).unwrap())
-        .unpack(&directory)
-        .unwrap();
+    unpack_fixture(&cluster, path);
     for prefix in STORED_PREFIXES {
         let path = cluster.get_object_path(&format!("{prefix}/key"));
         let mut entries = walkdir::WalkDir::new(path.parent().unwrap())
@@ -248,13 +261,7 @@ async fn check_fixture(path: &Path) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_cluster_of_each_format_version_opens_and_restores() {
-    let lock = async || TcpListener::bind(("127.0.0.1", LOCK_PORT)).ok();
-    let _lock = wait_for_value(
-        "the fixture's ports are free",
-        Duration::from_secs(300),
-        lock,
-    )
-    .await;
+    let _lock = lock_fixture_ports().await;
     if let Ok(version) = std::env::var("BUNTING_TEST_NEW_FIXTURE") {
         write_fixture(&get_fixture_directory().join(format!("cluster-v{version}.tar.zst"))).await;
     }
@@ -262,6 +269,12 @@ async fn stored_cluster_of_each_format_version_opens_and_restores() {
         .read_dir()
         .unwrap()
         .map(|entry| entry.unwrap().path())
+        .filter(|path| {
+            path.file_name()
+                .unwrap()
+                .to_string_lossy()
+                .starts_with("cluster-")
+        })
         .collect();
     assert!(!paths.is_empty());
     for path in paths {
