@@ -8,9 +8,9 @@ use test_cluster::{
 
 use crate::fixture::{get_fixture_directory, lock_fixture_ports, prepare_cluster, unpack_fixture};
 
-pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
+const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 /// The names, times and counts that only the writer of a fixture knows.
-pub const FACTS_FILE: &str = "facts.json";
+const FACTS_FILE: &str = "facts.json";
 const COUNT_ROWS: &str = "SELECT count(*) FROM items";
 
 fn read_facts(cluster: &TestCluster) -> Value {

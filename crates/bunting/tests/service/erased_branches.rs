@@ -6,7 +6,7 @@ use std::time::Duration;
 use test_cluster::{Branch, TestCluster, query_i64, wait_for_value};
 use tokio::time::sleep;
 
-pub async fn create_orders(cluster: &TestCluster) -> Branch {
+async fn create_orders(cluster: &TestCluster) -> Branch {
     let main = cluster.create_tenant("shop").await;
     let sql = "CREATE TABLE orders AS SELECT 7::bigint";
     main.connect_client()
@@ -18,7 +18,7 @@ pub async fn create_orders(cluster: &TestCluster) -> Branch {
 }
 
 /// The first command's slow write lets the restore and the deletion share the next one.
-pub async fn restore_beside_deletion(cluster: &TestCluster) -> Option<Branch> {
+async fn restore_beside_deletion(cluster: &TestCluster) -> Option<Branch> {
     let faults = [
         "--latency-ms",
         "2000",

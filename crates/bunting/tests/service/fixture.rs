@@ -43,7 +43,7 @@ pub async fn lock_fixture_ports() -> TcpListener {
 }
 
 /// Starts `BUNTING_TEST_FIXTURE_BINARY`, or else the current binary.
-pub async fn start_past_cluster(builder: Builder, clock: &TestClock) -> TestCluster {
+async fn start_past_cluster(builder: Builder, clock: &TestClock) -> TestCluster {
     // A writer refuses a log from the future, so the fixture is older than any test machine's clock.
     clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
     let mut cluster = builder.with_clock(clock).prepare();
@@ -58,7 +58,7 @@ pub async fn start_past_cluster(builder: Builder, clock: &TestClock) -> TestClus
 }
 
 /// Stores `STORED_PATHS` and `other_paths` of the stopped `cluster`.
-pub fn pack_fixture(cluster: &TestCluster, path: &Path, other_paths: &[&str]) {
+fn pack_fixture(cluster: &TestCluster, path: &Path, other_paths: &[&str]) {
     let directory = cluster.get_data_directory();
     let configuration_path = directory.join("cluster.json");
     let mut configuration: Value =

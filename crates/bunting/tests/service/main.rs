@@ -5,7 +5,6 @@ mod access_limits;
 mod api_proxy;
 mod branch_access;
 mod branch_limit;
-mod bug_fixture_writers;
 mod bug_fixtures;
 mod certificates;
 mod cut_rule;
