@@ -13,6 +13,7 @@ use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
 /// Bounds the size of a record. Deleted branches count until they are purged, so 500 new branches
 /// an hour leave 84,000 in a retention window of seven days.
 const BRANCH_COUNT_MAX: usize = 100_000;
+/// Beside release 5a2e65e, a closed branch got a pending promotion over this ID.
 const NO_BRANCH: BranchId = BranchId(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -229,18 +230,6 @@ impl TenantRecord {
             let branch = self.get_branch_mut(id)?;
             branch.previous_names.push(branch.name.clone());
             branch.revoke_writers();
-        }
-        Ok(())
-    }
-
-    /// Gives the closed branch `id` a pending promotion over no branch. A controller of the previous
-    /// release ignores that a branch is closed, but finishes that promotion with a write before any route.
-    pub fn add_empty_promotion(&mut self, id: BranchId) -> Result<(), Refusal> {
-        let branch = self.get_branch_mut(id)?;
-        if !branch.is_promotion_pending {
-            branch.revoke_writers();
-            branch.promotion = Some((OperationId(branch.writer_generation.into()), NO_BRANCH));
-            branch.is_promotion_pending = true;
         }
         Ok(())
     }

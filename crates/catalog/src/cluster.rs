@@ -23,7 +23,9 @@ pub struct ClusterRecord {
     /// What new tenants start from.
     pub templates: BTreeMap<MajorVersion, TemplateInfo>,
     pub draining_nodes: BTreeSet<String>,
-    /// A hash of the nodes' states for which a repair of every tenant has completed.
+    #[serde(default)]
+    pub repair_pass: Option<RepairPass>,
+    /// Format version 2 has only this hash of `repair_pass`. It is 0 once that is set.
     pub repaired_topology: u64,
     /// The log nodes' incarnations that the last completed repair found confirmed for every log.
     pub confirmed_incarnations: BTreeSet<Incarnation>,
@@ -32,6 +34,23 @@ pub struct ClusterRecord {
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,
     pub retention: RetentionRecord,
+}
+
+/// The last pass over all tenants that has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairPass {
+    /// A hash of the nodes' states.
+    pub topology_hash: u64,
+    pub state: PassState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PassState {
+    Running,
+    /// Draining nodes are empty, but some log has a member that is unavailable.
+    Degraded,
+    /// Each log has three confirmed members, in as many zones as the available nodes allow.
+    Repaired,
 }
 
 impl StoredRecord for ClusterRecord {

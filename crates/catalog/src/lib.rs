@@ -25,7 +25,7 @@ mod version_2;
 pub use access::{Authority, PasswordSeed, TokenHash, TokenScope};
 pub use archived_head::ArchivedHead;
 pub use changes::{NewBranch, Refusal};
-pub use cluster::ClusterRecord;
+pub use cluster::{ClusterRecord, PassState, RepairPass};
 pub use missed_fences::MissedFence;
 pub use record::{BranchRecord, BranchState, Horizon, LineageSegment, OperationId, TenantRecord};
 pub use requests::{ClientRequest, Preconditions};

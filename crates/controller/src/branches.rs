@@ -293,12 +293,7 @@ pub async fn promote_branch(
                 .clone()
                 .exchange_names(controller, &tenant, deadline)
         });
-        tenant = update.await.map_err(|mut error| {
-            if error.0.code == api::ErrorCode::Unavailable && controller.health.get_marked_duration().is_zero() {
-                error.0.message += "; if a controller runs the previous release, upgrade it first, because a client that connects through it cancels a promotion";
-            }
-            error
-        })?;
+        tenant = update.await?;
     }
     let describe = |id| describe_branch(controller, &tenant, tenant.get_branch(id)?, authority);
     let Some((promoted, replaced)) = tenant.find_promotion(operation) else {

@@ -7,9 +7,9 @@
 
 use crate::{
     Controller,
-    repair_status::{self, PassState},
+    repair_status::{self, has_pass, set_pass},
 };
-use catalog::{ClusterRecord, TenantRecord};
+use catalog::{ClusterRecord, PassState, TenantRecord};
 use control_protocol::{
     ClusterView, assignments, computes,
     error::{Error, Result},
@@ -135,7 +135,7 @@ async fn complete_repair(
     controller
         .update_cluster(|cluster| {
             // The stored topology may return while a pass has left a change half done.
-            cluster.repaired_topology = PassState::Running.encode_for(hash);
+            set_pass(controller, cluster, hash, PassState::Running);
             // An incarnation may return too, unconfirmed for the logs created in its absence.
             cluster.confirmed_incarnations = &cluster.confirmed_incarnations & &incarnations;
             record_lost_log_nodes(cluster, &topology, now);
@@ -157,9 +157,7 @@ async fn complete_repair(
         let outcome = run_pass(controller, names, false).await;
         names = outcome.failed_tenants;
         is_degraded |= outcome.is_degraded;
-        let is_superseded = |cluster: &ClusterRecord| {
-            cluster.repaired_topology != PassState::Running.encode_for(hash)
-        };
+        let is_superseded = |cluster: &ClusterRecord| !has_pass(cluster, hash, PassState::Running);
         if controller.inspect_cluster(is_superseded) {
             return Ok(());
         }
@@ -175,9 +173,9 @@ async fn complete_repair(
                 }
                 if is_degraded {
                     // A deleted branch's members stay unconfirmed beside an unavailable one.
-                    cluster.repaired_topology = PassState::Degraded.encode_for(hash);
+                    set_pass(controller, cluster, hash, PassState::Degraded);
                 } else {
-                    cluster.repaired_topology = PassState::Repaired.encode_for(hash);
+                    set_pass(controller, cluster, hash, PassState::Repaired);
                     cluster.confirmed_incarnations = incarnations.clone();
                 }
             });

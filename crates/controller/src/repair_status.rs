@@ -1,7 +1,7 @@
 //! What the last repair pass has found, and whether an operator can rely on it.
 
 use crate::Controller;
-use catalog::ClusterRecord;
+use catalog::{ClusterRecord, PassState, RepairPass};
 use control_protocol::{
     ClusterView, Network,
     error::Result,
@@ -10,36 +10,48 @@ use control_protocol::{
 use futures::future::join_all;
 use node::{Ping, Role};
 use std::time::{Duration, Instant};
+use types::FormatVersion;
 
 const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy)]
-pub enum PassState {
-    Running,
-    /// Draining nodes are empty, but some log has a member that is unavailable.
-    Degraded,
-    /// Each log has three confirmed members, in as many zones as the available nodes allow.
-    Repaired,
+/// Returns the value of `ClusterRecord::repaired_topology` that stands for `pass`.
+fn hash_pass(pass: RepairPass) -> u64 {
+    match pass.state {
+        PassState::Running => compute_hash(pass.topology_hash, "running"),
+        PassState::Degraded => compute_hash(pass.topology_hash, "degraded"),
+        PassState::Repaired => pass.topology_hash,
+    }
 }
 
-impl PassState {
-    /// Returns the value of `ClusterRecord::repaired_topology` for a pass over that topology.
-    pub fn encode_for(self, topology_hash: u64) -> u64 {
-        match self {
-            Self::Running => compute_hash(topology_hash, "running"),
-            Self::Degraded => compute_hash(topology_hash, "degraded"),
-            Self::Repaired => topology_hash,
-        }
-    }
+pub fn has_pass(cluster: &ClusterRecord, topology_hash: u64, state: PassState) -> bool {
+    let pass = RepairPass {
+        topology_hash,
+        state,
+    };
+    cluster.repair_pass == Some(pass) || cluster.repaired_topology == hash_pass(pass)
+}
 
-    fn is_stored(self, controller: &Controller, topology_hash: u64) -> bool {
-        controller.cluster.lock().repaired_topology == self.encode_for(topology_hash)
+pub fn set_pass(
+    controller: &Controller,
+    cluster: &mut ClusterRecord,
+    topology_hash: u64,
+    state: PassState,
+) {
+    let pass = RepairPass {
+        topology_hash,
+        state,
+    };
+    request_pass(cluster);
+    if controller.node.format.supports(FormatVersion::V3) {
+        cluster.repair_pass = Some(pass);
+    } else {
+        cluster.repaired_topology = hash_pass(pass);
     }
 }
 
 /// Discards the result of the last pass, and that of a running one.
 pub fn request_pass(cluster: &mut ClusterRecord) {
-    cluster.repaired_topology = 0;
+    (cluster.repair_pass, cluster.repaired_topology) = (None, 0);
 }
 
 pub async fn refresh_cluster_record(controller: &Controller) -> Result<()> {
@@ -50,8 +62,9 @@ pub async fn refresh_cluster_record(controller: &Controller) -> Result<()> {
 }
 
 pub fn is_pass_complete(controller: &Controller, topology_hash: u64) -> bool {
-    PassState::Repaired.is_stored(controller, topology_hash)
-        || PassState::Degraded.is_stored(controller, topology_hash)
+    let cluster = controller.cluster.lock();
+    has_pass(&cluster, topology_hash, PassState::Repaired)
+        || has_pass(&cluster, topology_hash, PassState::Degraded)
 }
 
 fn list_answering_log_nodes(topology: &Topology) -> Vec<&NodeView> {
@@ -63,7 +76,8 @@ fn list_answering_log_nodes(topology: &Topology) -> Vec<&NodeView> {
 
 /// Can be a few pings out of date.
 pub fn is_repair_pending(controller: &Controller, topology: &Topology) -> bool {
-    !PassState::Repaired.is_stored(controller, topology.compute_repair_hash())
+    let hash = topology.compute_repair_hash();
+    !controller.inspect_cluster(|cluster| has_pass(cluster, hash, PassState::Repaired))
         // A log that is created after the pass then lacks a member too.
         || list_answering_log_nodes(topology).len() < LOG_MEMBER_COUNT
 }

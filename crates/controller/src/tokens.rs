@@ -7,7 +7,7 @@ use control_protocol::{
     records::{READ_TIMEOUT, RECORD_AGE_MAX},
     revocations,
 };
-use std::{pin::pin, sync::Arc, time::Instant};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 const TOKEN_SECRET_BYTES: usize = 20;
 
@@ -88,10 +88,8 @@ pub async fn read_token_record(
 ) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
     let mut read = pin!(controller.catalog.get_tenant(name, RECORD_AGE_MAX));
     let mut confirmation = pin!(async {
-        let (own_name, request_time) = (&controller.node.address.name, Instant::now());
         tokio::time::sleep(READ_TIMEOUT).await;
-        let age_max = controller.health.get_token_age_max(own_name, request_time);
-        let cached = controller.catalog.get_cached_tenant(name, age_max)?;
+        let cached = controller.catalog.get_cached_tenant(name, Duration::MAX)?;
         revocations::confirm_tokens(controller, &cached)
             .await
             .then_some(cached)

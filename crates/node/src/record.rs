@@ -108,7 +108,7 @@ pub struct Condition {
     pub reachable_disks: Vec<DiskId>,
     /// Set by a controller: whether a partition may keep it from a log quorum.
     pub is_cut_off_from_logs: Option<bool>,
-    /// Set by a controller whose revocations of tokens mark the tenant's logs.
+    /// Set by every controller. One of format version 2 accepts no cached token beside a peer without it.
     #[serde(default)]
     pub marks_revocations: bool,
     /// The share of this compute host's cores that PostgreSQL has used in the last seconds.

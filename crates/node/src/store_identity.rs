@@ -290,8 +290,7 @@ impl Verification {
                     gates.request_gate.send_replace(true);
                     gates.write_gate.send_replace(!*is_suspended);
                     conflict_count = 0;
-                    needs_comparison =
-                        !matches!(evidence, Evidence::SameStore | Evidence::Unsupported);
+                    needs_comparison = evidence != Evidence::SameStore;
                 }
             }
             sleep(BACKGROUND_RETRY_DELAY).await;
@@ -382,7 +381,6 @@ impl Verification {
         .await?;
         let is_confirmed = match evidence {
             Evidence::SameStore => true,
-            Evidence::Unsupported => false,
             // Some node must be the first in a new cluster, and in one that moves to a copy.
             Evidence::NoPeer if is_controller || self.expected.is_none() => false,
             Evidence::ProbeFailure(peer) => {

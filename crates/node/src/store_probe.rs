@@ -63,8 +63,6 @@ pub fn add_probe_routes(router: rpc::Router, node: &Node) -> rpc::Router {
 pub enum Evidence {
     /// No peer with a verified store answers.
     NoPeer,
-    /// A peer runs a release that has no probes.
-    Unsupported,
     /// The nodes cannot be listed.
     StoreFailure,
     /// Describes a peer with other flags, with which the exchange of a probe has failed.
@@ -148,7 +146,6 @@ impl StoreProber {
         let location = match location {
             Ok(Some(location)) if location == self.location => return Evidence::SameStore,
             Ok(Some(location)) => location,
-            Err(error) if error.kind == ErrorKind::InvalidRequest => return Evidence::Unsupported,
             Ok(None) | Err(_) => return Evidence::NoPeer,
         };
         let description = format!("{} uses {location}", peer.node.name);

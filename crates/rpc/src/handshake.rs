@@ -18,9 +18,6 @@ pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 const MAGIC: [u8; 5] = *b"BNTRP";
 /// Covers the handshake and the framing. Messages change without it.
 const PROTOCOL_VERSION: u8 = b'2';
-const RELEASE_0_1_PROTOCOL_VERSION: u8 = b'1';
-const UPGRADE_ADVICE: &str = "0.1.0 cannot share a cluster with a later version: stop every node, and start all with the new binary";
-const EMPTY_REQUEST: [u8; 12] = [0; 12];
 /// Precedes the format version in a nonce. Programs of version 2 have random bytes there.
 const FORMAT_MARKER: [u8; 6] = *b"FORMAT";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,13 +46,8 @@ impl IncomingStream {
         configure_socket(&socket)?;
         let mut preamble = [0; 8];
         timeout(HANDSHAKE_TIMEOUT, socket.read_exact(&mut preamble)).await??;
-        let Some(
-            &[
-                version @ (PROTOCOL_VERSION | RELEASE_0_1_PROTOCOL_VERSION),
-                kind @ (0 | 1),
-                tls @ (0 | 1),
-            ],
-        ) = preamble.strip_prefix(&MAGIC)
+        let Some(&[PROTOCOL_VERSION, kind @ (0 | 1), tls @ (0 | 1)]) =
+            preamble.strip_prefix(&MAGIC)
         else {
             return Err(io::Error::other("unknown protocol or protocol version"));
         };
@@ -69,32 +61,7 @@ impl IncomingStream {
             uses_tls,
             credentials,
         };
-        if version == RELEASE_0_1_PROTOCOL_VERSION {
-            timeout(HANDSHAKE_TIMEOUT, incoming.refuse_release_0_1()).await??;
-            return Err(io::Error::other(UPGRADE_ADVICE));
-        }
         Ok((kind, incoming))
-    }
-
-    /// Answers the first request with `Unavailable` in the encoding of 0.1.0, which reports it.
-    /// The reply is shorter than a log stream's header would announce, so no log client decodes it.
-    async fn refuse_release_0_1(self) -> io::Result<()> {
-        let peer = self.socket.peer_addr()?;
-        let mut stream = self.authenticate_peer().await?;
-        let mut header = [0; 12];
-        stream.read_exact(&mut header).await?;
-        if header != EMPTY_REQUEST {
-            tracing::warn!(%peer, "refused a node that runs 0.1.0. {UPGRADE_ADVICE}");
-        }
-        let (error_variant, unavailable_variant) = (1u8, 0u8);
-        let body = postcard::to_stdvec(&(error_variant, unavailable_variant, UPGRADE_ADVICE))
-            .map_err(io::Error::other)?;
-        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        stream.write_all(&[&header[..], &body].concat()).await?;
-        stream.shutdown().await?;
-        // Closing with unread input would reset the connection, which can discard the reply.
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
-        Ok(())
     }
 
     /// Lets the handler change the TLS configuration of this one connection.
@@ -130,51 +97,11 @@ pub(crate) async fn connect_stream(
     kind: ConnectionKind,
     credentials: &Credentials,
 ) -> io::Result<(Stream, PeerZone)> {
-    let connect = |version| connect_with_version(address, version, kind, credentials);
-    let result = connect(PROTOCOL_VERSION).await;
-    // 0.1.0 closes the connection without a reason.
-    if let Err(error) = &result
-        && matches!(
-            error.kind(),
-            io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
-        )
-        && let Ok(Ok(is_release_0_1)) =
-            timeout(HANDSHAKE_TIMEOUT, detect_release_0_1(address, credentials)).await
-    {
-        if !is_release_0_1 {
-            // The node may have started since.
-            return connect(PROTOCOL_VERSION).await;
-        }
-        let message = format!("the node at {address} runs 0.1.0. {UPGRADE_ADVICE}");
-        tracing::warn!("{message}");
-        return Err(io::Error::other(message));
-    }
-    result
-}
-
-/// Sends an empty request in the protocol of 0.1.0. Only a later release answers it with `UPGRADE_ADVICE`.
-async fn detect_release_0_1(address: &str, credentials: &Credentials) -> io::Result<bool> {
-    let (version, kind) = (RELEASE_0_1_PROTOCOL_VERSION, ConnectionKind::Calls);
-    let (mut stream, _) = connect_with_version(address, version, kind, credentials).await?;
-    stream.write_all(&EMPTY_REQUEST).await?;
-    stream.flush().await?;
-    let (length, _call_id) = (stream.read_u32_le().await?, stream.read_u64_le().await?);
-    let mut body = vec![0; u16::try_from(length).map_err(io::Error::other)?.into()];
-    stream.read_exact(&mut body).await?;
-    Ok(!body.ends_with(UPGRADE_ADVICE.as_bytes()))
-}
-
-async fn connect_with_version(
-    address: &str,
-    version: u8,
-    kind: ConnectionKind,
-    credentials: &Credentials,
-) -> io::Result<(Stream, PeerZone)> {
     let handshake = async {
         let mut socket = TcpStream::connect(address).await?;
         configure_socket(&socket)?;
         let uses_tls = credentials.encrypts_loopback || !is_loopback(&socket)?;
-        let preamble = [&MAGIC[..], &[version, kind as u8, uses_tls.into()]].concat();
+        let preamble = [&MAGIC[..], &[PROTOCOL_VERSION, kind as u8, uses_tls.into()]].concat();
         socket.write_all(&preamble).await?;
         let mut stream = if uses_tls {
             let server_name = Credentials::get_server_name();

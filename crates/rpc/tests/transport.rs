@@ -213,46 +213,18 @@ async fn accepts_changed_fields_and_fails_only_the_call_with_an_unknown_variant(
 }
 
 #[tokio::test]
-async fn only_a_reply_of_the_first_release_is_reported_as_that_release() {
-    const VERSION_INDEX: usize = 5;
-    let (current_address, _server) = start_server("127.0.0.1:0").await;
-    // In the framing of 0.1.0, the echo of an empty request is a complete reply.
-    let echo_router = Router::new().route_streams(|incoming| {
-        tokio::spawn(async move {
-            let (mut input, mut output) = tokio::io::split(incoming.authenticate_peer().await?);
-            tokio::io::copy(&mut input, &mut output).await
-        });
-    });
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let echo_address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(
-        echo_router.serve_connections(listener, Credentials::from_secret(SECRET).unwrap()),
+async fn peer_below_the_format_version_of_the_cluster_is_refused() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let format = types::ClusterFormat::new(types::FormatVersion::NEWEST);
+    let credentials = Credentials::from_secret(SECRET).unwrap();
+    let credentials = credentials.with_format(format.clone());
+    format.raise_version(types::FormatVersion(types::FormatVersion::NEWEST.0 + 1));
+    let error = Client::new(credentials)
+        .send_request(&address, &Hang)
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("start it with the new binary"),
+        "{error}"
     );
-    for (is_first_release, address) in [(false, current_address), (true, echo_address)] {
-        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let relay_address = relay.local_addr().unwrap().to_string();
-        // Closes each connection of the current protocol, and relays the others.
-        let serve_connections = async {
-            loop {
-                let (mut client, _) = relay.accept().await.unwrap();
-                let mut preamble = [0; 8];
-                client.read_exact(&mut preamble).await.unwrap();
-                if preamble[VERSION_INDEX] == b'1' {
-                    if is_first_release {
-                        // The current version, and the kind of a stream.
-                        preamble[VERSION_INDEX..][..2].copy_from_slice(&[b'2', 1]);
-                    }
-                    let mut server = TcpStream::connect(&address).await.unwrap();
-                    server.write_all(&preamble).await.unwrap();
-                    let _ = tokio::io::copy_bidirectional(&mut client, &mut server).await;
-                }
-            }
-        };
-        let client = create_client(SECRET, false);
-        let error = tokio::select! {
-            result = client.send_request(&relay_address, &Hang) => result.unwrap_err().to_string(),
-            () = serve_connections => unreachable!(),
-        };
-        assert_eq!(error.contains("runs 0.1.0"), is_first_release, "{error}");
-    }
 }

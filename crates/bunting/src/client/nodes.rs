@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use api::NodeState;
 use reqwest::Method;
 
 use super::{Call, Service, ServiceOptions};
@@ -89,14 +88,13 @@ async fn drain_node(
         .call_without_body(Method::PUT, &["nodes", name, "drain"])
         .await?;
     let mut undrained_poll_count = 0;
-    // A controller of an earlier release reports only the state.
-    while options.wait && !node.is_drained && node.state != NodeState::Drained {
+    while options.wait && !node.is_drained {
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         let list: api::NodeList = service.get_resource(&["nodes"]).await?;
         let listed = list.nodes.into_iter().find(|node| node.name == *name);
         node = listed.with_context(|| format!("node {name} was removed during its drain"))?;
         undrained_poll_count += 1;
-        if node.is_draining || node.state == NodeState::Draining {
+        if node.is_draining {
             undrained_poll_count = 0;
         }
         anyhow::ensure!(

@@ -24,6 +24,7 @@ fn build_cluster() -> ClusterRecord {
         )]
         .into(),
         draining_nodes: ["log-1".to_owned()].into(),
+        repair_pass: None,
         repaired_topology: 39,
         confirmed_incarnations: [Incarnation(40)].into(),
         destroyed_disks: [DiskId(41)].into(),

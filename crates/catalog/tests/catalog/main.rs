@@ -1,6 +1,7 @@
 //! The catalog on an object store in memory.
 
 mod fixture;
+mod format_versions;
 mod passwords;
 mod records;
 mod requests;

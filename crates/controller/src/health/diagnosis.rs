@@ -56,10 +56,6 @@ pub struct Observation {
     process_ping_count: u32,
     /// The node's starts since a process last answered `ANSWERED_PINGS_UNTIL_STABLE` pings.
     unstable_start_count: u32,
-    /// When the node's current process first answered.
-    pub process_seen_at: Instant,
-    /// When the last ping that the node has answered was sent.
-    pub answered_ping_sent_at: Option<Instant>,
     pub last_healthy_at: Instant,
     pub round_trip: PeakLatency<64>,
 }
@@ -77,8 +73,6 @@ impl Observation {
             was_recently_silent: false,
             process_ping_count: 0,
             unstable_start_count: 0,
-            process_seen_at: Instant::now(),
-            answered_ping_sent_at: None,
             last_healthy_at: Instant::now(),
             round_trip: PeakLatency::default(),
         }
@@ -93,9 +87,6 @@ impl Observation {
         {
             self.process_ping_count = 0;
             self.unstable_start_count += 1;
-        }
-        if self.process_ping_count == 0 {
-            self.process_seen_at = Instant::now();
         }
         self.process_ping_count = self.process_ping_count.saturating_add(1);
         if self.process_ping_count >= ANSWERED_PINGS_UNTIL_STABLE {

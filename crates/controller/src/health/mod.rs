@@ -30,52 +30,12 @@ pub struct Health {
     cleanup_clock: Mutex<CleanupClock>,
     /// When the last successful read of the cluster record began.
     pub cluster_read_at: Mutex<Option<Instant>>,
-    /// Since when every other controller is known to mark the logs when it revokes tokens.
-    marks_since: Mutex<Option<Instant>>,
 }
 
 impl Health {
     /// Returns the last reply of node `name` to a ping.
     pub fn get_status(&self, name: &str) -> Option<NodeStatus> {
         self.nodes.lock().0.get(name)?.status.clone()
-    }
-
-    /// Returns the length of the period up to now in which every revocation of tokens has marked the logs.
-    pub fn get_marked_duration(&self) -> Duration {
-        self.marks_since
-            .lock()
-            .map_or(Duration::ZERO, |time| time.elapsed())
-    }
-
-    /// Returns the greatest age of a record whose revocations before `request_time` have all marked the logs.
-    pub fn get_token_age_max(&self, own_name: &str, request_time: Instant) -> Duration {
-        let mut since = *self.marks_since.lock();
-        // A pause of this process hides a peer's silence, but not its restart.
-        for (name, node) in &self.nodes.lock().0 {
-            if node.record.role == node::Role::Controller && name != own_name {
-                since = since
-                    .filter(|_| node.answered_ping_sent_at >= Some(request_time))
-                    .map(|time| time.max(node.process_seen_at));
-            }
-        }
-        since.map_or(Duration::ZERO, |time| time.elapsed())
-    }
-
-    fn update_marked_period(&self, own_name: &str) {
-        let nodes = self.nodes.lock();
-        let are_all_marking = nodes.0.iter().all(|(name, node)| {
-            // A silent controller may have restarted with the previous release.
-            let is_silent = node.unanswered_ping_count >= diagnosis::FAILED_PINGS_UNTIL_DOWN;
-            node.record.role != node::Role::Controller
-                || name == own_name
-                || node
-                    .status
-                    .as_ref()
-                    .is_some_and(|it| it.condition.marks_revocations && !is_silent)
-        });
-        let mut since = self.marks_since.lock();
-        *since =
-            (are_all_marking && !nodes.0.is_empty()).then(|| since.unwrap_or_else(Instant::now));
     }
 
     /// Waits until the log node `name` has missed `PINGS_UNTIL_REMOVAL` pings. Returns false if it
@@ -201,9 +161,6 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
     loop {
         controller.node.directory.refresh_records().await;
         update_observations(&controller);
-        controller
-            .health
-            .update_marked_period(&controller.node.address.name);
         lost_records::restore_lost_records(&controller).await;
         control_protocol::Clock::get_trusted_time(controller.as_ref());
         let is_cut_off = controller.health.nodes.lock().is_cut_off_from_logs();
@@ -246,7 +203,7 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
     let mut timeout = PING_TIMEOUT_MAX;
     loop {
         let next_ping_at = tokio::time::Instant::now() + PING_INTERVAL;
-        let sent_at = (Timestamp::now(), Instant::now());
+        let sent_at = Timestamp::now();
         let response = client
             .call_with_timeout(&target.address, &Ping, timeout)
             .await;
@@ -266,10 +223,6 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
             Some(next_timeout) => timeout = next_timeout,
             None => return,
         }
-        // The store can block `watch_nodes` for longer than a controller is silent.
-        controller
-            .health
-            .update_marked_period(&controller.node.address.name);
         tokio::time::sleep_until(next_ping_at).await;
     }
 }
@@ -279,7 +232,7 @@ fn record_ping(
     nodes: &mut Observations,
     target: &types::NodeAddress,
     status: Option<NodeStatus>,
-    (sent_at, sent_instant): (Timestamp, Instant),
+    sent_at: Timestamp,
 ) -> Option<Duration> {
     let increment_if = |condition, count: u32| {
         if condition {
@@ -307,7 +260,6 @@ fn record_ping(
         let clock = status.clock.0;
         node.clock_offset = (clock - Timestamp::now().0, clock - sent_at.0);
         node.count_starts(status.start_id);
-        node.answered_ping_sent_at = Some(sent_instant);
         node.record = status.record.clone();
         node.status = Some(status);
     }

@@ -28,7 +28,6 @@ impl Exchange {
         deadline: JobDeadline,
     ) -> Result<Arc<TenantRecord>, catalog::Error> {
         let (request, [promoted, replaced], exchange) = (self.request, self.ids, self.clone());
-        let may_have_earlier_peer = controller.health.get_marked_duration().is_zero();
         let closure = controller.catalog.update_tenant(tenant, move |record| {
             record.check_preconditions(request.operation, &request.expected)?;
             if record.is_applied(request.operation) {
@@ -38,9 +37,6 @@ impl Exchange {
             deadline.check_attempt()?;
             for id in exchange.ids {
                 record.close_branch(id)?;
-                if may_have_earlier_peer {
-                    record.add_empty_promotion(id)?;
-                }
             }
             Ok(())
         });
