@@ -397,12 +397,7 @@ mod tests {
             node.record.disk = Some(disk);
             node.last_healthy_at -= Duration::from_secs(1);
             let (address, last_healthy_at) = (node.record.node.clone(), node.last_healthy_at);
-            super::super::record_ping(
-                &mut nodes,
-                &address,
-                None,
-                (Timestamp::ZERO, Instant::now()),
-            );
+            super::super::record_ping(&mut nodes, &address, None, Timestamp::ZERO);
             let is_delay_running = nodes.0["log-1"].last_healthy_at == last_healthy_at;
             assert_eq!(is_delay_running, reachable_disks.is_empty());
         }
