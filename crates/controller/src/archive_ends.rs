@@ -2,11 +2,10 @@
 //! gap ends the restorable range.
 
 use control_protocol::error::{Error, Result};
-use futures::TryStreamExt;
 use log_archive::Archive;
 use object_client::ObjectClient;
 use quick_cache::sync::Cache;
-use std::{ops::Range, pin::pin, time::Duration};
+use std::{ops::Range, time::Duration};
 use types::{BranchKey, Lsn};
 
 /// Applies to each page of a listing.
@@ -30,13 +29,11 @@ impl ArchiveEnds {
         start_lsn: Lsn,
     ) -> Result<Lsn> {
         let known = self.0.get(&key).filter(|range| range.contains(&start_lsn));
-        let mut end_lsn = known.map_or(start_lsn, |range| range.end);
         let archive = Archive::new(objects.with_timeout(LISTING_TIMEOUT), key);
-        let mut listing = pin!(archive.list_contiguous(end_lsn));
-        while let Some(object) = listing.try_next().await.map_err(Error::new_unavailable)? {
-            end_lsn = object.end_lsn;
-            self.0.insert(key, start_lsn..end_lsn);
-        }
-        Ok(end_lsn)
+        let cache_end = |end_lsn| self.0.insert(key, start_lsn..end_lsn);
+        archive
+            .find_contiguous_end_with_progress(known.map_or(start_lsn, |it| it.end), cache_end)
+            .await
+            .map_err(Error::new_unavailable)
     }
 }

@@ -4,6 +4,7 @@
 //! Only committed WAL is archived, so objects that overlap agree on the bytes that they share.
 //! `docs/formats/archive.md` describes the keys and the encoding.
 
+mod contiguous_end;
 mod format;
 mod listing;
 mod read;

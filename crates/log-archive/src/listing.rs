@@ -5,10 +5,9 @@
 
 use crate::{Archive, OBJECT_WAL_BYTES_MAX, Result};
 use futures::{Stream, TryStreamExt, stream};
-use std::pin::pin;
 use types::{BranchKey, Lsn};
 
-const KEYS_PER_PAGE: usize = 1000;
+pub(crate) const KEYS_PER_PAGE: usize = 1000;
 
 /// The LSN range of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,14 +93,5 @@ impl Archive {
             }
             Ok(None)
         })
-    }
-
-    /// Returns the end of the contiguous range that starts at `lsn`, or `lsn` if there is none.
-    pub async fn find_contiguous_end(&self, mut lsn: Lsn) -> Result<Lsn> {
-        let mut objects = pin!(self.list_contiguous(lsn));
-        while let Some(object) = objects.try_next().await? {
-            lsn = object.end_lsn;
-        }
-        Ok(lsn)
     }
 }
