@@ -90,8 +90,10 @@ fn stream_body(
     }))
 }
 
+/// Rounds up to a second, as Amazon S3 does.
 fn get_modification_time(metadata: &Metadata) -> Timestamp {
-    Timestamp::from_second(metadata.mtime()).unwrap_or_default()
+    let second = metadata.mtime() + i64::from(metadata.mtime_nsec() > 0);
+    Timestamp::from_second(second).unwrap_or_default()
 }
 
 pub(crate) fn build_list_response(query: &ListQuery, listing: &Listing) -> Response {

@@ -1,4 +1,4 @@
-//! The object store's clock, which is a witness that no fault of the nodes' time source reaches.
+//! The object store's clock, which no fault of the nodes' time source reaches.
 
 use crate::Node;
 use anyhow::Context;
@@ -10,8 +10,10 @@ use std::{
 use types::Timestamp;
 
 const KEY: &str = "clock";
-/// Covers the truncation of a modification time to seconds, and the latency of the write.
-const TOLERANCE: Duration = Duration::from_secs(2);
+/// A modification time has whole seconds. Amazon S3 rounds it up, and other stores truncate it.
+const RESOLUTION: Duration = Duration::from_secs(1);
+/// Covers a rounding in either direction, and the latency of the write.
+const TOLERANCE: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A time that the store's clock had reached at an instant of the monotonic clock.
@@ -45,7 +47,7 @@ impl Node {
         self.objects.put_object(KEY, Default::default()).await?;
         let object = self.objects.head_object(KEY).await?;
         let modified_at = object.context("the object is missing")?.modified_at;
-        let time = Timestamp(0) + modified_at.duration_since(UNIX_EPOCH)?;
+        let time = Timestamp(0) + modified_at.duration_since(UNIX_EPOCH)? - RESOLUTION;
         *self.store_clock.lock() = Some((time, Instant::now()));
         Ok(())
     }

@@ -55,7 +55,7 @@ pub struct Object {
 pub struct ObjectInfo {
     pub key: String,
     pub size: u64,
-    /// By the store's clock, which is independent of the caller's. S3 truncates it to seconds.
+    /// By the store's clock, which is independent of the caller's. It is rounded to seconds, up or down.
     pub modified_at: SystemTime,
 }
 

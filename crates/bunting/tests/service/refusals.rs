@@ -352,3 +352,24 @@ async fn clock_step_during_a_start_fails_no_connection() {
     let (client, ()) = tokio::join!(main.connect_client(), step_clock);
     assert!(query_i64(&client, COUNT).await > 0);
 }
+
+/// The local store rounds modification times up, so its clock appears up to 1 s ahead.
+#[tokio::test(flavor = "multi_thread")]
+async fn rounded_store_clock_does_not_dispute_a_relative_time() {
+    let cluster = TestCluster::start().await;
+    create_source(&cluster).await;
+    for node in ["log-2", "log-3"] {
+        cluster.stop_node(node).await;
+    }
+    // Each start reads the store's clock once, at a random fraction of a second.
+    for _ in 0..8 {
+        cluster.restart_node("controller-1").await;
+        test_cluster::wait_until("the time is evaluated", async || {
+            let failure = cluster
+                .expect_failure(&["restore", "shop", "--at=30 days ago"])
+                .await;
+            !failure.get_message().contains("clocks disagree")
+        })
+        .await;
+    }
+}
