@@ -1,9 +1,63 @@
-//! Keeps each message contiguous in the server's log, whose redaction follows quotes across lines.
-//! A pipe interleaves concurrent writes of more than `PIPE_BUF` bytes.
+//! What a backend writes to the server's log.
 
+use crate::abi::{ERROR, ErrorData, FATAL, MyDatabaseId, MyProcPid, WARNING, debug_query_string};
+use error_redaction::{ErrorMessage, redact_message};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::{retry_on_intr, write};
+use std::borrow::Cow;
+use std::ffi::{CStr, c_char};
 
+/// Logs an error or a warning without its values, in place of PostgreSQL, and leaves the client's
+/// copy whole. The line has the form of `log_line_prefix`.
+///
+/// # Safety
+///
+/// `error` must be the argument of the log hook.
+pub unsafe fn redact_error(error: &mut ErrorData) {
+    let severity = match error.elevel as u32 {
+        WARNING => "WARNING",
+        ERROR => "ERROR",
+        FATAL => "FATAL",
+        _ => return,
+    };
+    // SAFETY: each pointer is null or a C string, and the variables are this process's own.
+    unsafe {
+        let (format, file_name) = (read_text(error.message_id), read_text(error.filename));
+        // The shim's texts are constant, and `RAISE WARNING` exists to log its text.
+        let is_kept = file_name == "pg-shim" || (severity == "WARNING" && file_name == "pl_exec.c");
+        if MyDatabaseId == 0 || !error.output_to_server || is_kept {
+            return;
+        }
+        let unpack_character =
+            |index| char::from(((error.sqlerrcode >> (6 * index)) & 63) as u8 + b'0');
+        let sqlstate = String::from_iter((0..5).map(unpack_character));
+        let Some(text) = redact_message(&ErrorMessage {
+            sqlstate: &sqlstate,
+            format: &format,
+            text: &read_text(error.message),
+            statement: &read_text(debug_query_string),
+            position: usize::try_from(error.cursorpos - 1).ok(),
+        }) else {
+            return;
+        };
+        let (process_id, text) = (MyProcPid, text.replace('\n', "\n\t"));
+        write_message(format!("{sqlstate} [{process_id}] {severity}:  {text}\n").as_bytes());
+    }
+    error.output_to_server = false;
+}
+
+/// # Safety
+///
+/// `pointer` must be null or a C string.
+unsafe fn read_text<'a>(pointer: *const c_char) -> Cow<'a, str> {
+    // SAFETY: guaranteed by the caller.
+    let text = (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) });
+    text.unwrap_or_default().to_string_lossy()
+}
+
+/// Keeps each message contiguous, because the host's redaction follows quotes across lines, and a
+/// pipe interleaves concurrent writes of more than `PIPE_BUF` bytes.
+///
 /// PostgreSQL ignores a failed write to its log. The lock ends with the process that holds it.
 pub fn write_message(mut message: &[u8]) {
     let log = std::io::stderr();

@@ -364,3 +364,59 @@ async fn usage_of_a_stopped_compute_outlasts_failed_uploads() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn logged_errors_keep_names_and_no_values() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let schema = "CREATE TYPE mood AS ENUM ('sensitive');
+        CREATE TABLE notes (body text PRIMARY KEY); INSERT INTO notes VALUES ('sensitive a')";
+    client.batch_execute(schema).await.unwrap();
+    let result = client
+        .query("SELECT to_tsquery($1)", &[&"sensitive a"])
+        .await;
+    let error = result.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("sensitive"));
+    for statement in [
+        "SELECT 'sensitive ''a'::tsvector",
+        "SELECT 'sensitive'::regclass",
+        "SELECT body::tsquery FROM notes",
+        "SELECT current_setting(body) FROM notes",
+        "SELECT body::int FROM notes",
+        "ALTER TYPE mood ADD VALUE 'sensitive'",
+        "SELECT 1 'sensitive'",
+        "SELECT /* 'sensitive'",
+        "SELECT $$a\nsensitive",
+        "DO $$ BEGIN ASSERT false, 'sensitive'; END $$",
+        "DO $$ BEGIN RAISE unique_violation USING MESSAGE = 'sensitive'; END $$",
+        "DO $$ BEGIN EXECUTE 'SELECT 1 ''sensitive'''; END $$",
+        // Each version has one of these settings.
+        "SET force_parallel_mode = on; SELECT body::tsquery FROM notes",
+        "SET debug_parallel_query = on; SELECT body::tsquery FROM notes",
+        "INSERT INTO notes VALUES ('sensitive a')",
+        "SELECT 'sensitive', missing_column FROM notes",
+        "DROP TABLE missing_table",
+    ] {
+        client.batch_execute(statement).await.unwrap_err();
+    }
+    let read_log = async || {
+        run_command(&cluster, "compute logs shop main")
+            .await
+            .to_string()
+    };
+    wait_until("the last error is stored", async || {
+        read_log().await.contains("missing_table")
+    })
+    .await;
+    let text = read_log().await;
+    assert!(!text.contains("sensitive"), "{text}");
+    for expected in [
+        "syntax error in tsquery",
+        "for type integer",
+        "notes_pkey",
+        "missing_column",
+    ] {
+        assert!(text.contains(expected), "{expected}: {text}");
+    }
+}

@@ -1,4 +1,5 @@
 //! Removes what may be a secret from PostgreSQL's log, before it is stored or passed to the host's.
+//! The shim has already removed the values from errors and warnings.
 
 use super::sql_literals::LiteralRemover;
 
@@ -104,17 +105,8 @@ fn find_secret(line: &str) -> Option<usize> {
         return None;
     }
     let line = line.to_ascii_lowercase();
-    // A data exception quotes the rejected value.
-    let value_marker = line.starts_with("22").then_some(&"\"");
-    // A syntax error quotes a token, which may be a literal, or everything after an unclosed delimiter.
-    const TOKEN_MARKER: &str = "at or near \"";
-    let token_marker = line.split_once(TOKEN_MARKER).and_then(|(message, token)| {
-        (token.contains(['\'', '$']) || message.contains("unterminated")).then_some(&TOKEN_MARKER)
-    });
     SECRET_MARKERS
         .iter()
-        .chain(value_marker)
-        .chain(token_marker)
         .filter_map(|marker| Some(line.find(marker)? + marker.len()))
         .min()
 }
@@ -147,20 +139,6 @@ mod tests {
             ("\"'\"('kéy', é)", "\"'\"('?', é)"),
         ] {
             assert_redaction("00000 [1] LOG:  statement: ", sql, expected);
-        }
-    }
-
-    #[test]
-    fn syntax_error_quotes_no_literal() {
-        for (message, token, expected) in [
-            ("syntax error", "'key'\"", " [redacted]"),
-            ("syntax error", "E'key'\"", " [redacted]"),
-            ("syntax error", "$$\n\tkey$$\"", " [redacted]"),
-            ("unterminated /* comment", "/*\n\t'key'\"", " [redacted]"),
-            ("syntax error", "FORM\"", "FORM\""),
-        ] {
-            let prefix = format!("42601 [1] ERROR:  {message} at or near \"");
-            assert_redaction(&prefix, token, expected);
         }
     }
 

@@ -135,6 +135,7 @@ unsafe extern "C" fn handle_log_message(message: *mut ErrorData) {
     unsafe {
         crate::collations::check_message(message);
         output::record_message(&*message);
+        crate::server_log::redact_error(&mut *message);
     }
     let Some(lsn) = get_awaited_lsn() else { return };
     // SAFETY: PostgreSQL passes a valid message, whose function name is null or a C string.
