@@ -13,7 +13,6 @@ use rpc::{
 };
 use std::sync::Arc;
 use tokio::task::block_in_place;
-use types::BranchKey;
 
 pub fn create_router(host: &Arc<Host>) -> Router {
     let stream_host = host.clone();
@@ -97,12 +96,9 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.load.apply_reservation(&request.reservation))
         })
         .add_route(host.clone(), |host, request: PurgeBranches| async move {
-            let is_purged = |key: BranchKey| {
-                key.tenant == request.tenant && request.branch.is_none_or(|id| id == key.branch)
-            };
-            let result = host.storage.purge_branches(is_purged);
+            let result = host.storage.purge_branches(|key| request.covers_branch(key));
             result
-                .and_then(|()| block_in_place(|| host.verifiers.remove_verifiers(is_purged)))
+                .and_then(|()| block_in_place(|| host.verifiers.purge_verifiers(&request)))
                 .map_err(|error| ErrorKind::Internal.with_message(error))
         })
         .add_route(host.clone(), |host, request: BuildTemplate| async move {

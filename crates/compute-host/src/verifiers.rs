@@ -7,7 +7,9 @@ use aws_lc_rs::{digest, hmac, pbkdf2};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use compute_storage::branch_files::{format_file_name, remove_branch_files};
 use parking_lot::Mutex;
+use rpc::compute::PurgeBranches;
 use std::{
+    collections::VecDeque,
     fs::{self, File},
     io::{self, Write},
     num::NonZeroU32,
@@ -19,6 +21,8 @@ use types::{BranchKey, ComputeSpec, Password, envelope::Format};
 
 /// The minimum of RFC 7677, and PostgreSQL's default.
 const SCRAM_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+
+const RECENT_PURGES_MAX: usize = 16_384;
 
 const FORMAT: Format = Format {
     name: "owner verifier",
@@ -109,8 +113,9 @@ impl VerifierSource {
 
 pub struct VerifierStore {
     directory: PathBuf,
-    /// Makes the comparison of versions and the replacement of a file atomic.
-    write_lock: Mutex<()>,
+    /// The latest purges, which a delayed rotation must not undo. The lock also makes the comparison
+    /// of versions and the replacement of a file atomic.
+    purges: Mutex<VecDeque<PurgeBranches>>,
 }
 
 impl VerifierStore {
@@ -123,13 +128,17 @@ impl VerifierStore {
         File::open(data_directory)?.sync_all()?;
         Ok(Self {
             directory,
-            write_lock: Mutex::default(),
+            purges: Mutex::default(),
         })
     }
 
-    /// Blocks until `verifier`, or one of a later catalog version, is on disk.
+    /// Blocks until `verifier`, or one of a later catalog version, is on disk. Stores nothing for a
+    /// purged branch.
     pub fn store_verifier(&self, key: BranchKey, verifier: &OwnerVerifier) -> anyhow::Result<()> {
-        let _guard = self.write_lock.lock();
+        let purges = self.purges.lock();
+        if purges.iter().any(|purge| purge.covers_branch(key)) {
+            return Ok(());
+        }
         if self
             .read_verifier(key)
             .is_none_or(|stored| stored.catalog_version < verifier.catalog_version)
@@ -144,8 +153,12 @@ impl VerifierStore {
             .context("cannot flush the verifiers' directory")
     }
 
-    pub fn remove_verifiers(&self, is_selected: impl Fn(BranchKey) -> bool) -> io::Result<()> {
-        remove_branch_files(&self.directory, is_selected)
+    pub fn purge_verifiers(&self, purge: &PurgeBranches) -> io::Result<()> {
+        let mut purges = self.purges.lock();
+        purges.truncate(RECENT_PURGES_MAX - 1);
+        purges.push_front(*purge);
+        drop(purges);
+        remove_branch_files(&self.directory, |key| purge.covers_branch(key))
     }
 
     fn get_path(&self, key: BranchKey) -> PathBuf {
@@ -202,5 +215,27 @@ mod tests {
         store.store_verifier(key, &newer).unwrap();
         assert_eq!(store.read_verifier(key), Some(newer));
         assert_eq!(store.read_verifier(other_key), None);
+    }
+
+    #[test]
+    fn rotation_that_arrives_after_a_purge_stores_no_verifier() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = VerifierStore::open(directory.path()).unwrap();
+        let verifier = OwnerVerifier {
+            catalog_version: 1,
+            scram_verifier: "late".into(),
+        };
+        let (tenant, branch) = (types::TenantId(1), types::BranchId(1));
+        store
+            .purge_verifiers(&PurgeBranches {
+                tenant,
+                branch: None,
+            })
+            .unwrap();
+        for (tenant, expected) in [(tenant, None), (types::TenantId(2), Some(verifier.clone()))] {
+            let key = BranchKey { tenant, branch };
+            store.store_verifier(key, &verifier).unwrap();
+            assert_eq!(store.read_verifier(key), expected);
+        }
     }
 }

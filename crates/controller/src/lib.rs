@@ -21,6 +21,7 @@ mod http;
 mod late_placement;
 mod maintenance;
 mod maintenance_job;
+mod missed_purges;
 mod nodes;
 mod promotion;
 mod purge;

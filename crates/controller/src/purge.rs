@@ -4,7 +4,7 @@
 //! it returns. The catalog therefore forgets a branch or a tenant only after passes over a grace
 //! period have found no object while every node was up, or else after the retention window.
 
-use crate::Controller;
+use crate::{Controller, missed_purges::store_missed_purges};
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use control_protocol::{
     ClusterView,
@@ -23,7 +23,7 @@ use rpc::{
 };
 use std::{
     fmt::Display,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 use types::{BranchId, NodeAddress, TenantId, Timestamp};
@@ -47,7 +47,10 @@ const TRACKED_PURGES_MAX: usize = 100_000;
 type Scope = (TenantId, Option<BranchId>);
 
 /// What this controller's passes have found. Losing it only repeats the passes.
-pub struct Purges(Cache<Scope, PurgeProgress>);
+pub struct Purges {
+    progress: Cache<Scope, PurgeProgress>,
+    pub has_new_missed_purge: AtomicBool,
+}
 
 #[derive(Clone, Copy)]
 struct PurgeProgress {
@@ -59,7 +62,10 @@ struct PurgeProgress {
 
 impl Default for Purges {
     fn default() -> Self {
-        Self(Cache::new(TRACKED_PURGES_MAX))
+        Self {
+            progress: Cache::new(TRACKED_PURGES_MAX),
+            has_new_missed_purge: AtomicBool::default(),
+        }
     }
 }
 
@@ -69,6 +75,10 @@ pub fn record_purge_failure(tenant: impl Display, error: impl Display) {
 }
 
 pub async fn purge_deleted_tenants(controller: Arc<Controller>) {
+    tasks::spawn_critical_loop(
+        "the delivery of missed purges",
+        crate::missed_purges::deliver_missed_purges(controller.clone()),
+    );
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let topology = controller.get_topology();
@@ -158,7 +168,7 @@ pub async fn purge_unpublished_branch(
     {
         let next_pass_at = controller
             .purges
-            .0
+            .progress
             .get(&scope)
             .map_or_else(Instant::now, |it| it.next_pass_at);
         tokio::time::sleep_until(next_pass_at.into()).await;
@@ -187,7 +197,7 @@ async fn purge_tenant(controller: &Controller, id: TenantId) -> Result<()> {
 fn is_pass_due(controller: &Controller, scope: Scope) -> bool {
     controller
         .purges
-        .0
+        .progress
         .get(&scope)
         .is_none_or(|progress| progress.next_pass_at <= Instant::now())
 }
@@ -200,7 +210,7 @@ async fn run_purge_pass(
     started_at: Timestamp,
     stop_writers: impl Future<Output = Result<()>>,
 ) -> Result<bool> {
-    let previous = controller.purges.0.get(&scope);
+    let previous = controller.purges.progress.get(&scope);
     let was_stopped = previous.is_some_and(|progress| progress.were_all_nodes_up);
     // One reading, so that the calls reach every node that counts as up.
     let topology = controller.get_topology();
@@ -218,7 +228,11 @@ async fn run_purge_pass(
     let grace_period = retention.get_margin().max(GRACE_PERIOD_MIN);
     let age = Timestamp::now().duration_since(started_at);
     if now >= empty_since + grace_period && (were_all_nodes_up || age > retention.0) {
-        controller.purges.0.remove(&scope);
+        // A request that was in flight during the first pass may have written a file since.
+        purge_compute_hosts(controller, &topology, scope).await?;
+        let (tenant, branch) = scope;
+        store_missed_purges(controller, &topology, PurgeBranches { tenant, branch }).await?;
+        controller.purges.progress.remove(&scope);
         return Ok(true);
     }
     let delay = if were_all_nodes_up {
@@ -231,7 +245,7 @@ async fn run_purge_pass(
         empty_since,
         were_all_nodes_up,
     };
-    controller.purges.0.insert(scope, progress);
+    controller.purges.progress.insert(scope, progress);
     Ok(false)
 }
 

@@ -175,10 +175,16 @@ pub struct ReserveHost {
 }
 
 /// Ends the uploads of one purged branch, or of all of a tenant's, and removes their files.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PurgeBranches {
     pub tenant: TenantId,
     pub branch: Option<BranchId>,
+}
+
+impl PurgeBranches {
+    pub fn covers_branch(&self, key: BranchKey) -> bool {
+        key.tenant == self.tenant && self.branch.is_none_or(|id| id == key.branch)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
