@@ -96,7 +96,9 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.load.apply_reservation(&request.reservation))
         })
         .add_route(host.clone(), |host, request: PurgeBranches| async move {
-            let result = host.storage.purge_branches(|key| request.covers_branch(key));
+            let result = host
+                .storage
+                .purge_branches(|key| request.covers_branch(key));
             result
                 .and_then(|()| block_in_place(|| host.verifiers.purge_verifiers(&request)))
                 .map_err(|error| ErrorKind::Internal.with_message(error))

@@ -51,7 +51,10 @@ export function formatRowCount(event) {
 
 /** @param {HistoryEvent} event */
 export function formatEvent(event) {
-  const rows = event.row_count === null ? null : `(${formatRowCount(event)} rows)`;
+  const rows =
+    event.row_count === null
+      ? null
+      : `(${formatRowCount(event)} ${event.row_count === 1 ? "row" : "rows"})`;
   return [formatKind(event), event.table, event.detail, rows].filter(Boolean).join(" ");
 }
 

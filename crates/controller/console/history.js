@@ -13,7 +13,14 @@ import {
   updateChildren,
 } from "./dom.js";
 import { renderEvents } from "./events.js";
-import { classifyEvent, formatCount, formatDuration, formatQuantity } from "./format.js";
+import {
+  classifyEvent,
+  formatCount,
+  formatDuration,
+  formatEvent,
+  formatGroup,
+  formatQuantity,
+} from "./format.js";
 import { openEventRestoreDialog, openRestoreDialog } from "./restore.js";
 import { renderTimeline } from "./timeline.js";
 import { openUndoDialog } from "./undo.js";
@@ -107,7 +114,11 @@ export async function loadHistory(context, view, signal) {
   markerNote.textContent =
     history.next_until &&
     `The newest ${formatCount(history.events.length)} events have markers. Zoom in to see older ones.`;
-  updateChildren(eventsElement, ...renderEventList(view, history));
+  updateChildren(
+    eventsElement,
+    ...renderHiddenDeletes(view, activity, history),
+    ...renderEventList(view, history),
+  );
 }
 
 function drawTimeline() {
@@ -123,6 +134,37 @@ function drawTimeline() {
 }
 
 /**
+ * Returns the number of deleted rows in `intervals` that no event of `events` accounts for.
+ * @param {Interval[]} intervals
+ * @param {HistoryEvent[]} events
+ */
+function countUnlistedDeletes(intervals, events) {
+  const deletes = events.filter(({ kind }) => kind === "delete");
+  return (
+    intervals.reduce((sum, interval) => sum + interval.deleted_row_count, 0) -
+    deletes.reduce((sum, event) => sum + (event.row_count ?? 0), 0)
+  );
+}
+
+/**
+ * Returns a note if the timeline has deleted rows that the complete list of events omits.
+ * @param {View} view
+ * @param {Activity} activity
+ * @param {History} history
+ */
+function renderHiddenDeletes(view, activity, { events, next_until }) {
+  const rowCount = countUnlistedDeletes(activity.intervals, events);
+  if (view.all_commits || view.table || next_until || rowCount <= 0) return [];
+  const note = createParagraph(
+    `Deletes that are small, or routine for their table, are no events. In this period they removed ${formatQuantity(rowCount, "row")}. `,
+    "hint",
+  );
+  note.id = "hidden-deletes";
+  note.append(createButton("List them", () => changeView({ all_commits: "true" })));
+  return [note];
+}
+
+/**
  * @param {View} view
  * @param {History} history
  */
@@ -130,7 +172,7 @@ function renderEventList(view, { events, next_until }) {
   if (events.length === 0) {
     const kinds = view.all_commits
       ? "delete or update"
-      : "schema change, truncation, or large delete or update";
+      : "schema change, truncation, or unusually large delete or update";
     const filter = view.table ? ` of a table whose name contains "${view.table}"` : "";
     return [createParagraph(`No ${kinds}${filter} in this period.`, "hint")];
   }
@@ -146,8 +188,8 @@ function renderEventList(view, { events, next_until }) {
 }
 
 /**
- * Offers the instant before a bar's first destructive event. If there is none, or if the bar has
- * deleted rows but no large delete, it offers the instant before the whole bar.
+ * Offers an instant before every row that a bar has deleted: before its first destructive event if
+ * its events account for all of them, and else before the whole bar, or the burst that it is part of.
  * Its events are read again, because those on the screen are filtered and limited in number.
  * @param {BranchContext} context
  * @param {Activity} activity
@@ -160,16 +202,25 @@ async function offerIntervalRestore(context, activity, interval) {
   const until = new Date(start + activity.interval_seconds * 1000).toISOString();
   showNotice("Reading the events of this bar…");
   const page = await listEvents(context, { query: { since, until } }, Infinity);
-  // A burst that began before this bar can be hours of ordinary traffic.
-  const events = page.events.filter(({ commit_time }) => commit_time > since);
   clearNotice();
   if (location.hash !== link || document.querySelector("dialog")) return;
-  const event = events.findLast((event) => classifyEvent(event) !== "addition");
-  const hasOnlySmallDeletes =
-    interval.deleted_row_count > 0 && events.every(({ kind }) => kind !== "delete");
-  if (event && !hasOnlySmallDeletes) return openEventRestoreDialog(context, event);
-  const description = `Just before the ${formatQuantity(interval.commit_count, "commit")} of this bar`;
-  openRestoreDialog(context, since, description);
+  const destructive = page.events.filter((event) => classifyEvent(event) !== "addition");
+  const events = destructive.filter(({ commit_time }) => commit_time > since);
+  // Only a group of commits begins before the bar. It can be hours of ordinary traffic.
+  const earlierGroup = destructive.findLast(({ commit_time }) => commit_time <= since);
+  const first = events.at(-1);
+  if (!first && earlierGroup) return openEventRestoreDialog(context, earlierGroup);
+  if (first && !earlierGroup && countUnlistedDeletes([interval], events) <= 0)
+    return openEventRestoreDialog(context, first);
+  let description = `Just before the ${formatQuantity(interval.commit_count, "commit")} of this bar`;
+  if (earlierGroup)
+    description += `. The copy has the start of a ${formatGroup(earlierGroup)} that began earlier: ${formatEvent(earlierGroup)}`;
+  // The first event's group may have begun before the bar too.
+  openRestoreDialog(
+    context,
+    first && first.restore_at < since ? first.restore_at : since,
+    description,
+  );
 }
 
 function applyFilter() {

@@ -65,6 +65,12 @@ export function openPromoteDialog(context) {
     /** @type {Branch & {previous: Branch, reset_sequences: {sequence: string}[] | null}} */
     const promotion = await callApi(buildBranchPath(context, "promote"), request);
     const { branch, previous, reset_sequences: resets } = promotion;
+    // A repeated request returns the branches as they are now.
+    if (branch !== select.value || promotion.deleted_at) {
+      const change = promotion.deleted_at ? "deleted" : `renamed to ${branch}`;
+      const notice = `${context.branch} became ${select.value}, but it has been ${change} since.`;
+      return { branch: "", notice };
+    }
     let warning = resets ? "" : " It was not checked for dropped or restarted sequences.";
     if (resets?.length) {
       const names = resets.map(({ sequence }) => sequence).join(", ");
@@ -120,7 +126,10 @@ export function openDeleteDialog(context) {
   };
   confirmChange(options, "Deleting", async (idempotencyKey) => {
     const request = { method: "DELETE", idempotencyKey, expected: findBranch(context) };
-    await callApi(buildBranchPath(context), request);
+    /** @type {Branch} */
+    const { branch, deleted_at } = await callApi(buildBranchPath(context), request);
+    if (!deleted_at)
+      return { branch, notice: `${context.branch} was deleted, but it has been undeleted since.` };
     return {
       branch: "",
       notice: `Deleted ${context.branch}. The branch list has it under "Deleted".`,
@@ -136,7 +145,9 @@ export function openUndeleteDialog(target) {
   confirmChange(options, "Undeleting", async (idempotencyKey) => {
     const request = { body: { name: input.value.trim() }, idempotencyKey, expected: target };
     /** @type {Branch} */
-    const { branch } = await callApi(buildBranchPath(target, "undelete"), request);
+    const { branch, deleted_at } = await callApi(buildBranchPath(target, "undelete"), request);
+    if (deleted_at)
+      return { branch: "", notice: `${branch} was undeleted, but it has been deleted since.` };
     return { branch, notice: `Undeleted ${branch}.` };
   });
 }

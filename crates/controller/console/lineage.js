@@ -33,3 +33,12 @@ export function findOriginName(context) {
   if (replaced) return replaced.replace(REPLACED_SUFFIX, "");
   return parent?.branch === "main" || !parent?.parent_id ? parent?.branch : undefined;
 }
+
+/**
+ * Returns whether a promotion has made `branch` the continuation of its parent.
+ * @param {Branch} branch
+ */
+export function isPromoted({ branch, parent }) {
+  const name = branch.replace(REPLACED_SUFFIX, "");
+  return name === "main" || name === parent?.replace(REPLACED_SUFFIX, "");
+}

@@ -6,7 +6,7 @@ import { ApiError, buildBranchPath, callApi } from "./api.js";
 import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, showError, showNotice } from "./dom.js";
 import { formatEvent, formatGroup } from "./format.js";
-import { findBranch, findParent } from "./lineage.js";
+import { findBranch, findParent, isPromoted } from "./lineage.js";
 import { formatExactTime, formatTime, parseTime } from "./time.js";
 import { changeView, reloadView } from "./view.js";
 
@@ -23,7 +23,7 @@ export function openEventRestoreDialog(context, event) {
 /**
  * @param {BranchContext} context
  * @param {string} time
- * @param {string} description Explains `time`, so it is hidden once the time is edited.
+ * @param {string} description Explains `time`, so it is hidden once the time or the source is edited.
  * @param {string} database The one that Compare offers on the copy.
  */
 export function openRestoreDialog(
@@ -42,10 +42,14 @@ export function openRestoreDialog(
   const warning = createElement("p", { id: "restore-warning", class: "warning", role: "status" });
 
   const updateMessages = () => {
-    descriptionElement.hidden = !description || timeInput.value !== timeInput.defaultValue;
+    const isEdited =
+      timeInput.value !== timeInput.defaultValue || sourceSelect.value !== context.branch;
+    descriptionElement.hidden = !description || isEdited;
     const source = findBranch(context, sourceSelect.value);
     const time = timeInput.validity.valid ? parseTime(timeInput.value) : null;
-    warning.textContent = source ? describeBranchPoint(source, time) : "";
+    // A description comes from the source's own history, which its parent may not share.
+    const mayMeanParent = source && descriptionElement.hidden && !isPromoted(source);
+    warning.textContent = mayMeanParent ? describeBranchPoint(source, time) : "";
     warning.hidden = !warning.textContent;
     const parent = source?.parent;
     if (warning.hidden || !parent || isParentDeleted(context, source)) return;
@@ -71,6 +75,11 @@ export function openRestoreDialog(
     /** @type {Branch} */
     const copy = await dialog.trackOutcome("restore", response);
     const { branch } = copy;
+    if (copy.deleted_at) {
+      dialog.closeDialog();
+      reloadView();
+      return dialog.showSuccess(`The restore created ${branch}, which has been deleted since.`);
+    }
     if (dialog.signal.aborted) {
       const isRenamed = body.name ? branch !== body.name : !branch.startsWith("restore-");
       if (!isRepeated && !isRenamed) return discardBranch(copy);

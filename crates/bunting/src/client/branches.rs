@@ -158,6 +158,10 @@ pub async fn restore_branch(
 /// Returns a note if the restored time is past the last commit that `source` inherited.
 fn describe_branch_point(source: &api::Branch, restored: &api::Branch) -> Option<String> {
     let parent = source.parent.as_ref()?;
+    // A promoted branch continues its parent, which the promotion has renamed.
+    if source.branch == "main" || parent.starts_with(&format!("{}-before-", source.branch)) {
+        return None;
+    }
     // Times in responses have one width and time zone, so they compare as text.
     (restored.last_inherited_commit >= source.last_inherited_commit).then(|| {
         format!(

@@ -2,7 +2,7 @@
 
 use super::{
     Browser, DESKTOP_WIDTH, count_orders, get_branch, hold_responses, list_branch_names,
-    open_dialog, release_responses, run_branch_commands, start_with_deleted_orders,
+    open_dialog, release_responses, run_branch_commands, select_branch, start_with_deleted_orders,
 };
 use crate::run_sql;
 use fantoccini::key::Key;
@@ -115,4 +115,30 @@ async fn an_edited_dialog_sends_a_new_change() {
         .wait_for_texts("#notice", &["dev does not expire. An earlier attempt"])
         .await;
     assert!(get_branch(&cluster, "dev").await.json["expires_at"].is_null());
+}
+
+#[tokio::test]
+async fn a_repeated_change_reports_that_it_was_reversed_meanwhile() {
+    let (cluster, _, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_branch_commands(&cluster, &["create dev"]).await;
+    let repeat_after = async |command: &str, expected: &str| {
+        run_branch_commands(&cluster, &[command]).await;
+        browser.click_element("#dialog-submit").await;
+        browser.wait_for_texts("#notice", &[expected]).await;
+    };
+    open_dialog(&browser, "dev", "#delete").await;
+    submit_with_lost_response(&browser).await;
+    repeat_after("undelete dev", "has been undeleted since").await;
+
+    select_branch(&browser, "main").await;
+    browser.click_element("#events .restore").await;
+    browser.replace_text("#restore-name", "copy").await;
+    submit_with_lost_response(&browser).await;
+    repeat_after("delete copy", "copy, which has been deleted since").await;
+
+    select_branch(&browser, "dev").await;
+    browser.click_element("#promote").await;
+    submit_with_lost_response(&browser).await;
+    let reversal = format!("promote {}", list_branch_names(&cluster).await[0]);
+    repeat_after(&reversal, "dev became main, but it has been renamed").await;
 }
