@@ -15,7 +15,7 @@ use commit_channel::{
     EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY,
     PROCESS_MEMORY_VARIABLE, WAKEUP_VARIABLE,
 };
-use compute_storage::{ComputeStorage, Terms};
+use compute_storage::{ComputeRole, ComputeStorage, Terms};
 use futures::future::OptionFuture;
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
@@ -80,9 +80,13 @@ impl Server {
             previous: start.end.term,
             current: term,
         };
-        let prepared =
-            host.storage
-                .prepare_writer(&spec, start.end.lsn, terms, directory.get_path(), owner);
+        let prepared = host.storage.prepare_compute(
+            &spec,
+            ComputeRole::Writer(terms),
+            start.end.lsn,
+            directory.get_path(),
+            owner,
+        );
         let prepared = prepared.await.map_err(|error| {
             // A retry cannot help, so the client gets this error at once.
             match error.downcast_ref::<rpc::Error>().map(|error| error.kind) {

@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::Context;
 use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY};
-use compute_storage::ComputeStorage;
+use compute_storage::{ComputeRole, ComputeStorage};
 use parking_lot::Mutex;
 use rpc::{
     ErrorKind,
@@ -94,9 +94,13 @@ impl SnapshotServer {
         let directory = Arc::new(create_directory(host, spec)?);
         let owner = directory.get_owner_id().map(|id| (id, id));
         let _permit = host.copy_starts.acquire_permit().await;
-        let prepared =
-            host.storage
-                .prepare_snapshot(spec, snapshot.lsn, directory.get_path(), owner);
+        let prepared = host.storage.prepare_compute(
+            spec,
+            ComputeRole::Snapshot,
+            snapshot.lsn,
+            directory.get_path(),
+            owner,
+        );
         let prepared = prepared.await?;
 
         let channel = HostEnd::create()?;

@@ -126,9 +126,10 @@ pub async fn run_barrier(compute: Arc<ComputeFiles>, barrier: Barrier) {
                 break reply.expect("only `record_reply` takes the sender");
             }
         };
-        compute.pages.wait_for_ingest(end_lsn).await;
-        compute.pages.advance_read_lsn(end_lsn);
-        *compute.pages.ended_transactions.lock() = running.list_ended();
+        compute
+            .pages
+            .advance_position(end_lsn, running.list_ended())
+            .await;
         if barrier != Barrier::Log {
             compute.cache.set_settled_lsn(start_lsn);
         }

@@ -3,11 +3,8 @@
 use crate::{
     ComputeStorage, HostState, Prepared,
     compute::ComputeFiles,
-    earlier_release::{Terms, load_convertible_state},
     fetch::create_fetch_permits,
-    overlay::{Overlay, PageObjects, SpillFile},
-    page_client::PageClient,
-    saved_state::SavedState,
+    saving::restore_state,
     warmup,
     working_set::{maintain_working_set, may_load_pages},
 };
@@ -16,11 +13,14 @@ use block_cache::{
     BlockCache, CacheFiles, FileName, Geometry, MEMORY_VARIABLE, ReplacementPolicy, SOCKET_VARIABLE,
 };
 use futures::future::OptionFuture;
+use page_reader::{PageReader, ReadPolicy};
 use pg_boot::{BootCheckpoint, DataDirectory, Owner, ends_with_checkpoint};
+use saved_state::{SavedState, Terms};
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
 use tokio::{net::UnixDatagram, sync::Semaphore};
 use types::boot::BootState;
 use types::{BlockRange, ComputeSpec, Lsn, PAGE_BYTES, Timestamp, UnloggedTables};
+use written_pages::{Overlay, PageObjects, SpillFile};
 
 /// Twice the saved state that is loaded at start.
 const DISK_BUDGET_BYTES_MIN: u64 = 8 << 20;
@@ -47,14 +47,22 @@ impl HostState {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum ComputeRole {
+    /// Writes the branch's log.
+    Writer(Terms),
+    /// Its WAL is discarded. It keeps every page that it writes, and leaves the branch's saved state and
+    /// working set alone.
+    Snapshot,
+}
+
 pub struct BootRequest {
     pub host: Arc<HostState>,
     pub spec: ComputeSpec,
     pub end_lsn: Lsn,
     pub data_directory: PathBuf,
     pub owner: Option<Owner>,
-    /// `None` for a snapshot compute.
-    pub terms: Option<Terms>,
+    pub role: ComputeRole,
 }
 
 type Descriptors = Vec<(&'static str, OwnedFd)>;
@@ -65,9 +73,17 @@ impl BootRequest {
             path: &self.data_directory,
             owner: self.owner,
         };
-        let mut pages = PageClient::new(self.host.clients.clone(), self.spec.clone(), self.end_lsn);
-        let is_snapshot = self.terms.is_none();
-        pages.is_snapshot = is_snapshot;
+        let policy = match self.role {
+            ComputeRole::Writer(_) => ReadPolicy::Writer,
+            ComputeRole::Snapshot => ReadPolicy::Fixed,
+        };
+        let is_writer = policy == ReadPolicy::Writer;
+        let pages = PageReader::new(
+            self.host.clients.clone(),
+            self.spec.clone(),
+            policy,
+            self.end_lsn,
+        );
         let create_skeleton = async { tokio::task::block_in_place(|| directory.create_skeleton()) };
         let (state, created) =
             tokio::join!(biased; pages.get_boot_state(self.end_lsn), create_skeleton);
@@ -75,7 +91,7 @@ impl BootRequest {
         let state = state.context("cannot get the boot state")?;
         let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
         let unlogged_relations = pg_boot::list_unlogged_relations(&state);
-        let needs_conversion = !is_snapshot
+        let needs_conversion = is_writer
             && !unlogged_relations.is_empty()
             && self.spec.settings.unlogged_tables == UnloggedTables::Logged;
         let mut saved = self
@@ -89,10 +105,10 @@ impl BootRequest {
         }
 
         let counters = checkpoint.control_file.get_checkpoint();
-        pages.ended_transactions.get_mut().limit_full_xid = counters.next_full_xid;
+        pages.position.ended_transactions.lock().limit_full_xid = counters.next_full_xid;
         let mut files = split_into_segments(pg_boot::list_file_extents(&state, &counters));
         files.extend(saved.iter().flat_map(SavedState::iter_file_sizes));
-        let preload = (!is_snapshot).then(|| self.host.preloads.take_preload(pages.key));
+        let preload = is_writer.then(|| self.host.preloads.take_preload(pages.key));
         let (cache_files, preloaded) = preload.flatten().unzip();
         let cache_files = cache_files.map_or_else(|| self.host.create_cache_files(), Ok)?;
         let (compute, descriptors) = self.create_compute(pages, &files, cache_files)?;
@@ -101,14 +117,14 @@ impl BootRequest {
         let storage = ComputeStorage { compute };
         if let Some(saved) = saved {
             checkpoint.control_file.set_unlogged_lsn(saved.unlogged_lsn);
-            saved.restore_files(&storage.compute, &directory).await?;
+            restore_state(saved, &storage.compute, &directory).await?;
         }
         storage.compute.start_tasks();
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;
         if reservations.is_some() {
             warmup::prefetch_session_catalogs(&storage.compute, &state).await;
         }
-        if !is_snapshot && may_load_pages(&self.spec) {
+        if is_writer && may_load_pages(&self.spec) {
             storage
                 .compute
                 .spawn_task(|compute| maintain_working_set(compute, reservations));
@@ -128,16 +144,20 @@ impl BootRequest {
     /// State exists only where this branch's own log ends with the checkpoint of a clean stop.
     async fn load_saved_state(
         &self,
-        pages: &PageClient,
+        pages: &PageReader,
         state: &BootState,
         needs_conversion: bool,
     ) -> anyhow::Result<Option<SavedState>> {
         let (host, log) = (&self.host, &self.spec.branch.log);
-        let Some(terms) = self.terms.filter(|_| self.end_lsn != log.start.lsn) else {
-            return Ok(None);
+        let terms = match self.role {
+            ComputeRole::Writer(terms) if self.end_lsn != log.start.lsn => terms,
+            _ => return Ok(None),
         };
         if needs_conversion {
-            return load_convertible_state(host, pages, log, state, terms).await;
+            return host
+                .conversion_source
+                .load_convertible_state(pages, log, state, terms)
+                .await;
         }
         if !ends_with_checkpoint(state)? {
             host.saved_store.discard_objects(log.key, self.end_lsn);
@@ -168,7 +188,7 @@ impl BootRequest {
 
     fn create_compute(
         &self,
-        pages: PageClient,
+        pages: PageReader,
         files: &HashMap<FileName, u32>,
         cache_files: CacheFiles,
     ) -> anyhow::Result<(Arc<ComputeFiles>, Descriptors)> {

@@ -1,13 +1,11 @@
 //! The state and the tasks that serve one compute.
 
-use crate::{
-    HostState, barrier::Barriers, eviction, fetch::FetchQueue, overlay::Overlay,
-    page_client::PageClient,
-};
+use crate::{HostState, barrier::Barriers, eviction, fetch::FetchQueue};
 use block_cache::{
     BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ReplacementPolicy, ToHost, ToWorker, encode_message,
 };
 use futures::FutureExt;
+use page_reader::PageReader;
 use parking_lot::Mutex;
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
@@ -15,6 +13,7 @@ use tokio::{
     sync::{Notify, Semaphore},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use written_pages::Overlay;
 
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -23,7 +22,7 @@ pub struct ComputeFiles {
     pub data_directory: PathBuf,
     pub cache: BlockCache,
     pub socket: UnixDatagram,
-    pub pages: PageClient,
+    pub pages: PageReader,
     pub overlay: Overlay,
     pub barriers: Barriers,
     pub replacement: Mutex<ReplacementPolicy>,

@@ -1,18 +1,16 @@
 //! Fills the slots that PostgreSQL has requested.
 
-use crate::{
-    compute::{ComputeFiles, retry_on_timeout},
-    overlay::OverlayBlock,
-    page_client::SMALL_READ_BLOCKS_MAX,
-};
+use crate::compute::{ComputeFiles, retry_on_timeout};
 use block_cache::{
     BlockKey, FileHandle, FileName, Pin, Priority, SlotSnapshot, mark_page_unlogged,
 };
 use bytes::Bytes;
 use futures::future::{join_all, join3};
+use page_reader::{CachedRead, SMALL_READ_BLOCKS_MAX};
 use std::{ops::Range, sync::Arc, time::Instant};
 use tokio::sync::Semaphore;
 use types::{FileId, Fork, PAGE_BYTES};
+use written_pages::OverlayBlock;
 
 const BATCH_BLOCK_COUNT_MAX: usize = 128;
 /// Another tenant's read may wait for a thread that decodes or stores one batch.
@@ -246,16 +244,21 @@ impl ComputeFiles {
             return;
         }
         metrics::counter!("bunting_compute_pages_fetched_total").increment(blocks.len() as u64);
-        let result = self
-            .pages
-            .read_pages(&blocks, is_shared && blocks.len() > 1)
-            .await;
-        if !result.as_ref().is_ok_and(Bytes::is_empty) {
-            return self.fill_slots(&slots, result.map(convert_pages)).await;
+        let result = if is_shared && blocks.len() > 1 {
+            self.pages.read_cached_pages(&blocks).await
+        } else {
+            self.pages.read_pages(&blocks).await.map(CachedRead::Hit)
+        };
+        match result {
+            Ok(CachedRead::Hit(pages)) => {
+                return self.fill_slots(&slots, Ok(convert_pages(pages))).await;
+            }
+            Err(error) => return self.fill_slots(&slots, Err(error)).await,
+            Ok(CachedRead::Miss) => {}
         }
         // Separate requests keep a process from waiting for the download of another's page.
         let fetch_block = |(slot, block)| async move {
-            let result = self.pages.read_pages(&[block], false).await;
+            let result = self.pages.read_pages(&[block]).await;
             self.fill_slots(&[slot], result.map(convert_pages)).await;
         };
         join_all(slots.into_iter().zip(blocks).map(fetch_block)).await;

@@ -1,41 +1,34 @@
 //! The compute host's side of the page path: it prepares a data directory, serves the compute's
 //! block-cache misses, evicts, and carries what WAL omits across a clean stop.
 //!
+//! It connects `page-reader`, `written-pages` and `saved-state`, none of which knows a running compute.
 //! All work runs on a runtime of its own, so that page traffic never delays a commit.
 
 mod barrier;
 mod boot;
-pub mod branch_files;
 mod compute;
 mod disk_space;
-mod earlier_release;
 mod eviction;
 mod fetch;
-mod hedging;
 mod misses;
-mod overlay;
-mod pacer;
-mod page_client;
 mod pins;
-mod saved_state;
-mod saved_store;
+mod saving;
 mod spill;
-mod state_verification;
 mod warmup;
 mod working_set;
 
-pub use earlier_release::Terms;
-pub use state_verification::verify_saved_state;
+pub use boot::ComputeRole;
+pub use saved_state::{Terms, branch_files};
 pub use working_set::PreloadMode;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
 use compute::ComputeFiles;
-use earlier_release::StagedUploads;
 use object_client::ObjectClient;
+use page_reader::LsnSource;
 use pg_boot::Owner;
 use rpc::compute::ComputeWorkingSet;
-use saved_store::SavedStore;
+use saved_state::{ConversionSource, SavedStore, StagedUploads};
 use std::{
     os::fd::OwnedFd,
     path::{Path, PathBuf},
@@ -110,10 +103,9 @@ pub struct StorageHost {
 struct HostState {
     options: StorageOptions,
     client: rpc::Client,
-    clients: page_client::Clients,
+    clients: page_reader::Clients,
     objects: ObjectClient,
-    nodes: node::NodeDirectory,
-    name: String,
+    conversion_source: ConversionSource,
     cache_directory: PathBuf,
     saved_store: SavedStore,
     staged_uploads: Arc<StagedUploads>,
@@ -169,7 +161,7 @@ impl StorageHost {
         let staged_uploads = Arc::new(StagedUploads::find_states(host_directory)?);
         tasks::spawn_critical_task(
             "the upload of staged states",
-            (staged_uploads.clone()).upload_states(objects.clone(), saved_store.clone()),
+            (staged_uploads.clone()).upload_states(saved_store.clone()),
         );
         tasks::spawn_critical_loop("memory release", node::release_freed_memory());
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
@@ -180,11 +172,15 @@ impl StorageHost {
         drop(runtime_guard);
         let shared = Arc::new(HostState {
             options,
-            clients: page_client::Clients::new(&client),
+            clients: page_reader::Clients::new(&client),
+            conversion_source: ConversionSource {
+                store: saved_store.clone(),
+                client: client.clone(),
+                nodes,
+                host_name: name,
+            },
             client,
             objects,
-            nodes,
-            name,
             cache_directory,
             saved_store,
             staged_uploads,
@@ -224,43 +220,18 @@ impl StorageHost {
         AbortOnDropHandle::new(self.shared.handle.spawn(preload)).await?
     }
 
-    /// Fills the empty `data_directory` for a start at `end_lsn`, the committed end of the log.
+    /// Fills the empty `data_directory` for a start at `end_lsn`, which is the end of a writer's log.
     /// After an error, retry with a newer spec and an empty directory.
-    pub async fn prepare_writer(
+    pub async fn prepare_compute(
         &self,
         spec: &ComputeSpec,
-        end_lsn: Lsn,
-        terms: Terms,
-        data_directory: &Path,
-        owner: Option<Owner>,
-    ) -> anyhow::Result<Prepared> {
-        self.boot_compute(spec, end_lsn, data_directory, owner, Some(terms))
-            .await
-    }
-
-    /// Like `prepare_writer`, for a compute whose WAL is discarded. It reads every page at `lsn`, keeps
-    /// every page that it writes, and neither loads nor deletes the branch's saved state.
-    pub async fn prepare_snapshot(
-        &self,
-        spec: &ComputeSpec,
-        lsn: Lsn,
-        data_directory: &Path,
-        owner: Option<Owner>,
-    ) -> anyhow::Result<Prepared> {
-        self.boot_compute(spec, lsn, data_directory, owner, None)
-            .await
-    }
-
-    async fn boot_compute(
-        &self,
-        spec: &ComputeSpec,
+        role: ComputeRole,
         end_lsn: Lsn,
         data_directory: &Path,
         owner: Option<Owner>,
-        terms: Option<Terms>,
     ) -> anyhow::Result<Prepared> {
         let request = boot::BootRequest {
-            terms,
+            role,
             host: self.shared.clone(),
             spec: spec.clone(),
             end_lsn,
@@ -283,8 +254,8 @@ impl ComputeStorage {
     }
 
     /// Supplies the committed position of this term, for reads that fall below the horizon.
-    pub fn track_committed_lsn(&self, get_committed_lsn: Arc<dyn Fn() -> Lsn + Send + Sync>) {
-        self.compute.pages.track_committed_lsn(get_committed_lsn);
+    pub fn track_committed_lsn(&self, source: LsnSource) {
+        self.compute.pages.position.track_committed_lsn(source);
     }
 
     /// Returns how many bytes the slowest shard was behind `lsn` at its last report, or 0 while one
@@ -306,10 +277,16 @@ impl ComputeStorage {
     /// Returns `None` if the compute uses too few blocks to gain from a preload.
     pub async fn get_working_set(&self) -> Option<ComputeWorkingSet> {
         let list = working_set::collect_working_set(self.compute.clone()).await?;
-        let ended_transactions = self.compute.pages.ended_transactions.lock().clone();
+        let ended_transactions = self
+            .compute
+            .pages
+            .position
+            .ended_transactions
+            .lock()
+            .clone();
         Some(ComputeWorkingSet {
             list: list.encode(),
-            lsn: self.compute.pages.get_committed_lsn()?,
+            lsn: self.compute.pages.position.get_committed_lsn()?,
             ended_transactions,
         })
     }
@@ -321,7 +298,7 @@ impl ComputeStorage {
 
     /// Saves what WAL omits. PostgreSQL must have exited, with its shutdown checkpoint committed.
     pub async fn save_state(&self) -> anyhow::Result<()> {
-        let save = saved_state::save_state(self.compute.clone());
+        let save = saving::save_state(self.compute.clone());
         AbortOnDropHandle::new(self.compute.host.handle.spawn(save)).await?
     }
 }

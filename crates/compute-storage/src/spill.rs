@@ -4,7 +4,6 @@
 use crate::{
     barrier::PinStatus,
     compute::{ComputeFiles, retry_on_timeout},
-    overlay::{Location, OverlayBlock},
     pins::PinChecker,
 };
 use block_cache::{BlockKey, PagePatch, Pin, SlotSnapshot};
@@ -17,6 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use types::PAGE_BYTES;
+use written_pages::{Location, OverlayBlock};
 
 /// Makes objects of 2 MiB, which are uploaded in parallel.
 const BATCH_PAGE_COUNT: usize = 256;

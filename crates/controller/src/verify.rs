@@ -114,7 +114,7 @@ async fn verify_branch(
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
     let compute = computes::get_compute(controller, tenant, branch).await;
-    let saved_state = compute_storage::verify_saved_state(
+    let saved_state = saved_state::verify_saved_state(
         &controller.node.objects,
         tenant.get_key(branch),
         compute.is_none(),

@@ -20,9 +20,19 @@ pub const TRUSTED_STATEMENT_PREFIX: &str = "/* trusted */ ";
 /// service session. With the value `trusted`, statements count as having `TRUSTED_STATEMENT_PREFIX`.
 pub const CONFINEMENT_SETTING: &std::ffi::CStr = c"bunting.confinement";
 
+/// The common prefix of a branch's saved states, spilled pages and working set.
+pub fn format_compute_prefix(branch: crate::BranchKey) -> String {
+    format!("compute/{branch}/")
+}
+
+/// The key begins with `lsn`, so that a clean stop can delete what earlier terms left.
+pub fn format_compute_key(branch: crate::BranchKey, lsn: crate::Lsn, suffix: &str) -> String {
+    format!("{}{:016x}-{suffix}", format_compute_prefix(branch), lsn.0)
+}
+
 /// The key of the object that lists the blocks which the branch's compute reads most often.
 pub fn format_working_set_key(branch: crate::BranchKey) -> String {
-    format!("compute/{branch}/working-set")
+    format_compute_prefix(branch) + "working-set"
 }
 
 /// Tells the shim which extensions a tenant may create, separated by commas.

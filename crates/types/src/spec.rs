@@ -129,7 +129,8 @@ pub struct ComputeSpec {
     /// By ascending writer generation.
     #[serde(default)]
     pub successors: Vec<Successor>,
-    /// A compute of an earlier writer generation may still run, on any host.
+    /// A compute of an earlier writer generation may still run, on any host. Only a compute host of an
+    /// earlier release reads this.
     #[serde(default)]
     pub is_fence_pending: bool,
 }

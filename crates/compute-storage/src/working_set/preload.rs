@@ -11,11 +11,11 @@ use super::{
 use crate::{
     HostState,
     compute::{ComputeFiles, retry_on_timeout},
-    page_client::PageClient,
 };
 use anyhow::{anyhow, ensure};
 use block_cache::{CacheFiles, FileName, PageDigest, SlotSnapshot};
 use futures::{StreamExt, TryStreamExt, stream};
+use page_reader::{PageReader, ReadPolicy};
 use parking_lot::{Mutex, MutexGuard};
 use rpc::compute::ComputeWorkingSet;
 use std::{
@@ -108,7 +108,7 @@ impl PreloadedPages {
     /// Returns those of the pages and of `candidates` that are the same at `self.lsn` and at `lsn`.
     fn find_unchanged<'a>(
         &self,
-        client: &'a PageClient,
+        client: &'a PageReader,
         candidates: &[ListedBlock],
         lsn: Lsn,
     ) -> impl Future<Output = anyhow::Result<HashSet<Location>>> + use<'a> {
@@ -198,8 +198,13 @@ pub async fn preload_branch(
         .filter(|listed| matches!(listed.file, FileId::Relation(_, Fork::Main)))
         .take(page_count as usize)
         .collect();
-    let client = &PageClient::new(host.clients.select_for_preload(), spec, source.lsn);
-    *client.ended_transactions.lock() = source.ended_transactions;
+    let client = &PageReader::new(
+        host.clients.select_for_preload(),
+        spec,
+        ReadPolicy::Fixed,
+        source.lsn,
+    );
+    *client.position.ended_transactions.lock() = source.ended_transactions;
 
     let start = Instant::now();
     let entry = open_preload(&host, client.key, start)?;
@@ -210,7 +215,7 @@ pub async fn preload_branch(
     };
     let load_batch = |batch: Vec<(usize, ListedBlock)>| async move {
         let locations = Vec::from_iter(batch.iter().map(|(_, listed)| listed.get_location()));
-        let response = client.read_pages(&locations, false).await?;
+        let response = client.read_pages(&locations).await?;
         let (files, preloaded) = &mut *lock_preload()?;
         for ((index, listed), page) in batch.into_iter().zip(response.as_chunks().0) {
             preloaded.pages[index] = Some((listed, files.preload_page(index as u32, page)?));

@@ -1,7 +1,7 @@
 //! Reads prefer a standby if only it is in the compute's zone, while it is warm and has caught up.
 
-use super::{PageClient, list_shards};
 use crate::hedging::{CallKind, Hedger};
+use crate::{PageReader, list_shards};
 use futures::future::join_all;
 use rpc::{page::WaitForIngest, traffic::PeerZone};
 use std::{sync::Arc, time::Duration};
@@ -10,7 +10,7 @@ use types::{ComputeSpec, NodeAddress, PageShard, ShardId};
 /// A standby has caught up if it reaches the committed position within this time.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 
-impl PageClient {
+impl PageReader {
     pub(super) fn get_hedger(&self, shard: ShardId, kind: CallKind) -> Arc<Hedger> {
         let prefers_standby =
             kind.may_prefer_standby() && self.local_standbys.lock().contains(&shard);
@@ -38,7 +38,7 @@ impl PageClient {
         let request = WaitForIngest {
             key: self.key,
             shard,
-            lsn: self.get_committed_lsn()?,
+            lsn: self.position.get_committed_lsn()?,
         };
         // The call's own timeout would retire a connection on which nothing else is answered.
         let call = client.send_request(&standby.address, &request);

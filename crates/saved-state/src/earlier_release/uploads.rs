@@ -3,9 +3,8 @@
 use super::UPLOAD_MARKER_SUFFIX;
 use crate::{
     branch_files::{format_file_name, list_branches, map_absence},
-    overlay::{format_key, format_prefix},
-    saved_store::{SavedStore, decode_state, format_state_key},
-    state_verification::{find_damaged_page, list_page_checksums},
+    store::{SavedStore, decode_state, format_state_key},
+    verification::{find_damaged_page, list_page_checksums},
 };
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -20,6 +19,7 @@ use std::{
 use tokio::task::block_in_place;
 use tokio_util::sync::CancellationToken;
 use types::BranchKey;
+use types::names::{format_compute_key, format_compute_prefix};
 
 /// Each has one subdirectory for each branch: the host's own states, and those of other hosts.
 const DIRECTORY_NAMES: [&str; 2] = ["staging", "replicas"];
@@ -67,8 +67,8 @@ impl StagedUploads {
     }
 
     /// Returns once each state is uploaded or purged.
-    pub async fn upload_states(self: Arc<Self>, objects: ObjectClient, store: SavedStore) {
-        let objects = objects.with_bulk_timeout(OBJECT_TIMEOUT);
+    pub async fn upload_states(self: Arc<Self>, store: SavedStore) {
+        let objects = store.objects.with_bulk_timeout(OBJECT_TIMEOUT);
         loop {
             let states = self.0.lock().clone();
             metrics::gauge!("bunting_compute_pending_state_uploads").set(states.len() as f64);
@@ -91,7 +91,7 @@ impl StagedUploads {
 
 impl StagedState {
     fn read_file(&self, key: &str) -> io::Result<Option<Bytes>> {
-        let name = key.trim_start_matches(&format_prefix(self.branch));
+        let name = key.trim_start_matches(&format_compute_prefix(self.branch));
         map_absence(block_in_place(|| fs::read(self.directory.join(name))).map(Bytes::from))
     }
 
@@ -105,7 +105,7 @@ impl StagedState {
             let name = entry?.file_name().into_string().ok();
             latest = latest.max(name.filter(|name| name.ends_with("-state")));
         }
-        Ok(latest.map(|name| format_prefix(self.branch) + &name))
+        Ok(latest.map(|name| format_compute_prefix(self.branch) + &name))
     }
 
     /// The state follows its page objects, and no damaged file takes the key of an intact copy.
@@ -136,7 +136,7 @@ impl StagedState {
                 }
             }
             objects.put_immutable(&state_key, bytes).await?;
-            let marker_key = format_key(self.branch, state.stop_lsn, UPLOAD_MARKER_SUFFIX);
+            let marker_key = format_compute_key(self.branch, state.stop_lsn, UPLOAD_MARKER_SUFFIX);
             objects.put_immutable(&marker_key, Bytes::new()).await?;
         }
         map_absence(block_in_place(|| fs::remove_dir_all(&self.directory)))?;

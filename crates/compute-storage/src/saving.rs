@@ -1,15 +1,8 @@
-//! What WAL omits and a clean stop keeps: exact sequence values, cumulative statistics, file sizes, and
-//! the last changes of free-space maps. A start can do without all of it. Earlier releases also saved
-//! unlogged relations.
+//! Builds the saved state from a compute that has stopped, and restores it into the next one.
 
-use crate::{
-    compute::{ComputeFiles, retry_on_timeout},
-    overlay::{Location, OverlayBlock},
-};
+use crate::compute::{ComputeFiles, retry_on_timeout};
 use anyhow::{Context, ensure};
-use block_cache::{
-    BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus, can_hold_sequence,
-};
+use block_cache::{BlockKey, FileHandle, FileName, Pin, SlotSnapshot, SlotStatus};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use pg_boot::{ControlFile, DataDirectory};
@@ -18,7 +11,7 @@ use rustix::{
     fs::{Mode, OFlags},
     io::Errno,
 };
-use serde::{Deserialize, Serialize};
+use saved_state::{SavedPage, SavedSegment, SavedState};
 use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
@@ -29,7 +22,8 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use types::{FileId, Fork, Lsn, PAGE_BYTES, RelationId};
+use types::{FileId, Fork, PAGE_BYTES};
+use written_pages::{Location, OverlayBlock};
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const DATA_FILE_BYTES_MAX: u64 = 256 << 20;
@@ -39,105 +33,52 @@ const OBJECT_PAGE_COUNT: usize = 1024;
 const CONCURRENT_UPLOADS_MAX: usize = 8;
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedState {
-    /// The start of the shutdown checkpoint record.
-    pub stop_lsn: Lsn,
-    pub unlogged_lsn: Lsn,
-    /// Ordinary files, by their path in the data directory.
-    pub data_files: Vec<(String, Bytes)>,
-    pub object_keys: Vec<String>,
-    pub segments: Vec<SavedSegment>,
-}
-
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedSegment {
-    pub name: FileName,
-    pub block_count: u32,
-    pub pages: BTreeMap<u32, SavedPage>,
-}
-
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SavedPage {
-    Inline(Bytes),
-    Stored {
-        object_index: u32,
-        page_index: u32,
-        checksum: u32,
-    },
-}
-
-impl SavedState {
-    /// Removes the pages of logged main forks that are not sequences. Earlier releases saved
-    /// some index pages as sequences, and not always their last version.
-    pub fn remove_index_pages(&mut self, is_unlogged: impl Fn(RelationId) -> bool) {
-        for SavedSegment { name, pages, .. } in &mut self.segments {
-            if matches!(name.file, FileId::Relation(relation, Fork::Main) if !is_unlogged(relation))
-            {
-                pages.retain(|block, _| can_hold_sequence(*name, *block));
-            }
+/// The cache must have the files of `SavedState::iter_file_sizes`, and no block yet.
+pub async fn restore_state(
+    state: SavedState,
+    compute: &ComputeFiles,
+    directory: &DataDirectory<'_>,
+) -> anyhow::Result<()> {
+    for (path, bytes) in &state.data_files {
+        directory.write_file(path, bytes)?;
+    }
+    let objects: Vec<_> = state
+        .object_keys
+        .into_iter()
+        .map(|key| compute.overlay.objects.refer_to_object(key, false))
+        .collect();
+    for SavedSegment { name, pages, .. } in state.segments {
+        if pages.is_empty() {
+            continue;
         }
-    }
-
-    pub fn retain_relations(&mut self, is_retained: impl Fn(RelationId) -> bool) {
-        self.segments.retain(
-            |segment| matches!(segment.name.file, FileId::Relation(relation, _) if is_retained(relation)),
-        );
-    }
-
-    pub fn iter_file_sizes(&self) -> impl Iterator<Item = (FileName, u32)> {
-        self.segments
-            .iter()
-            .map(|segment| (segment.name, segment.block_count))
-    }
-
-    /// The cache must have the files of `iter_file_sizes`, and no block yet.
-    pub async fn restore_files(
-        self,
-        compute: &ComputeFiles,
-        directory: &DataDirectory<'_>,
-    ) -> anyhow::Result<()> {
-        for (path, bytes) in &self.data_files {
-            directory.write_file(path, bytes)?;
-        }
-        let objects: Vec<_> = self
-            .object_keys
-            .into_iter()
-            .map(|key| compute.overlay.objects.refer_to_object(key, false))
-            .collect();
-        for SavedSegment { name, pages, .. } in self.segments {
-            if pages.is_empty() {
-                continue;
-            }
-            let file = retry_on_timeout(|| compute.cache.find_file(name)).await;
-            let file = file.context("a saved segment is not in the file table")?;
-            for (block, page) in pages {
-                let key = BlockKey::new(file, block);
-                match page {
-                    SavedPage::Inline(page) => {
-                        let page = page[..].try_into()?;
-                        retry_on_timeout(|| compute.cache.insert_only_copy(key, page)).await?;
-                    }
-                    SavedPage::Stored {
-                        object_index,
-                        page_index,
+        let file = retry_on_timeout(|| compute.cache.find_file(name)).await;
+        let file = file.context("a saved segment is not in the file table")?;
+        for (block, page) in pages {
+            let key = BlockKey::new(file, block);
+            match page {
+                SavedPage::Inline(page) => {
+                    let page = page[..].try_into()?;
+                    retry_on_timeout(|| compute.cache.insert_only_copy(key, page)).await?;
+                }
+                SavedPage::Stored {
+                    object_index,
+                    page_index,
+                    checksum,
+                } => {
+                    let block = OverlayBlock {
+                        location: Location::Object {
+                            object: objects[object_index as usize].clone(),
+                            page_index,
+                        },
                         checksum,
-                    } => {
-                        let block = OverlayBlock {
-                            location: Location::Object {
-                                object: objects[object_index as usize].clone(),
-                                page_index,
-                            },
-                            checksum,
-                            pin: Pin::Permanent,
-                        };
-                        compute.overlay.insert_block(key, block);
-                    }
+                        pin: Pin::Permanent,
+                    };
+                    compute.overlay.insert_block(key, block);
                 }
             }
         }
-        Ok(())
     }
+    Ok(())
 }
 
 /// A page whose only copy ends with the compute.

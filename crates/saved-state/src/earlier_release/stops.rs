@@ -2,8 +2,9 @@
 //!
 //! That holds until a commit follows, because such a release commits before it serves a client.
 
-use crate::{HostState, page_client::PageClient};
+use super::ConversionSource;
 use log_reader::{LogReader, ReadBudget};
+use page_reader::PageReader;
 use pg_boot::ends_with_checkpoint;
 use pg_wal::{CheckPoint, Decoder, layout::get_boundary_before};
 use rpc::ErrorKind;
@@ -36,8 +37,8 @@ impl Record {
 /// Lists the checkpoints that may be of a clean stop, and that only the records of failed starts
 /// follow, newest first. A start logs a checkpoint, and PostgreSQL then logs its parameters.
 pub async fn list_stop_lsns(
-    host: &HostState,
-    pages: &PageClient,
+    source: &ConversionSource,
+    pages: &PageReader,
     log: &LogSpec,
     end_state: &BootState,
 ) -> anyhow::Result<Vec<Lsn>> {
@@ -66,22 +67,22 @@ pub async fn list_stop_lsns(
     let candidates = select_stop_lsns(&records);
     for record in &mut records {
         record.is_marked_as_start =
-            candidates.contains(&record.lsn) && is_marked_as_start(host, log, record.lsn).await;
+            candidates.contains(&record.lsn) && is_marked_as_start(source, log, record.lsn).await;
     }
     Ok(select_stop_lsns(&records))
 }
 
-async fn is_marked_as_start(host: &HostState, log: &LogSpec, lsn: Lsn) -> bool {
-    let checkpoint = read_checkpoint(host, log, lsn).await;
+async fn is_marked_as_start(source: &ConversionSource, log: &LogSpec, lsn: Lsn) -> bool {
+    let checkpoint = read_checkpoint(source, log, lsn).await;
     checkpoint.is_some_and(|checkpoint| checkpoint.oldest_active_xid != 0)
 }
 
 /// Reads the record at `lsn` from the log, because a boot state has only a checkpoint's counters.
 /// Returns `None` if that fails, as it does for log below the horizon.
-async fn read_checkpoint(host: &HostState, log: &LogSpec, lsn: Lsn) -> Option<CheckPoint> {
+async fn read_checkpoint(source: &ConversionSource, log: &LogSpec, lsn: Lsn) -> Option<CheckPoint> {
     let mut reader = LogReader::open(
-        host.client.clone(),
-        host.objects.clone(),
+        source.client.clone(),
+        source.store.objects.clone(),
         ReadBudget::new(LOG_READ_BUDGET_BYTES),
         log.key,
         Some(log.configuration.clone()),

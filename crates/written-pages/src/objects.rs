@@ -1,6 +1,5 @@
 //! Pages in the object store: saved state, and spilled pages for which the host's disk has no space.
 
-use super::format_key;
 use bytes::Bytes;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
@@ -13,7 +12,7 @@ use std::{
     time::Duration,
 };
 use tokio::runtime::Handle;
-use types::{BranchKey, Lsn, PAGE_BYTES};
+use types::{BranchKey, Lsn, PAGE_BYTES, names::format_compute_key};
 
 const UPLOAD_TIMEOUT_MIN: Duration = Duration::from_secs(5);
 const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(160);
@@ -91,7 +90,7 @@ impl PageObjects {
 
     fn generate_key(&self) -> String {
         let suffix = format!("{:016x}.pages", rand::random::<u64>());
-        format_key(self.branch, self.boot_lsn, &suffix)
+        format_compute_key(self.branch, self.boot_lsn, &suffix)
     }
 
     /// Waits through an outage.

@@ -1,16 +1,23 @@
 //! Requests about blocks, which are divided between the shards.
 
-use super::{PageClient, SMALL_READ_BLOCKS_MAX, get_address, list_shards};
 use crate::hedging::CallKind;
+use crate::{PageReader, SMALL_READ_BLOCKS_MAX, get_address, list_shards};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use rpc::ErrorKind;
 use rpc::page::{FindUnchangedPages, GetPages, HintRequest};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::Arc,
 };
 use types::{BlockRange, ComputeSpec, FileId, Lsn, PAGE_BYTES, ShardId};
+
+pub enum CachedRead {
+    /// The pages, concatenated.
+    Hit(Bytes),
+    /// A page node would have to wait for the object store for one of the pages.
+    Miss,
+}
 
 /// Divides the tenant's read limit between its page nodes.
 fn get_node_read_rate(spec: &ComputeSpec) -> Option<u64> {
@@ -21,7 +28,7 @@ fn get_node_read_rate(spec: &ComputeSpec) -> Option<u64> {
     Some(rate / nodes.len() as u64)
 }
 
-impl PageClient {
+impl PageReader {
     pub fn get_shard(&self, file: FileId, block: u32) -> ShardId {
         ShardId::for_block(
             file,
@@ -30,13 +37,24 @@ impl PageClient {
         )
     }
 
-    /// Returns the pages of `blocks`, concatenated. With `is_cache_only`, returns no bytes if one of
-    /// them must come from the object store.
-    pub async fn read_pages(
+    /// Returns the pages of `blocks`, concatenated.
+    pub async fn read_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<Bytes> {
+        match self.request_pages(blocks, false).await? {
+            CachedRead::Hit(pages) => Ok(pages),
+            CachedRead::Miss => unreachable!("only a request with is_cache_only can miss"),
+        }
+    }
+
+    /// Like `read_pages`, but lets a page node decline instead of waiting for the object store.
+    pub async fn read_cached_pages(&self, blocks: &[(FileId, u32)]) -> rpc::Result<CachedRead> {
+        self.request_pages(blocks, true).await
+    }
+
+    async fn request_pages(
         &self,
         blocks: &[(FileId, u32)],
         is_cache_only: bool,
-    ) -> rpc::Result<Bytes> {
+    ) -> rpc::Result<CachedRead> {
         self.retry_call(|spec| async move {
             let indexes_by_shard = group_by_shard(&spec, blocks);
             let reads = indexes_by_shard.iter().map(|(shard, indexes)| {
@@ -47,16 +65,16 @@ impl PageClient {
             if responses.len() == 1 {
                 return Ok(responses.remove(0));
             }
-            if responses.iter().any(Bytes::is_empty) {
-                return Ok(Bytes::new());
-            }
             let mut pages = vec![&[][..]; blocks.len()];
             for (indexes, response) in indexes_by_shard.values().zip(&responses) {
+                let CachedRead::Hit(response) = response else {
+                    return Ok(CachedRead::Miss);
+                };
                 for (index, page) in indexes.iter().zip(response.chunks(PAGE_BYTES)) {
                     pages[*index] = page;
                 }
             }
-            Ok(pages.concat().into())
+            Ok(CachedRead::Hit(pages.concat().into()))
         })
         .await
     }
@@ -102,18 +120,18 @@ impl PageClient {
         shard: ShardId,
         ranges: Vec<BlockRange>,
         is_cache_only: bool,
-    ) -> rpc::Result<Bytes> {
+    ) -> rpc::Result<CachedRead> {
         let block_count: u32 = ranges.iter().map(|range| range.block_count).sum();
         let first_shard = ShardId { index: 0, ..shard };
         let hints = HintRequest {
-            ended: self.ended_transactions.lock().clone(),
-            boot_lsn: self.boot_lsn,
+            ended: self.position.ended_transactions.lock().clone(),
+            boot_lsn: self.position.boot_lsn,
             first_shard_address: (shard.index > 0).then(|| get_address(spec, first_shard).into()),
         };
         let request = GetPages {
             key: self.key,
             shard,
-            lsn: Lsn(self.read_lsn.load(SeqCst)),
+            lsn: self.position.get_read_lsn(),
             ranges,
             pages_per_second_max: get_node_read_rate(spec),
             hints: Some(hints),
@@ -136,12 +154,14 @@ impl PageClient {
             None => CallKind::BulkRead,
         };
         let response = self.call_shard(client, spec, shard, kind, &request).await?;
-        let is_declined = is_cache_only && response.is_empty();
-        if !is_declined && response.len() != block_count as usize * PAGE_BYTES {
+        if request.is_cache_only && response.is_empty() {
+            return Ok(CachedRead::Miss);
+        }
+        if response.len() != block_count as usize * PAGE_BYTES {
             let message = format!("got {} bytes for {block_count} blocks", response.len());
             return Err(ErrorKind::Corrupt.with_message(message));
         }
-        Ok(response)
+        Ok(CachedRead::Hit(response))
     }
 }
 

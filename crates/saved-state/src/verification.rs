@@ -1,16 +1,12 @@
 //! Checks a branch's newest saved state in the object store, and the pages that it refers to.
 
-use crate::{
-    overlay::format_prefix,
-    saved_state::{SavedPage, SavedState},
-    saved_store::decode_state,
-};
+use crate::{SavedPage, SavedState, store::decode_state};
 use bytes::Bytes;
 use object_client::{ObjectClient, Result};
 use rpc::page::VerifyReport;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::task::block_in_place;
-use types::{BranchKey, PAGE_BYTES};
+use types::{BranchKey, PAGE_BYTES, names::format_compute_prefix};
 
 /// An obsolete state and its pages are deleted together, but in no particular order.
 const DELETION_DELAY: Duration = Duration::from_secs(2);
@@ -49,7 +45,7 @@ async fn find_newest_state(
     branch: BranchKey,
     includes_missing: bool,
 ) -> Result<Option<String>> {
-    let listing = objects.list_objects(&format_prefix(branch)).await?;
+    let listing = objects.list_objects(&format_compute_prefix(branch)).await?;
     let mut keys = listing.into_iter().rev().map(|object| object.key);
     Ok(keys.find_map(|key| match key.strip_suffix("-uploaded") {
         Some(prefix) => includes_missing.then(|| format!("{prefix}-state")),

@@ -1,15 +1,15 @@
 //! Keeps saved state in the object store, with a copy on the host's disk for a warm start.
 
 use crate::{
+    SavedState,
     branch_files::{create_private_directory, format_file_name, remove_branch_files},
-    overlay::{format_key, format_prefix},
-    saved_state::SavedState,
 };
 use anyhow::Context;
 use bytes::Bytes;
 use object_client::ObjectClient;
 use std::{collections::HashSet, fs, io, path::PathBuf, time::Duration};
 use tokio::task::block_in_place;
+use types::names::{format_compute_key, format_compute_prefix};
 use types::{BranchKey, Lsn, envelope::Format};
 
 /// The stored bytes are this envelope, compressed with zstd.
@@ -34,14 +34,14 @@ pub fn decode_state(bytes: &[u8]) -> anyhow::Result<SavedState> {
 }
 
 pub fn format_state_key(branch: BranchKey, stop_lsn: Lsn) -> String {
-    format_key(branch, stop_lsn, "state")
+    format_compute_key(branch, stop_lsn, "state")
 }
 
 #[derive(Clone)]
 pub struct SavedStore {
     /// Holds the local copies.
     directory: PathBuf,
-    objects: ObjectClient,
+    pub(crate) objects: ObjectClient,
 }
 
 impl SavedStore {
@@ -171,8 +171,8 @@ async fn delete_obsolete_objects(
     retained_keys: Vec<String>,
 ) -> object_client::Result<()> {
     let retained_keys: HashSet<_> = retained_keys.into_iter().collect();
-    let first_current_key = format_key(branch, stop_lsn, "");
-    let listing = objects.list_objects(&format_prefix(branch)).await?;
+    let first_current_key = format_compute_key(branch, stop_lsn, "");
+    let listing = objects.list_objects(&format_compute_prefix(branch)).await?;
     let obsolete_keys: Vec<_> = listing
         .into_iter()
         .map(|object| object.key)
@@ -184,7 +184,7 @@ async fn delete_obsolete_objects(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::saved_state::{SavedPage, SavedSegment};
+    use crate::{SavedPage, SavedSegment};
     use block_cache::FileName;
 
     const FIXTURE: &[u8] = include_bytes!("../tests/fixtures/saved-state-v1");

@@ -15,19 +15,10 @@ use patches::PatchTable;
 use spill_file::DiskPage;
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 use tokio::task::spawn_blocking;
-use types::{BranchKey, Lsn, PAGE_BYTES};
+use types::PAGE_BYTES;
 
 pub use objects::PageObjects;
 pub use spill_file::SpillFile;
-
-pub fn format_prefix(branch: BranchKey) -> String {
-    format!("compute/{branch}/")
-}
-
-/// Every key begins with an LSN, so that a clean stop can delete what earlier terms left.
-pub fn format_key(branch: BranchKey, lsn: Lsn, suffix: &str) -> String {
-    format!("{}{:016x}-{suffix}", format_prefix(branch), lsn.0)
-}
 
 #[derive(Clone)]
 pub enum Location {

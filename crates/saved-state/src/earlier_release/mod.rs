@@ -12,24 +12,22 @@ mod uploads;
 
 pub use uploads::StagedUploads;
 
-use crate::{
-    HostState,
-    overlay::{format_key, format_prefix},
-    page_client::PageClient,
-    saved_state::SavedState,
-    saved_store::format_state_key,
-};
-use anyhow::{Context, bail};
+use crate::{SavedState, SavedStore, store::format_state_key};
+use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
 use futures::future::join_all;
+use page_reader::PageReader;
 use rpc::compute::HasUnsavedState;
 use std::time::{Duration, Instant};
+use types::names::{format_compute_key, format_compute_prefix};
 use types::{BranchKey, LogSpec, Lsn, Term, boot::BootState};
 
 /// After this, the start fails, and the next connection repeats it.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const UPLOAD_MARKER_SUFFIX: &str = "uploaded";
+const DISCARD_HINT: &str =
+    "To start without the rows, run `bunting tenant set --unlogged-tables ephemeral`";
 const LOSS_METRIC: &str = "bunting_compute_saved_state_losses_total";
 
 #[derive(Clone, Copy)]
@@ -40,6 +38,15 @@ pub struct Terms {
     pub current: Term,
 }
 
+/// Where the rows may be: in the object store, or on the disk of a compute host.
+pub struct ConversionSource {
+    pub store: SavedStore,
+    pub client: rpc::Client,
+    pub nodes: node::NodeDirectory,
+    /// This compute host's.
+    pub host_name: String,
+}
+
 fn format_marker_suffix(term: Term) -> String {
     format!("conversion-{:016x}", term.0)
 }
@@ -48,9 +55,14 @@ fn format_marker_suffix(term: Term) -> String {
 struct Listing(Vec<String>);
 
 impl Listing {
-    async fn read_keys(host: &HostState, branch: BranchKey) -> anyhow::Result<Self> {
-        let prefix = format_prefix(branch);
-        let objects = host.objects.list_objects(&prefix).await?.into_iter();
+    async fn read_keys(source: &ConversionSource, branch: BranchKey) -> anyhow::Result<Self> {
+        let prefix = format_compute_prefix(branch);
+        let objects = source
+            .store
+            .objects
+            .list_objects(&prefix)
+            .await?
+            .into_iter();
         let names = objects.filter_map(|it| Some(it.key.strip_prefix(&prefix)?.to_owned()));
         Ok(Self(names.collect()))
     }
@@ -64,71 +76,71 @@ impl Listing {
     }
 }
 
-/// Returns the state whose unlogged rows the compute must convert, and marks `terms.current`.
-/// `None` means that the rows were lost in a crash. `boot_state` is that of the log's end.
-pub async fn load_convertible_state(
-    host: &HostState,
-    pages: &PageClient,
-    log: &LogSpec,
-    boot_state: &BootState,
-    terms: Terms,
-) -> anyhow::Result<Option<SavedState>> {
-    let load = async {
-        let (branch, listing) = (log.key, Listing::read_keys(host, log.key).await?);
-        let marked_lsn = listing
-            .iter_lsns(&format_marker_suffix(terms.previous))
-            .next();
-        let stop_lsn = match marked_lsn {
-            // The upload of a failed start's state deletes the marked one, whose rows it has too.
-            Some(lsn) => listing.iter_lsns("state").fold(lsn, Lsn::max),
-            None => {
-                let stop_lsns = stops::list_stop_lsns(host, pages, log, boot_state).await?;
-                match wait_for_upload(host, branch, listing, &stop_lsns).await? {
-                    Some(lsn) => lsn,
-                    None => return Ok(None),
+impl ConversionSource {
+    /// Returns the state whose unlogged rows the compute must convert, and marks `terms.current`.
+    /// `None` means that the rows were lost in a crash. `boot_state` is that of the log's end.
+    pub async fn load_convertible_state(
+        &self,
+        pages: &PageReader,
+        log: &LogSpec,
+        boot_state: &BootState,
+        terms: Terms,
+    ) -> anyhow::Result<Option<SavedState>> {
+        let load = async {
+            let (branch, listing) = (log.key, Listing::read_keys(self, log.key).await?);
+            let marked_lsn = listing
+                .iter_lsns(&format_marker_suffix(terms.previous))
+                .next();
+            let stop_lsn = match marked_lsn {
+                // The upload of a failed start's state deletes the marked one, whose rows it has too.
+                Some(lsn) => listing.iter_lsns("state").fold(lsn, Lsn::max),
+                None => {
+                    let stop_lsns = stops::list_stop_lsns(self, pages, log, boot_state).await?;
+                    match wait_for_upload(self, branch, listing, &stop_lsns).await? {
+                        Some(lsn) => lsn,
+                        None => return Ok(None),
+                    }
                 }
+            };
+            let mut state = read_uploaded_state(self, branch, stop_lsn).await?;
+            if marked_lsn.is_some() {
+                // The interrupted start may have changed everything else.
+                let relations = pg_boot::list_unlogged_relations(boot_state);
+                state.retain_relations(|relation| relations.contains(&relation));
+                state.data_files.clear();
             }
+            let key = format_compute_key(branch, stop_lsn, &format_marker_suffix(terms.current));
+            self.store.objects.put_immutable(&key, Bytes::new()).await?;
+            anyhow::Ok(Some(state))
         };
-        let mut state = read_uploaded_state(host, branch, stop_lsn).await?;
-        if marked_lsn.is_some() {
-            // The interrupted start may have changed everything else.
-            let relations = pg_boot::list_unlogged_relations(boot_state);
-            state.retain_relations(|relation| relations.contains(&relation));
-            state.data_files.clear();
-        }
-        let key = format_key(branch, stop_lsn, &format_marker_suffix(terms.current));
-        host.objects.put_immutable(&key, Bytes::new()).await?;
-        anyhow::Ok(Some(state))
-    };
-    load.await.context(
-        "cannot load the rows of the unlogged tables (to start without them, run `bunting tenant \
-         set --unlogged-tables ephemeral`)",
-    )
+        load.await
+            .context("cannot load the rows of the unlogged tables")
+    }
 }
 
 async fn read_uploaded_state(
-    host: &HostState,
+    source: &ConversionSource,
     branch: BranchKey,
     stop_lsn: Lsn,
 ) -> anyhow::Result<SavedState> {
-    let state = host
-        .saved_store
-        .read_state(branch, stop_lsn, UPLOAD_TIMEOUT);
+    let state = source.store.read_state(branch, stop_lsn, UPLOAD_TIMEOUT);
     let state = state.await.and_then(|state| {
         let key = format_state_key(branch, stop_lsn);
         state.with_context(|| format!("object {key} was uploaded, and is missing; restore it"))
     });
-    state.inspect_err(|error| {
-        if !error.is::<object_client::Error>() {
-            metrics::counter!(LOSS_METRIC).increment(1);
+    state.map_err(|error| {
+        if error.is::<object_client::Error>() {
+            return error;
         }
+        metrics::counter!(LOSS_METRIC).increment(1);
+        anyhow!("{error:#}. {DISCARD_HINT}")
     })
 }
 
 /// Returns the first of `stop_lsns` whose state was uploaded, or `None` if every compute host denies
 /// having one. A host that is down may have the only copy on its disk.
 async fn wait_for_upload(
-    host: &HostState,
+    source: &ConversionSource,
     branch: BranchKey,
     mut listing: Listing,
     stop_lsns: &[Lsn],
@@ -151,23 +163,26 @@ async fn wait_for_upload(
             }
             return Ok(uploaded_lsn);
         }
-        match find_possible_holder(host, branch).await? {
+        match find_possible_holder(source, branch).await? {
             None => is_denied = true,
-            Some(reason) if Instant::now() >= deadline => bail!(reason),
+            Some(reason) if Instant::now() >= deadline => bail!("{reason}. {DISCARD_HINT}"),
             Some(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
         // Follows the hosts' responses, so that an upload in between is not taken for a loss.
-        listing = Listing::read_keys(host, branch).await?;
+        listing = Listing::read_keys(source, branch).await?;
     }
 }
 
 /// Describes a compute host that has, or may have, a state of `key` that is not uploaded.
-async fn find_possible_holder(host: &HostState, key: BranchKey) -> anyhow::Result<Option<String>> {
-    host.nodes.discover_node(&host.name).await?;
-    let peers = host.nodes.get_recent_nodes(node::Role::ComputeHost).await;
+async fn find_possible_holder(
+    source: &ConversionSource,
+    key: BranchKey,
+) -> anyhow::Result<Option<String>> {
+    source.nodes.discover_node(&source.host_name).await?;
+    let peers = source.nodes.get_recent_nodes(node::Role::ComputeHost).await;
     let ask_peer = async |peer: node::NodeRecord| {
         let (request, name) = (HasUnsavedState { key }, peer.node.name);
-        let (client, address) = (&host.client, &peer.node.address);
+        let (client, address) = (&source.client, &peer.node.address);
         match client
             .call_with_timeout(address, &request, POLL_INTERVAL)
             .await
