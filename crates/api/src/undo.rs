@@ -27,7 +27,8 @@ pub struct Undo {
     /// Reverse only this kind of row change.
     pub only: Option<RowChangeKind>,
     /// With `tables` and `only` set to `delete`: also reverse the updates and deletes that the
-    /// deleting commits made in the tables that an `ON DELETE` action reaches.
+    /// deleting commits made in the tables that an `ON DELETE` action reaches, and what their
+    /// triggers wrote.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cascade: bool,
     /// A row that was written again is no conflict while the columns that the commits changed

@@ -288,7 +288,7 @@ impl RowTracer<'_> {
             }
         }
         let files = tokio::task::spawn_blocking(|| {
-            list_net_changes(commits, Some, |_| false, &HashSet::new())
+            list_net_changes(commits, Some, |_| false, &HashSet::new(), &HashSet::new())
         })
         .await;
         let files = files.map_err(|error| ErrorCode::Internal.with_message(error))?;

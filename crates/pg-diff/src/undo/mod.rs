@@ -18,6 +18,7 @@ pub(crate) mod restored_rows;
 pub(crate) mod rewrites;
 pub(crate) mod sessions;
 pub(crate) mod step;
+mod trigger_writes;
 pub(crate) mod versions;
 
 pub use crate::executor::applied_requests::read_applied_result;
@@ -85,7 +86,7 @@ pub struct Options {
     /// As the user typed them. Empty selects every table.
     pub tables: Vec<String>,
     pub only: Option<RowChangeKind>,
-    /// Also selects what the selected deletes changed through foreign keys.
+    /// Also selects what the selected deletes changed through foreign keys and triggers.
     pub includes_cascades: bool,
     pub merges_columns: bool,
     pub skips_conflicts: bool,

@@ -22,10 +22,11 @@ pub(super) struct NetChange {
     pub cascade: Option<Cascade>,
 }
 
-/// The net effect on a row that a commit with cascades has updated or deleted.
+/// The net effect on a row that a commit with cascades has written.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Cascade {
     Delete,
+    /// Or the insert of a trigger.
     Update,
     /// Another commit has written the row too.
     ConflictingUpdate,
@@ -52,11 +53,12 @@ impl Writers {
 }
 
 /// Returns the changes of each file that `find_root` knows the partition root of, in block order.
-/// The updates `replacements` count as a delete and an insert.
+/// An insert is a cascade only in `trigger_files`. The updates `replacements` count as a delete and an insert.
 pub(super) fn list_net_changes(
     commits: Vec<Commit>,
     find_root: impl Fn(u32) -> Option<u32>,
     has_cascades: impl Fn(&Commit) -> bool,
+    trigger_files: &HashSet<u32>,
     replacements: &Replacements,
 ) -> BTreeMap<u32, Vec<NetChange>> {
     let (mut rows, mut row_indexes) = (Vec::<RowChange>::new(), HashMap::new());
@@ -85,7 +87,10 @@ pub(super) fn list_net_changes(
             }
             rows[index].new = row.new;
             let writers = &mut row_writers[index];
-            writers.is_last_cascade = has_cascades && row.old.is_some();
+            let is_trigger_write = row
+                .new
+                .is_some_and(|(file, _)| trigger_files.contains(&file.file_number));
+            writers.is_last_cascade = has_cascades && (row.old.is_some() || is_trigger_write);
             writers.has_cascade |= writers.is_last_cascade;
             writers.has_other_commit |= !writers.is_last_cascade;
             if let (Some(new), Some(_)) = (row.new, commits.peek()) {

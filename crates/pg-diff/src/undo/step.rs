@@ -1,12 +1,13 @@
 //! Adds the changes of one step to the executor.
 
-use super::cascades::{CascadeSelection, check_trigger_writes, list_dependent_tables};
+use super::cascades::{CascadeSelection, list_dependent_tables};
 use super::definitions::{self, SchemaReversal};
 use super::earlier_undos::classify_writes;
 use super::large_objects::{self, CATALOGS};
 use super::net::{NetChange, Replacements, list_net_changes};
 use super::rewrites::find_relation;
 use super::sessions::SessionPool;
+use super::trigger_writes::list_written_tables;
 use super::versions::{Source, VersionReader, format_tid, select_by_position};
 use super::{Cut, Snapshots, Step, refuse_reversal};
 use crate::executor::Executor;
@@ -316,14 +317,16 @@ impl StepReader<'_> {
             self.add_schema_reversal(reversal);
         }
         let includes_cascades = self.executor.options.includes_cascades;
+        let mut trigger_files = HashSet::new();
         if includes_cascades {
             let oids = Vec::from_iter(self.selection.iter().flatten().copied());
             for (pool, tables) in pools.iter().zip([&before_tables, &after_tables]) {
                 let session = pool.acquire_session().await?;
                 let dependent_oids = list_dependent_tables(&session, &oids).await?;
-                check_trigger_writes(&session, &oids, &dependent_oids, tables, &step.commits)
-                    .await?;
-                for oid in dependent_oids {
+                let written =
+                    list_written_tables(&session, [&oids, &dependent_oids], tables, &step).await?;
+                trigger_files.extend(written.iter().map(|table| table.filenode));
+                for oid in written.iter().map(|table| table.oid).chain(dependent_oids) {
                     // A later step may have read all changes of a selected table.
                     if !self.executor.tables.contains_key(&Identity::Number(oid)) {
                         self.cascades.entry(oid).or_default();
@@ -381,6 +384,7 @@ impl StepReader<'_> {
                 step.commits,
                 |filenode| roots.get(&filenode).copied(),
                 has_cascades,
+                &trigger_files,
                 &replacements,
             )
         };
