@@ -29,3 +29,5 @@ My first rule closed a migration at any inserted row. A test with other DDL shor
 inserts first gave that row to the wrong work. Now the next bookkeeping write decides, or without one, the
 nearer commit. The first version also included commits whose summary yields no event, such as a large
 delete in a TOAST table, and an undo would have reversed them unseen.
+
+These rules are gone: the log now names the session ([provenance.md](provenance.md)).

@@ -16,6 +16,10 @@ pub struct ListHistory {
     pub table: Option<String>,
     /// Only the events of tables whose `schema.name` contains this text, in any letter case.
     pub search: Option<String>,
+    /// Only the events of sessions that logged in as this role.
+    pub role: Option<String>,
+    /// Only the events that were committed under exactly this `application_name`.
+    pub application: Option<String>,
     /// If true, list every commit that deleted or updated rows, and no other event.
     pub all_commits: Option<bool>,
     /// From 1 to 10,000; 100 by default. One transaction's events are never split.
@@ -30,6 +34,9 @@ pub struct History {
     pub since: String,
     /// Newest transaction first.
     pub events: Vec<HistoryEvent>,
+    /// The actions that `events` are part of, newest first.
+    #[serde(default)]
+    pub actions: Vec<HistoryAction>,
     /// If older events may exist, the `until` that continues the list.
     pub next_until: Option<String>,
 }
@@ -38,7 +45,7 @@ pub struct History {
 pub struct HistoryEvent {
     /// Of a burst, that of its first commit.
     pub commit_time: String,
-    /// The instant just before the commit, or before the whole burst or migration.
+    /// The instant just before the commit, or before the whole burst or action.
     pub restore_at: String,
     /// The end of the commit record.
     pub lsn: String,
@@ -52,11 +59,64 @@ pub struct HistoryEvent {
     pub row_count: Option<u64>,
     /// True if `row_count` is the planner's estimate of the table's size before the event.
     pub is_estimate: bool,
+    /// The role that the session logged in as. Absent for a commit of a release that did not record it.
+    /// A burst has the role and `application_name` of its first commit.
+    pub role: Option<String>,
+    pub application_name: Option<String>,
+    /// The `number` of the event's action.
+    pub action: Option<usize>,
     pub group: Option<HistoryGroup>,
     /// The number of commits in the group, or 1.
     pub commit_count: u64,
-    /// Absent for an event of a whole database, which only a restore reverses.
+    /// Absent for an event of a whole database, which only a restore reverses, and for an action of
+    /// more than 1,000 commits with other commits between them.
     pub undo: Option<UndoSelection>,
+}
+
+/// A session's consecutive commits that contain DDL or a migration tool's bookkeeping write, such as a
+/// migration, a schema push or the load of a dump. It ends with the session, or at an idle time of over 2 s.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryAction {
+    /// Counts from 1 in each response.
+    pub number: usize,
+    pub role: Option<String>,
+    pub application_name: Option<String>,
+    /// Oldest first. Empty if there are more than 20,000, or the first is no longer retained. Each
+    /// event then has the instant and the undo of its own commit.
+    pub commits: Vec<ActionCommit>,
+    /// The instant just before the first commit.
+    pub restore_at: Option<String>,
+    /// Covers exactly `commits`.
+    pub undo: Option<UndoSelection>,
+    /// The session has served other work too, so a pooler or an application may have added commits.
+    pub is_session_shared: bool,
+    /// Up to 20 schema changes of other actions that overlap this one or follow each other within
+    /// 2 s, oldest first. A tool with several sessions makes such changes.
+    pub adjacent_changes: Vec<AdjacentChange>,
+    pub adjacent_change_count: u64,
+    /// The period of this action and all adjacent ones, with every other session's commits in it. Its
+    /// `since` is the instant to restore. Present if `undo` may not cover the whole task.
+    pub period: Option<UndoSelection>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ActionCommit {
+    pub lsn: String,
+    pub commit_time: String,
+    /// The tags of its DDL statements and truncations, such as `ALTER TABLE`.
+    pub commands: Vec<String>,
+    /// It wrote a migration tool's table.
+    pub has_bookkeeping_write: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AdjacentChange {
+    /// Just before its commit.
+    pub time: String,
+    pub role: String,
+    pub application_name: String,
+    pub commands: Vec<String>,
+    pub has_bookkeeping_write: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -64,7 +124,7 @@ pub struct HistoryEvent {
 pub enum HistoryGroup {
     /// The event stands for many small commits.
     Burst,
-    /// The event's commit is one of several that a migration tool made for one migration.
+    /// The event's commit is one of several of an action.
     Migration,
 }
 

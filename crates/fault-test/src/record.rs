@@ -296,7 +296,7 @@ pub struct HistoryListing {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListedMigration {
     pub id: TransactionId,
-    /// The event's `restore_at`.
+    /// The instant before the event's commit.
     pub restore_time: Time,
 }
 

@@ -100,7 +100,13 @@ impl Branch {
             materializer: Arc::new(materializer),
         });
         Arc::new(Self {
-            reader: Arc::new(BranchReader::new(layers.clone(), template, shard, start)),
+            reader: Arc::new(BranchReader::new(
+                layers.clone(),
+                template,
+                shard,
+                start,
+                registry.node.format.clone(),
+            )),
             identity,
             registry,
             parent,

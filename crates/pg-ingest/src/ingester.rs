@@ -1,35 +1,16 @@
 //! Appends translated WAL to the layers of one shard of one branch.
 
+use crate::checkpoint::{Checkpoint, encode_checkpoint};
 use crate::cursor::Cursor;
 use crate::directory::RelationDirectory;
-use crate::history::{self, OpenTransactions, RecorderState};
+use crate::history::{self, RecorderState};
 use crate::translator::Translator;
 use crate::{BranchReader, Error, Result, changes, commit_index};
 use bytes::{Buf, Bytes};
 use layers::Batch;
 use pg_filter::LogInput;
 use std::sync::Arc;
-use types::envelope::Format;
 use types::{LogPoint, Lsn, Timestamp};
-
-/// The version is that of the key space.
-const CHECKPOINT_FORMAT: Format = Format {
-    name: "ingest checkpoint",
-    magic: *b"BING",
-    version: 2,
-};
-
-/// The state stored with each append.
-#[derive(serde::Deserialize)]
-struct Checkpoint(LogPoint, RecorderState);
-
-type CheckpointVersion1 = (LogPoint, OpenTransactions);
-
-impl From<CheckpointVersion1> for Checkpoint {
-    fn from((point, open): CheckpointVersion1) -> Self {
-        Self(point, open.into())
-    }
-}
 
 /// The WAL of one batch, which bounds memory and the time for which a thread is occupied.
 /// Somewhat more than a block of the archive, so that a block is one batch.
@@ -62,8 +43,7 @@ impl BranchReader {
     async fn read_checkpoint(&self) -> Result<Checkpoint> {
         let checkpoint = self.layers.get_checkpoint().await?;
         let Checkpoint(point, history) = match &checkpoint.state {
-            Some(state) => CHECKPOINT_FORMAT
-                .decode_or_migrate::<CheckpointVersion1, _>(state)
+            Some(state) => Checkpoint::decode(state)
                 .map_err(|error| Error::for_value("ingest checkpoint", error))?,
             None => Checkpoint(self.start, RecorderState::default()),
         };
@@ -94,12 +74,7 @@ impl Ingester {
         let cursor = Cursor { point, ..cursor };
         Ok(Self {
             translator: Box::new(Translator::new(
-                reader.template.version,
-                reader.shard,
-                cursor,
-                directory,
-                databases,
-                history,
+                &reader, cursor, directory, databases, history,
             )),
             reader,
             expired_time: None,
@@ -196,9 +171,9 @@ impl Ingester {
                 changes::expire_segments(self.reader.layers.get_horizon(), end.lsn, &mut batch);
             }
             let history = self.translator.history.as_ref().map(|it| &it.state);
-            let state = CHECKPOINT_FORMAT
-                .encode(&(end, history.unwrap_or(&RecorderState::default())))
-                .into();
+            let format = self.reader.format.get_version();
+            let state =
+                encode_checkpoint(format, end, history.unwrap_or(&RecorderState::default())).into();
             let translation = Translation { batch, end, state };
             Ok((self, translation))
         };
@@ -222,27 +197,4 @@ pub(crate) async fn append_translation(
         .layers
         .append_batch(&translation.batch, end.lsn, translation.state)
         .await?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn keeps_the_open_transactions_of_a_version_1_checkpoint() {
-        let version_1 = Format {
-            version: 1,
-            ..CHECKPOINT_FORMAT
-        };
-        // Transaction 9 has deleted 12 rows of file 100.
-        let fields: [u8; 13] = [64, 32, 10, 1, 9, 1, 5, 100, 0, 0, 0, 12, 0];
-        let stored = version_1.encode(&fields);
-        let decoded = CHECKPOINT_FORMAT.decode_or_migrate::<CheckpointVersion1, _>(&stored);
-        let Checkpoint(point, history) = decoded.unwrap();
-        let tracker_count = 0u8;
-        assert_eq!(
-            CHECKPOINT_FORMAT.encode(&(point, history)),
-            CHECKPOINT_FORMAT.encode(&(fields, tracker_count))
-        );
-    }
 }

@@ -6,6 +6,7 @@
 
 mod boot;
 mod changes;
+mod checkpoint;
 mod commit_index;
 mod cursor;
 mod databases;

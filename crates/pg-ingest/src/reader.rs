@@ -7,7 +7,9 @@ use crate::{Error, Result, TemplateState, key};
 use bytes::Bytes;
 use layers::{Branch, MissPolicy};
 use std::sync::Arc;
-use types::{BlockRange, Fork, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp};
+use types::{
+    BlockRange, ClusterFormat, Fork, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp,
+};
 
 /// The caller must wait until the branch and its ancestors have ingested the position of a read.
 pub struct BranchReader {
@@ -15,6 +17,8 @@ pub struct BranchReader {
     pub(crate) template: Arc<TemplateState>,
     pub(crate) shard: ShardId,
     pub(crate) start: LogPoint,
+    /// Decides what an ingester may store.
+    pub(crate) format: ClusterFormat,
 }
 
 impl BranchReader {
@@ -23,12 +27,14 @@ impl BranchReader {
         template: Arc<TemplateState>,
         shard: ShardId,
         start: LogPoint,
+        format: ClusterFormat,
     ) -> Self {
         Self {
             layers,
             template,
             shard,
             start,
+            format,
         }
     }
 

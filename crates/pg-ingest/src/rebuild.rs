@@ -29,6 +29,7 @@ impl RebuildIngester {
         let reader = Arc::new(BranchReader {
             layers: rebuild.branch.clone(),
             template: target.template.clone(),
+            format: target.format.clone(),
             ..*target
         });
         Ok(Self {

@@ -25,6 +25,7 @@ mod operator;
 mod seaweedfs;
 mod sql;
 pub mod undo;
+mod undo_selection;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -4,6 +4,9 @@
 pub const OWNER_ROLE: &str = "owner";
 pub const DEFAULT_DATABASE: &str = "app";
 
+/// The only superuser. It has no password, and logs in only through the operator socket.
+pub const ADMIN_ROLE: &str = "bunting_admin";
+
 /// The role of a controller's sessions. It is created on a branch at its first use.
 pub const SERVICE_ROLE: &str = "pg_bunting_service";
 

@@ -3,6 +3,9 @@
 use super::Service;
 use crate::output::{Output, escape_controls, format_table};
 
+/// A longer undo is printed once, with its action.
+const INLINE_COMMIT_COUNT_MAX: usize = 8;
+
 #[derive(clap::Args)]
 pub struct HistoryOptions {
     tenant: String,
@@ -20,6 +23,12 @@ pub struct HistoryOptions {
     /// Only the events of tables whose name contains this text
     #[arg(long, value_name = "TEXT")]
     search: Option<String>,
+    /// Only the events of sessions that logged in as this role
+    #[arg(long)]
+    role: Option<String>,
+    /// Only the events that were committed under exactly this application_name
+    #[arg(long, value_name = "NAME")]
+    application: Option<String>,
     /// List every commit that deleted or updated rows, however few, and no other event
     #[arg(long)]
     all_commits: bool,
@@ -40,6 +49,8 @@ pub async fn list_history(
         until,
         table,
         search,
+        role,
+        application,
         all_commits,
         limit,
     } = options;
@@ -52,6 +63,8 @@ pub async fn list_history(
                 until,
                 table,
                 search,
+                role,
+                application,
                 all_commits: all_commits.then_some(true),
                 limit,
             },
@@ -63,12 +76,29 @@ pub async fn list_history(
 fn format_history(history: &api::History) -> String {
     let rows = history.events.iter().map(|event| {
         let estimate_mark = if event.is_estimate { "~" } else { "" };
-        let group = event.group.map(|group| match group {
-            api::HistoryGroup::Burst => format!("(burst of {} commits)", event.commit_count),
-            api::HistoryGroup::Migration => {
-                format!("(migration of {} commits)", event.commit_count)
+        let action = history
+            .actions
+            .get(event.action.unwrap_or(0).wrapping_sub(1));
+        let action = action.filter(|action| needs_details(action));
+        let group = match (event.group, action) {
+            (Some(api::HistoryGroup::Burst), _) => {
+                Some(format!("(burst of {} commits)", event.commit_count))
             }
-        });
+            (_, Some(action)) => Some(format!("(action {})", action.number)),
+            (Some(api::HistoryGroup::Migration), None) => {
+                Some(format!("(migration of {} commits)", event.commit_count))
+            }
+            (None, None) => None,
+        };
+        let undo = match (&event.undo, action) {
+            (Some(undo), _) if undo.commits.len() <= INLINE_COMMIT_COUNT_MAX => {
+                format_undo_options(undo)
+            }
+            (_, Some(action)) if action.commits.len() > INLINE_COMMIT_COUNT_MAX => {
+                format!("see action {}", action.number)
+            }
+            (undo, _) => undo.as_ref().map(format_undo_options).unwrap_or_default(),
+        };
         let object: Vec<&str> = [&event.table, &event.detail, &group]
             .into_iter()
             .flatten()
@@ -83,12 +113,9 @@ fn format_history(history: &api::History) -> String {
                 .row_count
                 .map(|count| format!("{estimate_mark}{count}"))
                 .unwrap_or_default(),
+            format_session(event.role.as_deref(), event.application_name.as_deref()),
             event.restore_at.clone(),
-            event
-                .undo
-                .as_ref()
-                .map(format_undo_options)
-                .unwrap_or_default(),
+            undo,
         ]
     });
     let mut text = if history.events.is_empty() && history.next_until.is_none() {
@@ -101,14 +128,78 @@ fn format_history(history: &api::History) -> String {
                 "DATABASE",
                 "OBJECT",
                 "ROWS",
+                "SESSION",
                 "RESTORE AT",
                 "UNDO WITH",
             ],
             rows,
         )
     };
+    for action in history
+        .actions
+        .iter()
+        .filter(|action| needs_details(action))
+    {
+        text += &format!("\n{}", format_action(action));
+    }
     if let Some(time) = &history.next_until {
         text += &format!("For older events, add --until {time}");
+    }
+    text
+}
+
+/// An action of one commit without adjacent changes adds nothing to its events.
+fn needs_details(action: &api::HistoryAction) -> bool {
+    action.commits.len() != 1 || action.period.is_some()
+}
+
+fn format_session(role: Option<&str>, application_name: Option<&str>) -> String {
+    let names = [role, application_name].into_iter().flatten();
+    escape_controls(&Vec::from_iter(names.filter(|name| !name.is_empty())).join("/"))
+}
+
+fn format_changes(commands: &[String], has_bookkeeping_write: bool) -> String {
+    let mut changes = Vec::from_iter(commands.iter().map(String::as_str));
+    changes.extend(has_bookkeeping_write.then_some("bookkeeping"));
+    if changes.is_empty() {
+        changes.push("rows");
+    }
+    changes.join(", ")
+}
+
+fn format_action(action: &api::HistoryAction) -> String {
+    let session = format_session(action.role.as_deref(), action.application_name.as_deref());
+    let mut text = format!("Action {} of {session}:\n", action.number);
+    for commit in &action.commits {
+        let changes = format_changes(&commit.commands, commit.has_bookkeeping_write);
+        text += &format!("  {}  {}  {changes}\n", commit.commit_time, commit.lsn);
+    }
+    text += &match (&action.restore_at, &action.undo) {
+        (Some(time), Some(undo)) => {
+            format!("  Restore at: {time}\n  Undo with: {}\n", format_undo_options(undo))
+        }
+        (Some(time), None) => format!(
+            "  Restore at: {time}\n  No undo covers exactly these commits: they are too many to name, and others lie between them.\n"
+        ),
+        (None, _) => "  Its commits are too many to list, or some are no longer retained. Each event covers only its own commit.\n".into(),
+    };
+    if action.is_session_shared {
+        text += "  The session has served other work too. If it is pooled, other clients may have made some of these commits.\n";
+    }
+    if action.adjacent_change_count > 0 {
+        text += "  Several sessions may have taken part. Adjacent schema changes:\n";
+        for change in &action.adjacent_changes {
+            let session = format_session(Some(&change.role), Some(&change.application_name));
+            let changes = format_changes(&change.commands, change.has_bookkeeping_write);
+            text += &format!("    {}  {session}  {changes}\n", change.time);
+        }
+        if let count @ 1.. = action.adjacent_change_count - action.adjacent_changes.len() as u64 {
+            text += &format!("    and {count} more\n");
+        }
+    }
+    if let Some(period) = &action.period {
+        let options = format_undo_options(period);
+        text += &format!("  The whole period, with every session's commits: {options}\n");
     }
     text
 }

@@ -33,7 +33,7 @@ async fn check_program(command: &mut Command, table: &str, expected_row_count: i
     assert_eq!(row_count, expected_row_count);
 }
 
-async fn build_python_command(script: &str) -> Command {
+pub async fn build_python_command(script: &str) -> Command {
     let mut command = Command::new(install_driver("python").await.join("bin/python"));
     command.arg("-B").arg(get_source_path(script));
     command

@@ -2,6 +2,7 @@
 //! `scripts/install-test-clients` installs the drivers into `.cache`.
 
 mod drivers;
+mod migrations;
 mod pooler;
 mod programs;
 mod psql_command;

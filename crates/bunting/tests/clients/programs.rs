@@ -44,7 +44,7 @@ const DIGEST_QUERIES: &str = "
     SELECT md5(lo_get(70000));
     SELECT last_value FROM orders_id_seq";
 
-fn build_command(program: &str, branch: &Branch) -> Command {
+pub fn build_command(program: &str, branch: &Branch) -> Command {
     let mut command = Command::new(get_postgres_program(program));
     command.args(["--dbname", &branch.url]);
     command

@@ -24,6 +24,7 @@ mod moving_sessions;
 mod outage_routes;
 mod partial_failures;
 mod partitioned_controllers;
+mod provenance;
 mod repair_order;
 mod self_checks;
 mod sessions;

@@ -17,7 +17,6 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
     cluster
         .run_command(&["tenant", "split", "shop", "--shards", "4"])
         .await;
-    let client = main.connect_client().await;
     for sql in [
         CREATE_ORDERS,
         "INSERT INTO orders VALUES (0)",
@@ -25,7 +24,7 @@ async fn the_instant_before_an_event_restores_every_earlier_commit() {
         "TRUNCATE orders",
         "DROP TABLE orders",
     ] {
-        query_rows(&client, sql).await;
+        run_sql(&main, sql).await;
     }
     cluster.suspend_compute(&main).await;
 
@@ -256,7 +255,6 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     for sql in [
         CREATE_ORDERS,
         "CREATE TABLE _prisma_migrations (version int)",
-        "SELECT pg_sleep(1.1)",
         "DO $$ BEGIN FOR i IN 1..300 LOOP
            DELETE FROM orders WHERE id = i; COMMIT; INSERT INTO orders VALUES (-i); COMMIT;
          END LOOP; END $$",
@@ -282,8 +280,8 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
         5300
     );
 
+    let client = main.connect_client().await;
     for sql in [
-        "SELECT pg_sleep(1.1)",
         "INSERT INTO _prisma_migrations VALUES (1)",
         "ALTER TABLE orders ADD note text",
         "ALTER TABLE orders DROP id",
@@ -358,14 +356,15 @@ async fn apply_printed_undo(cluster: &TestCluster, tenant: &str, text: &str) -> 
 #[tokio::test]
 async fn the_printed_undo_reverses_a_concurrent_index_statement() {
     let cluster = TestCluster::start().await;
-    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
     for sql in [
         CREATE_ORDERS,
         "CREATE INDEX CONCURRENTLY dropped ON orders (id)",
         "DROP INDEX CONCURRENTLY dropped",
         "CREATE INDEX CONCURRENTLY created ON orders (id)",
     ] {
-        query_rows(&client, sql).await;
+        run_sql(&main, sql).await;
     }
     for (name, expected) in [("created", 0), ("dropped", 1)] {
         apply_printed_undo(&cluster, "shop", name).await;
@@ -419,24 +418,45 @@ async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers_or_is_refus
     let checkout = format!("IF i = 70 THEN {debit}; {insert}; END IF");
     let other_commit = format!("COMMIT; {insert}");
     let cleanup = format!("{debit}; DELETE FROM invoices WHERE id = OLD.id");
+    let counter = "UPDATE orders SET n = n - 1 WHERE id = 0";
     for (tenant, trigger, application, expected) in [
         ("idle", &*cleanup, "NULL", Some("(201,200,200,1)")),
+        ("counter", counter, "NULL", Some("(201,200,200,1)")),
         (
-            "counter",
-            "UPDATE orders SET n = n - 1 WHERE id = 0",
-            "NULL",
-            Some("(201,200,200,1)"),
+            "busy-counter",
+            counter,
+            &*other_commit,
+            Some("(201,200,200,201)"),
         ),
-        ("audit", insert, "NULL", Some("(201,200,200,201)")),
-        ("busy", &cleanup, &other_commit, None),
-        ("checkout", "NOTIFY cart", &checkout, None),
+        ("audit", insert, "NULL", Some("(201,200,200,1)")),
+        (
+            "busy-audit",
+            insert,
+            &other_commit,
+            Some("(201,200,200,201)"),
+        ),
+        ("busy", &cleanup, &other_commit, Some("(201,200,200,201)")),
+        (
+            "checkout",
+            "NOTIFY cart",
+            &checkout,
+            Some("(201,200,199,2)"),
+        ),
+        ("mixed", insert, &checkout, None),
+        (
+            "two-triggers",
+            insert,
+            "INSERT INTO visits VALUES (i)",
+            None,
+        ),
     ] {
         let client = cluster.create_tenant(tenant).await.connect_client().await;
         let schema = format!(
             "CREATE TABLE orders (id int PRIMARY KEY, n int); INSERT INTO orders SELECT generate_series(0, 200), 200;
-             CREATE TABLE accounts AS SELECT 200 n; CREATE TABLE invoices AS SELECT 100 id;
-             CREATE FUNCTION handle_delete() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {trigger}; RETURN NULL; END';
-             CREATE TRIGGER handle_delete AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION handle_delete()"
+             CREATE TABLE accounts AS SELECT 200 n; CREATE TABLE invoices AS SELECT 100 id; CREATE TABLE visits (id int);
+             CREATE FUNCTION handle_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {trigger}; RETURN NULL; END';
+             CREATE TRIGGER handle_delete AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION handle_change();
+             CREATE TRIGGER handle_insert AFTER INSERT ON visits FOR EACH ROW EXECUTE FUNCTION handle_change()"
         );
         query_rows(&client, &schema).await;
         let burst = format!(
@@ -467,27 +487,4 @@ async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers_or_is_refus
             "{tenant}"
         );
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the undo of a burst keeps the inserts of a trigger")]
-async fn the_printed_undo_of_a_burst_removes_the_rows_that_a_trigger_archived() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.create_tenant("shop").await.connect_client().await;
-    for sql in [
-        CREATE_ORDERS,
-        "CREATE TABLE archive (id int PRIMARY KEY);
-         CREATE FUNCTION archive_order() RETURNS trigger LANGUAGE plpgsql
-           AS 'BEGIN INSERT INTO archive VALUES (OLD.id); RETURN NULL; END';
-         CREATE TRIGGER archive_order AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION archive_order()",
-        "DO $$ BEGIN FOR i IN 1..200 LOOP DELETE FROM orders WHERE id = i; COMMIT; END LOOP; END $$",
-    ] {
-        query_rows(&client, sql).await;
-    }
-    apply_printed_undo(&cluster, "shop", "burst").await;
-    assert_eq!(
-        query_i64(&client, "SELECT count(*) FROM archive").await,
-        0,
-        "known issue: the undo of a burst keeps the inserts of a trigger"
-    );
 }

@@ -1,5 +1,6 @@
 //! From a wrong statement to a repaired database: history, diff, promotion, import and the console.
 
+mod actions;
 mod branches;
 mod console;
 mod diff;

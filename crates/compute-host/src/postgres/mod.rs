@@ -28,10 +28,8 @@ pub use installation::{Build, Installation};
 pub use process::{Command, Launcher, Process};
 pub use self_test::run_self_test;
 pub use server_log::ServerLog;
+pub use types::names::ADMIN_ROLE;
 pub use usage::{ServerCpuClock, list_children, read_server_memory};
-
-/// The only superuser. It has no password, and logs in only through the operator socket.
-pub const ADMIN_ROLE: &str = "bunting_admin";
 
 /// The directory, relative to the data directory, of the socket for tenants' clients.
 pub const CLIENT_SOCKET_DIRECTORY: &str = "client";

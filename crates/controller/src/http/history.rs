@@ -1,11 +1,13 @@
 //! A branch's events and write activity, which the page service derives from the log.
 
+mod events;
+
 use super::{
     Routes, State,
     access::Caller,
     extract::{BranchPath, Parameters},
 };
-use crate::Controller;
+use crate::{Controller, format_version::require_format};
 use api::time::parse_time;
 use axum::{Extension, Json};
 use control_protocol::{
@@ -14,10 +16,11 @@ use control_protocol::{
     error::{Error, Result},
     logs,
 };
+use events::describe_page;
 use rpc::lineage::{GetActivity, ListEvents};
 use std::{ops::RangeInclusive, time::Duration};
-use types::history::{Event, EventFilter, EventGroup};
-use types::{BranchSpec, CLOCK_SKEW_MAX, Lsn, Timestamp};
+use types::history::EventFilter;
+use types::{BranchSpec, CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
 use utoipa_axum::routes;
 
 const EVENT_COUNT_DEFAULT: usize = 100;
@@ -118,11 +121,20 @@ async fn list_history(
         since,
         until,
     } = scope.await?;
+    if parameters.role.is_some() || parameters.application.is_some() {
+        require_format(
+            &controller,
+            FormatVersion::V3,
+            "a filter by role or application",
+        )?;
+    }
     let filter = EventFilter {
         since,
         until,
         table: parameters.table.filter(|text| !text.trim().is_empty()),
         search: parameters.search.filter(|text| !text.trim().is_empty()),
+        role: parameters.role,
+        application_name: parameters.application,
         lists_all_commits: parameters.all_commits.unwrap_or(false),
         event_count_max,
     };
@@ -138,73 +150,16 @@ async fn list_history(
         QUERY_TIMEOUT,
     )
     .await?;
-    let events = page.events.into_iter();
-    let events = events
-        .map(|event| describe_event(&path.branch, event))
-        .collect();
+    let next_until = page.next_until.map(|time| time.to_string());
+    let (events, actions) = describe_page(&path.branch, page);
     Ok(Json(api::History {
         tenant: path.tenant,
         branch: path.branch,
         since: since.to_string(),
         events,
-        next_until: page.next_until.map(|time| time.to_string()),
+        actions,
+        next_until,
     }))
-}
-
-fn describe_event(branch: &str, event: Event) -> api::HistoryEvent {
-    // A restore cuts before the first commit that is stamped after its time.
-    let format_instant_before = |time: Timestamp| (time - Duration::from_micros(1)).to_string();
-    let mut restore_at = format_instant_before(event.commit_time);
-    let mut undo = api::UndoSelection {
-        branch: branch.to_owned(),
-        database: event.database.clone(),
-        ..api::UndoSelection::default()
-    };
-    let (group, commit_count) = match event.group {
-        None => {
-            undo.commits.push(event.lsn.to_string());
-            (None, 1)
-        }
-        Some(EventGroup::Migration {
-            first_commit_time,
-            commits,
-        }) => {
-            restore_at = format_instant_before(first_commit_time);
-            undo.commits.extend(commits.iter().map(Lsn::to_string));
-            (Some(api::HistoryGroup::Migration), commits.len() as u64)
-        }
-        Some(EventGroup::Burst {
-            commit_count,
-            last_commit_time,
-            is_whole_period,
-        }) => {
-            undo.since = Some(restore_at.clone());
-            undo.until = Some(last_commit_time.to_string());
-            if !is_whole_period {
-                undo.tables.extend(event.table.clone());
-                undo.only = Some(match &*event.kind {
-                    "delete" => api::RowChangeKind::Delete,
-                    _ => api::RowChangeKind::Update,
-                });
-                undo.cascade = event.kind == "delete" && event.table.is_some();
-            }
-            (Some(api::HistoryGroup::Burst), commit_count)
-        }
-    };
-    api::HistoryEvent {
-        commit_time: event.commit_time.to_string(),
-        restore_at,
-        group,
-        commit_count,
-        undo: (!event.kind.ends_with("_database")).then_some(undo),
-        lsn: event.lsn.to_string(),
-        is_estimate: event.row_count.is_some() && !matches!(&*event.kind, "delete" | "update"),
-        database: event.database,
-        kind: event.kind,
-        table: event.table,
-        detail: event.detail,
-        row_count: event.row_count,
-    }
 }
 
 /// Count commits and changed rows over time

@@ -22,6 +22,18 @@ pub(super) async fn list_migrations(branch: &Branch) -> anyhow::Result<Vec<Liste
         result => result?,
     };
     let events = history["events"].as_array().context("no events")?;
+    for event in events.iter().filter(|event| event["group"] != "burst") {
+        let number = event["action"].as_u64().unwrap_or(0) as usize;
+        let commits = history["actions"][number.wrapping_sub(1)]["commits"].as_array();
+        let members = commits.into_iter().flatten().chain([event]);
+        let first_time = members
+            .filter_map(|it| parse_time(&it["commit_time"]))
+            .min();
+        anyhow::ensure!(
+            parse_time(&event["restore_at"]) == first_time.map(|time| time - 1),
+            "restore_at does not directly precede the first commit of the action of {event}"
+        );
+    }
     let migrations: Vec<_> = events.iter().filter_map(parse_migration).collect();
     let since = parse_time(&history["next_until"]).or(parse_time(&history["since"]));
     let listing = HistoryListing {
@@ -43,6 +55,7 @@ fn parse_migration(event: &Value) -> Option<ListedMigration> {
         .strip_prefix(MIGRATION_VIEW_PREFIX)?;
     Some(ListedMigration {
         id: id.parse().ok()?,
-        restore_time: parse_time(&event["restore_at"])?,
+        // `restore_at` precedes the session's whole run, so it is no bound of this one commit.
+        restore_time: parse_time(&event["commit_time"])? - 1,
     })
 }

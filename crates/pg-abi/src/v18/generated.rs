@@ -7918,6 +7918,7 @@ unsafe extern "C" {
     pub fn GetTopTransactionId() -> TransactionId;
     pub fn GetTopTransactionIdIfAny() -> TransactionId;
     pub fn GetCurrentSubTransactionId() -> SubTransactionId;
+    pub fn GetCurrentCommandId(used: bool) -> CommandId;
     pub fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
     pub fn GetCurrentTransactionNestLevel() -> ffi::c_int;
     pub fn CommandCounterIncrement();

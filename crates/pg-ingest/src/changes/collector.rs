@@ -9,7 +9,7 @@ use types::history::WriteCounts;
 use types::{Lsn, RelationId};
 
 /// The files that `initdb` gives `pg_statistic`, `pg_statistic_ext_data` and their TOAST tables.
-const STATISTICS_FILE_NUMBERS: [u32; 4] = [2619, 2840, 3429, 3430];
+pub(crate) const STATISTICS_FILE_NUMBERS: [u32; 4] = [2619, 2840, 3429, 3430];
 
 /// A commit whose transaction may have changes before the segment of its commit record.
 pub(super) struct IncompleteCommit {

@@ -11,10 +11,11 @@ mod collector;
 mod format;
 mod provenance;
 mod resolve;
+mod runs;
 mod scanner;
 mod writer;
 
-pub(crate) use collector::RowCounts;
+pub(crate) use collector::{RowCounts, STATISTICS_FILE_NUMBERS};
 pub(crate) use resolve::{ChangeIndex, CountedSlice};
 pub use scanner::LogSource;
 pub(crate) use writer::SegmentWriter;

@@ -140,15 +140,7 @@ impl<'a> ChangeIndex<'a> {
         Ok(())
     }
 
-    /// Returns the transaction ID of each commit that ends at one of `lsns`.
-    pub async fn read_full_xids(self, lsns: &[Lsn]) -> Result<FxHashMap<Lsn, u64>> {
-        let mut collector = Collector::default();
-        self.find_commits(lsns, &mut collector).await?;
-        let commits = collector.build_change_set().commits;
-        Ok(commits.iter().map(|it| (it.after, it.full_xid)).collect())
-    }
-
-    fn open_scanner(self, part: Part) -> Scanner<'a> {
+    pub(super) fn open_scanner(self, part: Part) -> Scanner<'a> {
         Scanner::new(self.reader, self.log, self.head_lsn, part)
     }
 

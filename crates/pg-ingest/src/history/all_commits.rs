@@ -6,7 +6,8 @@ use super::get_second;
 use super::list::truncate_page;
 use super::names::{TablePath, describe_row_changes};
 use super::row_events::{LOOKUPS_IN_FLIGHT, name_files};
-use super::summary::{CommitSummary, LargeChange, Marker, RowOperation};
+use super::sessions::Sessions;
+use super::summary::{CommitSummary, LargeChange, RowOperation};
 use super::thresholds::iter_changes;
 use crate::Result;
 use crate::changes::CountedSlice;
@@ -72,7 +73,7 @@ impl SliceDescriber<'_> {
                     Vec::from_iter(summaries.iter().map(|it| may_rename(self.catalogs, it)));
                 for (summary, renames) in summaries.iter().zip(try_join_all(checks).await?) {
                     self.rename_lsns.extend(renames.then_some(summary.end_lsn));
-                    if !summary.has_marker(Marker::MergedSubtransactions) {
+                    if !summary.flags.has_merged_subtransactions {
                         self.large_changes
                             .insert(summary.end_lsn, summary.large_changes.clone());
                     }
@@ -131,6 +132,10 @@ impl SliceDescriber<'_> {
                 events.push(described.event);
             }
         }
+        let mut sessions = Sessions::default();
+        let lsns = events.iter().map(|event| event.lsn).collect();
+        sessions.read_commits(self.catalogs.index, lsns).await?;
+        events.retain_mut(|event| sessions.select_event(event, self.filter));
         Ok(events)
     }
 }

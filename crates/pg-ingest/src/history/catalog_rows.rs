@@ -126,10 +126,6 @@ impl CatalogRow {
     }
 
     /// `indisvalid`.
-    pub fn is_valid_index(&self) -> bool {
-        self.read_array(locate_column!(self, FormData_pg_index, indisvalid)) != [0]
-    }
-
     pub fn get_file_number(&self) -> u32 {
         self.read_u32(locate_column!(self, FormData_pg_class, relfilenode))
     }

@@ -175,29 +175,6 @@ impl<'a> HeadCatalogs<'a> {
         Ok(rows.get(&key).map(|(_, row)| row.clone()))
     }
 
-    /// Returns the current tables of `database` whose names satisfy `is_selected`.
-    pub async fn list_tables(
-        &self,
-        database: u32,
-        is_selected: fn(&str) -> bool,
-    ) -> Result<Vec<Arc<CatalogRow>>> {
-        let rows = self.scan_head((database, Catalog::Class)).await?;
-        let tables = rows.iter().filter(|(key, (_, row))| {
-            matches!(key, RowKey::Oid(_))
-                && row.get_relation_type() == Some("table")
-                && is_selected(&row.get_name())
-        });
-        Ok(tables.map(|(_, (_, row))| row.clone()).collect())
-    }
-
-    /// Returns the current columns of the table `oid`.
-    pub async fn list_columns(&self, database: u32, oid: u32) -> Result<Vec<Arc<CatalogRow>>> {
-        let rows = self.scan_head((database, Catalog::Attribute)).await?;
-        let columns = (1..).map_while(|number| rows.get(&RowKey::Column(oid, number)));
-        let columns = columns.map(|(_, row)| row.clone());
-        Ok(columns.filter(|row| !row.is_dropped_column()).collect())
-    }
-
     fn find_hint(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Option<u32> {
         let hints = self.block_hints.lock().expect("no holder panics");
         hints

@@ -3,13 +3,13 @@
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID, TYPES_PER_RELATION};
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::names::{DescribedEvent, describe_row_changes, quote_identifier};
-use super::summary::{ALL_RELATIONS, CommitSummary, LargeChange, Marker, RowOperation};
+use super::summary::{ALL_RELATIONS, CommitSummary, LargeChange, RowOperation};
 use super::thresholds::{LARGE_ROW_COUNT_MIN, iter_changes};
 use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use types::Lsn;
-use types::history::{Event, EventGroup};
+use types::history::Event;
 
 /// The versions of one catalog row before and after the transaction.
 #[derive(Default)]
@@ -122,11 +122,8 @@ impl<'a> Describer<'a> {
 
     pub async fn list_events(self) -> Result<Vec<DescribedEvent>> {
         let mut events = Vec::new();
-        let group = self.find_index_group().await?;
         for finding in self.list_findings().await? {
-            let mut described = self.build_event(finding).await?;
-            described.event.group.clone_from(&group);
-            events.push(described);
+            events.push(self.build_event(finding).await?);
         }
         let mut changes = Vec::new();
         let exact_changes = self.count_large_changes().await?;
@@ -155,20 +152,6 @@ impl<'a> Describer<'a> {
         Ok(events)
     }
 
-    /// Each commit of a concurrent index statement invalidates only the index and its table.
-    async fn find_index_group(&self) -> Result<Option<EventGroup>> {
-        if self.summary.altered_relations.len() != 2 || self.creates_or_drops_table {
-            return Ok(None);
-        }
-        for &oid in &self.summary.altered_relations {
-            let relation = self.find_relation(oid).await?;
-            if relation.is_some_and(|row| row.get_relation_type() == Some("index")) {
-                return self.catalogs.find_index_group(self.summary, oid).await;
-            }
-        }
-        Ok(None)
-    }
-
     /// Returns the summary's large changes with exact counts, or `None` if those are no longer known.
     async fn count_large_changes(&self) -> Result<Option<Vec<LargeChange>>> {
         let &CommitSummary {
@@ -177,7 +160,7 @@ impl<'a> Describer<'a> {
             ref large_changes,
             ..
         } = self.summary;
-        if !self.summary.has_marker(Marker::MergedSubtransactions) {
+        if !self.summary.flags.has_merged_subtransactions {
             return Ok(Some(large_changes.clone()));
         }
         let files = Vec::from_iter(large_changes.iter().map(|change| change.relation));
@@ -248,8 +231,8 @@ impl<'a> Describer<'a> {
                 row_type_count += TYPES_PER_RELATION;
             }
         }
-        if !summary.has_marker(Marker::Schema)
-            && summary.count_markers(Marker::Type) <= row_type_count
+        if !summary.flags.invalidates_schema
+            && summary.flags.invalidated_type_count <= row_type_count
         {
             return Ok(false);
         }
@@ -274,7 +257,7 @@ impl<'a> Describer<'a> {
             }
         }
         // Creating or dropping a table also invalidates its parent and the tables that it refers to.
-        if (self.creates_or_drops_table || summary.has_marker(Marker::Analysis))
+        if (self.creates_or_drops_table || summary.flags.has_analysis)
             && !findings.keys().all(|oid| self.has_changed_settings(*oid))
             && let Some(redefined) = self
                 .catalogs

@@ -1,11 +1,12 @@
 //! Lists a branch's events, newest first.
 
+use super::actions::add_actions;
 use super::all_commits::list_commits;
 use super::catalogs::{HeadCatalogs, PageSource};
 use super::describe::Describer;
-use super::migrations::group_migrations;
 use super::names::matches_filter;
 use super::row_events::{describe_bursts, read_bursts};
+use super::sessions::Sessions;
 use super::summary::CommitSummary;
 use super::toast_bursts::add_toast_updates;
 use super::{SUMMARIES, SUMMARY_INDEX, decode_entries, get_second};
@@ -14,7 +15,6 @@ use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, LogSource, Result};
 use futures::future::try_join_all;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use types::history::{EventFilter, EventPage};
 use types::{Lsn, Timestamp};
@@ -55,9 +55,9 @@ impl BranchReader {
         if filter.lists_all_commits {
             return list_commits(catalogs, filter).await;
         }
-        let mut databases = BTreeMap::new();
+        let mut sessions = Sessions::default();
         let (mut page, mut bursts) = tokio::try_join!(
-            self.describe_summaries(filter, lsn, catalogs, &mut databases),
+            self.describe_summaries(filter, lsn, catalogs, &mut sessions),
             read_bursts(index, filter)
         )?;
         bursts.retain(|burst| Some(burst.run.max_time + COMMIT_REORDERING_MAX) > page.next_until);
@@ -65,22 +65,22 @@ impl BranchReader {
         bursts.retain(|it| {
             Some(it.run.min_time) > page.next_until && it.run.min_time <= filter.until
         });
-        let (burst_events, ()) = tokio::try_join!(
-            describe_bursts(catalogs, filter, &bursts),
-            group_migrations(index, catalogs, &databases, &mut page.events)
-        )?;
+        let mut burst_events = describe_bursts(catalogs, filter, &bursts).await?;
+        let lsns = burst_events.iter().map(|event| event.lsn).collect();
+        sessions.read_commits(index, lsns).await?;
+        burst_events.retain_mut(|event| sessions.select_event(event, filter));
         page.events.extend(burst_events);
         truncate_page(&mut page, filter.event_count_max);
+        add_actions(index, &sessions.0, &mut page).await?;
         Ok(page)
     }
 
-    /// Adds the database of each described commit to `databases`.
     async fn describe_summaries(
         &self,
         filter: &EventFilter,
         lsn: Lsn,
         catalogs: &HeadCatalogs<'_>,
-        databases: &mut BTreeMap<Lsn, u32>,
+        sessions: &mut Sessions,
     ) -> Result<EventPage> {
         let (first, last) = (
             get_second(filter.since),
@@ -97,12 +97,19 @@ impl BranchReader {
         } else {
             catalogs.lock_relations().add_gap(lsn);
         }
-        let group_length = match filter.table.as_ref().or(filter.search.as_ref()) {
-            Some(_) => COMMITS_IN_FLIGHT,
-            None => COMMITS_IN_FLIGHT.min(filter.event_count_max.saturating_add(32)),
+        let group_length = match [
+            &filter.table,
+            &filter.search,
+            &filter.role,
+            &filter.application_name,
+        ] {
+            [None, None, None, None] => {
+                COMMITS_IN_FLIGHT.min(filter.event_count_max.saturating_add(32))
+            }
+            _ => COMMITS_IN_FLIGHT,
         };
         let mut page = EventPage::default();
-        let mut oldest_time = Timestamp::MAX;
+        let (mut oldest_time, mut commit_count) = (Timestamp::MAX, 0);
         for seconds in seconds.chunks(SECONDS_PER_READ) {
             let mut summaries = self.read_summaries(seconds, lsn).await?;
             catalogs.lock_relations().add_summaries(&summaries);
@@ -118,18 +125,24 @@ impl BranchReader {
                     .into_iter()
                     .map(Describer::list_events)
                     .collect();
-                for (summary, mut events) in summaries.iter().zip(try_join_all(lists).await?) {
-                    events.retain(|event| matches_filter(&event.tables, filter));
+                let lsns = summaries.iter().map(|summary| summary.end_lsn).collect();
+                let (lists, ()) = tokio::try_join!(
+                    try_join_all(lists),
+                    sessions.read_commits(catalogs.index, lsns)
+                )?;
+                for (summary, mut events) in summaries.iter().zip(lists) {
+                    events.retain_mut(|it| {
+                        matches_filter(&it.tables, filter)
+                            && sessions.select_event(&mut it.event, filter)
+                    });
                     let is_full = page.events.len() >= filter.event_count_max && !events.is_empty();
-                    if (is_full || databases.len() >= COMMIT_COUNT_MAX)
-                        && summary.time < oldest_time
-                    {
+                    if (is_full || commit_count >= COMMIT_COUNT_MAX) && summary.time < oldest_time {
                         page.next_until = Some(summary.time);
                         return Ok(page);
                     }
                     page.events
                         .extend(events.into_iter().map(|described| described.event));
-                    databases.insert(summary.end_lsn, summary.database);
+                    commit_count += 1;
                     oldest_time = summary.time;
                 }
             }
@@ -158,6 +171,6 @@ impl BranchReader {
         lsn: Lsn,
     ) -> Result<Vec<CommitSummary>> {
         let keys = Vec::from_iter(seconds.iter().map(|second| SUMMARIES.build_key(*second)));
-        decode_entries(&self.read_values(&keys, lsn).await?.concat())
+        CommitSummary::decode_all(&self.read_values(&keys, lsn).await?.concat())
     }
 }

@@ -5,34 +5,34 @@
 //! those into names by reading the catalog pages as they were at that commit.
 //! `docs/internals/history.md` has the design.
 
+mod action_index;
+mod actions;
 mod activity;
 mod all_commits;
-mod batches;
-mod bookkeeping_tables;
 mod bursts;
 mod catalog_rows;
 mod catalogs;
-mod concurrent_indexes;
 mod definitions;
 mod describe;
 mod list;
-mod migration_gaps;
-mod migration_steps;
-mod migrations;
 mod names;
 mod recorder;
 mod relation_versions;
 mod row_events;
 mod sequences;
+mod sessions;
 mod summary;
 mod thresholds;
 mod toast_bursts;
 mod transaction;
+mod version_2;
 
+pub(crate) use action_index::push_action_entry;
 pub(crate) use activity::merge_activity;
 pub use catalogs::PageSource;
 pub(crate) use recorder::{Recorder, RecorderState};
 pub(crate) use transaction::OpenTransactions;
+pub(crate) use version_2::PackedState;
 
 use crate::key::Kind;
 use crate::{Error, Result};
@@ -75,6 +75,8 @@ const SUMMARY_INDEX: Series = Series::new(Kind::History, 0, 4 * 3600);
 const SUMMARIES: Series = Series::new(Kind::History, 1, 1);
 /// By the second in which a burst starts.
 const BURSTS: Series = Series::new(Kind::History, 2, 4 * 3600);
+/// By the second in which a run starts. Release c1fd502 would read another series of `Kind::History` as bursts.
+const ACTIONS: Series = Series::new(Kind::ChangeIndex, 3, 3600);
 const ACTIVITY_BY_SECOND: Series = Series::new(Kind::Activity, 0, 300);
 const ACTIVITY_BY_MINUTE: Series = Series::new(Kind::Activity, 1, 4 * 3600);
 /// The commits whose activity may include rows that were rolled back.
@@ -97,6 +99,7 @@ pub(crate) fn expire_history(time: Timestamp, lsn: Lsn, batch: &mut Batch) {
         (SUMMARY_INDEX, second),
         (SUMMARIES, second),
         (BURSTS, second.saturating_sub(bursts::BURST_SECONDS_MAX)),
+        (ACTIONS, second),
         (ACTIVITY_BY_SECOND, second),
         (ACTIVITY_BY_MINUTE, second),
         (UNCERTAIN_COMMITS, second),
@@ -128,14 +131,14 @@ fn encode_entry(entry: &impl Serialize, output: &mut Vec<u8>) {
     postcard::to_io(entry, output).expect("writing to a Vec must succeed");
 }
 
+fn take_entry<T: DeserializeOwned>(value: &mut &[u8]) -> Result<T> {
+    let entry;
+    (entry, *value) =
+        postcard::take_from_bytes(value).map_err(|error| Error::for_value("history", error))?;
+    Ok(entry)
+}
+
 /// Every value of the history is a concatenation of entries.
 fn decode_entries<T: DeserializeOwned>(mut value: &[u8]) -> Result<Vec<T>> {
-    let mut entries = Vec::new();
-    while !value.is_empty() {
-        let (entry, remaining) =
-            postcard::take_from_bytes(value).map_err(|error| Error::for_value("history", error))?;
-        entries.push(entry);
-        value = remaining;
-    }
-    Ok(entries)
+    std::iter::from_fn(|| (!value.is_empty()).then(|| take_entry(&mut value))).collect()
 }

@@ -3,11 +3,9 @@
 use super::activity::{push_activity, push_uncertain_commit};
 use super::bursts::{BurstDetector, CommitRun};
 use super::catalog_rows::{Catalog, FIRST_USER_OID, TYPES_PER_RELATION, is_counted_file};
-use super::summary::{
-    ALL_RELATIONS, CatalogRowChange, CommitSummary, LargeChange, Marker, RowPosition,
-};
+use super::summary::{ALL_RELATIONS, CatalogRowChange, CommitSummary, RowPosition};
 use super::thresholds::{LARGE_ROW_COUNT_MIN, Thresholds, iter_burst_changes};
-use super::transaction::{CatalogChanges, OpenTransactions, read_inserted_row};
+use super::transaction::{CatalogChanges, MergedTransactions, OpenTransactions, read_inserted_row};
 use super::{SUMMARIES, SUMMARY_INDEX, encode_entry, get_second};
 use crate::databases::Databases;
 use crate::directory::RelationDirectory;
@@ -20,7 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use types::changes::{Change, Operation};
 use types::history::WriteCounts;
-use types::{LogPoint, Lsn, RelationId};
+use types::{ClusterFormat, LogPoint, Lsn, RelationId};
 
 const SUBTRANSACTION_ASSIGNMENT: u8 = pg_abi::XLOG_XACT_ASSIGNMENT as u8;
 const TEMPORARY_ROW_COUNT_MAX: usize = 1 << 20;
@@ -31,20 +29,15 @@ const INVALIDATES_RELATION: u8 = pg_abi::SHAREDINVALRELCACHE_ID as u8;
 /// What the ingest checkpoint keeps of a [`Recorder`].
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RecorderState {
-    open: OpenTransactions,
-    bursts: BurstDetector,
-}
-
-impl From<OpenTransactions> for RecorderState {
-    fn from(open: OpenTransactions) -> Self {
-        let bursts = BurstDetector::default();
-        Self { open, bursts }
-    }
+    pub(super) open: OpenTransactions,
+    pub(super) bursts: BurstDetector,
+    pub(super) merged: MergedTransactions,
 }
 
 /// Only `state` must survive a restart. Without the other fields, more summaries are stored.
 pub(crate) struct Recorder {
     version: MajorVersion,
+    format: ClusterFormat,
     pub state: RecorderState,
     /// The tracked catalogs' files, according to the relation maps.
     catalog_files: FxHashMap<RelationId, Catalog>,
@@ -60,9 +53,15 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(version: MajorVersion, state: RecorderState, databases: &Databases) -> Self {
+    pub fn new(
+        version: MajorVersion,
+        format: ClusterFormat,
+        state: RecorderState,
+        databases: &Databases,
+    ) -> Self {
         let mut recorder = Self {
             version,
+            format,
             state,
             catalog_files: FxHashMap::default(),
             temporary_rows: FxHashMap::default(),
@@ -207,13 +206,16 @@ impl Recorder {
     /// `record` is a transaction record that is neither a commit nor an abort.
     pub fn add_assignment_record(&mut self, record: &Record) {
         if record.info == SUBTRANSACTION_ASSIGNMENT {
-            self.state.open.merge_assigned_subtransactions(record);
+            self.state
+                .open
+                .merge_assigned_subtransactions(record, &mut self.state.merged);
         }
     }
 
     /// No transaction or temporary relation survives a shutdown checkpoint.
     pub fn discard_open_transactions(&mut self) {
         self.state.open.0.clear();
+        self.state.merged.0.clear();
         self.temporary_rows.clear();
         self.temporary_relations.clear();
     }
@@ -228,8 +230,14 @@ impl Recorder {
         batch: &mut Batch,
     ) {
         if end.status != TransactionStatus::Committed {
-            self.state.open.mark_possible_rollback(end.iter_xids());
+            self.state
+                .open
+                .mark_possible_rollback(end.iter_xids(), &mut self.state.merged);
         }
+        let merged = end
+            .iter_xids()
+            .next()
+            .and_then(|xid| self.state.merged.0.remove(&xid));
         let parts = end
             .iter_xids()
             .filter_map(|xid| self.state.open.0.remove(&xid));
@@ -255,7 +263,7 @@ impl Recorder {
         let (relations, mut total) = (&changes.relations[..], WriteCounts::default());
         relations.iter().for_each(|(_, counts)| total += *counts);
         self.counts += total;
-        if changes.has_marker(Marker::PossibleRollback) {
+        if merged.is_some_and(|it| it.has_possible_rollback) {
             // A branch must inherit both entries or neither.
             push_activity(second, std::mem::take(&mut self.counts), point.lsn, batch);
             push_uncertain_commit(second, total, point.lsn, batch);
@@ -276,8 +284,19 @@ impl Recorder {
             );
         }
         if !(listed.is_empty() && end.invalidations.is_empty()) {
+            let mut summary = CommitSummary {
+                time: end.time,
+                start_lsn: layout::get_boundary_before(point.last_record_lsn),
+                end_lsn: point.lsn,
+                database: listed
+                    .last()
+                    .map_or(end.database, |it| it.relation.database),
+                large_changes: listed,
+                ..CommitSummary::default()
+            };
+            summary.flags.has_merged_subtransactions = merged.is_some();
             self.store_summary(
-                listed,
+                summary,
                 *changes.catalogs.unwrap_or_default(),
                 !changes.relations.is_empty(),
                 end,
@@ -302,36 +321,26 @@ impl Recorder {
 
     fn store_summary(
         &mut self,
-        large_changes: Vec<LargeChange>,
+        mut summary: CommitSummary,
         catalogs: CatalogChanges,
         has_other_writes: bool,
         end: &TransactionEnd,
         point: LogPoint,
         batch: &mut Batch,
     ) {
-        let mut summary = CommitSummary {
-            time: end.time,
-            start_lsn: layout::get_boundary_before(point.last_record_lsn),
-            end_lsn: point.lsn,
-            database: large_changes
-                .last()
-                .map_or(end.database, |it| it.relation.database),
-            large_changes,
-            ..CommitSummary::default()
-        };
         self.add_schema_changes(&mut summary, catalogs, has_other_writes, end);
         if summary.large_changes.is_empty()
             && summary.catalog_rows.is_empty()
             && summary.altered_relations.is_empty()
             && !summary.has_other_changes
-            && !summary.has_marker(Marker::Schema)
-            && !summary.has_marker(Marker::Type)
+            && !summary.flags.invalidates_schema
+            && summary.flags.invalidated_type_count == 0
         {
             return;
         }
         let (second, kind) = (self.second, VersionKind::Delta);
         batch.push_with(SUMMARIES.build_key(second), point.lsn, kind, |output| {
-            encode_entry(&summary, output)
+            summary.encode(self.format.get_version(), output)
         });
         if std::mem::replace(&mut self.indexed_second, second) != second {
             batch.push_with(SUMMARY_INDEX.build_key(second), point.lsn, kind, |output| {
@@ -375,21 +384,18 @@ impl Recorder {
         if !summary.has_other_changes {
             let hashes = iter_invalidations(type_cache).map(|message| &message[8..12]);
             let temporary_tables = FxHashSet::from_iter(&changes.temporary_tables);
-            let type_count = FxHashSet::from_iter(hashes)
+            summary.flags.invalidated_type_count = FxHashSet::from_iter(hashes)
                 .len()
                 .saturating_sub(TYPES_PER_RELATION * temporary_tables.len())
                 .min(TYPES_PER_RELATION * changes.rows.len() + 1);
-            summary.rewritten_relations = vec![Marker::Type as u32; type_count];
-            if invalidates_cache(schema_cache) {
-                summary.rewritten_relations.push(Marker::Schema as u32);
-            }
+            summary.flags.invalidates_schema = invalidates_cache(schema_cache);
         }
         // ANALYZE invalidates a table without changing its definition.
         if invalidates_cache(statistics_cache) {
             if changes.rows.is_empty() && !has_other_writes {
                 return;
             }
-            changes.rewritten_relations.push(Marker::Analysis as u32);
+            summary.flags.has_analysis = true;
         }
         changes.temporary_relations.sort_unstable();
         summary.altered_relations = end
@@ -404,8 +410,6 @@ impl Recorder {
         summary.altered_relations.sort_unstable();
         summary.altered_relations.dedup();
         summary.catalog_rows = changes.rows;
-        summary
-            .rewritten_relations
-            .extend(changes.rewritten_relations);
+        summary.rewritten_relations = changes.rewritten_relations;
     }
 }

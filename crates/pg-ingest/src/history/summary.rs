@@ -1,12 +1,16 @@
 //! The stored form of a notable commit.
 
 use super::catalog_rows::Catalog;
+use super::{encode_entry, take_entry, version_2};
+use crate::Result;
 use serde::{Deserialize, Serialize};
 use types::changes::RowVersion;
-use types::{Lsn, RelationId, Timestamp};
+use types::{FormatVersion, Lsn, RelationId, Timestamp};
 
 /// In place of an OID, as in the message that invalidates every relation.
 pub(super) const ALL_RELATIONS: u32 = 0;
+/// An entry of format version 2 starts with its time, which is never 0.
+const FLAGS_PREFIX: u8 = 0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct CommitSummary {
@@ -19,46 +23,54 @@ pub(super) struct CommitSummary {
     pub large_changes: Vec<LargeChange>,
     /// Without the rows that the transaction both added and removed.
     pub catalog_rows: Vec<CatalogRowChange>,
-    /// The OIDs of the tables that were copied to a new file, and the value of each [`Marker`].
+    /// The OIDs of the tables that were copied to a new file.
     pub rewritten_relations: Vec<u32>,
     /// The OIDs of the relations whose definition changed in any way, or [`ALL_RELATIONS`].
     pub altered_relations: Vec<u32>,
     /// A schema or a type changed, or `catalog_rows` reached its limit.
     pub has_other_changes: bool,
+    /// Stored before the other fields.
+    #[serde(skip)]
+    pub flags: SummaryFlags,
 }
 
-/// What a query must look up in the change index. No relation has these OIDs, so earlier releases
-/// ignore them.
-#[derive(Clone, Copy)]
-pub(super) enum Marker {
+/// What a query must look up in the change index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SummaryFlags {
     /// `altered_relations` includes those that were only analyzed.
-    Analysis = 1,
+    pub has_analysis: bool,
     /// `large_changes` may include the rows of subtransactions that were rolled back.
-    MergedSubtransactions = 2,
+    pub has_merged_subtransactions: bool,
     /// A row of `pg_namespace` changed, which may be that of a temporary schema.
-    Schema = 3,
-    /// Repeated for each invalidated type, which may be the row type of a relation.
-    Type = 4,
-    /// An abort record that followed the merge named a subtransaction without counts of its own.
-    PossibleRollback = 5,
+    pub invalidates_schema: bool,
+    /// Each may be the row type of a relation.
+    pub invalidated_type_count: usize,
 }
 
 impl CommitSummary {
-    pub fn has_marker(&self, marker: Marker) -> bool {
-        self.count_markers(marker) > 0
+    pub fn encode(mut self, format: FormatVersion, output: &mut Vec<u8>) {
+        if format >= FormatVersion::V3 {
+            encode_entry(&(FLAGS_PREFIX, self.flags), output);
+        } else {
+            version_2::pack_flags(self.flags, &mut self.rewritten_relations);
+        }
+        encode_entry(&self, output);
     }
 
-    pub fn count_markers(&self, marker: Marker) -> usize {
-        let values = self.rewritten_relations.iter();
-        values.filter(|value| **value == marker as u32).count()
-    }
-
-    /// Returns true if all of `catalog_rows` are updates of `pg_class`, as in a truncation.
-    pub fn has_only_relation_updates(&self) -> bool {
-        let rows = &self.catalog_rows;
-        !rows.is_empty()
-            && rows.iter().all(|row| row.catalog == Catalog::Class)
-            && rows.iter().filter(|row| row.is_added).count() * 2 == rows.len()
+    /// Decodes the concatenated entries of `value`, which may be of both formats.
+    pub fn decode_all(mut value: &[u8]) -> Result<Vec<Self>> {
+        let mut summaries = Vec::new();
+        while let Some(&first_byte) = value.first() {
+            let has_flags = first_byte == FLAGS_PREFIX;
+            let prefix: Option<(u8, _)> = has_flags.then(|| take_entry(&mut value)).transpose()?;
+            let mut summary: Self = take_entry(&mut value)?;
+            summary.flags = match prefix {
+                Some((_, flags)) => flags,
+                None => version_2::unpack_flags(&mut summary.rewritten_relations),
+            };
+            summaries.push(summary);
+        }
+        Ok(summaries)
     }
 }
 
@@ -118,7 +130,6 @@ pub(super) struct CatalogRowChange {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::decode_entries;
 
     /// A change of this encoding needs a new version of the ingest checkpoint.
     #[test]
@@ -126,7 +137,7 @@ mod tests {
         let stored = [
             20, 8, 16, 5, 1, 5, 100, 1, 12, 1, 1, 5, 101, 3, 4, 1, 1, 6, 1, 7, 1, 9, 1,
         ];
-        let [summary] = &decode_entries::<CommitSummary>(&stored).unwrap()[..] else {
+        let [summary] = &CommitSummary::decode_all(&stored).unwrap()[..] else {
             panic!("expected one entry");
         };
         assert_eq!(
@@ -150,6 +161,33 @@ mod tests {
         assert_eq!(
             (summary.rewritten_relations[0], summary.altered_relations[0]),
             (7, 9)
+        );
+    }
+
+    #[test]
+    fn stores_flags_among_the_relations_only_before_format_version_3() {
+        let summary = CommitSummary {
+            time: Timestamp(10),
+            rewritten_relations: vec![99],
+            flags: SummaryFlags {
+                has_analysis: true,
+                has_merged_subtransactions: true,
+                invalidates_schema: true,
+                invalidated_type_count: 2,
+            },
+            ..CommitSummary::default()
+        };
+        let version_2 = [20, 0, 0, 0, 0, 0, 6, 99, 1, 2, 3, 4, 4, 0, 0];
+        let version_3 = [0, 1, 1, 1, 2, 20, 0, 0, 0, 0, 0, 1, 99, 0, 0];
+        let mut stored = Vec::new();
+        for format in [FormatVersion::V2, FormatVersion::V3] {
+            summary.clone().encode(format, &mut stored);
+        }
+        assert_eq!(stored, [version_2, version_3].concat());
+        let decoded = CommitSummary::decode_all(&stored).unwrap().into_iter();
+        assert_eq!(
+            Vec::from_iter(decoded.map(|it| (it.flags, it.rewritten_relations))),
+            vec![(summary.flags, vec![99]); 2]
         );
     }
 }

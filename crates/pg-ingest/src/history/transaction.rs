@@ -1,7 +1,7 @@
 //! What each open transaction has changed so far.
 
 use super::catalog_rows::{Catalog, CatalogRow};
-use super::summary::{CatalogRowChange, Marker};
+use super::summary::CatalogRowChange;
 use pg_abi::MajorVersion;
 use pg_wal::Record;
 use rustc_hash::FxHashMap;
@@ -23,6 +23,16 @@ const OTHER_ROW_COUNT_MAX: usize = 4096;
 /// Part of the ingest checkpoint, so that counts stay exact across a restart of ingest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct OpenTransactions(pub(super) FxHashMap<u32, TransactionChanges>);
+
+/// The open transactions whose counts include those of subtransactions that may yet be rolled back.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct MergedTransactions(pub FxHashMap<u32, MergedTransaction>);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct MergedTransaction {
+    /// An abort record that followed the merge named a subtransaction without counts of its own.
+    pub has_possible_rollback: bool,
+}
 
 /// The changes of one transaction or subtransaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,7 +70,11 @@ impl OpenTransactions {
     /// PostgreSQL logs the top-level transaction of every 64 subtransactions. Past a limit, they
     /// are merged into it, so a later rollback of an enclosing savepoint leaves its counts too high.
     /// A query then counts the rows again.
-    pub(super) fn merge_assigned_subtransactions(&mut self, record: &Record) {
+    pub(super) fn merge_assigned_subtransactions(
+        &mut self,
+        record: &Record,
+        merged: &mut MergedTransactions,
+    ) {
         let (words, _) = record.main_data.as_chunks::<4>();
         let [top_level_xid, _count, xids @ ..] = words else {
             return;
@@ -73,25 +87,27 @@ impl OpenTransactions {
                 && entry.get().catalogs.is_none()
             {
                 let changes = entry.remove();
-                let top_level = self
-                    .0
-                    .entry(u32::from_le_bytes(*top_level_xid))
-                    .or_default();
-                top_level.add_subtransaction(changes);
-                top_level.add_marker(Marker::MergedSubtransactions);
+                let top_level_xid = u32::from_le_bytes(*top_level_xid);
+                self.0
+                    .entry(top_level_xid)
+                    .or_default()
+                    .add_subtransaction(changes);
+                merged.0.entry(top_level_xid).or_default();
             }
         }
     }
 
     /// Precedes the removal of the aborted `xids`. Their record does not name the top-level transaction.
-    pub(super) fn mark_possible_rollback(&mut self, mut xids: impl Iterator<Item = u32>) {
+    pub(super) fn mark_possible_rollback(
+        &self,
+        mut xids: impl Iterator<Item = u32>,
+        merged: &mut MergedTransactions,
+    ) {
         if xids.all(|xid| self.0.contains_key(&xid)) {
             return;
         }
-        for changes in self.0.values_mut() {
-            if changes.has_marker(Marker::MergedSubtransactions) {
-                changes.add_marker(Marker::PossibleRollback);
-            }
+        for transaction in merged.0.values_mut() {
+            transaction.has_possible_rollback = true;
         }
     }
 }
@@ -111,18 +127,6 @@ impl TransactionChanges {
             }
         };
         &mut self.relations[index].1
-    }
-
-    pub fn has_marker(&self, marker: Marker) -> bool {
-        let catalogs = self.catalogs.as_ref();
-        catalogs.is_some_and(|it| it.rewritten_relations.contains(&(marker as u32)))
-    }
-
-    fn add_marker(&mut self, marker: Marker) {
-        if !self.has_marker(marker) {
-            let catalogs = self.catalogs.get_or_insert_default();
-            catalogs.rewritten_relations.push(marker as u32);
-        }
     }
 
     pub fn add_subtransaction(&mut self, other: Self) {

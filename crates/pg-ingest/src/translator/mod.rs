@@ -8,11 +8,11 @@ use crate::changes::SegmentWriter;
 use crate::cursor::Cursor;
 use crate::databases::Databases;
 use crate::directory::{ForkId, RelationDirectory};
-use crate::history::{Recorder, RecorderState};
+use crate::history::{Recorder, RecorderState, push_action_entry};
 use crate::record_index::ChunkWriter;
 use crate::records::{STORAGE_CREATE, check_consumed, check_tablespace, read_relation};
 use crate::slru::SlruWriter;
-use crate::{Error, key};
+use crate::{BranchReader, Error, key};
 use anyhow::{Context, Result, bail};
 use layers::{Batch, VersionKind};
 use pg_abi::MajorVersion;
@@ -44,15 +44,17 @@ pub(crate) struct Translator {
 
 impl Translator {
     pub fn new(
-        version: MajorVersion,
-        shard: ShardId,
+        reader: &BranchReader,
         cursor: Cursor,
         directory: RelationDirectory,
         databases: Databases,
         history: RecorderState,
     ) -> Self {
+        let (version, shard, format) =
+            (reader.template.version, reader.shard, reader.format.clone());
         Self {
-            history: (shard.index == 0).then(|| Recorder::new(version, history, &databases)),
+            history: (shard.index == 0)
+                .then(|| Recorder::new(version, format, history, &databases)),
             version,
             shard,
             cursor,
@@ -132,6 +134,9 @@ impl Translator {
                         history.add_row_change(record.xid, change, Some(record))
                     });
                 }
+            }
+            ResourceManager::Xlog if record.is_provenance() && self.history.is_some() => {
+                push_action_entry(record, batch);
             }
             ResourceManager::Xlog => self.translate_checkpoint(record, batch)?,
             ResourceManager::Transaction => self.translate_transaction(record, batch)?,

@@ -10,8 +10,8 @@ use stock_postgres::StockPostgres;
 use tempfile::TempDir;
 use types::template::Template;
 use types::{
-    BlockRange, BranchId, BranchKey, FileId, LogPoint, Lsn, ShardId, TemplateId, TemplateInfo,
-    TenantId, Timestamp,
+    BlockRange, BranchId, BranchKey, ClusterFormat, FileId, FormatVersion, LogPoint, Lsn, ShardId,
+    TemplateId, TemplateInfo, TenantId, Timestamp,
 };
 
 pub const TENANT: TenantId = TenantId(1);
@@ -131,6 +131,7 @@ pub struct Storage {
     objects: ObjectClient,
     pub store: Store,
     pub is_standby: bool,
+    pub format: ClusterFormat,
     template: Arc<TemplateState>,
     _cache_directory: TempDir,
 }
@@ -152,6 +153,7 @@ impl Storage {
             objects,
             store: store.unwrap(),
             is_standby: false,
+            format: ClusterFormat::new(FormatVersion::NEWEST),
             template,
             _cache_directory: cache_directory,
         }
@@ -214,7 +216,13 @@ impl Storage {
         });
         (
             layers.clone(),
-            Arc::new(BranchReader::new(layers, template, shard, start)),
+            Arc::new(BranchReader::new(
+                layers,
+                template,
+                shard,
+                start,
+                self.format.clone(),
+            )),
         )
     }
 }

@@ -69,6 +69,8 @@ impl History {
             until,
             table: None,
             search: None,
+            role: None,
+            application_name: None,
             lists_all_commits: false,
             event_count_max: 1000,
         };
@@ -106,10 +108,7 @@ fn format_event(event: Event) -> String {
     let database = Some(event.database).filter(|name| name != "postgres");
     let group = event.group.map(|group| match group {
         EventGroup::Burst { commit_count, .. } => format!("burst={commit_count}"),
-        EventGroup::Migration { commits, .. } => {
-            let index = commits.iter().position(|lsn| *lsn == event.lsn).unwrap();
-            format!("migration={}/{}", index + 1, commits.len())
-        }
+        EventGroup::Migration { .. } => "migration".into(),
     });
     let fields = [
         database,
@@ -399,27 +398,15 @@ async fn a_burst_includes_the_updates_of_toasted_values() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn groups_the_commits_of_a_migration_with_its_bookkeeping() {
-    check_steps(&[
-        ("CREATE TABLE schema_migrations (version int PRIMARY KEY);", &["create_table public.schema_migrations"]),
-        ("CREATE TABLE t AS SELECT generate_series(1, 20) id; SELECT pg_sleep(2.1);", &["create_table public.t"]),
-        // The row follows the work.
-        ("ALTER TABLE t ADD a int;", &["add_column public.t a migration=1/3"]),
-        ("UPDATE t SET a = 1;", &["update public.t 20 migration=2/3"]),
-        ("INSERT INTO schema_migrations VALUES (1);", &[]),
-        ("BEGIN; ALTER TABLE t ADD b int; INSERT INTO schema_migrations VALUES (2); COMMIT;", &["add_column public.t b"]),
-        // The row precedes the work, and is updated twice.
-        ("INSERT INTO schema_migrations VALUES (3);", &[]),
-        ("ALTER TABLE t DROP a;", &["drop_column public.t a migration=2/4"]),
-        ("UPDATE schema_migrations SET version = version; UPDATE schema_migrations SET version = version;", &[]),
-        ("SELECT pg_sleep(2.1); ALTER TABLE t DROP b;", &["drop_column public.t b"]),
-        // The table is emptied and written before and after the work.
-        ("CREATE TABLE migrations (is_dirty bool); SELECT pg_sleep(2.1);", &["create_table public.migrations"]),
-        ("BEGIN; TRUNCATE migrations; INSERT INTO migrations VALUES (true); COMMIT;", &["truncate public.migrations migration=1/3"]),
-        ("DROP TABLE t;", &["drop_table public.t migration=2/3"]),
-        ("BEGIN; TRUNCATE migrations; INSERT INTO migrations VALUES (false); COMMIT;", &["truncate public.migrations migration=3/3"]),
-    ])
-    .await;
+async fn log_without_provenance_has_no_action_and_no_session() {
+    let script = "CREATE TABLE schema_migrations (version int); CREATE TABLE t (id int);
+        CREATE INDEX CONCURRENTLY ON t (id); INSERT INTO schema_migrations VALUES (1);";
+    let history = History::record(script, RECORDS_PER_RESTART).await;
+    let page = history.list_events(&history.filter).await;
+    assert_eq!((page.events.len(), page.actions.len()), (5, 0));
+    for event in page.events {
+        assert_eq!((event.group, event.role), (None, None));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -644,23 +631,6 @@ async fn names_the_table_of_every_commit_as_of_that_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_application_table_is_no_bookkeeping_of_a_migration() {
-    check_steps(&[
-        (
-            "CREATE TABLE immigration_cases (id int);",
-            &["create_table public.immigration_cases"],
-        ),
-        ("INSERT INTO immigration_cases VALUES (1);", &[]),
-        (
-            "CREATE TABLE bird_migrations (id int);",
-            &["create_table public.bird_migrations"],
-        ),
-        ("INSERT INTO bird_migrations VALUES (1);", &[]),
-    ])
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn no_count_omits_the_rows_from_before_the_horizon() {
     let recording = record_script(&format!(
         "{} BEGIN; DELETE FROM t WHERE id > 2900; UPDATE t SET body = 'a' WHERE id <= 2;
@@ -690,66 +660,4 @@ async fn no_count_omits_the_rows_from_before_the_horizon() {
             "delete public.t 4"
         ]
     );
-}
-
-/// The log does not name a commit's session, so this delete looks like one of the application.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a migration omits its small commits")]
-async fn a_migration_includes_its_commit_of_few_rows() {
-    let script = format!(
-        "{} CREATE TABLE schema_migrations (version int); INSERT INTO schema_migrations VALUES (0);
-         SELECT pg_sleep(2.1); SET synchronous_commit = off;
-         CREATE TABLE refunds (); DELETE FROM t WHERE id <= 5; INSERT INTO schema_migrations VALUES (1);
-         CHECKPOINT;",
-        CREATE_ROWS.0
-    );
-    let history = History::record(&script, RECORDS_PER_RESTART).await;
-    assert_eq!(
-        history.format_events(Some("refunds")).await,
-        ["create_table public.refunds migration=1/3"],
-        "known issue: a migration omits its small commits"
-    );
-}
-
-/// Returns whether a row of `table` belongs to the migration that precedes it.
-async fn is_migration_recorded_in(table: &str, columns: &str) -> bool {
-    let script = format!(
-        "CREATE TABLE {table} ({columns}); SELECT pg_sleep(2.1); SET synchronous_commit = off;
-         DO $$ BEGIN CREATE TABLE refunds (); COMMIT; INSERT INTO {table} VALUES (1); END $$; CHECKPOINT;"
-    );
-    let history = History::record(&script, RECORDS_PER_RESTART).await;
-    history.format_events(Some("refunds")).await == ["create_table public.refunds migration=1/2"]
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn groups_a_migration_with_a_table_that_is_named_after_its_tool() {
-    for tool in ["directus", "payload", "strapi", "shop_knex"] {
-        assert!(
-            is_migration_recorded_in(&format!("{tool}_migrations"), "version int").await,
-            "{tool}"
-        );
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_table_that_resembles_that_of_a_tool_is_no_part_of_a_migration() {
-    for (table, columns) in [
-        ("immigration_documents", "id int, name text, filename text"),
-        ("account_migrations", "id int, version int"),
-        ("bird_migrations", "id int, name text, created_at date"),
-        ("data_center_migrations", "version int, customer text"),
-        ("releases", "version int"),
-    ] {
-        assert!(!is_migration_recorded_in(table, columns).await, "{table}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn groups_a_migration_with_a_table_that_has_a_custom_name() {
-    for (table, columns) in [
-        ("shop_migrations", "version int"),
-        ("alembic_version_shop", "version_num text"),
-    ] {
-        assert!(is_migration_recorded_in(table, columns).await, "{table}");
-    }
 }

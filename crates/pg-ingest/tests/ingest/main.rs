@@ -7,7 +7,6 @@ mod deferred_effects;
 mod filtering;
 mod harness;
 mod history;
-mod history_migrations;
 mod invalid_records;
 mod many_relations;
 mod oracle;

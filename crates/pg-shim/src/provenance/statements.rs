@@ -49,7 +49,8 @@ pub(super) struct OpenStatement {
     is_permanent: bool,
     has_nested_column_change: bool,
     subtransaction: SubTransactionId,
-    start_lsn: u64,
+    /// Advances only after a write.
+    command_id: CommandId,
     outer_flags: c_int,
     /// The session's `synchronize_seqscans`, if the statement has turned it off.
     scan_setting: Option<bool>,
@@ -154,7 +155,7 @@ pub unsafe fn begin_statement(
             is_permanent,
             has_nested_column_change: false,
             subtransaction: GetCurrentSubTransactionId(),
-            start_lsn: XactLastRecEnd,
+            command_id: GetCurrentCommandId(false),
             outer_flags: MyXactFlags,
             scan_setting: (contents == FileContents::OrderedCopy)
                 .then(|| std::ptr::replace(&raw mut synchronize_seqscans, false)),
@@ -241,9 +242,6 @@ pub unsafe fn record_object_access(
 ///
 /// Must run inside a transaction. May raise a PostgreSQL error.
 unsafe fn read_results() {
-    if update_open(|open| open.old_files.is_empty()) != Some(false) {
-        return;
-    }
     // SAFETY: as for this function.
     unsafe {
         CommandCounterIncrement();
@@ -282,10 +280,10 @@ impl Statements {
         };
         let mut statement = std::mem::replace(&mut open.statement, remainder);
         // SAFETY: reads variables of this process.
-        let (flags, end_lsn) = unsafe { (MyXactFlags as u32, XactLastRecEnd) };
+        let (flags, command_id) = unsafe { (MyXactFlags as u32, GetCurrentCommandId(false)) };
         let is_temporary = flags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE != 0 && !open.is_permanent;
         let entry_count = statement.columns.len() + statement.replaced_files.len();
-        if entry_count == 0 && (!open.is_ddl || is_temporary || end_lsn == open.start_lsn) {
+        if entry_count == 0 && (!open.is_ddl || is_temporary || command_id == open.command_id) {
             return;
         }
         if entry_count > 0 {
@@ -372,7 +370,7 @@ pub fn end_transaction(is_committed: bool) {
     STATEMENTS.with_borrow_mut(|statements| {
         while statements.open.pop_if(|_| !is_committed).is_some() {}
         for open in &mut statements.open {
-            (open.start_lsn, open.outer_flags) = (0, 0);
+            (open.command_id, open.outer_flags) = (0, 0);
         }
         statements.finished.clear();
         (

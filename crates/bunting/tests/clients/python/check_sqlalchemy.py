@@ -14,11 +14,16 @@ def get_url(driver):
     return os.environ["DATABASE_URL"].replace("postgresql:", f"postgresql+{driver}:")
 
 
-def run_migrations():
+def build_config():
     config = Config()
     config.set_main_option("script_location", str(Path(__file__).parent / "alembic_scripts"))
     # This refuses a URL with a percent sign.
     config.set_main_option("sqlalchemy.url", get_url("psycopg"))
+    return config
+
+
+def run_migrations():
+    config = build_config()
     command.upgrade(config, "head")
     command.downgrade(config, "base")
     command.upgrade(config, "head")
