@@ -184,11 +184,15 @@ async fn arguments_of_the_dump_have_a_keepalive_time_and_no_password() {
         let mut command = cluster.build_command();
         command.args(["tenant", "import", name]);
         let mut import = start_blocked_import(&mut command, &source, &url).await;
-        let processes = std::fs::read_dir("/proc").unwrap().flatten();
-        let arguments = processes
-            .filter_map(|entry| std::fs::read_to_string(entry.path().join("cmdline")).ok())
-            .find(|arguments| arguments.contains("pg_dump") && arguments.contains(host))
-            .unwrap();
+        // The import repeats `pg_dump` until it gets its lock.
+        let find_arguments = async || {
+            let processes = std::fs::read_dir("/proc").unwrap().flatten();
+            processes
+                .filter_map(|entry| std::fs::read_to_string(entry.path().join("cmdline")).ok())
+                .find(|arguments| arguments.contains("pg_dump") && arguments.contains(host))
+        };
+        let timeout = std::time::Duration::from_secs(60);
+        let arguments = test_cluster::wait_for_value("pg_dump runs", timeout, find_arguments).await;
         query_rows(&source, "COMMIT").await;
         assert!(import.wait().await.unwrap().success(), "{name}");
         assert!(

@@ -167,7 +167,7 @@ async fn copies_tables_that_the_source_keeps_truncating() {
            CREATE TABLE lines (id int REFERENCES "Stäging", batch int, next_batch int GENERATED ALWAYS AS (batch + 1) STORED)"#,
     );
     let cluster = TestCluster::start().await;
-    // Each dump waits for the locks of this transaction. A later batch has fewer rows.
+    // The import waits for the locks of this transaction. A later batch has fewer rows.
     let reload = r#"TRUNCATE markers, "Stäging", part, lines RESTART IDENTITY; SELECT pg_sleep(0.1);
         UPDATE batches SET number = number + 1; INSERT INTO markers DEFAULT VALUES;
         INSERT INTO "Stäging" (batch, "nöte", day)
@@ -217,16 +217,6 @@ async fn run_during_reloads<T>(url: &str, reload: &str, operation: impl Future<O
     }
 }
 
-/// Asserts that the import succeeds. A failure with `known_error` is reported as a known issue.
-async fn expect_import_success(cluster: &TestCluster, url: &str, known_error: &str) {
-    let mut command = cluster.build_command();
-    command.args(["tenant", "import", "shop", "--from", url]);
-    let output = command.output().await.unwrap();
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(!stderr.contains(known_error), "known issue: {known_error}");
-    assert!(output.status.success(), "{stderr}");
-}
-
 const CONSTRAINT_WITH_LOOKUP: &str = r#"ALTER DATABASE source OWNER TO reader; SET ROLE reader;
     CREATE TABLE batches AS SELECT 1 number; CREATE SEQUENCE "Nümbers";
     CREATE FUNCTION has_batch() RETURNS bool LANGUAGE sql AS 'SELECT EXISTS (TABLE public.batches)';
@@ -249,7 +239,6 @@ async fn copies_a_truncated_table_with_an_unowned_sequence_and_a_lookup() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: violates check constraint")]
 async fn copies_a_chain_of_lookups_through_a_truncated_table() {
     let (_source, url) = start_source(&format!(
         "{CONSTRAINT_WITH_LOOKUP}; INSERT INTO staging VALUES (1);
@@ -259,20 +248,25 @@ async fn copies_a_chain_of_lookups_through_a_truncated_table() {
     let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
     let reload = "BEGIN; TRUNCATE staging; INSERT INTO staging VALUES (1)";
     query_rows(&writer, reload).await;
-    // Each transaction commits between a dump's snapshot and its lock.
+    // Each transaction commits while the import waits for its lock.
     let reload_forever = async {
         loop {
             wait_for_blocked_session(&writer).await;
             query_rows(&writer, &format!("COMMIT; {reload}")).await;
         }
     };
-    tokio::select! {
-        () = expect_import_success(&cluster, &url, "violates check constraint") => {}
+    let arguments = ["--from", &url];
+    let client = tokio::select! {
+        client = run_import(&cluster, &arguments, &[]) => client,
         () = reload_forever => unreachable!(),
-    }
+    };
+    assert_eq!(
+        query_text(&client, "SELECT count(*) FROM staging, totals").await,
+        "1"
+    );
 }
 
-/// Runs `reset` between the snapshot and the locks. Returns the distance of the copy's next key from its last one,
+/// Runs `reset` while the import waits for a lock. Returns the distance of the copy's next key from its last one,
 /// and the next values of two other sequences.
 async fn import_during_reset(
     cluster: &TestCluster,
@@ -299,21 +293,26 @@ async fn import_during_reset(
 }
 
 #[tokio::test]
-async fn copies_a_sequence_that_is_restarted_after_the_snapshot() {
+async fn copies_a_sequence_that_is_restarted_while_the_import_waits() {
     let cluster = TestCluster::start().await;
-    for (name, reset) in [
-        ("restart", "ALTER SEQUENCE items_id_seq RESTART"),
-        ("setval", "SELECT setval('items_id_seq', 1, false)"),
+    for (name, options, reset) in [
+        ("restart", "NO CYCLE", "ALTER SEQUENCE items_id_seq RESTART"),
+        (
+            "setval",
+            "NO CYCLE",
+            "SELECT setval('items_id_seq', 1, false)",
+        ),
+        ("cycle", "CYCLE", "SELECT setval('items_id_seq', 1, false)"),
     ] {
         assert_eq!(
-            import_during_reset(&cluster, name, "NO CYCLE", reset).await,
+            import_during_reset(&cluster, name, options, reset).await,
             "1 1 -3",
             "{name}"
         );
     }
 }
 
-/// Runs `change` in the source while the dump waits for the target to accept the rows of the table before `items`.
+/// Runs `change` in the source while the import waits for the target to accept the rows of the table before `items`.
 async fn import_during_change(
     cluster: &TestCluster,
     name: &str,
@@ -324,7 +323,7 @@ async fn import_during_change(
            WHILE EXISTS (SELECT FROM pg_roles WHERE rolname = 'barrier') LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN true; END $$;
          CREATE TABLE filler (body text CHECK (public.wait_for_role())); INSERT INTO filler SELECT repeat('a', 1 << 20) FROM generate_series(1, 64);
          CREATE TYPE plan AS ENUM ('pro', 'max');
-         CREATE TABLE items (id serial, plan plan DEFAULT 'pro', number int GENERATED ALWAYS AS IDENTITY);
+         CREATE TABLE items (id serial, plan plan DEFAULT 'pro', number int GENERATED ALWAYS AS IDENTITY, area int GENERATED ALWAYS AS (id * id) STORED);
          CREATE SEQUENCE tickets OWNED BY items.plan; INSERT INTO items SELECT FROM generate_series(1, 9)",
     );
     let main = cluster.create_tenant(name).await;
@@ -360,20 +359,24 @@ async fn handles_a_change_outside_the_snapshot_while_it_copies_rows() {
     let rename = "ALTER TYPE plan RENAME VALUE 'max' TO 'custom'; ALTER TYPE plan RENAME VALUE 'pro' TO 'max'";
     let replace = "DROP SEQUENCE tickets; CREATE SEQUENCE tickets";
     let recreate = "SET synchronous_commit = off; DROP TABLE items; CREATE TABLE items (id serial, number int GENERATED ALWAYS AS IDENTITY)";
-    let (renamed, replaced, recreated, reset) = tokio::join!(
+    let reversal = format!(
+        "{rename}; ALTER TYPE plan RENAME VALUE 'max' TO 'pro'; ALTER TYPE plan RENAME VALUE 'custom' TO 'max'"
+    );
+    let (renamed, reversed, replaced, recreated, reset) = tokio::join!(
         import_during_change(&cluster, "renamed", rename),
+        import_during_change(&cluster, "reversed", &reversal),
         import_during_change(&cluster, "replaced", replace),
         import_during_change(&cluster, "recreated", recreate),
         import_during_change(&cluster, "reset", "SELECT setval('items_id_seq', 1)")
     );
-    for (_, refusal) in [renamed, replaced] {
+    for (_, refusal) in [renamed, reversed] {
         assert!(
             !refusal.status.success()
                 && String::from_utf8_lossy(&refusal.stderr).contains("enum label"),
             "{refusal:?}"
         );
     }
-    for (main, output) in [recreated, reset] {
+    for (main, output) in [replaced, recreated, reset] {
         assert!(output.status.success(), "{output:?}");
         let query = "SELECT (nextval('items_id_seq'), nextval('items_number_seq'))";
         let client = main.connect_client().await;
@@ -382,74 +385,97 @@ async fn handles_a_change_outside_the_snapshot_while_it_copies_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an import misses the setval of a CYCLE sequence")]
-async fn copies_a_cycling_sequence_that_is_set_back_after_the_snapshot() {
-    let cluster = TestCluster::start().await;
-    assert_eq!(
-        import_during_reset(
-            &cluster,
-            "cycle",
-            "CYCLE",
-            "SELECT setval('items_id_seq', 1, false)"
-        )
-        .await,
-        "1 1 -3",
-        "known issue: an import misses the setval of a CYCLE sequence"
+async fn copies_a_source_that_always_locks_in_descending_oid_order() {
+    let (_source, url) = start_source(
+        "ALTER DATABASE source OWNER TO reader; SET ROLE reader;
+         CREATE TABLE orders (batch int); CREATE TABLE lines (batch int); CREATE SEQUENCE batches",
     );
+    let cluster = TestCluster::start().await;
+    // A reader that waits for `lines` while it holds `orders` gets this transaction aborted, which fails the test.
+    let reload =
+        "TRUNCATE lines; INSERT INTO lines VALUES (nextval('batches')); SELECT pg_sleep(1.5);
+        TRUNCATE orders; INSERT INTO orders TABLE lines; SELECT pg_sleep(1)";
+    let arguments = ["--from", &url];
+    let client = run_during_reloads(&url, reload, run_import(&cluster, &arguments, &[])).await;
+    let query =
+        "SELECT count(*) FROM orders JOIN lines USING (batch) JOIN batches ON last_value = batch";
+    assert_eq!(query_text(&client, query).await, "1");
 }
 
-/// Aborts the first `deadlock_count` dumps. `barrier` delays each until its next lock closes the cycle.
-async fn import_with_deadlocks(deadlock_count: u32) {
-    let (_source, url) = start_source(
-        "ALTER ROLE reader SET deadlock_timeout = '100ms'; GRANT SET ON PARAMETER deadlock_timeout TO reader;
-         ALTER DATABASE source OWNER TO reader; SET ROLE reader;
-         CREATE TABLE orders (); CREATE TABLE barrier (); CREATE TABLE lines ()",
-    );
-    let (cluster, writer, lock_holder) = tokio::join!(
-        TestCluster::start(),
-        connect_client(&url),
-        connect_client(&url)
-    );
-    query_rows(&writer, "SET deadlock_timeout = '1h'").await;
-    query_rows(
-        &lock_holder,
-        "SET deadlock_timeout = '1h'; BEGIN; LOCK barrier",
+#[tokio::test]
+async fn fails_at_once_without_the_privilege_to_lock_a_table() {
+    let (_source, url) =
+        start_source("CREATE TABLE orders (); REVOKE pg_read_all_data FROM reader");
+    let cluster = TestCluster::start().await;
+    expect_refusal(
+        &cluster,
+        &["--from", &url],
+        &["permission denied for table orders"],
     )
     .await;
-    let cause_deadlocks = async {
-        for _ in 0..deadlock_count {
-            wait_for_blocked_session(&writer).await;
-            let release_barrier = async {
-                let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'orders'::regclass";
-                wait_until("TRUNCATE waits", async || {
-                    query_text(&lock_holder, sql).await != "0"
-                })
-                .await;
-                query_rows(&lock_holder, "COMMIT; BEGIN; LOCK barrier").await;
-            };
-            tokio::join!(
-                query_rows(&writer, "TRUNCATE lines, orders"),
-                release_barrier
-            );
-        }
-        query_rows(&lock_holder, "COMMIT").await;
-        std::future::pending().await
-    };
-    tokio::select! {
-        () = expect_import_success(&cluster, &url, "deadlock detected") => {}
-        () = cause_deadlocks => unreachable!(),
-    }
 }
 
 #[tokio::test]
-async fn repeats_the_dump_after_a_deadlock() {
-    import_with_deadlocks(2).await;
+async fn names_a_sequence_that_an_open_transaction_has_set_back() {
+    let (_source, url) = start_source(
+        "ALTER DATABASE source OWNER TO reader; SET ROLE reader;
+         CREATE TABLE items (id serial PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE, ahead serial UNIQUE);
+         INSERT INTO items SELECT FROM generate_series(1, 9)",
+    );
+    let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
+    let reset = "BEGIN; DELETE FROM items; SELECT setval('items_id_seq', 9, false), setval('items_number_seq', -8)";
+    query_rows(&writer, reset).await;
+    let expected = "setval: public.items_id_seq, public.items_number_seq\n";
+    run_import(&cluster, &["--from", &url], &[expected]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: deadlock detected")]
-async fn copies_a_source_that_always_locks_in_descending_oid_order() {
-    import_with_deadlocks(u32::MAX).await;
+async fn refuses_columns_with_transaction_ids() {
+    let (_source, url) = start_source(
+        "CREATE DOMAIN progress AS pg_snapshot; CREATE TYPE tick AS (seen progress[]);
+         CREATE TABLE outbox (id int, transaction_id xid8, legacy_id bigint DEFAULT txid_current(), tick tick, legacy txid_snapshot)",
+    );
+    let cluster = TestCluster::start().await;
+    let expected = "rows: public.outbox.legacy, public.outbox.legacy_id, public.outbox.tick, public.outbox.transaction_id";
+    expect_refusal(&cluster, &["--from", &url], &[&format!("{expected}. ")]).await;
+    run_import(
+        &cluster,
+        &["--from", &url, "--skip-unsupported"],
+        &[expected],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn copies_large_objects_and_tables_of_every_shape() {
+    let (source, url) = start_source(
+        r#"CREATE ROLE "Wéb"; SELECT lo_create(70000), lo_from_bytea(70001, repeat('ab', 1 << 20)::bytea);
+           SELECT lo_from_bytea(70002, 'a'), lo_put(70002, 3 << 20, '\x000a5c2e0a');
+           GRANT SELECT ON LARGE OBJECT 70000, 70001, 70002 TO reader;
+           GRANT UPDATE ON LARGE OBJECT 70001 TO "Wéb" WITH GRANT OPTION; COMMENT ON LARGE OBJECT 70002 IS 'résumé';
+           CREATE TABLE "a ""b""
+           \!é" ("select" text); INSERT INTO "a ""b""
+           \!é" VALUES ('\.'), (''), (NULL);
+           CREATE TABLE markers (); INSERT INTO markers SELECT FROM generate_series(1, 3);
+           CREATE TABLE parent (a int); CREATE TABLE child (b int) INHERITS (parent); ALTER TABLE parent ADD c int;
+           INSERT INTO child (a, b, c) VALUES (1, 2, 3);
+           CREATE TYPE size AS ENUM ('s', 'm', 'l', 'xl'); CREATE TABLE shirts (size size) PARTITION BY HASH (size);
+           SELECT format('CREATE TABLE shirts_%s PARTITION OF shirts FOR VALUES WITH (MODULUS 5, REMAINDER %1$s)', n) FROM generate_series(0, 4) n \gexec
+           INSERT INTO shirts SELECT unnest(enum_range(NULL::size));
+           SELECT format('CREATE TABLE wide_%s AS SELECT %s', n, string_agg(format('%s AS %s%s', n, repeat('c', 55), c), ', '))
+           FROM generate_series(1, 6) n, generate_series(1, 1000) c GROUP BY n \gexec"#,
+    );
+    let cluster = TestCluster::start().await;
+    let client = run_import(&cluster, &["--from", &url], &[]).await;
+    let queries = [
+        "SELECT array_agg((oid, md5(lo_get(oid)), obj_description(oid, 'pg_largeobject')) ORDER BY oid) FROM pg_largeobject_metadata",
+        "SELECT array_agg((oid, grantee::regrole, privilege_type, is_grantable) ORDER BY oid, privilege_type) FROM pg_largeobject_metadata, aclexplode(lomacl) WHERE grantee <> lomowner",
+        "SELECT array_agg(t) FROM \"a \"\"b\"\"\n           \\!é\" t",
+        "SELECT (count(*), min(a), min(b), min(c)) FROM markers, child",
+        "SELECT array_agg(size ORDER BY size) FROM shirts",
+        "SELECT md5(ROW(wide_1, wide_4, wide_6)::text) FROM wide_1, wide_4, wide_6",
+    ];
+    expect_equal_results(&source, &client, &queries).await;
 }
 
 #[tokio::test]
@@ -550,19 +576,11 @@ async fn refuses_generated_columns_whose_values_would_change() {
 }
 
 #[tokio::test]
-async fn compares_generated_columns_in_the_snapshot_of_the_dump() {
-    let (_source, url) = start_source(
-        "CREATE TABLE tiles (side int, area int GENERATED ALWAYS AS (side * side) STORED);
-         INSERT INTO tiles VALUES (2); GRANT ALL ON tiles TO reader",
-    );
+async fn compares_generated_columns_in_the_snapshot_of_the_rows() {
     let cluster = TestCluster::start().await;
-    let writer = connect_client(&url).await;
-    query_rows(&writer, "BEGIN; LOCK tiles; UPDATE tiles SET side = 3").await;
-    let commit_update = async {
-        wait_for_blocked_session(&writer).await;
-        query_rows(&writer, "COMMIT").await;
-    };
-    let arguments = ["--from", &url];
-    let (client, ()) = tokio::join!(run_import(&cluster, &arguments, &[]), commit_update);
-    assert_eq!(query_text(&client, "SELECT area FROM tiles").await, "4");
+    let (main, output) =
+        import_during_change(&cluster, "shop", "UPDATE items SET id = id + 1").await;
+    assert!(output.status.success(), "{output:?}");
+    let query = "SELECT max(area) FROM items";
+    assert_eq!(query_text(&main.connect_client().await, query).await, "81");
 }

@@ -1,24 +1,36 @@
-//! Restores selected entries of a `pg_dump` archive that arrives through a pipe.
+//! Dumps the source's definitions, and restores selected ones.
 //!
-//! The archive starts with its table of contents, which holds every definition. Only that prefix is
-//! stored in a file, from which `pg_restore` can restore any entry that has no rows.
+//! An archive starts with its table of contents, which holds every definition and lists the tables whose
+//! rows belong to a dump. Only that prefix is read. `pg_restore` can restore any entry without rows from it.
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
 use anyhow::{Context, ensure};
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::process::{ChildStdout, Command};
+use tokio::process::Command;
 
 use super::definitions::edit_definitions;
 use super::programs::{build_command, check_output, find_server_error, spawn_command};
-use super::progress::Progress;
+use super::source::Source;
 use crate::output::escape_controls;
 
 const RELAY_BUFFER_BYTES: usize = 256 << 10;
+const FIRST_USER_OBJECT_ID: u32 = 16384;
+const RELATION_CATALOG_ID: u32 = 1259;
+
+/// The lock timeout is below the default `deadlock_timeout`, so that the server aborts no transaction of the application.
+const DUMP_OPTIONS: [&str; 5] = [
+    "--format=custom",
+    "--compress=0",
+    "--no-subscriptions",
+    "--no-blobs",
+    "--lock-wait-timeout=500",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum EntryKind {
@@ -93,7 +105,7 @@ impl Entry {
         self.has_type("TABLE")
     }
 
-    pub fn is_sequence(&self) -> bool {
+    fn is_sequence(&self) -> bool {
         self.has_type("SEQUENCE")
     }
 
@@ -101,9 +113,12 @@ impl Entry {
         self.catalog_id == 0 && self.text.starts_with("TABLE DATA ")
     }
 
+    pub fn is_user_relation(&self) -> bool {
+        self.catalog_id == RELATION_CATALOG_ID && self.object_id >= FIRST_USER_OBJECT_ID
+    }
+
     /// Returns whether this is a view, a function, a rule, a trigger or a policy that a user created.
     pub fn affects_access(&self) -> bool {
-        const FIRST_USER_OBJECT_ID: u32 = 16384;
         /// `pg_proc`, `pg_rewrite`, `pg_trigger` and `pg_policy`.
         const CATALOG_IDS: [u32; 4] = [1255, 2618, 2620, 3256];
         self.object_id >= FIRST_USER_OBJECT_ID
@@ -112,7 +127,6 @@ impl Entry {
 
     /// `entry_type` is `ACL` or a type of relation. The catalog distinguishes `TABLE` from `TABLE DATA`.
     fn has_type(&self, entry_type: &str) -> bool {
-        const RELATION_CATALOG_ID: u32 = 1259;
         (self.catalog_id == RELATION_CATALOG_ID || self.kind == EntryKind::Privileges)
             && self.text.starts_with(entry_type)
     }
@@ -132,10 +146,35 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// Runs `pg_dump` until it has written its table of contents.
+    pub async fn dump_definitions(
+        source: &Source,
+        program_directory: &Path,
+        target_url: &str,
+    ) -> anyhow::Result<Self> {
+        let mut command = build_command(&program_directory.join("pg_dump"), &source.url)?;
+        command
+            .args(DUMP_OPTIONS)
+            .args(["--encoding", source.encoding.get_dump_encoding()]);
+        let mut dump = spawn_command(&mut command)?;
+        let stream = dump.stdout.take().expect("stdout is piped");
+        let archive =
+            Self::read_contents(program_directory.join("pg_restore"), stream, target_url).await;
+        if archive.is_ok() {
+            dump.start_kill()?;
+        }
+        let output = dump.wait_with_output().await?;
+        // SIGPIPE means that `pg_restore` has failed first.
+        if archive.is_err() && output.status.signal() != Some(libc::SIGPIPE) {
+            check_output(output)?;
+        }
+        archive
+    }
+
     /// Reads `stream` to the end of the table of contents, or slightly further.
-    pub async fn read_contents(
+    async fn read_contents(
         restore_program: PathBuf,
-        stream: &mut (impl tokio::io::AsyncRead + Unpin),
+        stream: impl tokio::io::AsyncRead + Unpin,
         target_url: &str,
     ) -> anyhow::Result<Self> {
         let mut prefix_file = NamedTempFile::new()?;
@@ -157,19 +196,7 @@ impl Archive {
         })
     }
 
-    /// Opens a complete archive, from which `restore_definitions` can also restore rows.
-    pub async fn open_file(
-        restore_program: PathBuf,
-        file: NamedTempFile,
-        target_url: &str,
-    ) -> anyhow::Result<Self> {
-        let mut stream = tokio::fs::File::from(file.reopen()?);
-        let mut archive = Self::read_contents(restore_program, &mut stream, target_url).await?;
-        archive.prefix_file = file;
-        Ok(archive)
-    }
-
-    /// Yields the OID of each table whose rows the archive has.
+    /// Yields the OID of each table whose rows belong to the dump.
     pub fn iter_table_ids(&self) -> impl Iterator<Item = u32> {
         let entries = self.entries.iter().filter(|entry| entry.is_table_data());
         entries.map(|entry| entry.object_id)
@@ -178,32 +205,6 @@ impl Archive {
     pub fn iter_sequence_ids(&self) -> impl Iterator<Item = u32> {
         let entries = self.entries.iter().filter(|entry| entry.is_sequence());
         entries.map(|entry| entry.object_id)
-    }
-
-    /// Restores the rows among `entries`, and with `includes_post_data` the indexes, constraints and
-    /// triggers. `stream` is the rest of the archive.
-    pub async fn restore_data(
-        &self,
-        target_url: &str,
-        entries: &[&Entry],
-        includes_post_data: bool,
-        stream: ChildStdout,
-        progress: &mut Progress,
-    ) -> anyhow::Result<()> {
-        let list_file = write_list(entries)?;
-        let mut command = build_restore_command(&self.restore_program, target_url)?;
-        command.args(includes_post_data.then_some("--section=post-data"));
-        command.args(["--exit-on-error", "--section=data", "--use-list"]);
-        let input = tokio::fs::File::from(self.prefix_file.reopen()?).chain(stream);
-        let output = relay_input(command.arg(list_file.path()), input, |bytes| {
-            // The archive is not compressed, and holds one line per row.
-            progress.add_rows(bytes.iter().filter(|byte| **byte == b'\n').count() as u64);
-            if bytes.is_empty() {
-                progress.start_step("Building indexes and constraints");
-            }
-            Ok(())
-        });
-        check_output(output.await?).map(drop)
     }
 
     /// Restores the indexes, constraints and triggers among `entries`.

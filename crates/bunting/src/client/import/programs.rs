@@ -5,16 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::LazyLock;
 
-use anyhow::{Context, bail, ensure};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use anyhow::{Context, ensure};
+use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 
 use super::connection_url::add_connection_url;
 use crate::client::psql::find_psql;
 use crate::output::escape_controls;
-
-/// A pooler can queue a connection beyond its limit indefinitely.
-const EXTRA_CONNECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 
 /// Returns the directory of a `pg_dump` and `pg_restore` with one of `versions`; it is empty for
 /// `PATH`. They read no newer server, and their output loads into no older one.
@@ -75,7 +72,7 @@ pub fn format_failure(output: &std::process::Output) -> String {
     }
 }
 
-fn build_psql_command(url: &str) -> anyhow::Result<Command> {
+pub fn build_psql_command(url: &str) -> anyhow::Result<Command> {
     static PSQL: LazyLock<PathBuf> = LazyLock::new(|| find_psql(None));
     let mut command = build_command(&PSQL, url)?;
     command
@@ -85,21 +82,6 @@ fn build_psql_command(url: &str) -> anyhow::Result<Command> {
     Ok(command)
 }
 
-/// Runs `COPY` with the settings of `pg_restore`. psql reads no command from `rows`.
-pub async fn run_copy_statement(
-    url: &str,
-    arguments: &str,
-    rows: std::fs::File,
-) -> anyhow::Result<()> {
-    let settings = "SET search_path = ''; SET xmloption = content; SET statement_timeout = 0;
-        SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'";
-    let mut command = build_psql_command(url)?;
-    command
-        .args(["-c", settings, "-c", &format!("COPY {arguments}")])
-        .stdin(rows);
-    check_output(spawn_command(&mut command)?.wait_with_output().await?).map(drop)
-}
-
 /// psql exits when its standard input is closed, or at the first error.
 async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Child> {
     let mut child = spawn_command(&mut build_psql_command(url)?)?;
@@ -107,7 +89,7 @@ async fn start_psql(url: &str, script: &str, variables: &[(&str, &str)]) -> anyh
     Ok(child)
 }
 
-async fn send_script(child: &mut Child, script: &str, variables: &[(&str, &str)]) {
+pub async fn send_script(child: &mut Child, script: &str, variables: &[(&str, &str)]) {
     // A value can exceed the kernel's limit of 128 KiB for an argument.
     let mut input = String::new();
     for (name, value) in variables {
@@ -151,74 +133,6 @@ pub async fn query_lines(
         .lines()
         .map(escape_controls)
         .collect())
-}
-
-/// A connection that stays open until this value is dropped.
-pub struct Session {
-    process: Child,
-    /// The first line that the script has printed.
-    pub output: String,
-}
-
-async fn read_line(process: &mut Child) -> anyhow::Result<String> {
-    let stdout = process.stdout.as_mut().expect("stdout is piped");
-    if let Some(line) = BufReader::new(stdout).lines().next_line().await? {
-        return Ok(line);
-    }
-    let mut stderr = Vec::new();
-    let pipe = process.stderr.as_mut().expect("stderr is piped");
-    pipe.read_to_end(&mut stderr).await?;
-    bail!(format_failure(&std::process::Output {
-        status: process.wait().await?,
-        stdout: Vec::new(),
-        stderr,
-    }))
-}
-
-impl Session {
-    pub async fn open(url: &str, script: &str, variables: &[(&str, &str)]) -> anyhow::Result<Self> {
-        let mut process = start_psql(url, &format!("{script};\n"), variables).await?;
-        let output = read_line(&mut process).await?;
-        Ok(Self { process, output })
-    }
-
-    /// `script` must print nothing.
-    pub async fn run_script(
-        &mut self,
-        script: &str,
-        variables: &[(&str, &str)],
-    ) -> anyhow::Result<()> {
-        send_script(
-            &mut self.process,
-            &format!("{script}\nSELECT 1;\n"),
-            variables,
-        )
-        .await;
-        read_line(&mut self.process).await.map(drop)
-    }
-
-    /// Returns the output of `script`, and closes the connection.
-    pub async fn run_last_script(
-        mut self,
-        script: &str,
-        variables: &[(&str, &str)],
-    ) -> anyhow::Result<Vec<u8>> {
-        send_script(&mut self.process, script, variables).await;
-        check_output(self.process.wait_with_output().await?)
-    }
-
-    pub async fn close_connection(mut self) -> std::io::Result<()> {
-        self.process.wait().await.map(drop)
-    }
-}
-
-/// Returns `None` if `query`, which opens a further connection, fails for any cause. The message for a
-/// connection limit depends on the limit, the pooler and the server's language.
-pub async fn try_extra_connection<T>(query: impl Future<Output = anyhow::Result<T>>) -> Option<T> {
-    tokio::time::timeout(EXTRA_CONNECTION_TIMEOUT, query)
-        .await
-        .ok()?
-        .ok()
 }
 
 /// Returns the server's message for a rejected statement. A lost connection has none.

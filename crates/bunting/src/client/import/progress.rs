@@ -39,6 +39,11 @@ impl Progress {
         }
     }
 
+    pub fn print_message(&self, message: &str) {
+        self.bar.println(message);
+        self.print_line(message);
+    }
+
     pub fn add_rows(&mut self, row_count: u64) {
         let position = self.bar.position() + row_count;
         let length = self.bar.length().unwrap_or(0).max(position);

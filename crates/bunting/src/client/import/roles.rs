@@ -5,6 +5,7 @@
 
 use anyhow::ensure;
 
+use super::differences::format_note;
 use super::programs::{query_lines, run_psql, try_script};
 use super::source::Source;
 use super::target::TargetDatabase;
@@ -94,16 +95,16 @@ impl FinalGrants {
             query_lines(target_url, &script, &variables).await
         };
         let notes = [
-            super::format_note(
+            format_note(
                 "these roles, where missing, were created without LOGIN or a password",
                 &source.roles,
             ),
-            super::format_note(
+            format_note(
                 "these memberships were not copied, because owner may not grant them or they may reach more rows than in the source",
                 &query_after_grants(LIST_MISSING_MEMBERSHIPS).await?,
             ),
             // Such a role owns the source's database, or has a membership that was not copied.
-            super::format_note(
+            format_note(
                 "these restrictive policies now name the roles that they limit through a membership in the source",
                 &query_after_grants(EXTEND_POLICIES).await?,
             ),
@@ -205,7 +206,7 @@ pub async fn check_system_privileges(
          Grant them to PUBLIC in the source, or pass --skip-unsupported to let PUBLIC have them in the tenant",
         gained.join("; ")
     );
-    Ok(super::format_note(
+    Ok(format_note(
         "PUBLIC has these privileges, unlike in the source, because a tenant cannot revoke them",
         &gained,
     ))

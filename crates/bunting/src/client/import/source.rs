@@ -1,16 +1,16 @@
 //! Reads the properties of the source database, and refuses one that cannot be copied exactly.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
 use anyhow::ensure;
 use serde::Deserialize;
-use tokio::process::Command;
 
 use super::archive::Archive;
+use super::differences::format_note;
 use super::encoding::SourceEncoding;
 use super::locale::SourceLocale;
-use super::programs::{Session, build_command, run_psql};
+use super::pooler::check_private_sessions;
+use super::programs::run_psql;
 use super::roles::list_system_privileges;
 use super::system_objects::list_system_objects;
 use crate::output::escape_controls;
@@ -18,25 +18,14 @@ use crate::output::escape_controls;
 /// The value -1234.5 as a tenant formats `money`. A dump holds this type in the source's format.
 const MONEY_SAMPLE: &str = "-$1,234.50";
 
-/// The result of `object_versions.sql`. The keys are OIDs.
-#[derive(Deserialize)]
-pub struct ObjectVersions {
-    /// Covers what `access.sql` reads about each object.
-    access_hashes: BTreeMap<u32, i32>,
-    /// Covers each table's name and columns, and the file of an extension's configuration table.
-    pub definition_hashes: BTreeMap<u32, i32>,
-    /// Of the other tables, and of sequences.
-    pub file_numbers: BTreeMap<u32, u32>,
-    /// Covers each enum label, the attributes of each composite type, and each sequence's name. No dump locks those.
-    pub unlocked_hashes: BTreeMap<u32, i32>,
-    /// The sequences of column defaults and identity columns. Dropping one needs an exclusive lock on its table.
-    pub column_sequence_ids: BTreeSet<u32>,
-}
+pub const READ_ACCESS_VERSIONS: &str = include_str!("access_versions.sql");
 
 /// An old server returns no field for a feature that it lacks.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Source {
+    #[serde(skip)]
+    pub url: String,
     pub major_version: u32,
     pub locale: SourceLocale,
     /// `None` if no column or domain has the type `money`.
@@ -49,6 +38,12 @@ pub struct Source {
     /// The functions and materialized views for which `"$user"` would name another schema.
     pub user_schema_dependents: Vec<String>,
     pub has_generated_columns: bool,
+    /// Whether the source URL's role has the privileges to lock the tables of a dump.
+    pub may_read_all_tables: bool,
+    /// The columns whose type or default is a transaction ID or a snapshot.
+    pub transaction_id_columns: Vec<String>,
+    /// The quoted, qualified names of the unlogged tables and sequences.
+    pub unlogged_relations: Vec<String>,
     /// Those of `roles` that rely on `BYPASSRLS`.
     pub exempt_roles: Vec<String>,
     /// The same for superusers, and for the source URL's role if it only reads.
@@ -76,18 +71,15 @@ pub struct Source {
     pub unproven_object_ids: BTreeSet<u32>,
     /// The names of the relations among them.
     pub unproven_relations: Vec<String>,
-    /// `ObjectVersions::access_hashes` from before `access.sql` ran.
+    /// The result of `access_versions.sql` from before `access.sql` ran.
     #[serde(skip)]
     object_versions: BTreeMap<u32, i32>,
-    /// The extension's name for each quoted, qualified name of a configuration table.
-    pub extension_tables: BTreeMap<String, String>,
     /// The extension's OID for each "SCHEMA NAME OWNER" of a configuration table or sequence.
     pub extension_relations: BTreeMap<String, u32>,
     forced_policy_tables: Vec<String>,
     /// The tables whose policies apply to the source URL's role.
     unreadable_tables: Vec<String>,
-    /// The unlogged tables and sequences, if the source is a standby.
-    unreplicated_relations: Vec<String>,
+    is_standby: bool,
     subscriptions: Vec<String>,
     tablespaces: Vec<String>,
     #[serde(skip)]
@@ -134,21 +126,21 @@ impl Source {
         ];
         lists
             .iter()
-            .filter_map(|(message, names)| super::format_note(message, names))
+            .filter_map(|(message, names)| format_note(message, names))
             .collect()
     }
 
     /// Fails unless the objects of `archive` are still as `access.sql` has read them, and so were in
-    /// the dump's snapshot too.
+    /// the dump too. `current_versions` is a result of `access_versions.sql`.
     pub fn check_inspected_objects(
         &self,
         archive: &Archive,
-        current_versions: &ObjectVersions,
+        current_versions: &BTreeMap<u32, i32>,
     ) -> anyhow::Result<()> {
         for entry in &archive.entries {
             let is_inspected = match self.object_versions.get(&entry.object_id) {
                 None => !entry.affects_access(),
-                version => version == current_versions.access_hashes.get(&entry.object_id),
+                version => version == current_versions.get(&entry.object_id),
             };
             ensure!(
                 is_inspected,
@@ -158,28 +150,10 @@ impl Source {
         }
         Ok(())
     }
-
-    pub fn build_dump_command(
-        &self,
-        program_directory: &Path,
-        url: &str,
-        snapshot_session: Option<&Session>,
-    ) -> anyhow::Result<Command> {
-        let mut command = build_command(&program_directory.join("pg_dump"), url)?;
-        command
-            .args(["--format=custom", "--compress=0", "--no-subscriptions"])
-            .arg(format!("--encoding={}", self.encoding.get_dump_encoding()))
-            .args(snapshot_session.map(|session| format!("--snapshot={}", session.output)));
-        Ok(command)
-    }
-}
-
-pub async fn read_object_versions(url: &str) -> anyhow::Result<ObjectVersions> {
-    let output = run_psql(url, include_str!("object_versions.sql"), &[]).await?;
-    Ok(serde_json::from_slice(&output)?)
 }
 
 pub async fn inspect_source(url: &str, declared_encoding: Option<&str>) -> anyhow::Result<Source> {
+    check_private_sessions(url).await?;
     let encoding = SourceEncoding::read_from(url, declared_encoding).await?;
     let source = read_catalogs(url, encoding, "[]").await?;
     source.encoding.check_columns(url).await?;
@@ -200,7 +174,7 @@ pub async fn read_catalogs(
         ("encoding", encoding.text_encoding.as_str()),
         ("inherited_roles", inherited_roles),
     ];
-    let object_versions = read_object_versions(url).await?;
+    let object_versions = run_psql(url, READ_ACCESS_VERSIONS, &[]).await?;
     let script = include_str!("source.sql")
         .replace("{access.sql}", include_str!("access.sql"))
         .replace("{user_schemas.sql}", include_str!("user_schemas.sql"));
@@ -215,9 +189,9 @@ pub async fn read_catalogs(
         escape_controls(&source.unreadable_tables.join(", "))
     );
     ensure!(
-        source.unreplicated_relations.is_empty(),
+        !source.is_standby || source.unlogged_relations.is_empty(),
         "it is a standby, which lacks the contents of the unlogged relations {}; name the primary in --from",
-        escape_controls(&source.unreplicated_relations.join(", "))
+        escape_controls(&source.unlogged_relations.join(", "))
     );
     ensure!(
         source.owner_search_paths.len() <= 1,
@@ -228,7 +202,8 @@ pub async fn read_catalogs(
     source.changed_system_objects = list_system_objects(url, true).await?;
     source.denied_system_privileges = list_system_privileges(url, false).await?;
     source.encoding = encoding;
-    source.object_versions = object_versions.access_hashes;
+    source.object_versions = serde_json::from_slice(&object_versions)?;
+    source.url = url.to_owned();
     Ok(source)
 }
 

@@ -8,8 +8,9 @@ SELECT current_setting('server_version_num')::int >= 90500 AS has_row_security,
 
 WITH RECURSIVE source AS (SELECT oid AS id, * FROM pg_database WHERE datname = current_database()),
 -- The settings that change the results of queries. A tenant's defaults differ from PostgreSQL's.
+-- reset_val ignores a SET that an earlier client of a pooled session has left.
 copied_settings AS (
-  SELECT name, setting FROM pg_settings WHERE name IN (
+  SELECT name, reset_val AS setting FROM pg_settings WHERE name IN (
     'search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output',
     'standard_conforming_strings', 'default_text_search_config', 'default_transaction_isolation')),
 -- The roles that privileges and policies name, including an owner that lacks one of its default privileges.
@@ -45,6 +46,20 @@ created_roles AS (SELECT * FROM copied_roles WHERE rolname !~ '^pg_'),
 relations AS (
   SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name, nspname, c.*
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence <> 't'),
+-- Of an extension's tables, a dump has only the configuration tables.
+dumped_tables AS (
+  SELECT id, name, relkind, relnamespace FROM relations
+  WHERE relkind IN ('r', 'p') AND nspname NOT IN ('pg_catalog', 'information_schema') AND id NOT IN (
+    SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e'
+    EXCEPT SELECT unnest(extconfig) FROM pg_extension)),
+transaction_id_types (id) AS (
+  SELECT oid FROM pg_type WHERE oid < 16384 AND typname IN ('xid', 'xid8', 'pg_snapshot', 'txid_snapshot')
+  UNION
+  SELECT container_id FROM transaction_id_types JOIN (
+    SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type
+    UNION ALL SELECT rngtypid, rngsubtype FROM pg_range
+    UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
+  ) parts (container_id, id) USING (id)),
 {access.sql},
 {user_schemas.sql},
 \if :has_row_security
@@ -63,12 +78,7 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'forced_policy_tables', ARRAY(SELECT name FROM relations WHERE relrowsecurity AND relforcerowsecurity ORDER BY 1),
   'exempt_roles', ARRAY(SELECT rolname FROM exempt_roles WHERE NOT is_administrative ORDER BY 1),
   'exempt_administrative_roles', ARRAY(SELECT rolname FROM exempt_roles WHERE is_administrative ORDER BY 1),
-  -- Of an extension's tables, pg_dump reads only the configuration tables.
-  'unreadable_tables', ARRAY(
-    SELECT name FROM relations WHERE relkind = 'r' AND row_security_active(id) AND id NOT IN (
-      SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e'
-      EXCEPT SELECT unnest(extconfig) FROM pg_extension)
-    ORDER BY 1),
+  'unreadable_tables', ARRAY(SELECT name FROM dumped_tables WHERE relkind = 'r' AND row_security_active(id) ORDER BY 1),
 \endif
 \if :is_version_10_or_later
   'restrictive_policy_ids', ARRAY(SELECT oid::bigint FROM pg_policy WHERE NOT polpermissive),
@@ -94,8 +104,16 @@ SELECT convert_from(convert(convert_to(json_build_object(
     FROM source, to_json(source) fields),
   'unproven_object_ids', ARRAY(SELECT id::bigint FROM unproven_objects),
   'unproven_relations', ARRAY(TABLE unproven_relations ORDER BY 1),
-  'unreplicated_relations', ARRAY(
-    SELECT name FROM relations WHERE relpersistence = 'u' AND relkind IN ('r', 'S') AND pg_is_in_recovery() ORDER BY 1),
+  'is_standby', pg_is_in_recovery(),
+  'unlogged_relations', ARRAY(SELECT name FROM relations WHERE relpersistence = 'u' AND relkind IN ('r', 'S') ORDER BY 1),
+  'may_read_all_tables', NOT EXISTS (
+    SELECT FROM dumped_tables WHERE NOT (has_table_privilege(id, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))),
+  'transaction_id_columns', ARRAY(
+    SELECT format('%s.%I', name, attname) FROM dumped_tables JOIN pg_attribute ON attrelid = id AND attnum > 0 AND NOT attisdropped
+    WHERE relkind = 'r' AND (atttypid IN (TABLE transaction_id_types) OR (attrelid, attnum) IN (
+      SELECT adrelid, adnum FROM pg_attrdef JOIN pg_proc p ON strpos(adbin::text, format(':funcid %s ', p.oid)) > 0
+      WHERE proname IN ('txid_current', 'pg_current_xact_id', 'txid_current_snapshot', 'pg_current_snapshot')))
+    ORDER BY 1),
   'money_sample', (
     SELECT (-1234.5)::money::text
     WHERE EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
@@ -118,8 +136,6 @@ SELECT convert_from(convert(convert_to(json_build_object(
     FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),
   'tablespaces', ARRAY(SELECT DISTINCT spcname FROM relations JOIN pg_tablespace t ON t.oid = reltablespace WHERE NOT relisshared ORDER BY 1),
   'materialized_views', (SELECT coalesce(json_object_agg(id, name), '{}') FROM relations WHERE relkind = 'm'),
-  'extension_tables', (
-    SELECT coalesce(json_object_agg(name, extname), '{}') FROM pg_extension JOIN relations ON id = ANY (extconfig) AND relkind = 'r'),
   'extension_relations', (
     SELECT coalesce(json_object_agg(concat_ws(' ', nspname, relname, pg_get_userbyid(relowner)), e.oid::bigint), '{}')
     FROM pg_extension e JOIN relations ON id = ANY (extconfig)),

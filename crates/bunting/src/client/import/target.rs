@@ -9,7 +9,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
 
 use super::locale::TargetLocale;
-use super::programs::{Session, find_server_error, run_psql};
+use super::programs::{find_server_error, run_psql};
+use super::session::Session;
 use crate::client::psql::override_environment;
 use crate::output::escape_controls;
 

@@ -18,7 +18,7 @@ replaced_roles AS (
     AND (role_id IN (TABLE object_owners) OR rolname = current_user AND schema_name <> '')),
 path_entries AS (
   SELECT entry[1], number, lower(entry[1]) = '$user' OR entry[1] = '"$user"' AS is_user
-  FROM regexp_matches(current_setting('search_path'), '(?:"[^"]*")+|[^,[:space:]]+', 'g') WITH ORDINALITY entries (entry, number)),
+  FROM regexp_matches((SELECT setting FROM copied_settings WHERE name = 'search_path'), '(?:"[^"]*")+|[^,[:space:]]+', 'g') WITH ORDINALITY entries (entry, number)),
 -- These resolve names while they run, and a search_path for the sessions of `owner` does not preserve the result.
 user_schema_dependents (catalog_id, id) AS (
   SELECT p.tableoid, id FROM pg_proc p JOIN user_objects ON id = p.oid JOIN role_dependent_objects USING (id)
