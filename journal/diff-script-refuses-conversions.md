@@ -15,7 +15,10 @@ Each earlier fix had added a guess, and three were reverted (`bugs/diff-script-*
 | Also refuse if a branch has both a new file for the table and a new `pg_attribute` row for the column | Chosen. Every conversion does both, and the comparison with the common ancestor needs no history. It also refuses a `SET DEFAULT` beside a `TRUNCATE` |
 | Accept when both branches show such a change | A guess: the two can have different expressions |
 
-The refusal needs a next step that always works, also for a log that has expired. So the user states the missing fact: `--without-conversion` says that both branches have had the same conversions. Different types, missing enum labels and added columns stay refused with it, because they are visible.
+The log's provenance records then decide such a column: equal lists of converting statements, with equal settings, are accepted, and two empty lists too. The list counts only if it has the transaction that last changed the column, so an expired log proves nothing. The refusal prints the statements that a branch lacks.
+A wrong guess: that `ALTER TYPE` updates only its own column's row. Recent minor versions also update every later column's (`pg_attver`), so without the log the refusal names more columns than were converted.
+
+The refusal needs a next step that always works, also for a log that has expired or a redacted text. So the user states the missing fact: `--without-conversion` says that both branches have had the same conversions. Different types, missing enum labels and added columns stay refused with it, because they are visible.
 
 A label that was added to an enum, a new generated column, and a new column in a table without missing rows need no value, and are accepted.
 

@@ -1,13 +1,16 @@
 //! Refuses a script whose old values may need a conversion in the new branch.
 //!
 //! The catalog keeps neither a `USING` expression nor, after a rewrite, the first default of an added
-//! column. So a script copies values only between columns that are provably unconverted.
+//! column. So a script copies values only between columns that are provably unconverted, or whose
+//! conversions the log shows to be the same in both branches.
 
+use crate::column_statements::{CatalogCommits, are_same_statements};
 use crate::executor::catalog::{Column, list_columns};
 use crate::table::{ColumnPair, Table};
 use crate::{Branches, Comparison, Result, Session, refuse_request};
 use serde::Deserialize;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use types::provenance::Statement;
 
 /// No statement updates the row of the system column `ctid`, so it shows the table's creation.
 const LIST_RELATIONS: &str = "
@@ -61,7 +64,7 @@ struct TableVersions {
 
 impl TableVersions {
     async fn load(session: &Session, ancestor: Option<&Session>, table: &Table) -> Result<Self> {
-        let oids = Vec::from_iter(table.leaves.iter().map(|leaf| leaf.oid).chain([table.oid]));
+        let oids = table.list_oids();
         let current = session.query_records(LIST_RELATIONS, &[&oids]).await?;
         let inherited = match ancestor {
             Some(ancestor) => ancestor.query_records(LIST_RELATIONS, &[&oids]).await?,
@@ -99,10 +102,34 @@ impl TableVersions {
             }
         })
     }
+
+    /// Returns `None` if `column` may have had a conversion that `commits` lack.
+    fn list_conversions<'a>(
+        &self,
+        column: &Column,
+        commits: &'a CatalogCommits,
+    ) -> Option<Vec<&'a Statement>> {
+        let (mut columns, mut versions) = (HashSet::new(), Vec::new());
+        for relation in &self.current {
+            let version = relation.columns.get(&column.name)?;
+            columns.insert((relation.oid, version.0));
+            let earlier = self.inherited.iter().find(|it| it.oid == relation.oid);
+            if earlier.is_none_or(|it| it.columns.values().all(|it| it != version)) {
+                versions.push(&*version.1);
+            }
+        }
+        // The log has the conversions of a partitioned table only for the partitions that it had then.
+        let has_lasting_leaf = self.current.iter().all(|it| it.filenode != 0)
+            || self.inherited.iter().any(|it| it.filenode != 0);
+        let statements = commits
+            .list_conversions(&columns, &versions)
+            .filter(|_| has_lasting_leaf);
+        statements.or_else(|| (!self.may_have_converted(column)).then(Vec::new))
+    }
 }
 
 /// Refuses unless each of `columns` that a script can match or write has one type in both branches,
-/// and either neither branch can have converted it or the request has `without_conversion`.
+/// and either both have had the same conversions of it or the request has `without_conversion`.
 pub(crate) async fn check_shared_columns(
     comparison: &Comparison<impl Branches>,
     [old_table, new_table]: [&Table; 2],
@@ -129,7 +156,7 @@ pub(crate) async fn check_shared_columns(
                 "column {name} is {} in branch {:?}, and {} in branch {:?}",
                 old_column.type_name, old.branch, new_column.type_name, new.branch
             );
-            return Err(refuse_table(old_table, &cause));
+            return refuse_table(comparison, [old_table, new_table], &cause).await;
         }
         let new_parts = Vec::from_iter(
             new_parts
@@ -145,7 +172,7 @@ pub(crate) async fn check_shared_columns(
                     "column {name} has {} only in branch {:?}",
                     part.definition, old.branch
                 );
-                return Err(refuse_table(old_table, &cause));
+                return refuse_table(comparison, [old_table, new_table], &cause).await;
             }
             // Another label has taken the name of a renamed one.
             let is_renamed = |it: &&TypePart| {
@@ -166,7 +193,13 @@ pub(crate) async fn check_shared_columns(
         if old_versions.may_have_converted(old_column)
             || new_versions.may_have_converted(new_column)
         {
-            suspected_names.push(&old_column.quoted_name);
+            let [old_commits, new_commits] = comparison.get_catalog_commits().await?;
+            let lists = old_versions
+                .list_conversions(old_column, old_commits)
+                .zip(new_versions.list_conversions(new_column, new_commits));
+            if !lists.is_some_and(|(old, new)| are_same_statements(&old, &new)) {
+                suspected_names.push(&old_column.quoted_name);
+            }
         }
     }
     suspected_names.sort();
@@ -174,15 +207,11 @@ pub(crate) async fn check_shared_columns(
     if suspected_names.is_empty() {
         return Ok(());
     }
-    Err(refuse_request(format!(
-        "a script cannot restore the rows of {}, because a branch may have converted these columns since the two diverged: {}. \
-         Run each ALTER TABLE ... TYPE and ALTER TYPE that only one of the branches {:?} and {:?} has had in the other one, \
-         then repeat this command with --without-conversion",
-        old_table.name,
-        suspected_names.join(", "),
-        old.branch,
-        new.branch
-    )))
+    let cause = format!(
+        "a branch may have converted these columns since the two diverged: {}",
+        suspected_names.join(", ")
+    );
+    refuse_table(comparison, [old_table, new_table], &cause).await
 }
 
 /// Refuses a stored column that only `new_table` has, because a row that the script inserts has no value for it.
@@ -204,13 +233,39 @@ pub(crate) async fn check_added_columns(
         comparison.new.branch,
         Vec::from_iter(added.into_iter().map(|it| it.quoted_name)).join(", ")
     );
-    Err(refuse_table(old_table, &cause))
+    refuse_table(comparison, [old_table, new_table], &cause).await
 }
 
-fn refuse_table(table: &Table, cause: &str) -> api::ApiError {
-    refuse_request(format!(
+/// Returns an error that has the statements which each branch lacks, as far as the log knows them.
+async fn refuse_table(
+    comparison: &Comparison<impl Branches>,
+    tables: [&Table; 2],
+    cause: &str,
+) -> Result<()> {
+    let commits = comparison.get_catalog_commits().await?;
+    let [old, new] =
+        [0, 1].map(|index| commits[index].format_statements(&tables[index].list_oids()));
+    let shared_count = old
+        .iter()
+        .zip(&new)
+        .take_while(|(old, new)| old == new)
+        .count();
+    let mut message = format!(
         "a script cannot restore the rows of {}, because {cause}. Run the same ALTER statements, and any UPDATE that fills a column, \
-         in the branch that lacks them, then repeat this command with --without-conversion",
-        table.name
-    ))
+         in the branch that lacks them, and repeat this command. If the log cannot confirm that, state it with --without-conversion",
+        tables[0].name
+    );
+    for (session, statements) in [
+        (&comparison.old, &new[shared_count..]),
+        (&comparison.new, &old[shared_count..]),
+    ] {
+        if !statements.is_empty() {
+            message += &format!(
+                ". Branch {:?} lacks: {}",
+                session.branch,
+                statements.join(" ")
+            );
+        }
+    }
+    Err(refuse_request(message))
 }

@@ -5,6 +5,7 @@
 //! and the module `undo` share the module `executor`, which puts rows back.
 
 mod candidates;
+mod column_statements;
 mod compatibility;
 mod deparsed_sql;
 mod executor;
@@ -30,6 +31,7 @@ pub use table::Side;
 pub use tokio_postgres::Config;
 
 use api::{ApiError, Diff, DiffEntry, DiffSummary, ErrorCode, UndoMode};
+use column_statements::CatalogCommits;
 use std::ops::Range;
 use table::TablePair;
 use tokio::sync::OnceCell;
@@ -89,6 +91,8 @@ pub struct Comparison<B> {
     old: Session,
     new: Session,
     ancestor: OnceCell<Option<Session>>,
+    /// Of the old and the new branch.
+    catalog_commits: OnceCell<[CatalogCommits; 2]>,
     tables: Vec<TablePair>,
 }
 
@@ -124,6 +128,7 @@ impl<B: Branches> Comparison<B> {
             old,
             new,
             ancestor: OnceCell::new(),
+            catalog_commits: OnceCell::new(),
             tables: Vec::new(),
         };
         let mut new_names = Vec::new();
@@ -182,6 +187,17 @@ impl<B: Branches> Comparison<B> {
             Result::Ok(session)
         };
         Ok(self.ancestor.get_or_try_init(open_session).await?.as_ref())
+    }
+
+    async fn get_catalog_commits(&self) -> Result<&[CatalogCommits; 2]> {
+        let load_commits = || async {
+            let (old, new) = tokio::try_join!(
+                CatalogCommits::load(&self.branches, Side::Old, &self.old),
+                CatalogCommits::load(&self.branches, Side::New, &self.new)
+            )?;
+            Ok([old, new])
+        };
+        self.catalog_commits.get_or_try_init(load_commits).await
     }
 
     /// Sends every entry to `output`, and ends with a summary or an error.

@@ -84,6 +84,11 @@ impl Table {
             .pop())
     }
 
+    /// Returns its own OID, and those of its leaves.
+    pub fn list_oids(&self) -> Vec<u32> {
+        Vec::from_iter(self.leaves.iter().map(|leaf| leaf.oid).chain([self.oid]))
+    }
+
     /// What follows `FROM`.
     pub fn format_source(&self) -> String {
         let only = if self.is_partitioned { "" } else { "ONLY " };

@@ -389,6 +389,10 @@ async fn a_script_is_refused_until_both_branches_have_had_a_conversion() {
             "ALTER total TYPE int USING abs(total)",
             "may have converted",
         ),
+        (
+            "ALTER total SET DEFAULT 0; SET TimeZone = 'Asia/Tokyo'; ALTER TABLE $t ALTER total TYPE int USING extract(hour FROM to_timestamp(total))",
+            "lacks: SET TimeZone",
+        ),
         ("ALTER id TYPE int USING id + 10", "may have converted"),
         (
             "ADD days int DEFAULT 30; ALTER TABLE $t ALTER days SET DEFAULT 7",
@@ -406,8 +410,8 @@ async fn a_script_is_refused_until_both_branches_have_had_a_conversion() {
         let failure = cluster.expect_failure(&arguments).await;
         assert!(failure.get_message().contains(cause), "{failure:?}");
 
-        run_sql(&old, &change).await;
-        let arguments = [&arguments[..], &["--without-conversion"]].concat();
+        let (_, statements) = failure.get_message().split_once(" lacks: ").expect(&change);
+        run_sql(&old, statements).await;
         run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
         let query = format!("SELECT array_agg(t ORDER BY id) FROM {name} t");
         assert_eq!(
@@ -417,16 +421,54 @@ async fn a_script_is_refused_until_both_branches_have_had_a_conversion() {
         );
     }
 
-    // Each branch has had another conversion.
-    let old = cluster.create_branch(&main, "old").await;
-    run_sql(&old, "ALTER TABLE t2 ALTER total TYPE int USING total * 2").await;
-    run_sql(&main, "ALTER TABLE t2 ALTER total TYPE int USING total * 3").await;
-    let arguments = ["diff", "shop", "old", "main", "--table=t2", "--sql"];
-    let failure = cluster.expect_failure(&arguments).await;
-    assert!(
-        failure.get_message().contains("may have converted"),
-        "{failure:?}"
+    let alter = |expression| format!("ALTER TABLE t2 ALTER total TYPE int USING {expression}");
+    let reload = "ALTER TABLE t2 ALTER total SET DEFAULT 1; TRUNCATE t2".to_owned();
+    for (name, old_change, new_change, is_refused) in [
+        ("different", alter("total * 2"), alter("total * 3"), true),
+        // The log has no string constant of a USING.
+        ("redacted", alter("total + '1'"), alter("total + '2'"), true),
+        ("only-old", alter("total * 2"), String::new(), true),
+        ("reloaded", String::new(), reload, false),
+        ("empty", String::new(), alter("total * 2"), true),
+    ] {
+        run_sql(&cluster.create_branch(&main, name).await, &old_change).await;
+        run_sql(&main, &new_change).await;
+        let mut arguments = vec!["diff", "shop", name, "main", "--table=t2", "--sql"];
+        if is_refused {
+            let failure = cluster.expect_failure(&arguments).await;
+            assert!(
+                failure.get_message().contains("diverged: total."),
+                "{failure:?}"
+            );
+            arguments.push("--without-conversion");
+        }
+        cluster.run_command(&arguments).await;
+    }
+}
+
+#[tokio::test]
+async fn a_script_is_refused_after_a_conversion_of_a_table_without_partitions() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let create_partition = "CREATE TABLE part PARTITION OF t DEFAULT";
+    let setup = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY LIST (id); {create_partition}; INSERT INTO t VALUES (1, 12)"
     );
+    run_sql(&main, &setup).await;
+    cluster.create_branch(&main, "old").await;
+    for change in [
+        "DROP TABLE part; ALTER TABLE t ALTER total TYPE int USING total * 100",
+        create_partition,
+    ] {
+        run_sql(&main, change).await;
+        let failure = cluster
+            .expect_failure(&["diff", "shop", "old", "main", "--table=t", "--sql"])
+            .await;
+        assert!(
+            failure.get_message().contains("diverged: total."),
+            "{failure:?}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,103 @@
+//! Reads from a branch's log the statements that added or converted a table's columns since the branches diverged.
+
+use crate::sql::format_literal;
+use crate::{Branches, Result, Session, Side};
+use std::collections::HashSet;
+use types::RelationId;
+use types::changes::Commit;
+use types::provenance::{ColumnOperation, Statement};
+
+const DEFAULT_SETTINGS: [(&str, &str); 6] = [
+    ("TimeZone", "UTC"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("extra_float_digits", "1"),
+    ("bytea_output", "hex"),
+    ("lc_monetary", "C"),
+];
+
+/// The commits of one branch that changed the catalogs of the compared database. Empty if that history has expired.
+pub(crate) struct CatalogCommits(Vec<Commit>);
+
+impl CatalogCommits {
+    pub async fn load(branches: &impl Branches, side: Side, session: &Session) -> Result<Self> {
+        let query = "SELECT oid FROM pg_database WHERE datname = current_database()";
+        let database = session.query_values(query, &[]).await?[0];
+        // No file has this number, so the commits come without their row changes.
+        let file = RelationId {
+            database,
+            file_number: 0,
+        };
+        let mut commits = branches.list_diverged_commits(side, file).await?;
+        commits.retain(|commit| commit.database == database && commit.has_catalog_changes);
+        Ok(Self(commits))
+    }
+
+    /// Returns the statements that converted one of `columns`, which are table OIDs and column numbers.
+    /// `versions` are the transactions that last changed those columns. Returns `None` unless the log
+    /// reaches them, and has every statement of every commit.
+    pub fn list_conversions(
+        &self,
+        columns: &HashSet<(u32, i16)>,
+        versions: &[&str],
+    ) -> Option<Vec<&Statement>> {
+        let xids = self.0.iter().flat_map(|it| {
+            it.subtransactions
+                .iter()
+                .copied()
+                .chain([it.full_xid as u32])
+        });
+        let xids = HashSet::<String>::from_iter(xids.map(|xid| xid.to_string()));
+        let is_recorded = |it: &Commit| {
+            it.provenance
+                .as_ref()
+                .is_some_and(|it| !it.effects.has_unrecorded_statements)
+        };
+        let converts_column = |statement: &&Statement| {
+            statement.columns.iter().any(|it| {
+                matches!(it.operation, ColumnOperation::Convert { .. })
+                    && columns.contains(&(it.table_oid, it.number))
+            })
+        };
+        (versions.iter().all(|it| xids.contains(*it)) && self.0.iter().all(is_recorded))
+            .then(|| self.iter_statements().filter(converts_column).collect())
+    }
+
+    /// Returns the known statements that added or converted a column of one of `table_oids`, each with the settings that it needs.
+    pub fn format_statements(&self, table_oids: &[u32]) -> Vec<String> {
+        let format_statement = |statement: &Statement| {
+            let mut changes = statement.columns.iter();
+            let is_selected = changes.any(|it| {
+                it.operation != ColumnOperation::Drop && table_oids.contains(&it.table_oid)
+            });
+            let text = statement.text.as_ref().filter(|_| is_selected)?;
+            let settings = statement.settings.iter();
+            let settings =
+                settings.filter(|(name, value)| !DEFAULT_SETTINGS.contains(&(name, value)));
+            let settings = String::from_iter(
+                settings.map(|(name, value)| format!("SET {name} = {}; ", format_literal(value))),
+            );
+            Some(format!("{settings}{};", text.trim()))
+        };
+        self.iter_statements()
+            .filter_map(format_statement)
+            .collect()
+    }
+
+    fn iter_statements(&self) -> impl Iterator<Item = &Statement> {
+        let records = self.0.iter().flat_map(|commit| &commit.provenance);
+        records.flat_map(|it| &it.effects.statements)
+    }
+}
+
+/// Returns whether two branches have run the same complete texts, in one order and with equal settings.
+pub(crate) fn are_same_statements(old: &[&Statement], new: &[&Statement]) -> bool {
+    let has_redacted_constant =
+        |it: &Statement| it.is_text_redacted && it.text.iter().any(|text| text.contains("'?'"));
+    let is_same = |(old, new): (&&Statement, &&Statement)| {
+        old.text.is_some()
+            && !(has_redacted_constant(old) || has_redacted_constant(new))
+            && (&old.text, &old.settings) == (&new.text, &new.settings)
+    };
+    old.len() == new.len() && old.iter().zip(new).all(is_same)
+}
