@@ -322,6 +322,11 @@ impl AppendLoop {
         };
         let write_start = Instant::now();
         if let Some(batch) = &batch {
+            let durable_sector = *self.shared.durable_sector.borrow();
+            assert_eq!(
+                batch.first_sector, durable_sector,
+                "a batch must start at durable_sector"
+            );
             writer = writer
                 .write_batch(batch)
                 .map_err(|error| Failure::Fatal(format!("a journal write failed: {error}")))?;

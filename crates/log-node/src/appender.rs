@@ -108,7 +108,7 @@ impl Appender {
                 end: LogPosition::from_frame_end(&included[count - 1]),
                 length: get_encoded_length(included),
             };
-            self.append_extent(key, entry, included, index);
+            index.push_extent(self.append_extent(key, entry, included));
             frames = rest;
         }
     }
@@ -121,16 +121,10 @@ impl Appender {
             end_lsn: frames[frames.len() - 1].get_end_lsn(),
             length: get_encoded_length(frames),
         };
-        self.append_extent(key, entry, frames, index);
+        index.insert_extent(self.append_extent(key, entry, frames));
     }
 
-    fn append_extent(
-        &mut self,
-        key: BranchKey,
-        entry: Entry,
-        frames: &[Frame],
-        index: &mut FrameIndex,
-    ) {
+    fn append_extent(&mut self, key: BranchKey, entry: Entry, frames: &[Frame]) -> Extent {
         let write_body =
             |output: &mut BytesMut| frames.iter().for_each(|frame| frame.encode(output));
         let extent = Extent {
@@ -140,7 +134,7 @@ impl Appender {
         };
         self.usage
             .record_entry(self.tail.get_open_sector(), key, extent.end_lsn);
-        index.insert_extent(extent);
+        extent
     }
 }
 

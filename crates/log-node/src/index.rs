@@ -1,6 +1,7 @@
 //! Where one log's frames are in the journal.
 
 use crate::journal::Location;
+use log_protocol::AcceptorState;
 use std::{collections::VecDeque, ops::Range};
 use types::{FRAME_HEADER_BYTES, Lsn};
 
@@ -36,6 +37,29 @@ type Position = (usize, usize);
 impl FrameIndex {
     pub fn get_extent_count(&self) -> usize {
         self.extent_count
+    }
+
+    /// Panics unless the extents reach from the archived position of `state`, or below it, to its end.
+    pub fn assert_coverage(&self, state: &AcceptorState) {
+        let (required, first) = (state.get_required_lsns(), self.chunks.front());
+        let stored = first.map_or(required.end..required.end, |first| {
+            first[0].start_lsn..self.get_end_lsn()
+        });
+        assert!(
+            stored.start <= required.start && stored.end == required.end,
+            "log {} stores {stored:?}, and requires {required:?}",
+            state.spec.key
+        );
+    }
+
+    /// Adds `extent`, which must continue the log.
+    pub fn push_extent(&mut self, extent: Extent) {
+        let end_lsn = self.get_end_lsn();
+        assert!(
+            self.chunks.is_empty() || extent.start_lsn == end_lsn,
+            "{extent:?} must start at {end_lsn}"
+        );
+        self.insert_extent(extent);
     }
 
     pub fn get_memory_bytes(&self) -> u64 {

@@ -5,13 +5,13 @@ use crate::{
     journal::{self, Location},
     memory::estimate_transfer_bytes,
     shared::{Failure, Shared, run_blocking},
-    waiters::{Progress, Threshold},
 };
 use bytes::Bytes;
+use log_protocol::{Progress, Threshold};
 use log_reader::{EncodedFrames, READ_WAIT_MAX, ReadCommitted, ReadOutcome, WaitForCommit};
 use rpc::{ErrorKind, log::ReadStoredFrames};
 use std::{ops::Range, sync::Arc};
-use types::{BranchKey, Frame, Lsn, decompress_frames};
+use types::{BranchKey, Frame, Lsn, Term, decompress_frames};
 
 /// Bounds how long one step of a read holds the store's lock.
 const EXTENTS_PER_STEP_MAX: usize = 256;
@@ -247,13 +247,15 @@ async fn decode_extents(shared: &Shared, reads: &[ExtentRead]) -> journal::Resul
 
 fn decode_extent(extent: Extent, mut body: Bytes) -> journal::Result<Vec<Frame>> {
     let mut frames = Vec::new();
-    let mut lsn = extent.start_lsn;
+    let (mut lsn, mut term) = (extent.start_lsn, Term::ZERO);
     while lsn < extent.end_lsn {
         let frame = Frame::decode(&mut body).ok();
         let frame = frame
-            .filter(|frame| frame.start_lsn == lsn)
+            .filter(|it| {
+                it.start_lsn == lsn && it.get_end_lsn() <= extent.end_lsn && it.term >= term
+            })
             .ok_or_else(|| journal::Error::Damaged(format!("the frame at {lsn} is invalid")))?;
-        lsn = frame.get_end_lsn();
+        (lsn, term) = (frame.get_end_lsn(), frame.term);
         frames.push(frame);
     }
     Ok(frames)

@@ -1,8 +1,4 @@
-//! Moves the journal's start forward, one segment at a time.
-//!
-//! Invariant: the start passes an entry only when a later durable entry replaces it, or a durable
-//! state says that its frames are archived or discarded. States and, when space is short,
-//! unarchived frames are copied to the end of the journal, so no log can hold the start back.
+//! Moves the journal's start forward, one [`ReclaimedSegment`] at a time.
 
 use crate::{
     appender::ENTRY_WAL_BYTES_TARGET,
@@ -11,26 +7,28 @@ use crate::{
     reads::{ExtentRead, fetch_extents},
     shared::Shared,
     space::{Consumer, allocate_space},
-    store::{ActiveLog, Store, encode_state},
+    store::{Store, encode_state},
 };
-use std::{sync::Arc, time::Duration};
+use log_protocol::{Journal, ReclaimedSegment, StoredExtent, StoredLogs};
+use parking_lot::Mutex;
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::sleep;
 use types::{BranchKey, Frame, Lsn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// These bound how long the store's lock is held, and what is added to one group commit.
-const LOGS_PER_STEP_MAX: usize = 128;
+/// Bounds what is added to one group commit.
 const RELOCATED_BYTES_PER_WRITE: usize = 256 << 10;
-
-/// The oldest segment's logs, each with the highest LSN that it stored there.
-type SegmentLogs = [(BranchKey, Lsn)];
 
 pub async fn reclaim_segments(
     shared: Arc<Shared>,
-    mut control_file: ControlFile,
+    control_file: ControlFile,
 ) -> anyhow::Result<()> {
+    let journal = DiskJournal {
+        shared: shared.clone(),
+        control_file: Arc::new(Mutex::new(control_file)),
+    };
     loop {
-        let Some((contents, end_sector)) = shared.update_store(|store| {
+        let Some((contents, end_position)) = shared.update_store(|store| {
             let retained_bytes = store.budget.get_retained_bytes(store.get_state_bytes());
             let is_due = store.appender.get_journal_bytes() > retained_bytes;
             is_due.then(|| store.appender.usage.pop_oldest())?
@@ -38,74 +36,112 @@ pub async fn reclaim_segments(
             sleep(POLL_INTERVAL).await;
             continue;
         };
-        let logs: Vec<_> = contents.end_lsns.into_iter().collect();
-        evacuate_frames(&shared, &logs, end_sector).await?;
-        for logs in logs.chunks(LOGS_PER_STEP_MAX) {
-            shared.update_store(|store| release_logs(store, logs, end_sector));
-            shared.flush_journal().await?;
-        }
-        let durable_sector = *shared.durable_sector.borrow();
-        control_file = shared
-            .change_files(move || {
-                control_file.update_control(|control| {
-                    (control.start_sector, control.durable_sector) = (end_sector, durable_sector);
-                })?;
-                Ok(control_file)
-            })
-            .await?;
-        shared.store.lock().appender.start_sector = end_sector;
+        let segment = ReclaimedSegment {
+            end_lsns: contents.end_lsns.into_iter().collect(),
+            end_position,
+        };
+        segment.reclaim_entries(&journal).await?;
     }
 }
 
-/// Iterates over the log's extents that are stored below `end_sector` and end above `start_lsn`.
-fn iter_old_extents(
-    log: &ActiveLog,
-    start_lsn: Lsn,
-    end_lsn: Lsn,
-    end_sector: u64,
-) -> impl Iterator<Item = &Extent> {
-    log.index
-        .iter_from(start_lsn)
-        .take_while(move |extent| extent.start_lsn < end_lsn)
-        .filter(move |extent| extent.is_below_sector(end_sector))
+/// Its positions are sectors.
+struct DiskJournal {
+    shared: Arc<Shared>,
+    control_file: Arc<Mutex<ControlFile>>,
 }
 
-/// Returns once no unarchived frame of `logs` is stored below `end_sector`.
-async fn evacuate_frames(
-    shared: &Arc<Shared>,
-    logs: &SegmentLogs,
-    end_sector: u64,
-) -> anyhow::Result<()> {
-    let mut logs = logs.to_vec();
-    logs.retain(|&(_, end_lsn)| end_lsn > Lsn::ZERO);
-    loop {
-        let is_relocation_due = shared.update_store(|store| {
-            let journal_bytes = store.appender.get_journal_bytes();
-            store
-                .budget
-                .is_relocation_due(journal_bytes, store.estimate_live_bytes())
+impl Journal for DiskJournal {
+    type Logs = Store;
+    type Error = anyhow::Error;
+
+    fn update_logs<T>(&self, update: impl FnOnce(&mut Store) -> T) -> T {
+        self.shared.update_store(update)
+    }
+
+    fn is_relocation_due(&self) -> bool {
+        let store = self.shared.store.lock();
+        let journal_bytes = store.appender.get_journal_bytes();
+        store
+            .budget
+            .is_relocation_due(journal_bytes, store.estimate_live_bytes())
+    }
+
+    async fn relocate_extents(&self, extents: Vec<(BranchKey, Extent)>) -> anyhow::Result<()> {
+        let reads = extents.into_iter().map(|(key, extent)| ExtentRead {
+            key,
+            extent,
+            body: None,
         });
-        let extents_per_log_max = if is_relocation_due { usize::MAX } else { 1 };
-        let mut reads = Vec::new();
-        for logs in logs.chunks(LOGS_PER_STEP_MAX) {
-            let store = shared.store.lock();
-            for &(key, end_lsn) in logs {
-                let Some(log) = store.active.get(&key) else {
-                    continue;
-                };
-                let archived_lsn = log.get_progress().archived;
-                let extents = iter_old_extents(log, archived_lsn, end_lsn, end_sector);
-                reads.extend(extents.take(extents_per_log_max).map(|&extent| ExtentRead {
-                    key,
-                    extent,
-                    body: None,
-                }));
-            }
+        relocate_extents(&self.shared, &Vec::from_iter(reads)).await
+    }
+
+    async fn wait_for_archive(&self) {
+        sleep(POLL_INTERVAL).await;
+    }
+
+    async fn flush_entries(&self) -> anyhow::Result<()> {
+        Ok(self.shared.flush_journal().await?)
+    }
+
+    async fn store_start(&self, start_sector: u64) -> anyhow::Result<()> {
+        let durable_sector = *self.shared.durable_sector.borrow();
+        let control_file = self.control_file.clone();
+        let update = move || {
+            control_file.lock().update_control(|control| {
+                let previous = control.start_sector;
+                assert!(
+                    previous < start_sector && start_sector <= durable_sector,
+                    "start_sector {start_sector} must be above {previous}, and at most {durable_sector}"
+                );
+                (control.start_sector, control.durable_sector) = (start_sector, durable_sector);
+            })
+        };
+        self.shared.change_files(update).await?;
+        self.shared.store.lock().appender.start_sector = start_sector;
+        Ok(())
+    }
+}
+
+impl StoredExtent for Extent {
+    fn get_lsns(&self) -> Range<Lsn> {
+        self.start_lsn..self.end_lsn
+    }
+
+    fn get_position(&self) -> u64 {
+        self.location.get_sectors().start
+    }
+}
+
+impl StoredLogs for Store {
+    type Extent = Extent;
+
+    fn get_archived_lsn(&self, key: BranchKey) -> Lsn {
+        self.get_progress(key).archived
+    }
+
+    fn get_state_position(&self, key: BranchKey) -> Option<u64> {
+        let active = self.active.get(&key).map(|log| log.state_sector);
+        active.or_else(|| Some(self.idle.get(&key)?.state_sector))
+    }
+
+    fn iter_extents(&self, key: BranchKey, lsn: Lsn) -> impl Iterator<Item = Extent> {
+        let log = self.active.get(&key).into_iter();
+        log.flat_map(move |log| log.index.iter_from(lsn).copied())
+    }
+
+    fn trim_extents(&mut self, key: BranchKey, lsn: Lsn) {
+        if let Some(log) = self.active.get_mut(&key) {
+            log.index.retain_range(lsn..Lsn::MAX);
+            log.index.assert_coverage(log.acceptor.get_state());
         }
-        match (reads.is_empty(), is_relocation_due) {
-            (true, _) => return Ok(()),
-            (false, true) => relocate_extents(shared, &reads).await?,
-            (false, false) => sleep(POLL_INTERVAL).await,
+    }
+
+    fn copy_state(&mut self, key: BranchKey) {
+        if let Some(log) = self.active.get_mut(&key) {
+            let encoded_state = encode_state(log.acceptor.get_state());
+            log.state_sector = self.appender.append_state(key, &encoded_state);
+        } else if let Some(log) = self.idle.get_mut(&key) {
+            log.state_sector = self.appender.append_state(key, &log.encoded_state);
         }
     }
 }
@@ -173,30 +209,5 @@ fn relocate_group(store: &mut Store, group: &[ExtentRead], frames: &[Frame]) {
         store.appender.relocate_frames(key, frames, &mut log.index);
         let byte_count: usize = frames.iter().map(Frame::get_encoded_length).sum();
         metrics::counter!("bunting_log_node_relocated_bytes_total").increment(byte_count as u64);
-    }
-}
-
-/// Trims the frames that `logs` have below `end_sector`, and copies their states from there.
-fn release_logs(store: &mut Store, logs: &SegmentLogs, end_sector: u64) {
-    for &(key, end_lsn) in logs {
-        if let Some(log) = store.active.get_mut(&key) {
-            let last = iter_old_extents(log, Lsn::ZERO, end_lsn, end_sector).last();
-            if let Some(trim_lsn) = last.map(|extent| extent.end_lsn) {
-                let archived_lsn = log.get_progress().archived;
-                assert!(
-                    trim_lsn <= archived_lsn,
-                    "log {key} must not be trimmed at {trim_lsn}, above archived {archived_lsn}"
-                );
-                log.index.retain_range(trim_lsn..Lsn::MAX);
-            }
-            if log.state_sector < end_sector {
-                let encoded_state = encode_state(log.acceptor.get_state());
-                log.state_sector = store.appender.append_state(key, &encoded_state);
-            }
-        } else if let Some(log) = store.idle.get_mut(&key)
-            && log.state_sector < end_sector
-        {
-            log.state_sector = store.appender.append_state(key, &log.encoded_state);
-        }
     }
 }

@@ -208,11 +208,15 @@ impl ReplayedLog {
         let state = self
             .state
             .ok_or_else(|| Error::Damaged(format!("log {key} has no state")))?;
-        let (archived_lsn, end_lsn) = (state.get_archived().lsn, state.end.lsn);
-        let start_lsn = self.index.retain_contiguous(end_lsn);
-        if start_lsn > archived_lsn {
+        state
+            .check_invariants()
+            .map_err(|violation| Error::Damaged(format!("log {key}: {violation}")))?;
+        let required = state.get_required_lsns();
+        let start_lsn = self.index.retain_contiguous(required.end);
+        if start_lsn > required.start {
             return Err(Error::Damaged(format!(
-                "log {key} lacks frames between {archived_lsn} and {start_lsn}"
+                "log {key} lacks frames between {} and {start_lsn}",
+                required.start
             )));
         }
         let acceptor = Acceptor::recover(*state, confirmation, Duration::ZERO);
@@ -256,6 +260,9 @@ impl Replay {
             Entry::State { key, .. } => {
                 let state: Box<AcceptorState> = postcard::from_bytes(body).ok()?;
                 let log = self.logs.entry(key).or_default();
+                if let Some(previous) = &log.state {
+                    previous.check_transition(&state).ok()?;
+                }
                 log.index.retain_range(state.first_lsn..state.end.lsn);
                 (log.state, log.state_sector) = (Some(state), sector);
                 self.usage.record_entry(sector, key, Lsn::ZERO);

@@ -7,9 +7,8 @@ use crate::{
     journal::Segments,
     shard_reads::SplitCache,
     store::{Notifications, Store},
-    waiters::{Progress, Threshold},
 };
-use log_protocol::{Now, RemovalCheck};
+use log_protocol::{Now, Progress, RemovalCheck, Threshold};
 use object_client::ObjectClient;
 use parking_lot::{Mutex, RwLock};
 use rpc::ErrorKind;

@@ -5,11 +5,11 @@ use crate::{
     budget::{Budget, LogUsage},
     index::FrameIndex,
     space::Consumer,
-    waiters::{Progress, Threshold, Waiters},
+    waiters::Waiters,
 };
 use log_protocol::{
-    Acceptor, AcceptorState, Command, Confirmation, Context, LogPosition, Now, Record, Reply,
-    Request,
+    Acceptor, AcceptorState, Command, Confirmation, Context, LogPosition, Now, Progress, Record,
+    Reply, Request, Threshold,
 };
 use std::{
     borrow::Cow,
@@ -62,6 +62,7 @@ impl ActiveLog {
         match record {
             Record::State(state) => {
                 self.index.retain_range(state.first_lsn..state.end.lsn);
+                self.index.assert_coverage(&state);
                 self.state_sector = appender.append_state(key, &encode_state(&state));
             }
             Record::Frames(frames) => appender.append_frames(key, &frames, &mut self.index),
@@ -173,6 +174,7 @@ impl Store {
             }
             log.apply_record(key, record, &mut self.appender);
         }
+        log.index.assert_coverage(log.acceptor.get_state());
         let confirmation = log.acceptor.get_confirmation();
         if confirmation != previous_confirmation {
             self.changed_confirmations.push((key, confirmation));

@@ -1,8 +1,8 @@
 //! A log node's side of the protocol, for one log.
 
 use crate::{
-    AcceptorState, Answer, Command, Confirmation, LEASE_DURATION, LogPosition, Now, Record,
-    Rejection, Reply, Request, Status, TermHistory, lease::GrantedLease,
+    AcceptorState, Answer, Command, Confirmation, InvariantViolation, LEASE_DURATION, LogPosition,
+    Now, Record, Rejection, Reply, Request, Status, TermHistory, lease::GrantedLease,
 };
 use std::time::Duration;
 use types::{CLOCK_SKEW_MAX, DiskId, Frame, Incarnation, LogSpec, Lsn, Term};
@@ -71,6 +71,7 @@ impl Acceptor {
         mut confirmation: Confirmation,
         started_at: Duration,
     ) -> Self {
+        assert_eq!(state.check_invariants(), Ok(()), "{state:?}");
         // After a kill, `state` can be one journal write ahead of `confirmation`.
         confirmation.confirm_if_initial(&state.spec.configuration);
         Self {
@@ -130,7 +131,17 @@ impl Acceptor {
     }
 
     fn take_state_record(&mut self) -> Option<Record> {
-        std::mem::take(&mut self.is_dirty).then(|| Record::State(Box::new(self.state.clone())))
+        std::mem::take(&mut self.is_dirty).then(|| {
+            assert_eq!(self.state.check_invariants(), Ok(()), "{:?}", self.state);
+            Record::State(Box::new(self.state.clone()))
+        })
+    }
+
+    /// Replaces the state, unless the message from which `next` results contradicts it.
+    fn replace_state(&mut self, next: AcceptorState) -> Result<(), InvariantViolation> {
+        self.state.check_transition(&next)?;
+        (self.state, self.is_dirty) = (next, true);
+        Ok(())
     }
 
     fn build_reply(
@@ -149,8 +160,10 @@ impl Acceptor {
         }
         if request.generation > self.state.spec.configuration.generation {
             match request.spec {
-                Some(spec) => self.install_spec(*spec, context.disk),
-                None => return Reply::SpecRequired,
+                Some(spec) if spec.configuration.generation == request.generation => {
+                    self.install_spec(*spec, context.disk)
+                }
+                _ => return Reply::SpecRequired,
             }
         }
         let is_outdated = request.generation < self.state.spec.configuration.generation;
@@ -284,15 +297,15 @@ impl Acceptor {
             Err(Rejection::NotSynchronized) => {}
             result => return result.map(|()| Answer::Accepted),
         }
-        let state = &mut self.state;
-        if state.commit.lsn >= history.get_archived().lsn
-            && !history.contains_position(state.commit)
+        let mut state = self.state.clone();
+        if history.check_invariants().is_err()
+            || (state.commit.lsn >= history.get_archived().lsn
+                && !history.contains_position(state.commit))
         {
             return Err(Rejection::StaleHistory);
         }
         match state.history.find_common_position(state.end, &history) {
             Some(common) => {
-                assert!(common.lsn >= state.commit.lsn, "truncation below commit");
                 state.end = common;
                 state.commit.advance_to(history.get_archived());
             }
@@ -301,27 +314,31 @@ impl Acceptor {
         history.advance_archived(state.get_archived());
         state.history = history;
         state.term = term;
-        self.is_dirty = true;
+        self.replace_state(state)
+            .map_err(|_| Rejection::StaleHistory)?;
         Ok(Answer::Accepted)
     }
 
+    /// Ignores a position that contradicts a commit, and so trims nothing for it.
     fn apply_archived(&mut self, archived: LogPosition) {
-        let state = &mut self.state;
-        if archived.lsn <= state.get_archived().lsn {
+        if archived.lsn <= self.state.get_archived().lsn {
             return;
         }
+        let mut state = self.state.clone();
         let is_contained = state.history.contains_position(archived);
         if is_contained {
             state.history.advance_archived(archived)
-        } else {
+        } else if archived.lsn > state.commit.lsn {
             state.history = TermHistory::new(archived)
+        } else {
+            return;
         }
         if !is_contained || archived.lsn > state.end.lsn {
             state.skip_to(archived);
         }
         state.commit.advance_to(archived);
-        self.raise_term(archived.term);
-        self.is_dirty = true;
+        state.term = state.term.max(archived.term);
+        let _ = self.replace_state(state);
     }
 
     /// Appends all frames that are not stored yet, or none.
@@ -339,7 +356,10 @@ impl Acceptor {
         let mut end = state.end;
         for frame in &frames {
             let frame_end = LogPosition::from_frame_end(frame);
-            if frame.start_lsn != end.lsn || !state.history.contains_position(frame_end) {
+            if frame.start_lsn != end.lsn
+                || frame.max_commit_time < end.max_commit_time
+                || !state.history.contains_position(frame_end)
+            {
                 return Err(Rejection::Gap);
             }
             // A recovered frame may be committed already, so only new ones can be refused.
@@ -360,9 +380,7 @@ impl Acceptor {
     fn advance_commit(&mut self, commit: LogPosition) -> Option<Record> {
         let state = &mut self.state;
         let commit = std::cmp::min_by_key(commit, state.end, |position| -> Lsn { position.lsn });
-        state
-            .commit
-            .advance_to(commit)
+        (state.history.contains_position(commit) && state.commit.advance_to(commit))
             .then_some(Record::Commit(commit))
     }
 }

@@ -1,5 +1,6 @@
 //! Positions in a log, and the term that wrote each range of it.
 
+use crate::state::{InvariantViolation, require_invariant};
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use types::{Frame, LogPoint, Lsn, Term, Timestamp};
@@ -67,6 +68,21 @@ impl TermHistory {
 
     pub fn get_archived(&self) -> LogPosition {
         self.archived
+    }
+
+    pub(crate) fn check_invariants(&self) -> Result<(), InvariantViolation> {
+        require_invariant(
+            self.starts.is_sorted_by(|left, right| {
+                left.term < right.term && left.position.lsn < right.position.lsn
+            }),
+            "terms and their start LSNs increase strictly",
+        )?;
+        require_invariant(
+            self.starts.first().is_none_or(|first| {
+                first.position == self.archived && first.term >= self.archived.term
+            }),
+            "the first term starts at archived",
+        )
     }
 
     /// Returns the term of the writer that this history came from.

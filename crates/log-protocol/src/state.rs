@@ -2,6 +2,7 @@
 
 use crate::{LogPosition, TermHistory};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use types::{Frame, LogSpec, Lsn, Term};
 
 /// The persistent state of one member's copy of a log, apart from the frames.
@@ -31,6 +32,17 @@ pub enum Record {
     Commit(LogPosition),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the invariant that {0} is violated")]
+pub struct InvariantViolation(&'static str);
+
+pub(crate) fn require_invariant(
+    holds: bool,
+    invariant: &'static str,
+) -> Result<(), InvariantViolation> {
+    holds.then_some(()).ok_or(InvariantViolation(invariant))
+}
+
 impl AcceptorState {
     pub fn new(spec: LogSpec) -> Self {
         let start = LogPosition::from_start(&spec.start);
@@ -50,10 +62,54 @@ impl AcceptorState {
         self.history.get_archived()
     }
 
-    /// Replays `record`.
+    /// Returns the frames that a member must store. It may trim those below.
+    pub fn get_required_lsns(&self) -> Range<Lsn> {
+        self.get_archived().lsn..self.end.lsn
+    }
+
+    pub fn check_invariants(&self) -> Result<(), InvariantViolation> {
+        let (history, archived) = (&self.history, self.get_archived());
+        history.check_invariants()?;
+        require_invariant(
+            [self.first_lsn, archived.lsn, self.commit.lsn, self.end.lsn].is_sorted(),
+            "first_lsn <= archived <= commit <= end",
+        )?;
+        require_invariant(
+            history.get_term_at(Lsn::MAX) <= self.term,
+            "no term of history exceeds term",
+        )
+    }
+
+    /// Checks that `next` is valid, and can follow this state.
+    pub fn check_transition(&self, next: &Self) -> Result<(), InvariantViolation> {
+        next.check_invariants()?;
+        require_invariant(
+            next.history.contains_position(next.commit) && next.history.contains_position(next.end),
+            "history contains commit and end",
+        )?;
+        let [generation, next_generation] = [self, next].map(|it| it.spec.configuration.generation);
+        require_invariant(
+            self.term <= next.term
+                && generation <= next_generation
+                && self.is_deleted <= next.is_deleted,
+            "term, generation and is_deleted never decrease",
+        )?;
+        let may_be_discarded = next.is_deleted || generation < next_generation;
+        require_invariant(
+            may_be_discarded
+                || (self.get_archived().lsn <= next.get_archived().lsn
+                    && self.commit.lsn <= next.commit.lsn),
+            "archived and commit decrease only when the log is discarded",
+        )
+    }
+
+    /// Replays `record`, which must follow this state.
     pub fn apply_record(&mut self, record: &Record) {
         match record {
-            Record::State(state) => self.clone_from(state),
+            Record::State(state) => {
+                assert_eq!(self.check_transition(state), Ok(()), "{self:?}, {state:?}");
+                self.clone_from(state);
+            }
             Record::Frames(frames) => {
                 for frame in frames {
                     assert_eq!(frame.start_lsn, self.end.lsn, "frame must start at end.lsn");

@@ -14,10 +14,11 @@ impl Replica {
     pub fn apply_record(&mut self, record: &Record) {
         match record {
             Record::State(state) => {
-                let retained = state.get_archived().lsn.max(state.first_lsn)..state.end.lsn;
+                let retained = state.get_required_lsns();
                 self.frames
                     .retain(|frame| retained.contains(&frame.start_lsn));
-                self.state = Some((**state).clone());
+                let previous = self.state.get_or_insert_with(|| (**state).clone());
+                previous.apply_record(record);
             }
             Record::Frames(_) | Record::Commit(_) => {
                 let state = self.state.as_mut().expect("a state record must come first");

@@ -4,7 +4,7 @@ use simulation::seeded::run_seed;
 use std::{collections::BTreeSet, ops::Range};
 
 /// Each range of seeds must reach all of these, or the simulation has stopped testing them.
-const EXPECTED_EVENTS: [&str; 25] = [
+const EXPECTED_EVENTS: [&str; 29] = [
     "abandoned election",
     "branch",
     "catalog check",
@@ -20,7 +20,9 @@ const EXPECTED_EVENTS: [&str; 25] = [
     "membership change",
     "power loss",
     "promotion with a successor",
+    "reclaim",
     "refused branch",
+    "relocation",
     "resumed incarnation",
     "rotation with a successor",
     "standby join",
@@ -30,6 +32,8 @@ const EXPECTED_EVENTS: [&str; 25] = [
     "takeover",
     "torn write",
     "truncation",
+    "unconfirmed upload",
+    "upload out of order",
 ];
 
 /// Returns the events that the seeds have reached.
@@ -87,7 +91,7 @@ fn passes_seeds_with_returning_and_crashing_hosts() {
 
 #[test]
 fn passes_seeds_with_two_removed_log_nodes() {
-    let events = run_seeds(110_000..110_250);
+    let events = check_seeds(110_000..110_250);
     for event in ["fence of a lost log", "missed fence"] {
         assert!(events.contains(event), "no seed reached {event:?}");
     }

@@ -1,21 +1,19 @@
 //! Copies committed frames to the object store.
 //!
-//! Each log with unarchived frames has one task on each member. The members are ranked; the first
-//! uploads, and another takes over when the archived position stands still. Two uploaders at once
-//! only cost duplicates.
+//! Each log with unarchived frames has one task on each member, which carries out the steps of an
+//! [`log_protocol::ArchiveSchedule`].
 
+mod archiver;
 mod peers;
-mod schedule;
 mod tails;
 mod upload;
 
 pub use peers::exchange_archived;
 pub use tails::decide_abandoned_tails;
 
-use crate::{shared::Shared, waiters::Threshold};
-use log_protocol::LogPosition;
+use crate::shared::Shared;
+use log_protocol::{LogPosition, Threshold};
 use rpc::{ErrorKind, log::ArchiveLog};
-use schedule::LogArchiver;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, task::JoinSet};
 use types::BranchKey;
@@ -33,7 +31,7 @@ pub async fn run_archivers(
     loop {
         tokio::select! {
             Some(key) = unarchived_logs.recv() => {
-                archivers.spawn(LogArchiver::new(shared.clone(), memory.clone(), key).schedule_uploads());
+                archivers.spawn(archiver::run_archiver(shared.clone(), memory.clone(), key));
             }
             Some(result) = archivers.join_next() => result?,
         }

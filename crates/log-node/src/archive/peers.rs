@@ -2,23 +2,12 @@
 
 use crate::shared::Shared;
 use futures::future::join_all;
-use log_protocol::{AcceptorState, Command, Request};
+use log_protocol::{Command, Request, get_uploader_rank};
 use rpc::log::{ExchangeArchived, PeerLog};
 use std::{sync::Arc, time::Duration};
-use types::{BranchKey, DiskId};
+use types::BranchKey;
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Returns the position of `disk` in the order in which members become the uploader. The order
-/// differs between branches, which spreads the uploads over the nodes.
-pub fn get_uploader_rank(state: &AcceptorState, disk: DiskId) -> usize {
-    let members = || state.spec.configuration.iter_members();
-    let count = members().count();
-    let index = members().position(|member| member.disk == disk);
-    index.map_or(count, |index| {
-        (index + state.spec.key.branch.0 as usize % count) % count
-    })
-}
 
 pub async fn exchange_archived(
     shared: Arc<Shared>,

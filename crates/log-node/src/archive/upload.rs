@@ -4,31 +4,23 @@ use crate::{
     memory::MemoryShares,
     reads::{Visibility, estimate_read_bytes, read_frames},
     shared::Shared,
-    waiters::Threshold,
 };
+use anyhow::Context;
 use log_archive::Archive;
-use log_protocol::LogPosition;
-use std::{ops::Range, sync::Arc, time::Duration};
+use log_protocol::{ObjectRange, Priority, Threshold, Upload, UploadOutcome};
+use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::sleep,
 };
-use types::{BranchKey, Lsn};
+use types::BranchKey;
 
 /// Covers a compressor or a connection, and so limits the number of small uploads.
 const UPLOAD_BYTES_MIN: usize = 1 << 20;
 /// Covers the object client's retries after errors. Memory then goes to the next upload in the queue.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A restore waits for the first of this many identical requests.
 const REQUESTED_COPY_COUNT: usize = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    Background,
-    /// A restore or a new branch waits for the upload.
-    Requested,
-}
 
 /// Separate limits, so that a backlog never delays a requested upload.
 pub struct UploadMemory {
@@ -59,85 +51,65 @@ impl UploadMemory {
     }
 }
 
-/// A range that the object store has confirmed.
-pub struct Uploaded {
-    pub start_lsn: Lsn,
-    pub end: LogPosition,
+/// Ends early if other uploads archive the range first.
+pub async fn run_upload(
+    shared: &Shared,
+    memory: &UploadMemory,
+    key: BranchKey,
+    upload: &Upload,
+) -> UploadOutcome {
+    let threshold = Threshold {
+        archived: upload.range.end,
+        ..Threshold::NEVER
+    };
+    let attempt = async {
+        if !upload.delay.is_zero() {
+            sleep(upload.delay).await;
+        }
+        upload_frames(shared, memory, key, upload).await
+    };
+    tokio::select! {
+        biased;
+        _ = shared.wait_for_progress(key, threshold) => UploadOutcome::Obsolete,
+        result = attempt => result.unwrap_or_else(|error| {
+            tracing::warn!(%key, "log upload failed: {error:#}");
+            metrics::counter!("bunting_log_node_upload_errors_total").increment(1);
+            UploadOutcome::Unconfirmed
+        }),
+    }
 }
 
-pub struct Upload {
-    pub shared: Arc<Shared>,
-    pub memory: Arc<UploadMemory>,
-    pub key: BranchKey,
-    /// Committed, with frame boundaries at both ends.
-    pub range: Range<Lsn>,
-    pub priority: Priority,
-}
-
-impl Upload {
-    /// Retries until the range is uploaded. Returns `None` if other uploads have archived it first.
-    pub async fn upload_frames(self) -> Option<Uploaded> {
-        let threshold = Threshold {
-            archived: self.range.end,
-            ..Threshold::NEVER
-        };
-        let retry = async {
-            loop {
-                match self.attempt_upload().await {
-                    Ok(uploaded) => return uploaded,
-                    Err(error) => tracing::warn!(key = %self.key, "log upload failed: {error:#}"),
-                }
-                metrics::counter!("bunting_log_node_upload_errors_total").increment(1);
-                sleep(RETRY_DELAY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = self.shared.wait_for_progress(self.key, threshold) => None,
-            uploaded = retry => uploaded,
+async fn upload_frames(
+    shared: &Shared,
+    memory: &UploadMemory,
+    key: BranchKey,
+    upload: &Upload,
+) -> anyhow::Result<UploadOutcome> {
+    let byte_count = estimate_read_bytes(shared, key, &upload.range);
+    let mut permit = memory.reserve_bytes(upload.priority, byte_count).await?;
+    let progress = shared.store.lock().get_progress(key);
+    let Some(range) = upload.get_unarchived_range(&progress) else {
+        return Ok(UploadOutcome::Obsolete);
+    };
+    let frames = read_frames(shared, key, range.clone(), Visibility::Committed).await?;
+    let object_range = ObjectRange::from_frames(&range, &frames)
+        .with_context(|| format!("this node no longer has all frames of {range:?}"))?;
+    let archive = Archive::new(shared.objects.with_extensible_timeout(ATTEMPT_TIMEOUT), key);
+    let encoded = archive.encode_frames(frames).await?;
+    let retained_bytes = encoded.get_length().max(UPLOAD_BYTES_MIN);
+    drop(permit.split(permit.num_permits().saturating_sub(retained_bytes)));
+    let encoded = encoded.attach_guard(permit);
+    let running_uploads = metrics::gauge!("bunting_log_node_running_uploads");
+    running_uploads.increment(1);
+    let _running = scopeguard::guard(running_uploads, |gauge| gauge.decrement(1));
+    let object = match upload.priority {
+        Priority::Background => archive.upload_encoded(encoded).await?,
+        Priority::Requested => {
+            archive
+                .upload_redundantly(encoded, REQUESTED_COPY_COUNT)
+                .await?
         }
-    }
-
-    async fn attempt_upload(&self) -> anyhow::Result<Option<Uploaded>> {
-        let (key, end_lsn) = (self.key, self.range.end);
-        let byte_count = estimate_read_bytes(&self.shared, key, &self.range);
-        let mut permit = self.memory.reserve_bytes(self.priority, byte_count).await?;
-        let progress = self.shared.store.lock().get_progress(key);
-        let start_lsn = progress.archived.max(self.range.start);
-        // The commit position moves back only when the log is discarded.
-        if start_lsn >= end_lsn || progress.commit < end_lsn {
-            return Ok(None);
-        }
-        let frames =
-            read_frames(&self.shared, key, start_lsn..end_lsn, Visibility::Committed).await?;
-        let end = frames.last().map(LogPosition::from_frame_end);
-        let Some(end) = end.filter(|end| end.lsn == end_lsn) else {
-            anyhow::bail!("this node no longer has all frames from {start_lsn} to {end_lsn}");
-        };
-        let archive = Archive::new(
-            self.shared.objects.with_extensible_timeout(ATTEMPT_TIMEOUT),
-            key,
-        );
-        let encoded = archive.encode_frames(frames).await?;
-        let retained_bytes = encoded.get_length().max(UPLOAD_BYTES_MIN);
-        drop(permit.split(permit.num_permits().saturating_sub(retained_bytes)));
-        let encoded = encoded.attach_guard(permit);
-        let running_uploads = metrics::gauge!("bunting_log_node_running_uploads");
-        running_uploads.increment(1);
-        let _running = scopeguard::guard(running_uploads, |gauge| gauge.decrement(1));
-        let object = match self.priority {
-            Priority::Background => archive.upload_encoded(encoded).await?,
-            Priority::Requested => {
-                archive
-                    .upload_redundantly(encoded, REQUESTED_COPY_COUNT)
-                    .await?
-            }
-        };
-        metrics::counter!("bunting_log_node_uploaded_bytes_total")
-            .increment(object.get_wal_length());
-        Ok(Some(Uploaded {
-            start_lsn: object.start_lsn,
-            end,
-        }))
-    }
+    };
+    metrics::counter!("bunting_log_node_uploaded_bytes_total").increment(object.get_wal_length());
+    Ok(UploadOutcome::Confirmed(object_range))
 }

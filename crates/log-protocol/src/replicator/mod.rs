@@ -291,6 +291,11 @@ impl Replicator {
         let Some(position) = self.find_quorum_position(outbox) else {
             return;
         };
+        assert!(
+            position.lsn <= self.end.lsn,
+            "{position:?} must not be committed above {:?}",
+            self.end
+        );
         let committed_bytes = position.lsn.bytes_since(self.commit.lsn);
         let has_advanced = self.commit.advance_to(position);
         if !self.is_established {

@@ -14,6 +14,11 @@ const RETAINED_BYTES_MAX: u64 = 32 << 20;
 
 impl Replicator {
     pub fn append_frame(&mut self, frame: Frame, outbox: &mut Outbox) {
+        assert_eq!(
+            (frame.term, frame.start_lsn),
+            (self.term, self.end.lsn),
+            "a frame must continue the writer's log"
+        );
         self.end = LogPosition::from_frame_end(&frame);
         self.buffer.push_back(frame);
         self.send_frames(outbox);

@@ -40,7 +40,7 @@ pub fn roll_back_disk(world: &Rc<World>, end: Duration) {
 }
 
 fn choose_faulty_host(world: &World) -> Option<usize> {
-    if world.profile.has_removals
+    if world.is_removal_in_progress.get()
         || world
             .log_nodes
             .iter()
@@ -55,6 +55,16 @@ fn choose_faulty_host(world: &World) -> Option<usize> {
     let host = unrepaired_host.unwrap_or_else(|| world.draw_index(0..LOG_NODE_COUNT));
     world.faulty_disk_host.set(Some(host));
     Some(host)
+}
+
+/// Returns whether no log depends on a disk that was lost or rolled back.
+pub fn are_disks_repaired(world: &World) -> bool {
+    let oracles = world.oracles.borrow();
+    let mut members = oracles
+        .values()
+        .flat_map(|it| it.configuration.iter_members());
+    !members.any(|member| world.is_disk_lost(member.disk))
+        && (world.faulty_disk_host.get()).is_none_or(|host| is_repaired(world, host))
 }
 
 /// Returns whether the node, for each log that it has held, is confirmed or knows of its removal.

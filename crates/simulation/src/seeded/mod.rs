@@ -1,6 +1,6 @@
 //! A deterministic simulation of one tenant under faults. A seed fixes the whole run.
 //!
-//! The proposers, acceptors, archive, layer store, catalog and controller's decisions are the
+//! The proposers, acceptors, archiving, trimming, layer store, catalog and controller's decisions are the
 //! production code. The network, the disks, the clocks, and the loops that call those are simulated.
 
 mod compute;
@@ -87,12 +87,10 @@ async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
         scheduler.spawn_task(compute::run_computes(world.clone(), LOG_KEY.branch)),
         scheduler.spawn_task(control::run_operations(world.clone())),
         scheduler.spawn_task(control::run_operations(world.clone())),
-        if world.profile.has_removals {
-            scheduler.spawn_task(removals::remove_log_nodes(world.clone()))
-        } else {
-            scheduler.spawn_task(faults::inject_faults(world.clone()))
-        },
+        scheduler.spawn_task(faults::inject_faults(world.clone())),
     ];
+    let _removal = (world.profile.has_removals)
+        .then(|| scheduler.spawn_task(removals::remove_log_nodes(world.clone())));
     let ((), standby) = futures::join!(
         page_node::run_page_nodes(&world),
         standby::run_standbys(&world)

@@ -13,11 +13,13 @@ use log_archive::Archive;
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const UNASKED_UPLOAD_MILLISECONDS_MAX: u64 = 2000;
 
-/// Every log gets three confirmed members, commits again, and has an exact archive. A page node with
+/// Every log gets three confirmed members, commits again, archives that unasked, and has an exact archive. A page node with
 /// an empty cache then reads every retained position exactly.
 pub async fn check_recovery(world: &Rc<World>, controller: &Controller) -> Result<(), Violation> {
     let record = repair_logs(world, controller).await;
+    let mut commits = Vec::new();
     for branch in record.iter_branches() {
         let spec = record.build_log_spec(branch);
         repeat_until_success(controller, branch.id, async |record, branch| {
@@ -27,6 +29,16 @@ pub async fn check_recovery(world: &Rc<World>, controller: &Controller) -> Resul
         let get_acknowledged = || world.update_oracle(&spec, |oracle| oracle.log.acknowledged_lsn);
         let acknowledged_lsn = get_acknowledged();
         while get_acknowledged() == acknowledged_lsn {
+            world.scheduler.sleep(POLL_INTERVAL).await;
+        }
+        commits.push((branch, acknowledged_lsn));
+    }
+    for (branch, lsn) in commits {
+        let spec = record.build_log_spec(branch);
+        // A run with a longer interval would mostly wait.
+        while world.profile.upload_interval_milliseconds <= UNASKED_UPLOAD_MILLISECONDS_MAX
+            && world.update_oracle(&spec, |oracle| oracle.archived_lsn <= lsn)
+        {
             world.scheduler.sleep(POLL_INTERVAL).await;
         }
         check_archive(world, controller, &record, branch).await?;

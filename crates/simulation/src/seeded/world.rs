@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use types::{BranchId, DiskId, LogConfiguration, LogSpec, Timestamp};
+use types::{BranchId, DiskId, LogConfiguration, LogPoint, LogSpec, Lsn, Timestamp};
 
 /// Hosts `0..LOG_NODE_COUNT` are log nodes. The others run writers and controllers.
 pub const LOG_NODE_COUNT: usize = 5;
@@ -38,6 +38,7 @@ pub struct Profile {
     pub store_error_rate: f64,
     pub writer_lifetime_milliseconds: u64,
     pub upload_interval_milliseconds: u64,
+    pub object_wal_bytes: u64,
     pub retention_window: Duration,
     /// Either one log node's wall clock jumps, or those of the other hosts do.
     pub has_log_node_clock_jumps: bool,
@@ -48,7 +49,7 @@ pub struct Profile {
     pub has_closed_branches: bool,
     /// A compute host can return during its failover, and a successor can crash before it is recorded.
     pub has_host_returns: bool,
-    /// Two members of a log are removed and return, in the place of the other faults of nodes.
+    /// Two members of a log are removed and return.
     pub has_removals: bool,
 }
 
@@ -64,7 +65,10 @@ pub struct Host {
 /// What the simulation knows about one branch's log.
 pub struct BranchOracle {
     pub log: LogOracle,
+    pub start: LogPoint,
     pub configuration: LogConfiguration,
+    /// The object store has held every byte below this.
+    pub archived_lsn: Lsn,
     /// The members of all configurations so far.
     pub member_disks: BTreeSet<DiskId>,
     /// The highest writer generation that the catalog has returned.
@@ -89,6 +93,8 @@ pub struct World {
     pub faulty_disk_host: Cell<Option<usize>>,
     /// The log nodes that are not registered.
     pub removed_hosts: RefCell<BTreeSet<usize>>,
+    /// Set from the silence of the removed nodes until the controllers have seen their return.
+    pub is_removal_in_progress: Cell<bool>,
     /// The entries of the cluster record.
     pub destroyed_disks: RefCell<BTreeSet<DiskId>>,
     /// Messages from the first host to the second are lost.
@@ -116,6 +122,7 @@ impl World {
             upload_interval_milliseconds: [300, 2000, 10_000][draw_index()],
             retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
+            object_wal_bytes: [128, 512, 1 << 20][draw_index()],
             has_placement_faults: (PLACEMENT_FAULTS_SEED_MIN..REMOVALS_SEED_MIN).contains(&seed),
             has_closed_branches: (CLOSED_BRANCHES_SEED_MIN..HOST_RETURNS_SEED_MIN).contains(&seed),
             has_host_returns: seed >= HOST_RETURNS_SEED_MIN,
@@ -137,6 +144,7 @@ impl World {
                 .collect(),
             faulty_disk_host: Cell::default(),
             removed_hosts: RefCell::default(),
+            is_removal_in_progress: Cell::default(),
             destroyed_disks: RefCell::default(),
             partitions: RefCell::default(),
             object_store: Arc::default(),
@@ -195,13 +203,18 @@ impl World {
 
     /// Sleeps for a random time, and then until `host` is not paused.
     pub async fn sleep_on_host(&self, host: usize, milliseconds: Range<u64>) {
-        let mut delay = self.draw_duration(milliseconds);
-        while !delay.is_zero() {
+        self.scheduler.sleep(self.draw_duration(milliseconds)).await;
+        self.wait_while_paused(host).await;
+    }
+
+    pub async fn wait_while_paused(&self, host: usize) {
+        while let Some(delay) = self.hosts[host]
+            .pause_end
+            .get()
+            .checked_sub(self.get_time())
+            && !delay.is_zero()
+        {
             self.scheduler.sleep(delay).await;
-            delay = self.hosts[host]
-                .pause_end
-                .get()
-                .saturating_sub(self.get_time());
         }
     }
 
@@ -258,6 +271,8 @@ impl World {
             .or_insert_with(|| BranchOracle {
                 log: LogOracle::new(&spec.start),
                 configuration: spec.configuration.clone(),
+                start: spec.start,
+                archived_lsn: spec.start.lsn,
                 member_disks: BTreeSet::new(),
                 published_generation: 0,
                 routed_generation: 0,

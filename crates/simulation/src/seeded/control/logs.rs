@@ -2,7 +2,7 @@
 
 use super::Controller;
 use crate::seeded::{
-    log_node::{LogNode, handle_request, upload_committed},
+    log_node::{LogNode, archive_log, handle_request},
     session::Session,
 };
 use control_protocol::{LogNodes, clock::run_until_timeout};
@@ -104,9 +104,7 @@ impl LogNodes for Controller {
         let host: usize = head.addresses[0]
             .parse()
             .expect("`resolve_head` wrote an index");
-        world.check_result(upload_committed(world, &self.store, host, branch).await);
-        let archived = world.log_nodes[host].borrow().get_archived(branch);
-        let archived = archived.filter(|archived| archived.lsn >= head.position.lsn);
+        let archived = archive_log(world, host, branch, head.position.lsn).await;
         archived.ok_or_else(|| ErrorKind::Unavailable.with_message("the head is not archived"))
     }
 

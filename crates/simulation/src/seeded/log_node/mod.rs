@@ -1,19 +1,29 @@
 //! A log node: the production acceptors, on a simulated journal with group commit.
 
+mod archive;
+mod journal;
+mod reclaim;
+
+pub use archive::archive_log;
+
 use super::{
+    removals::apply_missed_fences,
     scheduler::Task,
-    store::StoreClient,
     world::{LOG_NODE_COUNT, World},
 };
-use crate::{Violation, fixture::LOG_KEY, replica::Replica, require};
-use log_archive::Archive;
-use log_protocol::{Acceptor, Confirmation, Context, LogPosition, Record, Reply, Request};
+use crate::{Violation, replica::Replica};
+use archive::Archiver;
+use futures::channel::oneshot;
+use journal::{Entry, JournalFile, LogIndex};
+use log_protocol::{
+    Acceptor, Confirmation, Context, LogPosition, Progress, Record, Reply, Request, Threshold,
+};
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map},
     rc::Rc,
     time::Duration,
 };
-use types::{BranchId, BranchKey, DiskId, Frame, Incarnation, Lsn};
+use types::{BranchId, DiskId, Frame, Incarnation, Lsn};
 
 pub type ReplyHandler = Box<dyn FnOnce(&Rc<World>, Reply)>;
 
@@ -21,27 +31,64 @@ pub type ReplyHandler = Box<dyn FnOnce(&Rc<World>, Reply)>;
 struct OpenLog {
     acceptor: Acceptor,
     replica: Replica,
+    index: LogIndex,
+    requested_lsn: Lsn,
+    archiver: Option<Archiver>,
+    /// Dropping a sender wakes its waiter.
+    waiters: Vec<(Threshold, oneshot::Sender<()>)>,
+}
+
+impl OpenLog {
+    fn new(acceptor: Acceptor, replica: Replica, index: LogIndex) -> Self {
+        Self {
+            acceptor,
+            replica,
+            index,
+            requested_lsn: Lsn::ZERO,
+            archiver: None,
+            waiters: Vec::new(),
+        }
+    }
+
+    fn get_progress(&self) -> Progress {
+        Progress::new(self.acceptor.get_state(), self.requested_lsn)
+    }
 }
 
 /// What a crash destroys.
 #[derive(Default)]
 struct Memory {
     logs: BTreeMap<BranchId, OpenLog>,
-    unsynced_records: Vec<(BranchId, Record)>,
+    unsynced_entries: Vec<(BranchId, Entry)>,
+    /// The position of the first unsynced entry.
+    durable_position: u64,
     held_replies: Vec<(ReplyHandler, Reply)>,
+    /// Dropped by the next synchronization.
+    flushes: Vec<oneshot::Sender<()>>,
     is_syncing: bool,
-    _archiver: Option<Task>,
+    _reclaimer: Option<Task>,
+}
+
+impl Memory {
+    fn append_entry(&mut self, branch: BranchId, entry: Entry) {
+        let position = self.durable_position + self.unsynced_entries.len() as u64;
+        let log = self.logs.get_mut(&branch).expect("the log must exist");
+        log.index.apply_entry(position, &entry);
+        self.unsynced_entries.push((branch, entry));
+    }
 }
 
 pub struct LogNode {
     pub disk: DiskId,
     pub is_disk_full: bool,
     pub durable: BTreeMap<BranchId, Replica>,
-    /// Every record in `durable`, in order. A prefix is an old copy of the disk.
-    journal: Vec<(BranchId, Record)>,
+    journal: JournalFile,
     /// The journal of the disk that `replace_disk` has taken away.
-    pub lost_journal: Option<Vec<(BranchId, Record)>>,
+    pub lost_journal: Option<JournalFile>,
     pub was_rolled_back: bool,
+    /// No fault's end starts the node while this is set.
+    pub is_switched_off: bool,
+    pub was_removed: bool,
     /// Incremented by a crash, which also closes the node's connections.
     pub incarnation: u64,
     /// The value of `incarnation` at the disk's first start.
@@ -60,9 +107,11 @@ impl LogNode {
             disk: DiskId(host as u64),
             is_disk_full: false,
             durable: BTreeMap::new(),
-            journal: Vec::new(),
+            journal: JournalFile::default(),
             lost_journal: None,
             was_rolled_back: false,
+            is_switched_off: false,
+            was_removed: false,
             incarnation: 0,
             first_incarnation: 0,
             resumed_incarnation: 0,
@@ -100,14 +149,10 @@ impl LogNode {
     /// Removes up to `record_count` of the latest durable records.
     pub fn roll_back_disk(&mut self, record_count: usize) {
         assert!(!self.is_running(), "the node must be down");
-        self.journal
-            .truncate(self.journal.len().saturating_sub(record_count));
+        self.journal.roll_back(record_count);
         self.durable.clear();
-        for (branch, record) in &self.journal {
-            self.durable
-                .entry(*branch)
-                .or_default()
-                .apply_record(record);
+        for (branch, record) in self.journal.iter_records() {
+            self.durable.entry(branch).or_default().apply_record(record);
         }
         self.was_rolled_back = true;
         self.restart_record = None;
@@ -134,7 +179,11 @@ impl LogNode {
     pub fn is_synced(&self) -> bool {
         self.memory
             .as_ref()
-            .is_some_and(|memory| memory.unsynced_records.is_empty())
+            .is_some_and(|memory| memory.unsynced_entries.is_empty())
+    }
+
+    fn get_log(&mut self, branch: BranchId) -> Option<&mut OpenLog> {
+        self.memory.as_mut()?.logs.get_mut(&branch)
     }
 
     pub fn get_replica(&self, branch: BranchId) -> Option<&Replica> {
@@ -159,7 +208,7 @@ impl LogNode {
 
 pub fn start_node(world: &Rc<World>, host: usize) {
     let mut node = world.log_nodes[host].borrow_mut();
-    if node.is_running() {
+    if node.is_running() || node.is_switched_off {
         return;
     }
     let started_at = world.read_clocks(host).monotonic;
@@ -173,35 +222,45 @@ pub fn start_node(world: &Rc<World>, host: usize) {
     }
     let confirmations = node.restart_record.get_or_insert_default().clone();
     let initial_confirmation = Confirmation::new(node.get_incarnation());
+    let mut indexes = node.journal.build_indexes();
     let logs = node.durable.iter().filter_map(|(branch, replica)| {
         let confirmation = *confirmations.get(branch).unwrap_or(&initial_confirmation);
         let acceptor = Acceptor::recover(replica.state.clone()?, confirmation, started_at);
-        let replica = replica.clone();
-        Some((*branch, OpenLog { acceptor, replica }))
+        let index = indexes.remove(branch).unwrap_or_default();
+        Some((*branch, OpenLog::new(acceptor, replica.clone(), index)))
     });
+    let reclaimer = reclaim::reclaim_segments(world.clone(), host);
     node.memory = Some(Memory {
         logs: logs.collect(),
-        _archiver: Some(
-            world
-                .scheduler
-                .spawn_task(run_archiver(world.clone(), host)),
-        ),
+        durable_position: node.journal.get_end_position(),
+        _reclaimer: Some(world.scheduler.spawn_task(reclaimer)),
         ..Memory::default()
     });
+    let (branches, was_removed) = (
+        Vec::from_iter(node.durable.keys().copied()),
+        node.was_removed,
+    );
+    drop(node);
+    for branch in branches {
+        publish_progress(world, host, branch);
+    }
+    if was_removed {
+        apply_missed_fences(world, host);
+    }
 }
 
-/// The write in progress is torn: any prefix of the unsynced records survives.
+/// The write in progress is torn: any prefix of the unsynced entries survives.
 pub fn crash_node(world: &World, host: usize) {
     let Some(mut memory) = world.log_nodes[host].borrow_mut().memory.take() else {
         return;
     };
     world.log_nodes[host].borrow_mut().incarnation += 1;
-    let surviving_count = world.draw_index(0..memory.unsynced_records.len() + 1);
-    if surviving_count < memory.unsynced_records.len() {
+    let surviving_count = world.draw_index(0..memory.unsynced_entries.len() + 1);
+    if surviving_count < memory.unsynced_entries.len() {
         world.record_event("torn write", host);
     }
-    memory.unsynced_records.truncate(surviving_count);
-    persist_records(world, host, memory.unsynced_records);
+    memory.unsynced_entries.truncate(surviving_count);
+    persist_entries(world, host, memory.unsynced_entries);
 }
 
 pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler: ReplyHandler) {
@@ -218,10 +277,13 @@ pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler:
     };
     let branch = request.key.branch;
     let log = match memory.logs.entry(branch) {
-        Entry::Occupied(log) => Ok(log.into_mut()),
-        Entry::Vacant(vacant) => Acceptor::create(&request, &context).map(|acceptor| {
-            let replica = Replica::default();
-            vacant.insert(OpenLog { acceptor, replica })
+        btree_map::Entry::Occupied(log) => Ok(log.into_mut()),
+        btree_map::Entry::Vacant(vacant) => Acceptor::create(&request, &context).map(|acceptor| {
+            vacant.insert(OpenLog::new(
+                acceptor,
+                Replica::default(),
+                LogIndex::default(),
+            ))
         }),
     };
     let (records, reply) = match log {
@@ -244,23 +306,8 @@ pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler:
     append_records(world, host, branch, records);
 }
 
-/// Tells a node the archived position, as its own upload or a peer does.
-pub fn advance_archived(world: &Rc<World>, host: usize, branch: BranchId, archived: LogPosition) {
-    let mut node = world.log_nodes[host].borrow_mut();
-    let log = node
-        .memory
-        .as_mut()
-        .and_then(|memory| memory.logs.get_mut(&branch));
-    let record = log.and_then(|log| log.acceptor.advance_archived(archived));
-    drop(node);
-    if let Some(record) = record {
-        append_records(world, host, branch, vec![record]);
-    }
-}
-
 fn append_records(world: &Rc<World>, host: usize, branch: BranchId, records: Vec<Record>) {
     let mut node = world.log_nodes[host].borrow_mut();
-    let incarnation = node.incarnation;
     let memory = node.memory.as_mut().expect("the node is running");
     for record in records {
         let log = memory
@@ -274,9 +321,34 @@ fn append_records(world: &Rc<World>, host: usize, branch: BranchId, records: Vec
         }
         // The journal may drop a commit hint.
         if !matches!(record, Record::Commit(_)) || world.draw_number(0..2) == 0 {
-            memory.unsynced_records.push((branch, record));
+            memory.append_entry(branch, Entry::Record(record));
         }
     }
+    drop(node);
+    publish_progress(world, host, branch);
+    schedule_sync(world, host);
+}
+
+/// Wakes the log's waiters, and starts its archiver if it needs one.
+fn publish_progress(world: &Rc<World>, host: usize, branch: BranchId) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    let Some(log) = node.get_log(branch) else {
+        return;
+    };
+    let progress = log.get_progress();
+    let is_complete = progress.archived == progress.end;
+    if !is_complete && log.archiver.is_none() {
+        log.archiver = Some(Archiver::start(world, host, branch));
+    }
+    log.waiters.retain(|(threshold, sender)| {
+        !is_complete && !threshold.is_reached(&progress) && !sender.is_canceled()
+    });
+}
+
+fn schedule_sync(world: &Rc<World>, host: usize) {
+    let mut node = world.log_nodes[host].borrow_mut();
+    let incarnation = node.incarnation;
+    let memory = node.memory.as_mut().expect("the node is running");
     if !std::mem::replace(&mut memory.is_syncing, true) {
         let time = world.get_time() + world.draw_latency(3);
         world.schedule_on_host(host, time, move |world| {
@@ -292,28 +364,29 @@ fn sync_journal(world: &Rc<World>, host: usize, incarnation: u64) {
     }
     let memory = node.memory.as_mut().expect("the node is running");
     memory.is_syncing = false;
-    let records = std::mem::take(&mut memory.unsynced_records);
+    let entries = std::mem::take(&mut memory.unsynced_entries);
+    memory.durable_position += entries.len() as u64;
+    memory.flushes.clear();
     let replies = std::mem::take(&mut memory.held_replies);
     let logs = memory.logs.iter();
     let confirmations = logs.map(|(branch, log)| (*branch, log.acceptor.get_confirmation()));
     node.restart_record = Some(confirmations.collect());
     drop(node);
-    persist_records(world, host, records);
+    persist_entries(world, host, entries);
     for (handler, reply) in replies {
         handler(world, reply);
     }
 }
 
-fn persist_records(world: &World, host: usize, records: Vec<(BranchId, Record)>) {
+fn persist_entries(world: &World, host: usize, entries: Vec<(BranchId, Entry)>) {
     let mut node = world.log_nodes[host].borrow_mut();
     let mut changed_branches = BTreeSet::new();
-    for (branch, record) in records {
-        node.durable
-            .entry(branch)
-            .or_default()
-            .apply_record(&record);
-        changed_branches.extend(matches!(record, Record::State(_)).then_some(branch));
-        node.journal.push((branch, record));
+    for (branch, entry) in entries {
+        if let Entry::Record(record) = &entry {
+            node.durable.entry(branch).or_default().apply_record(record);
+            changed_branches.extend(matches!(record, Record::State(_)).then_some(branch));
+        }
+        node.journal.append_entry(branch, entry);
     }
     drop(node);
     for branch in changed_branches {
@@ -334,53 +407,4 @@ fn check_disks(world: &World, host: usize, branch: BranchId) -> Result<(), Viola
         let is_trusted = !node.was_rolled_back || (node.is_confirmed(branch) && node.is_synced());
         (node.disk == disk && is_trusted).then(|| node.durable.get(&branch).unwrap_or(&empty))
     })
-}
-
-async fn run_archiver(world: Rc<World>, host: usize) {
-    let store = StoreClient::new(&world);
-    loop {
-        world
-            .sleep_on_host(host, 0..world.profile.upload_interval_milliseconds * 2)
-            .await;
-        let branches: Vec<_> = world.log_nodes[host]
-            .borrow()
-            .durable
-            .keys()
-            .copied()
-            .collect();
-        for branch in branches {
-            world.check_result(upload_committed(&world, &store, host, branch).await);
-        }
-    }
-}
-
-/// Uploads what `host` knows to be committed, and tells some of the other nodes.
-pub async fn upload_committed(
-    world: &Rc<World>,
-    store: &StoreClient,
-    host: usize,
-    branch: BranchId,
-) -> Result<(), Violation> {
-    let frames = {
-        let node = world.log_nodes[host].borrow();
-        let archived = node.get_archived(branch);
-        archived.map_or(Vec::new(), |archived| {
-            node.read_committed(branch, archived.lsn)
-        })
-    };
-    let Some(end) = frames.last().map(LogPosition::from_frame_end) else {
-        return Ok(());
-    };
-    let archive = Archive::new(store.objects.clone(), BranchKey { branch, ..LOG_KEY });
-    let result = store.run_operation(archive.upload_frames(frames)).await;
-    require!(result.is_ok(), "the upload was not retried: {result:?}");
-    world.record_event("upload", (host, branch, end));
-    advance_archived(world, host, branch, end);
-    for peer in (0..LOG_NODE_COUNT).filter(|_| !world.draw_fault(0.5)) {
-        let time = world.get_time() + world.draw_latency(20);
-        world.schedule_on_host(peer, time, move |world| {
-            advance_archived(world, peer, branch, end)
-        });
-    }
-    Ok(())
 }
