@@ -177,6 +177,7 @@ pub async fn purge_unpublished_branch(
 }
 
 async fn purge_tenant(controller: &Controller, id: TenantId) -> Result<()> {
+    crate::journal_erasures::request_erasure(controller, id).await?;
     if let Some(deleted) = controller.catalog.get_deleted_tenant(id).await?
         && run_purge_pass(
             controller,

@@ -6,13 +6,13 @@ use crate::{
 };
 use bytes::{BufMut, BytesMut};
 use log_protocol::LogPosition;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use types::{BranchKey, Frame, Lsn};
 
 /// An entry ends once it holds this much WAL, which bounds what a read fetches in vain.
 pub const ENTRY_WAL_BYTES_TARGET: u64 = 256 << 10;
 
-/// The batches that start in one segment, which are reclaimed together.
+/// The batches that start in one segment, or in a part of it. They are reclaimed together.
 pub struct SegmentContents {
     pub first_sector: u64,
     /// The logs with a state or frames in these batches, each with the highest LSN of its frames.
@@ -23,6 +23,10 @@ pub struct SegmentContents {
 pub struct SegmentUsage {
     segment_sectors: u64,
     segments: VecDeque<SegmentContents>,
+    /// The end of the last contents that `pop_oldest` has returned.
+    popped_end_sector: u64,
+    /// The first sector of the last batch with a recorded entry.
+    last_batch_sector: u64,
 }
 
 impl SegmentUsage {
@@ -30,6 +34,8 @@ impl SegmentUsage {
         Self {
             segment_sectors,
             segments: VecDeque::new(),
+            popped_end_sector: 0,
+            last_batch_sector: 0,
         }
     }
 
@@ -45,6 +51,7 @@ impl SegmentUsage {
                 end_lsns: HashMap::new(),
             });
         }
+        self.last_batch_sector = batch_first_sector;
         let last_index = self.segments.len() - 1;
         let highest = self.segments[last_index].end_lsns.entry(key).or_default();
         *highest = end_lsn.max(*highest);
@@ -57,8 +64,27 @@ impl SegmentUsage {
 
     /// Removes the oldest segment unless it is the only one, and returns it with its end sector.
     pub fn pop_oldest(&mut self) -> Option<(SegmentContents, u64)> {
-        let end_sector = self.segments.get(1)?.first_sector;
-        Some((self.segments.pop_front()?, end_sector))
+        self.popped_end_sector = self.segments.get(1)?.first_sector;
+        Some((self.segments.pop_front()?, self.popped_end_sector))
+    }
+
+    /// Returns a sector above all frames of `keys`, up to which `pop_oldest` can go. Returns `None` if
+    /// that would split the open batch from its recorded entries.
+    pub fn close_segments(&mut self, keys: &BTreeSet<BranchKey>, open_sector: u64) -> Option<u64> {
+        let has_frames = |contents: &SegmentContents| {
+            keys.iter()
+                .any(|key| contents.end_lsns.get(key) > Some(&Lsn::ZERO))
+        };
+        let Some(index) = self.segments.iter().rposition(has_frames) else {
+            return Some(self.popped_end_sector);
+        };
+        if index + 1 == self.segments.len() && self.last_batch_sector < open_sector {
+            self.segments.push_back(SegmentContents {
+                first_sector: open_sector,
+                end_lsns: HashMap::new(),
+            });
+        }
+        Some(self.segments.get(index + 1)?.first_sector)
     }
 }
 

@@ -8,6 +8,7 @@ mod appender;
 mod archive;
 mod budget;
 mod destroyed_disks;
+mod erasure;
 mod index;
 mod journal;
 mod maintenance;

@@ -30,7 +30,8 @@ pub async fn reclaim_segments(
     loop {
         let Some((contents, end_position)) = shared.update_store(|store| {
             let retained_bytes = store.budget.get_retained_bytes(store.get_state_bytes());
-            let is_due = store.appender.get_journal_bytes() > retained_bytes;
+            let is_due = store.appender.get_journal_bytes() > retained_bytes
+                || shared.erasure.is_reclaim_due(store.appender.start_sector);
             is_due.then(|| store.appender.usage.pop_oldest())?
         }) else {
             sleep(POLL_INTERVAL).await;
@@ -61,9 +62,12 @@ impl Journal for DiskJournal {
     fn is_relocation_due(&self) -> bool {
         let store = self.shared.store.lock();
         let journal_bytes = store.appender.get_journal_bytes();
-        store
-            .budget
-            .is_relocation_due(journal_bytes, store.estimate_live_bytes())
+        self.shared
+            .erasure
+            .is_relocation_due(store.appender.start_sector)
+            || store
+                .budget
+                .is_relocation_due(journal_bytes, store.estimate_live_bytes())
     }
 
     async fn relocate_extents(&self, extents: Vec<(BranchKey, Extent)>) -> anyhow::Result<()> {

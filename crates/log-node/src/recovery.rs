@@ -17,8 +17,9 @@ use std::{collections::HashMap, fs, io, path::Path, time::Duration};
 use types::{BranchKey, DiskId, Incarnation, Lsn};
 
 const JOURNAL_DIRECTORY: &str = "journal";
-/// The last journal that lost its identity. Never read; kept for an operator to examine or delete.
-const RETIRED_DIRECTORY: &str = "journal.retired";
+/// The last journal that lost its identity. Never read; kept for an operator to examine, until
+/// the next purge of a tenant.
+pub const RETIRED_DIRECTORY: &str = "journal.retired";
 const TEMPORARY_DIRECTORY: &str = "journal.tmp";
 
 pub struct Disk {

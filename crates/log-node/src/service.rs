@@ -5,7 +5,7 @@ use crate::{
     archive,
     budget::BUDGET_BYTES_MIN,
     destroyed_disks::DestroyedDisksFile,
-    maintenance,
+    erasure, maintenance,
     memory::MemoryShares,
     reads, reclaim,
     recovery::{open_disk, retire_journal},
@@ -83,6 +83,7 @@ impl LogService {
             serving_deadline,
             removal_check: Mutex::new(RemovalCheck::new(control.disk, destroyed)),
             destroyed_disks_file,
+            erasure: Default::default(),
             splits: SplitCache::new(settings.memory.split_bytes.into()),
             settings,
             disk: control.disk,
@@ -109,6 +110,7 @@ impl LogService {
         background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
         background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
+        background_tasks.spawn(erasure::erase_pending_logs(shared.clone()));
         background_tasks.spawn(scrub::scrub_journal(shared.clone()));
         background_tasks.spawn(crate::removal::watch_removal(
             shared.clone(),
@@ -164,6 +166,7 @@ impl LogService {
             .add_route(shared.clone(), reads::read_stored)
             .add_route(shared.clone(), archive::archive_log)
             .add_route(shared.clone(), archive::exchange_archived)
+            .add_route(shared.clone(), erasure::erase_tenant)
             // A full queue closes the stream, and the writer connects again.
             .route_streams(move |incoming| drop(tasks.try_send(Task::AcceptStream(incoming))))
     }

@@ -4,6 +4,7 @@ use crate::{
     Settings,
     append_loop::Task,
     destroyed_disks::DestroyedDisksFile,
+    erasure::Erasure,
     journal::Segments,
     shard_reads::SplitCache,
     store::{Notifications, Store},
@@ -45,6 +46,7 @@ pub struct Shared {
     /// Locked after `store`.
     pub removal_check: Mutex<RemovalCheck>,
     pub destroyed_disks_file: DestroyedDisksFile,
+    pub erasure: Erasure,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.
     pub unarchived_logs: mpsc::UnboundedSender<BranchKey>,

@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::oneshot;
-use types::{BranchKey, DiskId, Incarnation, Lsn};
+use types::{BranchId, BranchKey, DiskId, Incarnation, Lsn, TenantId};
 
 /// Exceeds the lease duration, because an idle log does not remember its lease.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -239,6 +239,16 @@ impl Store {
                     .clone(),
             )
         })
+    }
+
+    pub fn list_tenant_logs(&self, tenant: TenantId) -> Vec<BranchKey> {
+        let [first, last] = [0, u64::MAX].map(|id| BranchKey {
+            tenant,
+            branch: BranchId(id),
+        });
+        let active = self.active.keys().filter(|key| key.tenant == tenant);
+        let idle = self.idle.range(first..=last).map(|(key, _)| key);
+        active.chain(idle).copied().collect()
     }
 
     pub fn get_state_bytes(&self) -> u64 {

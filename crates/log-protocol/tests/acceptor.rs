@@ -1,13 +1,14 @@
 //! Acceptor rules about faults that the model checks and the simulation do not inject.
 
 use log_protocol::{
-    Acceptor, Answer, Command, Confirmation, Context, Goal, Now, Output, Proposer, Rejection,
-    Reply, Request,
+    Acceptor, Answer, Command, Confirmation, Context, Goal, LogPosition, Now, Output, Proposer,
+    Rejection, Reply, Request,
 };
+use proptest::{collection::vec, prelude::*};
 use std::time::Duration;
 use types::{
-    BranchId, BranchKey, DiskId, Incarnation, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn,
-    NodeAddress, TenantId, Timestamp,
+    BranchId, BranchKey, DiskId, Frame, Incarnation, LogConfiguration, LogMember, LogPoint,
+    LogSpec, Lsn, NodeAddress, Payload, TenantId, Term, Timestamp,
 };
 
 const DISK: DiskId = DiskId(7);
@@ -71,7 +72,7 @@ fn commit_one_frame() -> (Proposer, Acceptor) {
         },
     );
     exchange_messages(&mut writer, &mut acceptor);
-    let end = writer.append_frame(types::Payload::from_uncompressed("record"), Timestamp::ZERO);
+    let end = writer.append_frame(Payload::from_uncompressed("record"), Timestamp::ZERO);
     exchange_messages(&mut writer, &mut acceptor);
     assert_eq!(writer.get_commit(), end);
     (writer, acceptor)
@@ -171,4 +172,63 @@ fn missed_fence_installs_the_mark_of_a_revocation() {
     let request = log_protocol::build_missed_fence(&spec, 1, disk, Some(&state)).unwrap();
     assert_eq!(request.generation, spec.configuration.generation);
     assert_eq!(request.spec.as_deref(), Some(&spec));
+}
+
+fn build_position((lsn, election): (u64, u32)) -> LogPosition {
+    LogPosition {
+        lsn: Lsn(lsn),
+        term: Term::new(1, election),
+        max_commit_time: Timestamp::ZERO,
+    }
+}
+
+/// The histories come from the wire format, which admits any order of terms and positions.
+fn generate_command() -> impl Strategy<Value = Command> {
+    let position = || (14..30u64, 0..4u32).prop_map(build_position);
+    let term = || (0..4u32).prop_map(|election| Term::new(1, election));
+    let history = (position(), any::<bool>(), vec((term(), position()), 0..3));
+    let frame = (position(), 1..4usize).prop_map(|(start, length)| Frame {
+        term: start.term,
+        start_lsn: start.lsn,
+        max_commit_time: Timestamp::ZERO,
+        payload: Payload::from_uncompressed(vec![0; length]),
+    });
+    prop_oneof![
+        term().prop_map(|term| Command::Vote { term }),
+        history.prop_map(|(archived, starts_at_archived, mut starts)| {
+            if starts_at_archived && let Some(first) = starts.first_mut() {
+                first.1 = archived;
+            }
+            let encoded = postcard::to_stdvec(&(archived, starts)).unwrap();
+            let history = postcard::from_bytes(&encoded).unwrap();
+            Command::Synchronize { history }
+        }),
+        (term(), vec(frame, 0..2), position(), position()).prop_map(
+            |(term, frames, commit, archived)| Command::Append {
+                term,
+                frames,
+                commit,
+                archived,
+            }
+        ),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn contradictory_requests_leave_a_valid_state(commands in vec(generate_command(), 1..12)) {
+        let (_, mut acceptor) = commit_one_frame();
+        let mut replayed = acceptor.get_state().clone();
+        for command in commands {
+            let previous = acceptor.get_state().clone();
+            let request = Request::new(&build_spec(), DISK, command);
+            for record in acceptor.handle_request(request, &CONTEXT).records {
+                replayed.apply_record(&record);
+            }
+            assert_eq!(previous.check_transition(acceptor.get_state()), Ok(()));
+            assert_eq!(&replayed, acceptor.get_state());
+        }
+    }
 }

@@ -3,7 +3,7 @@
 pub use log_protocol::DestroyedDisks;
 use log_protocol::{LogPosition, RemovalReport, Reply, Request};
 use serde::{Deserialize, Serialize};
-use types::{BranchKey, Frame, Lsn};
+use types::{BranchKey, Frame, Lsn, TenantId};
 
 crate::define_requests! {
     CallAcceptor => Reply,
@@ -11,12 +11,20 @@ crate::define_requests! {
     ArchiveLog => LogPosition,
     ExchangeArchived => PeerLog,
     ExchangeDestroyedDisks => RemovalReport,
+    EraseTenant => bool,
 }
 
 /// The node keeps the newer of this list and its own, also on its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExchangeDestroyedDisks {
     pub destroyed: DestroyedDisks,
+}
+
+/// Deletes the node's logs of a purged tenant, and starts to erase their frames from its disk. Returns
+/// whether that is finished. A restart of the node ends an erasure, so the caller repeats the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EraseTenant {
+    pub tenant: TenantId,
 }
 
 /// One protocol request, handled like one that arrives on a stream.

@@ -86,7 +86,7 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
-    check_calls! { HasUnsavedState }
+    check_calls! { HasUnsavedState, EraseTenant }
     check_calls! { PingPeer, ExchangeDestroyedDisks, GetSessionSocket }
     check_calls! { FindTransactionStart }
     check_types! { Attestation, WriterState, HandOverOutcome, NameCatalog, Condition }

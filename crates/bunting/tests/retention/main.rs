@@ -10,6 +10,7 @@ mod clock;
 mod damage;
 mod deletion;
 mod depth;
+mod journal_erasure;
 mod latent_damage;
 mod log_memory;
 mod outage;

@@ -14,6 +14,7 @@ mod tail;
 #[cfg(test)]
 mod tests;
 mod unreadable;
+mod write_claims;
 mod writer;
 
 pub use control::{Control, ControlFile};

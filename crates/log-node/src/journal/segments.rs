@@ -9,6 +9,7 @@ use super::{
     },
     sync_directory,
     unreadable::read_blocks,
+    write_claims::WriteClaims,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -47,6 +48,7 @@ pub struct Segments {
     numbers: Mutex<BTreeSet<u64>>,
     /// One past the highest number whose directory entry is durable.
     end_number: AtomicU64,
+    pub(super) claims: WriteClaims,
 }
 
 /// Consecutive sectors of one segment.
@@ -95,6 +97,7 @@ impl Segments {
             segment_sectors,
             numbers: Mutex::new(numbers),
             end_number: AtomicU64::new(end_number),
+            claims: WriteClaims::default(),
         })
     }
 
@@ -105,6 +108,11 @@ impl Segments {
     /// Returns the first sector for which no file exists.
     pub fn get_end_sector(&self) -> u64 {
         self.end_number.load(Ordering::Acquire) * self.segment_sectors
+    }
+
+    /// Returns the first sector of the oldest file.
+    pub fn get_first_sector(&self) -> u64 {
+        self.numbers.lock().first().copied().unwrap_or(0) * self.segment_sectors
     }
 
     pub fn get_allocated_bytes(&self) -> u64 {
@@ -285,6 +293,32 @@ impl Segments {
             Ok(())
         })?;
         Ok(content.into())
+    }
+
+    /// Overwrites `sectors`, which lie below the journal's start, unless their file is recycled or deleted.
+    pub fn erase_reclaimed(&self, sectors: Range<u64>) -> io::Result<()> {
+        let numbers = self.numbers.lock();
+        self.split_sectors(sectors, ZERO_FILL_SECTORS)
+            .filter(|piece| numbers.contains(&piece.segment))
+            .try_for_each(|piece| self.erase_stale(piece))
+    }
+
+    /// Overwrites those of `sectors`, which lie above the durable end, that the writer has not reached.
+    pub fn erase_unwritten(&self, sectors: Range<u64>) -> io::Result<()> {
+        self.claims.run_erasure(sectors, |unwritten| {
+            self.split_sectors(unwritten, ZERO_FILL_SECTORS)
+                .try_for_each(|piece| self.erase_stale(piece))
+        })
+    }
+
+    /// Reads first, so that repeated erasures write no more than the journal has.
+    fn erase_stale(&self, piece: Piece) -> io::Result<()> {
+        let mut content = AlignedBuffer::new(piece.sectors.end - piece.sectors.start);
+        let file = self.open_segment(piece.segment)?;
+        match file.read_exact_at(&mut content, piece.offset) {
+            Ok(()) if content.iter().fold(0, |bits, byte| bits | byte) == 0 => Ok(()),
+            _ => self.erase_sectors(piece.sectors),
+        }
     }
 
     pub(super) fn erase_sectors(&self, sectors: Range<u64>) -> io::Result<()> {

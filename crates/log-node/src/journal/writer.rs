@@ -28,6 +28,7 @@ impl Writer {
     /// retried after an error may succeed without the data being on the disk.
     pub fn write_batch(mut self, batch: &Batch) -> io::Result<Self> {
         let sectors = batch.get_sectors();
+        self.segments.claims.claim_for_batch(sectors.end);
         let mut payloads = batch.payload.chunks(SECTOR_PAYLOAD_BYTES);
         for piece in self
             .segments

@@ -1,6 +1,7 @@
 //! Log services in this process, with real sockets, disks, writers and readers.
 
 mod archive;
+mod erasure;
 mod full_device;
 mod harness;
 mod identity;

@@ -35,8 +35,12 @@ pub struct TestLog {
 
 impl TestLog {
     pub async fn start(cluster: &LogCluster, branch_number: u64) -> Self {
+        Self::start_with_spec(cluster, cluster.build_spec(branch_number)).await
+    }
+
+    pub async fn start_with_spec(cluster: &LogCluster, spec: LogSpec) -> Self {
         let mut log = Self {
-            spec: cluster.build_spec(branch_number),
+            spec,
             end_lsn: START_LSN,
             client: LogClient::new(cluster.client.clone()),
             constant_lsn_bits: 1 << 6,
