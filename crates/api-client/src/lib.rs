@@ -192,6 +192,17 @@ impl Service {
             .await
     }
 
+    pub async fn remove_node(
+        &self,
+        name: &str,
+        parameters: api::RemoveNode,
+    ) -> anyhow::Result<api::Node> {
+        let path = ["nodes", name];
+        let call = CallState::new(Method::DELETE, &path);
+        self.send_request(call, |request| request.query(&parameters))
+            .await
+    }
+
     /// Sends GET with `parameters` as the query string.
     pub async fn query_resource<T: DeserializeOwned>(
         &self,

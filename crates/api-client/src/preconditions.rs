@@ -1,6 +1,7 @@
 //! Reads what a call's names and times mean before its first attempt. Every attempt carries that.
 
-use std::time::{Duration, Instant};
+use boot_clock::BootInstant;
+use std::time::Duration;
 
 use api::{ApiError, ErrorCode, Preconditions, RequestKind, RequestTarget};
 use reqwest::{Method, RequestBuilder};
@@ -61,7 +62,7 @@ impl Service {
         path: &[&str],
         target: &RequestTarget,
     ) -> anyhow::Result<Preconditions> {
-        let started_at = Instant::now();
+        let started_at = BootInstant::now();
         let mut preconditions = self.query_preconditions(path, target).await?;
         let Some(mut time) = parse_request_time(&preconditions) else {
             return Ok(preconditions);
@@ -71,7 +72,7 @@ impl Service {
             if sent_at.elapsed() <= TIME_READ_DURATION_MAX {
                 break;
             }
-            sent_at = Instant::now();
+            sent_at = BootInstant::now();
             let target = RequestTarget {
                 kind: RequestKind::Time,
                 ..Default::default()

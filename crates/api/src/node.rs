@@ -64,3 +64,12 @@ pub struct Rebalancing {
     pub changed_tenant_count: u64,
     pub failed_tenant_count: u64,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RemoveNode {
+    /// States that the node is off for good. Required where a log has no quorum without it.
+    #[serde(default)]
+    pub confirm: bool,
+}

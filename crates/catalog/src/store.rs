@@ -9,6 +9,7 @@ use crate::{
     update::UpdateQueues,
     version_1, version_2,
 };
+use boot_clock::BootInstant;
 use futures::future::{Either, select, try_join_all};
 use object_client::{CasOutcome, ObjectClient, RetryCondition, Version};
 use quick_cache::{Weighter, sync::Cache};
@@ -17,7 +18,7 @@ use std::{
     collections::HashSet,
     pin::pin,
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
 use types::{ClusterFormat, FormatVersion, TenantId, Timestamp};
 
@@ -64,7 +65,7 @@ impl From<object_client::Error> for Error {
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     pub stored: Option<(Entry, Version)>,
-    pub observed_at: Instant,
+    pub observed_at: BootInstant,
 }
 
 impl Snapshot {
@@ -226,11 +227,11 @@ impl Catalog {
     pub async fn create_tenant(&self, record: TenantRecord) -> Result<Arc<TenantRecord>, Error> {
         let name = record.name.clone();
         let operation = record.iter_branches().next().map(|branch| branch.creation);
-        let deadline = Instant::now() + STORE_TIMEOUT;
+        let deadline = BootInstant::now() + STORE_TIMEOUT;
         // Most names are new, so the first attempt assumes that the key is absent.
         let mut snapshot = Snapshot {
             stored: None,
-            observed_at: Instant::now(),
+            observed_at: BootInstant::now(),
         };
         loop {
             match snapshot.get_record() {
@@ -262,10 +263,10 @@ impl Catalog {
                 }
             }
             // This read may follow the deadline, because a repeated request has not read the record yet.
-            let timeout = deadline.saturating_duration_since(Instant::now()) + LAST_READ_TIMEOUT;
+            let timeout = deadline - BootInstant::now() + LAST_READ_TIMEOUT;
             let read = tokio::time::timeout(timeout, self.read_snapshot(&name)).await;
             snapshot = read.map_err(|_| Error::unconfirmed_write())??;
-            if Instant::now() > deadline && snapshot.get_record().is_none() {
+            if BootInstant::now() > deadline && snapshot.get_record().is_none() {
                 return Err(Error::unconfirmed_write());
             }
         }
@@ -298,8 +299,8 @@ impl Catalog {
         name: &str,
         change: impl Fn(&mut TenantRecord) -> Result<(), Refusal>,
     ) -> Result<Arc<TenantRecord>, Error> {
-        let deadline = Instant::now() + STORE_TIMEOUT;
-        while Instant::now() < deadline {
+        let deadline = BootInstant::now() + STORE_TIMEOUT;
+        while BootInstant::now() < deadline {
             let snapshot = self.read_snapshot(name).await?;
             let current = snapshot.get_stored_tenant(name)?;
             let mut record = TenantRecord::clone(current);
@@ -334,8 +335,8 @@ impl Catalog {
     /// If tenant `id` is marked as deleted, queues it for purging and frees its name. The caller has
     /// fenced its writers.
     pub async fn finish_deletion(&self, name: &str, id: TenantId) -> Result<(), Error> {
-        let deadline = Instant::now() + STORE_TIMEOUT;
-        while Instant::now() < deadline {
+        let deadline = BootInstant::now() + STORE_TIMEOUT;
+        while BootInstant::now() < deadline {
             let snapshot = self.read_snapshot(name).await?;
             let Some(record) = snapshot
                 .get_record()
@@ -439,7 +440,7 @@ impl Catalog {
     }
 
     async fn fetch_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
-        let (key, observed_at) = (stored::get_tenant_key(name), Instant::now());
+        let (key, observed_at) = (stored::get_tenant_key(name), BootInstant::now());
         let stored = match self.objects.get_object(&key).await? {
             Some(object) => Some((
                 Entry::decode(&key, &object.bytes, &self.format)?,
@@ -474,7 +475,7 @@ impl Catalog {
         let key = stored::get_tenant_key(name);
         let bytes = entry.encode(rand::random(), self.format.get_version())?;
         let expected = expected.stored.as_ref().map(|(_, version)| version);
-        let observed_at = Instant::now();
+        let observed_at = BootInstant::now();
         let outcome = self
             .objects
             .compare_and_swap_while(&key, expected, bytes.into(), is_current)

@@ -6,12 +6,13 @@ use crate::{
     store::{STORE_TIMEOUT, Snapshot, refuse_unknown_tenant},
     stored::Entry,
 };
+use boot_clock::BootInstant;
 use object_client::CasOutcome;
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, hash_map},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::sync::oneshot;
 use types::TenantId;
@@ -147,7 +148,7 @@ impl Catalog {
         name: &str,
         updates: &[Update],
     ) -> Result<(Arc<TenantRecord>, Vec<Result<(), Refusal>>), Error> {
-        let started_at = Instant::now();
+        let started_at = BootInstant::now();
         let cached = self.get_cached_snapshot(name);
         let mut snapshot = match cached.filter(|snapshot| snapshot.get_tenant(name).is_ok()) {
             Some(snapshot) => snapshot,

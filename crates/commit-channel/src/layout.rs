@@ -3,7 +3,7 @@
 use rustix::{
     mm::{MapFlags, ProtFlags},
     thread::futex,
-    time::{ClockId, Timespec},
+    time::Timespec,
 };
 use std::{
     cell::UnsafeCell,
@@ -205,6 +205,5 @@ impl Drop for Mapping {
 
 /// Reads `CLOCK_BOOTTIME`, which cannot be set and keeps running while the machine is suspended.
 pub fn get_boot_time_nanoseconds() -> u64 {
-    let time = rustix::time::clock_gettime(ClockId::Boottime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+    boot_clock::BootInstant::now().get_uptime().as_nanos() as u64
 }

@@ -24,7 +24,7 @@ impl RepairRate {
 
 impl Clock for Controller {
     fn get_monotonic_time(&self) -> Duration {
-        self.started_at.elapsed()
+        boot_clock::BootInstant::now().get_uptime()
     }
 
     fn get_wall_time(&self) -> Timestamp {

@@ -2,16 +2,14 @@
 //! delayed catalog write, or by the undeletion of a tenant.
 
 use crate::{Controller, repair, repair_status};
+use boot_clock::BootInstant;
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView, Storage,
     error::{Error, Result},
     placement::Topology,
 };
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 use types::PageShard;
 
 const ATTEMPT_COUNT: u32 = 5;
@@ -19,7 +17,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// When the draining nodes were last read before a request chose its nodes.
-pub struct Placement(Option<Instant>);
+pub struct Placement(Option<BootInstant>);
 
 impl Placement {
     pub fn start(controller: &Controller) -> Self {

@@ -18,6 +18,7 @@ mod format_version;
 mod health;
 mod history_leases;
 mod http;
+mod journal_erasures;
 mod late_placement;
 mod maintenance;
 mod maintenance_job;
@@ -104,7 +105,7 @@ pub struct Options {
 /// The clients and caches of this process. Each job is a module of functions that take it.
 struct Controller {
     weak_self: Weak<Self>,
-    started_at: Instant,
+    journal_erasures: journal_erasures::JournalErasures,
     options: Options,
     node: Node,
     catalog: Arc<Catalog>,
@@ -135,7 +136,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let listener = node::bind_listener(options.api_listen)?;
     let controller = Arc::new_cyclic(|weak_self| Controller {
         weak_self: weak_self.clone(),
-        started_at: Instant::now(),
+        journal_erasures: Default::default(),
         repair_rate: environment::RepairRate::new(options.log_repair_rate),
         options,
         catalog: Catalog::with_format(&node.objects, node.format.clone()),

@@ -2,6 +2,7 @@
 
 use crate::{Controller, maintenance_job, purge::record_purge_failure, tenant_deletion};
 use api::ErrorCode;
+use boot_clock::BootInstant;
 use catalog::{MaintenanceJob, Refusal};
 use control_protocol::{
     Clock, ClusterView, Storage, computes,
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::sync::Semaphore;
 use types::{CLOCK_SKEW_MAX, Timestamp};
@@ -45,6 +46,10 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
     tasks::spawn_critical_loop(
         "the purge loop",
         crate::purge::purge_deleted_tenants(controller.clone()),
+    );
+    tasks::spawn_critical_loop(
+        "the erasure of journals",
+        crate::journal_erasures::deliver_erasures(controller.clone()),
     );
     let queue = Arc::new(JobQueue {
         started_jobs: Mutex::default(),
@@ -131,12 +136,12 @@ pub fn choose_maintenance_time(controller: &Controller, name: &str, delay: Durat
 
 /// The time from which a maintenance job may run.
 #[derive(Clone, Copy)]
-pub struct JobDeadline(Instant);
+pub struct JobDeadline(BootInstant);
 
 impl JobDeadline {
     /// Refuses an attempt to write once the job may have run, because nothing would complete the change.
     pub fn check_attempt(self) -> std::result::Result<(), Refusal> {
-        (Instant::now() < self.0)
+        (BootInstant::now() < self.0)
             .then_some(())
             .ok_or(Refusal::Overdue)
     }
@@ -154,12 +159,12 @@ where
 {
     let (mut delay, mut attempt_count) = (FENCE_MAINTENANCE_DELAY, 0);
     loop {
-        let start = Instant::now();
+        let start = BootInstant::now();
         controller.schedule_maintenance_after(name, delay).await?;
         // The change may wait for another write, which is as slow as this one.
         if start.elapsed() * 3 <= delay {
             attempt_count += 1;
-            match change(JobDeadline(start + delay - 2 * CLOCK_SKEW_MAX)).await {
+            match change(JobDeadline(start + (delay - 2 * CLOCK_SKEW_MAX))).await {
                 Err(catalog::Error::Refused(Refusal::Overdue))
                     if attempt_count < CHANGE_ATTEMPT_COUNT_MAX => {}
                 result => return Ok(result?),

@@ -1,6 +1,7 @@
 //! What the last repair pass has found, and whether an operator can rely on it.
 
 use crate::Controller;
+use boot_clock::BootInstant;
 use catalog::{ClusterRecord, PassState, RepairPass};
 use control_protocol::{
     ClusterView, Network,
@@ -9,7 +10,7 @@ use control_protocol::{
 };
 use futures::future::join_all;
 use node::{Ping, Role};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use types::FormatVersion;
 
 const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -55,7 +56,7 @@ pub fn request_pass(cluster: &mut ClusterRecord) {
 }
 
 pub async fn refresh_cluster_record(controller: &Controller) -> Result<()> {
-    let started_at = Instant::now();
+    let started_at = BootInstant::now();
     controller.cache_cluster_record(controller.catalog.get_cluster().await?);
     *controller.health.cluster_read_at.lock() = Some(started_at);
     Ok(())

@@ -1,15 +1,14 @@
 //! The clocks, and one timer queue for all sessions of a client.
 
+use boot_clock::BootInstant;
 use log_protocol::Now;
-use rustix::time::{ClockId, clock_gettime};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use types::Timestamp;
 
-/// Reads `CLOCK_BOOTTIME`, the clock of lease expiries, which also runs while a machine sleeps.
+/// Reads the clock of lease expiries.
 pub fn get_monotonic_time() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    BootInstant::now().get_uptime()
 }
 
 pub(crate) fn get_now() -> Now {

@@ -12,6 +12,7 @@ use crate::{
     space::{Consumer, allocate_space},
     store::get_frame_bytes,
 };
+use boot_clock::BootInstant;
 use bytes::BytesMut;
 use log_protocol::{Answer, Command, Rejection, Reply, Request};
 use metrics::{Counter, Histogram, counter, histogram};
@@ -178,7 +179,7 @@ impl AppendLoop {
         while !self.is_stopping {
             poll_fn(|context| self.poll_input(context)).await;
             if deadline
-                .wait_for(|end| Instant::now() < *end)
+                .wait_for(|end| BootInstant::now() < *end)
                 .await
                 .is_err()
             {

@@ -6,17 +6,13 @@ use crate::{
     space::{Consumer, allocate_space},
     store::Store,
 };
+use boot_clock::BootInstant;
 use catalog::{Catalog, MissedFence, TenantRecord};
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use log_protocol::{DestroyedDisks, RemovalCheck, RemovalReport, Request, build_missed_fence};
 use parking_lot::Mutex;
-use rpc::{ErrorKind, log::ExchangeDestroyedDisks};
-use std::{
-    collections::BTreeSet,
-    convert::Infallible,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use rpc::log::ExchangeDestroyedDisks;
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -36,7 +32,7 @@ const CONCURRENT_READS_MAX: usize = 64;
 /// no request after it.
 pub async fn watch_removal(
     shared: Arc<Shared>,
-    serving_deadline: watch::Sender<Instant>,
+    serving_deadline: watch::Sender<BootInstant>,
 ) -> anyhow::Result<()> {
     let catalog = Catalog::new(&shared.objects);
     loop {
@@ -44,7 +40,7 @@ pub async fn watch_removal(
         let period = RunPeriod {
             shared: &shared,
             peer_sets: Mutex::default(),
-            next_read_time: Mutex::new(Instant::now()),
+            next_read_time: Mutex::new(BootInstant::now()),
             new_evidence: Notify::new(),
         };
         tokio::select! {
@@ -60,7 +56,7 @@ pub async fn watch_removal(
 /// finds the cluster record read.
 pub async fn wait_for_first_check(shared: &Shared) {
     let mut deadline = shared.serving_deadline.clone();
-    let is_serving = deadline.wait_for(|end| Instant::now() < *end);
+    let is_serving = deadline.wait_for(|end| BootInstant::now() < *end);
     let _ = timeout(PEER_QUERY_DELAY, is_serving).await;
 }
 
@@ -70,14 +66,14 @@ struct RunPeriod<'a> {
     /// The distinct results of `list_peers`, once the catalog has failed.
     peer_sets: Mutex<BTreeSet<Vec<String>>>,
     /// Stays in the past while the catalog does not answer.
-    next_read_time: Mutex<Instant>,
+    next_read_time: Mutex<BootInstant>,
     new_evidence: Notify,
 }
 
 impl RunPeriod<'_> {
     /// Returns after a pause.
-    async fn extend_deadline(&self, serving_deadline: &watch::Sender<Instant>) {
-        let mut tick_time = Instant::now();
+    async fn extend_deadline(&self, serving_deadline: &watch::Sender<BootInstant>) {
+        let mut tick_time = BootInstant::now();
         loop {
             let may_serve = {
                 let (check, peer_sets) = (self.shared.removal_check.lock(), self.peer_sets.lock());
@@ -90,7 +86,7 @@ impl RunPeriod<'_> {
                 serving_deadline.send_replace(tick_time + PAUSE_DURATION_MAX);
             }
             let _ = timeout(TICK_INTERVAL, self.new_evidence.notified()).await;
-            let previous_time = std::mem::replace(&mut tick_time, Instant::now());
+            let previous_time = std::mem::replace(&mut tick_time, BootInstant::now());
             if tick_time - previous_time >= PAUSE_DURATION_MAX {
                 return;
             }
@@ -108,7 +104,7 @@ impl RunPeriod<'_> {
             self.new_evidence.notify_one();
             match result {
                 Ok(check) => {
-                    *self.next_read_time.lock() = Instant::now() + POLL_INTERVAL;
+                    *self.next_read_time.lock() = BootInstant::now() + POLL_INTERVAL;
                     delete_applied_fences(self.shared, catalog, check.stored_fences).await;
                 }
                 Err(_) if may_serve => {}
@@ -157,16 +153,9 @@ async fn query_peers(shared: &Shared, peers: &BTreeSet<String>) {
     let responses = join_all(calls).await;
     let mut check = shared.removal_check.lock();
     for (address, response) in addresses.iter().zip(responses) {
-        let report = match response {
-            Ok(report) => report,
-            // The previous release lacks the request, and serves without a check.
-            Err(error) if error.kind == ErrorKind::InvalidRequest => RemovalReport {
-                is_confirmed: true,
-                ..RemovalReport::default()
-            },
-            Err(_) => continue,
-        };
-        check.record_report(address, report, peers);
+        if let Ok(report) = response {
+            check.record_report(address, report, peers);
+        }
     }
     if check.is_destroyed() && !request.destroyed.disks.contains(&shared.disk) {
         tracing::warn!(disk = %shared.disk, "this disk is declared destroyed, and waits for the catalog's fences");
@@ -179,7 +168,7 @@ pub async fn exchange_destroyed_disks(
 ) -> rpc::Result<RemovalReport> {
     shared.removal_check.lock().record_list(request.destroyed);
     store_destroyed_disks(&shared).await;
-    let is_serving = Instant::now() < *shared.serving_deadline.borrow();
+    let is_serving = BootInstant::now() < *shared.serving_deadline.borrow();
     let check = shared.removal_check.lock();
     Ok(RemovalReport {
         destroyed: check.get_destroyed().clone(),
@@ -269,7 +258,7 @@ async fn apply_missed_fences(
     })
 }
 
-/// Covers a controller of the previous release, which stores no missed fence.
+/// Covers the fences of releases that stored no missed fence.
 async fn raise_all_terms(shared: &Arc<Shared>, catalog: &Catalog) -> anyhow::Result<()> {
     futures::stream::iter(catalog.list_stored_tenants().await?)
         .map(Ok)

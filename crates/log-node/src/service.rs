@@ -15,6 +15,7 @@ use crate::{
     shared::{Failure, Shared, run_blocking},
 };
 use anyhow::Context;
+use boot_clock::BootInstant;
 use log_protocol::RemovalCheck;
 use object_client::ObjectClient;
 use parking_lot::Mutex;
@@ -64,7 +65,7 @@ impl LogService {
             "the log disk budget is {} bytes, and must be at least {BUDGET_BYTES_MIN}",
             settings.disk_budget_bytes
         );
-        let (recovery_settings, recovery_start) = (settings.clone(), Instant::now());
+        let (recovery_settings, recovery_start) = (settings.clone(), BootInstant::now());
         let disk = run_blocking(move || open_disk(&recovery_settings)).await?;
         let control = disk.control_file.get_control().clone();
         tracing::info!(

@@ -9,11 +9,12 @@ use crate::{
     shard_reads::SplitCache,
     store::{Notifications, Store},
 };
+use boot_clock::BootInstant;
 use log_protocol::{Now, Progress, RemovalCheck, Threshold};
 use object_client::ObjectClient;
 use parking_lot::{Mutex, RwLock};
 use rpc::ErrorKind;
-use std::{io, sync::Arc, time::Instant};
+use std::{io, sync::Arc};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use types::{BranchKey, DiskId, Timestamp};
 
@@ -40,9 +41,9 @@ pub struct Shared {
     /// Limits the threads that read frames from the disk, each with its own buffer and heap.
     pub disk_reads: Semaphore,
     pub splits: SplitCache,
-    pub started_at: Instant,
+    pub started_at: BootInstant,
     /// Has passed after a start or a pause, until [`crate::removal`] has excluded a missed fence for some log.
-    pub serving_deadline: watch::Receiver<Instant>,
+    pub serving_deadline: watch::Receiver<BootInstant>,
     /// Locked after `store`.
     pub removal_check: Mutex<RemovalCheck>,
     pub destroyed_disks_file: DestroyedDisksFile,

@@ -2,11 +2,8 @@
 //! the results with those of its peers.
 
 use crate::{Node, Role};
-use std::{
-    os::unix::fs::FileExt,
-    path::Path,
-    time::{Duration, Instant},
-};
+use boot_clock::BootInstant;
+use std::{os::unix::fs::FileExt, path::Path, time::Duration};
 
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -38,7 +35,7 @@ async fn watch_store(node: Node) {
     let objects = node.objects.with_bulk_timeout(STORE_REQUEST_TIMEOUT);
     let keys = objects.choose_partition_keys(&format!("checks/{}", node.address.name));
     loop {
-        let (call_counts, started_at) = (objects.count_successful_calls(), Instant::now());
+        let (call_counts, started_at) = (objects.count_successful_calls(), BootInstant::now());
         tokio::time::sleep(STORE_CHECK_INTERVAL).await;
         let has_succeeded = |is_write: bool| {
             let index = usize::from(is_write);

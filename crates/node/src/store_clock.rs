@@ -2,10 +2,11 @@
 
 use crate::Node;
 use anyhow::Context;
+use boot_clock::BootInstant;
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 use types::Timestamp;
 
@@ -17,7 +18,7 @@ const TOLERANCE: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A time that the store's clock had reached at an instant of the monotonic clock.
-pub type StoreClock = Arc<Mutex<Option<(Timestamp, Instant)>>>;
+pub type StoreClock = Arc<Mutex<Option<(Timestamp, BootInstant)>>>;
 
 impl Node {
     /// Returns the latest time that agrees with the store's clock. Only a controller reads that clock.
@@ -48,7 +49,7 @@ impl Node {
         let object = self.objects.head_object(KEY).await?;
         let modified_at = object.context("the object is missing")?.modified_at;
         let time = Timestamp(0) + modified_at.duration_since(UNIX_EPOCH)? - RESOLUTION;
-        *self.store_clock.lock() = Some((time, Instant::now()));
+        *self.store_clock.lock() = Some((time, BootInstant::now()));
         Ok(())
     }
 }

@@ -5,12 +5,9 @@
 
 use crate::{Role, StoreId, heartbeat_history::History, store_claim};
 use anyhow::bail;
+use boot_clock::BootInstant;
 use object_client::{CasOutcome, ObjectClient, Version};
-use std::{
-    collections::BTreeMap,
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 use tokio::sync::watch;
 use types::envelope::Format;
 
@@ -96,11 +93,11 @@ pub async fn track_heartbeats(
     id_receiver: watch::Receiver<Option<StoreId>>,
 ) -> anyhow::Result<()> {
     let store_id = wait_for_store_id(id_receiver).await;
-    let mut recorded_at: Option<Instant> = None;
+    let mut recorded_at: Option<BootInstant> = None;
     loop {
         let starts_epoch = recorded_at.is_none_or(|time| time.elapsed() > EPOCH_TIMEOUT);
         match record_heartbeat(objects, path, role, store_id, starts_epoch).await {
-            Ok(()) => recorded_at = Some(Instant::now()),
+            Ok(()) => recorded_at = Some(BootInstant::now()),
             Err(error)
                 if error
                     .downcast_ref()

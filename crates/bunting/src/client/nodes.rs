@@ -21,7 +21,7 @@ pub enum NodeCommand {
     /// Let a drained node take work again
     Undrain(Call<NodeName>),
     /// Forget a node that is stopped for good, and declare its disk destroyed
-    Remove(Call<NodeName>),
+    Remove(Call<RemoveOptions>),
     /// Spread logs, page shards and suspended computes evenly, such as after adding nodes
     Rebalance(ServiceOptions),
 }
@@ -39,25 +39,23 @@ pub struct DrainOptions {
     wait: bool,
 }
 
+#[derive(clap::Args)]
+pub struct RemoveOptions {
+    name: String,
+    /// State that the node is off for good. Needed where a log has no quorum without it
+    #[arg(long)]
+    confirm: bool,
+}
+
 pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::Result<()> {
-    let delete = async |call: Call<NodeName>, suffix: &[&str]| {
-        let path = [&["nodes", &call.arguments.name], suffix].concat();
-        print_node(
-            call.service
-                .connect_service()?
-                .call_without_body(Method::DELETE, &path)
-                .await?,
-            output,
-        )
-    };
     match command {
         NodeCommand::List(service) => {
             let list: api::NodeList = service.connect_service()?.get_resource(&["nodes"]).await?;
             output.print_result(&list, || format_node_list(&list))
         }
         NodeCommand::Drain(call) => call.run_command(output, drain_node).await,
-        NodeCommand::Undrain(call) => delete(call, &["drain"]).await,
-        NodeCommand::Remove(call) => delete(call, &[]).await,
+        NodeCommand::Undrain(call) => call.run_command(output, undrain_node).await,
+        NodeCommand::Remove(call) => call.run_command(output, remove_node).await,
         NodeCommand::Rebalance(service) => {
             let result: api::Rebalancing = service
                 .connect_service()?
@@ -76,6 +74,23 @@ pub async fn run_node_command(command: NodeCommand, output: Output) -> anyhow::R
             output.print_result(&result, || format!("Rebalancing {summary}"))
         }
     }
+}
+
+async fn undrain_node(service: &Service, node: NodeName, output: Output) -> anyhow::Result<()> {
+    let path = ["nodes", &node.name, "drain"];
+    print_node(
+        service.call_without_body(Method::DELETE, &path).await?,
+        output,
+    )
+}
+
+async fn remove_node(
+    service: &Service,
+    RemoveOptions { name, confirm }: RemoveOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let node = service.remove_node(&name, api::RemoveNode { confirm });
+    print_node(node.await?, output)
 }
 
 async fn drain_node(

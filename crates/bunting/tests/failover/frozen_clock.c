@@ -1,6 +1,7 @@
-/* Preloaded into a compute host and its computes. Subtracts the nanoseconds in the file
-   FROZEN_DURATION_FILE from the wall clock and CLOCK_BOOTTIME, as if the machine had been frozen for
-   that long. It redirects the vDSO's function, which the host calls without libc. */
+/* Subtracts the nanoseconds in the file FROZEN_DURATION_FILE from the wall clock and CLOCK_BOOTTIME,
+   as if the machine had been frozen for that long. With IS_SUSPEND set, subtracts them from
+   CLOCK_MONOTONIC instead, as a system suspend does. It redirects the vDSO's function, which a node
+   calls without libc. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -12,10 +13,12 @@
 #include <unistd.h>
 
 static const volatile int64_t *frozen_nanoseconds;
+static int is_suspend;
 
 static int read_clock(clockid_t clock, struct timespec *now) {
     int result = syscall(SYS_clock_gettime, clock, now);
-    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME)) {
+    int is_frozen = is_suspend ? clock == CLOCK_MONOTONIC : clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME;
+    if (result == 0 && is_frozen) {
         int64_t nanoseconds = now->tv_sec * 1000000000LL + now->tv_nsec - *frozen_nanoseconds;
         *now = (struct timespec){nanoseconds / 1000000000, nanoseconds % 1000000000};
     }
@@ -24,6 +27,7 @@ static int read_clock(clockid_t clock, struct timespec *now) {
 
 /* Raw system calls, because the compute's own preloaded library wraps the file functions. */
 __attribute__((constructor)) static void redirect_clock(void) {
+    is_suspend = getenv("IS_SUSPEND") != NULL;
     int file = syscall(SYS_openat, AT_FDCWD, getenv("FROZEN_DURATION_FILE"), O_RDONLY);
     frozen_nanoseconds = mmap(NULL, sizeof(int64_t), PROT_READ, MAP_SHARED, file, 0);
     void *function = dlsym(dlopen("linux-vdso.so.1", RTLD_LAZY), "__vdso_clock_gettime");

@@ -13,7 +13,7 @@ use crate::workload::{
     configure_cluster, wait_for_node_state, wait_for_repair, wait_for_three_log_copies,
 };
 
-const LOST_NODES: [&str; 2] = ["log-1", "log-2"];
+pub const LOST_NODES: [&str; 2] = ["log-1", "log-2"];
 
 /// Returns a tenant with 100 archived rows.
 pub async fn create_shop(cluster: &TestCluster) -> (Branch, Client) {
@@ -67,8 +67,24 @@ async fn recover_main(cluster: &TestCluster, main: &Branch) {
 }
 
 pub async fn remove_node(cluster: &TestCluster, name: &str) {
-    wait_until(&format!("{name} is removed"), async || {
-        cluster.try_run(&["node", "remove", name]).await.is_ok()
+    repeat_removal(cluster, &["node", "remove", name]).await;
+}
+
+async fn remove_node_for_good(cluster: &TestCluster, name: &str) {
+    repeat_removal(cluster, &["node", "remove", name, "--confirm"]).await;
+}
+
+async fn repeat_removal(cluster: &TestCluster, command: &[&str]) {
+    let is_removed = async || cluster.try_run(command).await.is_ok();
+    wait_until(&format!("{command:?} succeeds"), is_removed).await;
+}
+
+/// Other refusals end once the controller has noticed the nodes that were added or stopped.
+async fn wait_for_refused_removal(cluster: &TestCluster, name: &str) {
+    let expected = format!("`bunting node remove {name} --confirm`");
+    wait_until("the removal needs --confirm", async || {
+        let failure = cluster.expect_failure(&["node", "remove", name]).await;
+        failure.get_message().contains(&expected)
     })
     .await;
 }
@@ -167,7 +183,7 @@ async fn lost_disk_stays_lost_after_its_node_is_removed() {
     lose_two_disks(&cluster).await;
     cluster.add_node("log-node").await;
     cluster.kill_node("log-1");
-    remove_node(&cluster, "log-1").await;
+    remove_node_for_good(&cluster, "log-1").await;
     wait_until("verify succeeds", async || {
         cluster.try_run(&["verify", "shop"]).await.is_ok()
     })
@@ -185,7 +201,7 @@ async fn remove_nodes_and_recover(cluster: &TestCluster, main: &Branch) {
         cluster.add_node("log-node").await;
     }
     for name in LOST_NODES {
-        remove_node(cluster, name).await;
+        remove_node_for_good(cluster, name).await;
     }
     recover_main(cluster, main).await;
     check_rows(main).await;
@@ -209,7 +225,7 @@ async fn is_log_fenced(cluster: &TestCluster, log: &log_client::CatalogLog) -> b
 
 /// Removes two log nodes that `silence_nodes` has silenced, replaces their branch, and stops the controller
 /// and the third log node. Returns whether the two deny the old writer a quorum once `return_node` has run for each.
-async fn check_fence_after_return(
+pub async fn check_fence_after_return(
     silence_nodes: impl AsyncFn(&TestCluster),
     return_node: impl AsyncFn(&TestCluster, &str),
 ) -> bool {
@@ -286,7 +302,7 @@ async fn check_fence_of_new_log(command: &[&str], restores_cluster_record: bool)
         cluster.add_node("log-node").await;
     }
     for name in LOST_NODES {
-        remove_node(&cluster, name).await;
+        remove_node_for_good(&cluster, name).await;
     }
     cluster.run_command(command).await;
     for name in ["controller-1", "log-3"] {
@@ -388,19 +404,46 @@ async fn cut_off_lost_nodes(cluster: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: two removed log nodes form an unfenced quorum")]
-async fn log_nodes_that_are_removed_while_they_run_in_a_partition_are_fenced() {
-    let cut_off_nodes = async |cluster: &TestCluster| {
-        cut_off_lost_nodes(cluster).await;
-        // The two have rejoined by then. A running log-3 would tell them of their removal.
-        tokio::time::sleep(Duration::from_secs(5)).await;
+async fn log_nodes_that_run_in_a_partition_are_not_removed_without_confirmation() {
+    let cluster = TestCluster::start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    cluster.suspend_compute(&main).await;
+    cut_off_lost_nodes(&cluster).await;
+    for name in LOST_NODES {
         cluster.add_node("log-node").await;
-        cluster.pause_node("log-3");
-    };
-    assert!(
-        check_fence_after_return(cut_off_nodes, async |_, _| {}).await,
-        "known issue: two removed log nodes form an unfenced quorum"
+        wait_for_node_state(&cluster, name, "down").await;
+    }
+    for name in LOST_NODES {
+        wait_for_refused_removal(&cluster, name).await;
+    }
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    assert_eq!(
+        catalog.get_cluster().await.unwrap().destroyed_disks,
+        [].into()
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_removal_needs_confirmation_until_the_log_is_repaired() {
+    let cluster = TestCluster::start().await;
+    let (main, _client) = create_shop(&cluster).await;
+    for _ in LOST_NODES {
+        cluster.add_node("log-node").await;
+    }
+    // The repair cannot publish a configuration.
+    let fault = ["--outage", "--method=PUT", "--prefix=catalog/tenants/"];
+    cluster.inject_faults(&fault).await;
+    cluster.kill_node("log-1");
+    remove_node(&cluster, "log-1").await;
+    cluster.kill_node("log-2");
+    wait_for_refused_removal(&cluster, "log-2").await;
+
+    cluster.start_node("log-2").await;
+    cluster.clear_faults().await;
+    wait_for_three_log_copies(&cluster, &main).await;
+    cluster.kill_node("log-2");
+    remove_node(&cluster, "log-2").await;
+    check_rows(&main).await;
 }
 
 async fn commit_row(client: &Client) {
@@ -540,6 +583,8 @@ async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() 
     let (main, client) = create_shop(&cluster).await;
     let host = cluster.show_branch(&main).await["compute"]["host"].take();
     let host = cluster.get_process(host.as_str().unwrap());
+    // The proxy would end the session.
+    cluster.restart_node("proxy-1").await;
     host.send_signal(test_cluster::Signal::STOP).unwrap();
     for name in LOST_NODES {
         cluster.kill_node(name);
@@ -554,6 +599,7 @@ async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() 
     // Only the nodes that have returned can stop the old writer now.
     cluster.kill_node("log-3");
     cluster.kill_node("controller-1");
+    assert!(!client.is_closed(), "the old writer's session must be open");
     host.send_signal(test_cluster::Signal::CONT).unwrap();
     let insert = timeout(
         Duration::from_secs(10),

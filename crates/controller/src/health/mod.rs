@@ -4,6 +4,7 @@ mod diagnosis;
 mod lost_records;
 
 use crate::{Controller, cleanup_clock::CleanupClock};
+use boot_clock::BootInstant;
 use control_protocol::{
     ClusterView,
     placement::{NodeView, Topology},
@@ -29,7 +30,7 @@ pub struct Health {
     nodes: Mutex<Observations>,
     cleanup_clock: Mutex<CleanupClock>,
     /// When the last successful read of the cluster record began.
-    pub cluster_read_at: Mutex<Option<Instant>>,
+    pub cluster_read_at: Mutex<Option<BootInstant>>,
 }
 
 impl Health {
@@ -64,7 +65,7 @@ impl Health {
         let offset = self.nodes.lock().find_median_offset()?;
         let (mut clock, now) = (self.cleanup_clock.lock(), Timestamp::now());
         // The limit follows only the log nodes, so a correction of this clock leaves no lag.
-        let (log_time, instant) = (Timestamp(now.0 + offset), Instant::now());
+        let (log_time, instant) = (Timestamp(now.0 + offset), BootInstant::now());
         let time = clock.limit_time(log_time, instant).min(now);
         let time = time.max(clock.confirm_time(log_time, node.get_store_time()?, instant));
         metrics::gauge!("bunting_controller_cleanup_clock_lag_seconds")

@@ -2,7 +2,7 @@
 
 use super::{
     Routes, State,
-    extract::{NodePath, Operator},
+    extract::{NodePath, Operator, Parameters},
     preconditions::PreconditionHeaders,
 };
 use crate::{format_version, nodes, repair, repair_status};
@@ -63,15 +63,21 @@ async fn undrain_node(
 }
 
 /// Forget a stopped node, and declare its disk destroyed
-#[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath, api::Preconditions), responses((status = OK, body = api::Node)))]
+#[utoipa::path(delete, path = "/v1/nodes/{node}", params(NodePath, api::RemoveNode, api::Preconditions), responses((status = OK, body = api::Node)))]
 async fn remove_node(
     controller: State,
     path: NodePath,
     headers: PreconditionHeaders,
+    Parameters(query): Parameters<api::RemoveNode>,
 ) -> Result<Json<api::Node>> {
-    nodes::remove_node(&controller, &path.node, headers.cluster_version)
-        .await
-        .map(Json)
+    nodes::remove_node(
+        &controller,
+        &path.node,
+        query.confirm,
+        headers.cluster_version,
+    )
+    .await
+    .map(Json)
 }
 
 /// Spread logs, page shards and suspended computes evenly over the nodes

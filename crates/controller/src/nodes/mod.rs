@@ -1,5 +1,7 @@
 //! Listing, draining and removing nodes.
 
+mod removal_quorum;
+
 use crate::{Controller, repair_status};
 use api::{ErrorCode, NodeState};
 use control_protocol::{
@@ -9,6 +11,7 @@ use control_protocol::{
     placement::{LOG_MEMBER_COUNT, NodeView, Topology},
 };
 use node::Role;
+use removal_quorum::RemainingQuorums;
 use rpc::log::{DestroyedDisks, ExchangeDestroyedDisks};
 
 /// Covers two listings of the nodes and a ping.
@@ -176,6 +179,7 @@ pub async fn check_topology<T>(
 pub async fn remove_node(
     controller: &Controller,
     name: &str,
+    is_off_for_good: bool,
     cluster_version: Option<u64>,
 ) -> Result<api::Node> {
     let topology = controller.get_topology();
@@ -192,10 +196,26 @@ pub async fn remove_node(
             "node {name} is running, because it answers a controller or a compute host; drain and stop it first"
         )));
     }
+    let quorums = if node.record.role == Role::LogNode && !is_off_for_good {
+        RemainingQuorums::collect(controller, name).await?
+    } else {
+        RemainingQuorums::default()
+    };
+    // The record also has the removals through other controllers.
     let update = controller.update_expected_cluster(cluster_version, false, |cluster| {
-        cluster.destroyed_disks.extend(node.record.disk);
+        if quorums.check_disks(name, &cluster.destroyed_disks).is_ok() {
+            cluster.destroyed_disks.extend(node.record.disk);
+        }
     });
-    let is_draining = update.await?.draining_nodes.contains(name);
+    let cluster = update.await?;
+    if node
+        .record
+        .disk
+        .is_some_and(|disk| !cluster.destroyed_disks.contains(&disk))
+    {
+        quorums.check_disks(name, &cluster.destroyed_disks)?;
+    }
+    let is_draining = cluster.draining_nodes.contains(name);
     announce_destroyed_disks(controller).await;
     controller.node.directory.remove_record(name).await?;
     // The next request must find the disk destroyed. After a failure, the periodic listing does this.
