@@ -46,7 +46,6 @@ Unchanged:
 | Layer deletion grace, orphan sweeps, a page node's fenced shards | Lower bounds. Generations and compare-and-swap decide what may be deleted. A standby that outsleeps the grace gets an error, not a wrong page |
 | History leases | They expire by the store's modification time, and an undo checks the horizon after its reads. A late renewal gives a refusal |
 | Down times, missed pings, the silence before a removal, a successor's detector | They must count only time in which the observer ran |
-| The period in which revocations have marked the logs | It bounds the age of an accepted record, so too little refuses more |
 | The proxy's routes and takeover announcements; a host's releases and polls | Hints. The writer generation and the log's term decide |
 | The object client's and RPC timeouts | A write may be delayed for any time anyway, so nothing rests on them |
 | The node directory's listing age, pacing, hedging, caches, metrics | No promise depends on them |
