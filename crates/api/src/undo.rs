@@ -2,6 +2,7 @@
 
 use crate::{ApiError, ColumnValues};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 /// The length limit of `UndoResult::conflicts`.
@@ -31,6 +32,10 @@ pub struct Undo {
     /// triggers wrote.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cascade: bool,
+    /// By `COLUMN` or `[SCHEMA.]TABLE.COLUMN`: `DEFAULT`, or an SQL expression of a row's old columns that gives
+    /// the column's value in a restored row. It runs read-only as the role `owner`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub set: BTreeMap<String, String>,
     /// A row that was written again is no conflict while the columns that the commits changed
     /// still have the values that they left.
     pub merge_columns: bool,
@@ -104,12 +109,37 @@ pub struct UndoResult {
     pub dependent_row_count: u64,
     /// Rows that an earlier undo of the same commits has reversed.
     pub already_reversed_row_count: u64,
+    /// The columns that were added, converted or dropped since, and what the restored rows get or lose in them.
+    #[serde(default)]
+    pub columns: Vec<UndoColumn>,
     /// The sequences that can still issue a restored value, which the undo does not advance.
     #[serde(default)]
     pub lagging_sequences: Vec<LaggingSequence>,
     /// Has the code `conflict`. Present if there are conflicts that may not be skipped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct UndoColumn {
+    pub table: String,
+    pub column: String,
+    pub action: UndoColumnAction,
+    /// The SQL expression of `defaulted` and `set`.
+    pub value: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UndoColumnAction {
+    /// The column was dropped, so its old values do not return.
+    Discarded,
+    /// The column was added or is recreated, and the rows that never had it get `value`.
+    Defaulted,
+    /// The column was converted by a plain cast, and so are its old values.
+    Cast,
+    /// The request's `set` gives the values.
+    Set,
 }
 
 /// A sequence that was behind a restored value before the commits too.

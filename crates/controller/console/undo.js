@@ -20,6 +20,8 @@ import { reloadView } from "./view.js";
  * @property {string[]} left_out_schema_changes
  * @property {UndoTable[]} tables
  * @property {UndoTable[]} left_out
+ * @property {{table: string, column: string, action: string, value: string | null}[]} [columns]
+ * @property {{sequence: string, column: string | null, value: number}[]} [lagging_sequences]
  * @property {number} conflict_count
  * @property {{table: string, key: Record<string, string | null>, reason: string}[]} conflicts
  * @property {number} dependent_row_count
@@ -212,6 +214,16 @@ function renderResult(result) {
   const elements = [
     renderStatus(result),
     ...renderChanges(result.schema_changes, result.tables, result.is_applied),
+    createTable(
+      "changed-columns",
+      ["Column that changed since", "Its values are", "Value"],
+      (result.columns ?? []).map((it) => [`${it.table}.${it.column}`, it.action, it.value ?? ""]),
+    ),
+    createTable(
+      "lagging-sequences",
+      ["Sequence that is behind restored rows", "Value for setval"],
+      (result.lagging_sequences ?? []).map((it) => [it.sequence, String(it.value)]),
+    ),
   ];
   const omittedCounts = {
     "Skipped because they depend on a conflicting row": result.dependent_row_count,

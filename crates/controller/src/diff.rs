@@ -1,17 +1,14 @@
 //! Gives a comparison its sessions, and what the storage knows about the two branches.
 
-use crate::changes::{find_divergence, find_divergence_point};
-use crate::{Controller, history_leases::HistoryLease, promotion, undo::Undo};
+use crate::changes::find_divergence;
+use crate::{Controller, promotion};
 use catalog::{Authority, BranchRecord, TenantRecord};
-use control_protocol::{ClusterView, error::Result, logs};
-use pg_diff::{Branches, Comparison, DivergedHistory, Session, Side, undo::Cut};
+use control_protocol::{error::Result, logs};
+use pg_diff::{Branches, Comparison, Session, Side};
 use rpc::ingress::ServiceSetup;
 use serde::Deserialize;
-use std::{ops::Range, sync::Arc, time::Duration};
-use types::{
-    Lsn, RelationId,
-    changes::{Commit, CommitSelection},
-};
+use std::{ops::Range, sync::Arc};
+use types::{Lsn, RelationId, changes::Commit};
 
 pub struct ComparedBranches {
     pub controller: Arc<Controller>,
@@ -126,37 +123,6 @@ impl Branches for ComparedBranches {
         self.open_past_database(side, lsn, oid)
             .await
             .map_err(|error| error.0)
-    }
-
-    async fn open_history(&self, side: Side) -> pg_diff::Result<Option<DivergedHistory>> {
-        let (controller, tenant) = (self.controller.clone(), self.tenant.clone());
-        let point = find_divergence_point(&tenant, [&self.old, &self.new]);
-        let Some((point, database_oid)) = point.zip(self.database_oid) else {
-            return Ok(None);
-        };
-        let lease = HistoryLease::acquire(&controller, tenant.id).await;
-        let now = controller.start_request_clock().await.received_at;
-        // A period excludes its start.
-        let first_time =
-            controller.get_retention().get_start(&tenant, now) + Duration::from_micros(1);
-        let start = Cut {
-            lsn: point.lsn,
-            time: point.max_commit_time.max(first_time),
-        };
-        let undo = Undo {
-            controller,
-            tenant,
-            branch: self.get_branch(side).id,
-            lease,
-            authority: self.authority,
-            database: self.setup.database.clone(),
-            selection: CommitSelection::Commits(Vec::new()),
-            options: Default::default(),
-            mode: api::UndoMode::Preview,
-        };
-        let snapshots = undo.into_snapshots(database_oid).await;
-        let snapshots = Box::new(snapshots.map_err(|error| error.0)?);
-        Ok(Some(DivergedHistory { snapshots, start }))
     }
 
     async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {

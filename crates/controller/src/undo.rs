@@ -18,11 +18,7 @@ use pg_diff::{
     },
 };
 use rpc::ingress::ServiceSetup;
-use std::{
-    collections::HashMap,
-    ops::{Deref, Range},
-    sync::Arc,
-};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
 use types::history::WriteCounts;
@@ -51,15 +47,15 @@ pub struct Undo {
 }
 
 /// Starts each snapshot compute at its first use.
-struct SnapshotComputes<U> {
-    undo: U,
+struct SnapshotComputes<'a> {
+    undo: &'a Undo,
     database_oid: u32,
     /// The head at which the undo started.
     head: Cut,
     databases: Mutex<Vec<(Lsn, Arc<OnceCell<ServiceDatabase>>)>>,
 }
 
-impl<U: Deref<Target = Undo> + Sync> SnapshotComputes<U> {
+impl SnapshotComputes<'_> {
     /// Opens the database with `database_oid`, which may have had another name at `lsn`.
     async fn open_database(&self, lsn: Lsn) -> Result<(ServiceDatabase, Session)> {
         let mut name = self.undo.database.clone();
@@ -95,7 +91,7 @@ impl<U: Deref<Target = Undo> + Sync> SnapshotComputes<U> {
     }
 }
 
-impl<U: Deref<Target = Undo> + Sync> Snapshots for SnapshotComputes<U> {
+impl Snapshots for SnapshotComputes<'_> {
     fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, pg_diff::Result<Session>> {
         let cell = {
             let mut databases = self.databases.lock();
@@ -156,16 +152,6 @@ impl<U: Deref<Target = Undo> + Sync> Snapshots for SnapshotComputes<U> {
 }
 
 impl Undo {
-    /// Returns the past of the database `database_oid` up to the branch's head, and reverses nothing.
-    pub async fn into_snapshots(self, database_oid: u32) -> Result<impl Snapshots + Send> {
-        Ok(SnapshotComputes {
-            head: self.resolve_head().await?,
-            undo: Box::new(self),
-            database_oid,
-            databases: Mutex::default(),
-        })
-    }
-
     pub async fn reverse_commits(self, output: &mut Output) -> Result<UndoResult> {
         output.report_progress("finding the commits", 0);
         let (changes, target) = tokio::join!(self.resolve_changes(None), self.open_target());

@@ -41,12 +41,6 @@ pub type Result<T> = std::result::Result<T, ApiError>;
 
 const TABLE_COUNT_MAX: usize = 1000;
 
-/// The past of one branch since `start`, where it diverged from the other. Its oldest part may have expired.
-pub struct DivergedHistory {
-    pub snapshots: Box<dyn undo::Snapshots + Send>,
-    pub start: undo::Cut,
-}
-
 /// What the storage knows about the two compared branches.
 pub trait Branches: Send + Sync {
     /// Returns the blocks of `file` whose rows can differ in snapshots that were taken before the call.
@@ -69,13 +63,6 @@ pub trait Branches: Send + Sync {
         _side: Side,
         _lsn: Lsn,
     ) -> impl Future<Output = Result<Option<Session>>> + Send {
-        async { Ok(None) }
-    }
-    /// Returns `None` unless the database existed in a common ancestor of the branches.
-    fn open_history(
-        &self,
-        _side: Side,
-    ) -> impl Future<Output = Result<Option<DivergedHistory>>> + Send {
         async { Ok(None) }
     }
     /// Opens the database as it was where the branches diverged, if they have a common ancestor.

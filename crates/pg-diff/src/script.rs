@@ -377,6 +377,7 @@ async fn spool_differences(
             step_index: 0,
             columns,
             new_filenode: new_leaf.map(|leaf| leaf.file.file_number),
+            has_computed_columns: false,
             changes: writer.into_changes().await?,
         };
         if batch.changes.count_rows() > 0 {

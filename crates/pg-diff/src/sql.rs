@@ -69,6 +69,10 @@ pub(crate) fn format_literal(text: &str) -> String {
     escaped
 }
 
+pub(crate) fn format_nullable(text: &Option<String>) -> String {
+    text.as_deref().map_or("NULL".to_owned(), format_literal)
+}
+
 /// The characters that `COPY TO` escapes, and the letter that follows the backslash.
 const COPY_ESCAPES: [(char, char); 7] = [
     ('\\', '\\'),

@@ -1,10 +1,14 @@
 //! `bunting undo`.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use api::{ErrorCode, RowChangeKind, UndoEntry, UndoMode, UndoProgress, UndoResult, UndoTable};
+use api::{
+    ErrorCode, RowChangeKind, UndoColumn, UndoColumnAction, UndoEntry, UndoMode, UndoProgress,
+    UndoResult, UndoTable,
+};
 use reqwest::Method;
 
 use super::Service;
@@ -40,6 +44,10 @@ pub struct UndoOptions {
     /// With --table and --only delete, also reverse what those deletes changed through foreign keys
     #[arg(long)]
     cascade: bool,
+    /// Give restored rows this value in a column that was added or converted since: DEFAULT, or an expression
+    /// of the row's old columns; may be repeated
+    #[arg(long = "set", value_name = "[TABLE.]COLUMN=SQL", value_parser = parse_assignment)]
+    assignments: Vec<(String, String)>,
     /// Also reverse an update of a row that was written again, unless the same columns changed
     #[arg(long)]
     merge_columns: bool,
@@ -69,6 +77,14 @@ struct JsonResult<'a> {
     sql: String,
 }
 
+/// Splits `text` at the first `=` outside a quoted identifier.
+fn parse_assignment(text: &str) -> Result<(String, String), &'static str> {
+    let mut indexes = text.match_indices('=').map(|(index, _)| index);
+    let index = indexes.find(|index| text[..*index].matches('"').count().is_multiple_of(2));
+    let (name, rest) = text.split_at(index.ok_or("expected COLUMN=SQL")?);
+    Ok((name.trim().to_owned(), rest[1..].trim().to_owned()))
+}
+
 pub async fn undo_commits(
     service: &Service,
     options: UndoOptions,
@@ -81,6 +97,13 @@ pub async fn undo_commits(
     } else {
         UndoMode::Preview
     };
+    let mut set = BTreeMap::new();
+    for (name, expression) in options.assignments {
+        if set.insert(name.clone(), expression).is_some() {
+            let message = format!("--set names {name} twice");
+            return Err(ErrorCode::InvalidValue.with_message(message).into());
+        }
+    }
     let request = api::Undo {
         branch: Some(options.branch),
         database: options.database,
@@ -94,6 +117,7 @@ pub async fn undo_commits(
             Kind::Insert => RowChangeKind::Insert,
         }),
         cascade: options.cascade,
+        set,
         merge_columns: options.merge_columns,
         skip_conflicts: options.skip_conflicts,
         conflict_count_max: None,
@@ -181,6 +205,7 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
             .collect::<String>()
     };
     let conflicts: Vec<_> = result.conflicts.iter().map(format_conflict).collect();
+    let columns = Vec::from_iter(result.columns.iter().map(format_column));
     let sequences = Vec::from_iter(result.lagging_sequences.iter().map(|it| {
         let name = it.sequence.replace('\'', "''");
         let column = it.column.as_deref().unwrap_or("no column");
@@ -194,6 +219,7 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
     for (title, body) in [
         ("Schema changes", format_lines(&result.schema_changes)),
         ("Row changes", format_counts(&result.tables)),
+        ("Columns that have changed since", format_lines(&columns)),
         (
             "Schema changes that are not reversed",
             format_lines(&result.left_out_schema_changes),
@@ -233,6 +259,17 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
     } else {
         text + "\nNothing was changed. Add --apply to make these changes."
     }
+}
+
+fn format_column(column: &UndoColumn) -> String {
+    let value = column.value.as_deref().unwrap_or_default();
+    let action = match column.action {
+        UndoColumnAction::Discarded => "was dropped, so its old values are discarded".to_owned(),
+        UndoColumnAction::Defaulted => format!("gets {value} in the rows that never had it"),
+        UndoColumnAction::Cast => "has another type, to which its old values are cast".to_owned(),
+        UndoColumnAction::Set => format!("is set to {value}"),
+    };
+    format!("{}.{} {action}", column.table, column.column)
 }
 
 fn format_counts(tables: &[UndoTable]) -> String {

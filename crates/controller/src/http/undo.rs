@@ -35,6 +35,15 @@ async fn undo_commits(
             "--cascade needs --table and --only delete",
         ));
     }
+    if body.set.iter().any(|(name, sql)| {
+        [name, sql]
+            .iter()
+            .any(|it| it.trim().is_empty() || it.contains('\0'))
+    }) {
+        return Err(Error::new_invalid_value(
+            "--set needs COLUMN=SQL, with both parts and without a NUL character",
+        ));
+    }
     let until = body.until.as_deref().unwrap_or("now");
     let times = Vec::from_iter(body.since.iter().flat_map(|since| [since, until]));
     let received_at = controller.start_clock_for(&times).await?.received_at;
@@ -75,6 +84,7 @@ async fn undo_commits(
             tables: body.tables,
             only: body.only,
             includes_cascades: body.cascade,
+            assignments: body.set,
             merges_columns: body.merge_columns,
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,

@@ -43,6 +43,8 @@ pub(crate) struct Column {
     pub initial_value: String,
     /// `initial_value` is the constant that the rows got when it was added, and not its default.
     pub has_missing_value: bool,
+    /// The expression that `DEFAULT` stands for.
+    pub default_value: String,
     /// Conditions on `VALUE`.
     pub domain_checks: Vec<String>,
     /// The sequence of its default or identity.

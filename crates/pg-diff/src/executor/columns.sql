@@ -8,11 +8,8 @@ SELECT attnum AS number, attname AS name, quote_ident(attname) AS quoted_name,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey))
            AS is_in_primary_key,
        CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END AS generation_expression,
-       CASE WHEN atthasmissing THEN quote_nullable((attmissingval::text::text[])[1])
-            WHEN attgenerated <> '' THEN 'NULL'
-            ELSE coalesce(pg_get_expr(adbin, adrelid), 'nextval(' || quote_literal(seqrelid::regclass) || ')',
-                          (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid), 'NULL')
-       END AS initial_value, atthasmissing AS has_missing_value,
+       CASE WHEN atthasmissing THEN quote_nullable((attmissingval::text::text[])[1]) ELSE default_value END AS initial_value,
+       atthasmissing AS has_missing_value, default_value,
        ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = ANY (domains) AND contype = 'c'
              UNION ALL
              SELECT 'num_nulls(VALUE) = 0' FROM pg_type WHERE oid = ANY (domains) AND typnotnull) AS domain_checks,
@@ -58,5 +55,10 @@ LEFT JOIN LATERAL (
     ) candidates (seqrelid, precedence) USING (seqrelid)
     ORDER BY precedence LIMIT 1
 ) sequences ON true
+CROSS JOIN LATERAL (
+    SELECT CASE WHEN attgenerated <> '' THEN 'NULL'
+                ELSE coalesce(pg_get_expr(adbin, adrelid), 'nextval(' || quote_literal(seqrelid::regclass) || ')',
+                              (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid), 'NULL') END
+) defaults (default_value)
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
 ORDER BY attnum

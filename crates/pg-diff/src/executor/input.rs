@@ -39,11 +39,14 @@ pub(crate) struct SourceColumn {
 }
 
 /// What one step did to one table.
+#[derive(Clone)]
 pub(crate) struct Batch {
     pub step_index: u64,
     pub columns: Vec<SourceColumn>,
     /// The file that the `ctid` of the new versions refers to.
     pub new_filenode: Option<u32>,
+    /// Some of `columns` have the definitions and the values that they got after the step.
+    pub has_computed_columns: bool,
     pub changes: Changes,
 }
 
@@ -101,7 +104,7 @@ impl TableHistory {
 }
 
 /// Spooled changes, and what the executor must know about them without reading them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Changes {
     pub extents: Vec<Extent>,
     pub insert_count: u64,

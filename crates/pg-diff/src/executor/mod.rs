@@ -3,17 +3,20 @@
 //! All work is done by set-based statements over temporary tables of the target database, so that
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
-pub(crate) mod added_columns;
 pub(crate) mod applied_requests;
 mod apply;
 pub(crate) mod catalog;
 mod constraints;
+mod converted_columns;
 mod direct_updates;
 mod evaluation;
+mod expressions;
 mod foreign_keys;
+mod initial_values;
 pub(crate) mod input;
 pub(crate) mod invalid_checks;
 pub(crate) mod large_objects;
+mod later_columns;
 mod later_parents;
 pub(crate) mod ledger;
 mod older_children;
@@ -43,6 +46,7 @@ use api::{ErrorCode, UndoMode, UndoResult};
 use evaluation::EVALUATION_SETTINGS;
 use input::{Identity, TableChanges, TableHistory};
 use large_objects::LargeObjects;
+use later_columns::LaterColumns;
 use ledger::{LEDGER, Ledger};
 use selection::StagedSet;
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,8 +85,6 @@ pub(crate) struct Executor {
     pub tables: BTreeMap<Identity<u32>, TableChanges>,
     /// For an undo, one for each of `tables`.
     pub histories: BTreeMap<Identity<u32>, TableHistory>,
-    /// For a comparison, replaces `Column::initial_value`, by table OID and column name.
-    pub added_values: BTreeMap<(u32, String), String>,
     /// The roles that the statements of `schema_reversals` and `large_objects` name.
     pub role_names: BTreeSet<roles::RoleName>,
     /// The OID of a partitioned table, and a step in which the halves of its moves may have different IDs.
@@ -106,7 +108,6 @@ impl Executor {
             schema_reversals: Vec::new(),
             tables: BTreeMap::new(),
             histories: BTreeMap::new(),
-            added_values: BTreeMap::new(),
             role_names: BTreeSet::new(),
             unpaired_moves: BTreeSet::new(),
             large_objects: None,
@@ -233,8 +234,13 @@ impl Executor {
                 reversal.check_parents(transaction, snapshots).await?;
             }
         }
+        let mut later_columns = None;
+        if let Some(snapshots) = snapshots {
+            later_columns =
+                Some(LaterColumns::parse_assignments(session, snapshots, &self.options).await?);
+        }
         let mut targets = self
-            .lock_tables(transaction, snapshots, reversals, &mut result)
+            .lock_tables(transaction, later_columns.as_mut(), reversals, &mut result)
             .await?;
         let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
         let mut keys = catalog::list_foreign_keys(session, &table_oids).await?;
@@ -274,6 +280,11 @@ impl Executor {
                 &mut result,
             )
             .await?;
+        }
+        if let Some((columns, ledger)) = later_columns.as_mut().zip(self.ledger.as_ref()) {
+            for target in &targets {
+                columns.check_target(transaction, target, ledger).await?;
+            }
         }
         report_progress("locking and checking rows", change_count);
         table_oids.extend(
@@ -374,10 +385,16 @@ impl Executor {
         }
         transaction.add_to_script(bypass.end);
         transaction.run_statements(lifted_checks).await?;
-        let values =
-            added_columns::read_partition_values(transaction, snapshots, &targets, reversals)
+        let mut values = "{}".to_owned();
+        if let Some(mut columns) = later_columns {
+            values = columns
+                .read_partition_values(transaction, &targets, reversals)
                 .await?;
-        schema.run_after_rows(transaction, &values).await?;
+            result.columns = columns.into_report(changes_schema || !result.tables.is_empty())?;
+        }
+        result
+            .columns
+            .extend(schema.run_after_rows(transaction, &values).await?);
         if restores_rows {
             sequences::advance_restarted(transaction, &self.restarted_sequences).await?;
         }
@@ -418,7 +435,7 @@ impl Executor {
     async fn lock_tables(
         &self,
         transaction: &mut Transaction<'_>,
-        snapshots: Option<&dyn Snapshots>,
+        mut later_columns: Option<&mut LaterColumns<'_>>,
         reversals: &[SchemaReversal],
         result: &mut UndoResult,
     ) -> Result<Vec<Target<'_>>> {
@@ -443,38 +460,15 @@ impl Executor {
             if let Some(table) = lock_table(transaction, &identity).await? {
                 let mut target =
                     Target::load(session, table, &changes.batches, history, targets.len()).await?;
-                for column in target.columns.iter_mut().map(|it| &mut it.definition) {
-                    if let Some(value) = self
-                        .added_values
-                        .get(&(target.table.oid, column.name.clone()))
-                    {
-                        column.initial_value.clone_from(value);
-                    }
+                let mut reason = None;
+                if let Some(columns) = &mut later_columns {
+                    reason = columns.adapt_target(transaction, &mut target).await?;
                 }
                 target.is_traced = target.needs_tracing(self.options.merges_columns);
                 if let Some(ledger) = self.ledger.as_ref().filter(|_| target.find_key().is_none()) {
                     let entries = ledger.find_reversed_entries(session, target.table.oid);
                     target.is_traced |=
                         (target.has_inserts() || target.has_updates()) && entries.await?.is_some();
-                }
-                let mut reason = None;
-                if let Some(snapshots) = snapshots {
-                    let selects_kind = self.options.only.is_some();
-                    let converted = target.find_converted_column(snapshots, selects_kind);
-                    reason = match converted.await? {
-                        Some(it) => {
-                            Some(format!("the type of column {} has changed", it.quoted_name))
-                        }
-                        None => {
-                            added_columns::read_initial_values(
-                                transaction,
-                                snapshots,
-                                &mut target,
-                                self.options.merges_columns,
-                            )
-                            .await?
-                        }
-                    };
                 }
                 let Some(reason) = reason else {
                     transaction

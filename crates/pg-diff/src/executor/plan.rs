@@ -84,7 +84,7 @@ fn format_has_initial_values(target: &Target) -> String {
         let definition = &column.definition;
         let (current, initial) = (column.format_current_value(), &definition.initial_value);
         let mut values = vec![column.new.format_value("s")];
-        // Without a missing value, `read_initial_values` has set a literal or left the default.
+        // Without a missing value, `later_columns.rs` has set a literal or left the default.
         if definition.has_missing_value || !initial.contains('(') {
             values.push(format!("({initial})::{}", definition.base_type));
         }

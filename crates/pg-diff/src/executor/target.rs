@@ -1,14 +1,14 @@
 //! A table of the target database, matched with the changes to reverse in it.
 
 use super::catalog::{self, Column, Index, Sequence, Table};
-use super::input::{Batch, Changes, Identity, STEP_SHIFT, SourceColumn, TableHistory};
+use super::input::{Batch, Changes, Identity, STEP_SHIFT, TableHistory};
 use super::invalid_checks::{InvalidCheck, list_checks};
 use super::recreated_columns;
 use super::wide_tables::{INLINE_BYTE_COUNT_MAX, StagedValue, unpack_plan};
 use crate::sql::{format_is_identical, format_literal, join_conditions, join_list};
-use crate::undo::rewrites::list_rewrites;
-use crate::undo::{Cut, Snapshots};
+use crate::undo::Cut;
 use crate::{Result, Session};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
@@ -33,7 +33,7 @@ pub(super) struct Target<'a> {
     pub columns: Vec<TargetColumn>,
     pub indexes: Vec<Index>,
     pub invalid_checks: Vec<InvalidCheck>,
-    pub batches: &'a [Batch],
+    pub batches: Cow<'a, [Batch]>,
     /// For each column of each batch: its `attnum` now, unless it was dropped.
     pub column_numbers: Vec<Vec<Option<i16>>>,
     /// `None` for a comparison.
@@ -50,24 +50,6 @@ pub(super) struct Target<'a> {
     pub plan: String,
     /// The temporary table of the IDs that `direct_updates.rs` reverses, if that module applies.
     pub directly_updated: Option<String>,
-}
-
-impl SourceColumn {
-    /// Whether each enum and composite type that both columns contain still gives a value the same text.
-    fn has_same_text(&self, column: &Column) -> bool {
-        let get_owner = |part: &String| part.split(':').next().map(str::to_owned);
-        let mut changed = self.definition.type_parts.difference(&column.type_parts);
-        match self.identity {
-            Identity::Number(number) if number == column.number => changed.next().is_none(),
-            // The type may have been recreated with the column.
-            _ => !changed.any(|old| {
-                column
-                    .type_parts
-                    .iter()
-                    .any(|new| get_owner(new) == get_owner(old))
-            }),
-        }
-    }
 }
 
 impl<'a> Target<'a> {
@@ -96,7 +78,7 @@ impl<'a> Target<'a> {
             columns: Vec::new(),
             indexes,
             invalid_checks,
-            batches,
+            batches: Cow::Borrowed(batches),
             column_numbers,
             history,
             is_traced: false,
@@ -116,72 +98,17 @@ impl<'a> Target<'a> {
         Ok(target)
     }
 
-    /// Returns a column of which the old values may be no values now. An `ALTER TYPE` that rewrites the
-    /// table may have had any `USING` expression, even for the same type, and one that does not changes
-    /// no value. With `selects_kind`, the undo does not reverse one within a step either.
-    pub async fn find_converted_column(
-        &self,
-        snapshots: &dyn Snapshots,
-        selects_kind: bool,
-    ) -> Result<Option<&Column>> {
-        let Some(history) = self.history else {
-            return Ok(None);
-        };
-        for (index, (batch, step)) in self.batches.iter().zip(&history.steps).enumerate() {
-            let (mut start, mut file) = (step.cuts.end, step.files[1]);
-            if selects_kind && step.files[0].is_some() {
-                (start, file) = (step.cuts.start, step.files[0]);
-            }
-            let replaced_file = file.filter(|file| file.file_number != self.table.filenode);
-            let mut altered = Vec::new();
-            for TargetColumn {
-                definition: column, ..
-            } in &self.columns
-            {
-                let Some(position) = self.find_source(index, column) else {
-                    continue;
-                };
-                let source = &batch.columns[position];
-                let is_recreated = matches!(source.identity, Identity::Name(_));
-                if step.has_only_refills && !is_recreated {
-                    continue;
-                }
-                let (old, is_same_column) = (
-                    &source.definition,
-                    source.identity == Identity::Number(column.number),
-                );
-                let has_other_type =
-                    (old.type_oid, old.type_modifier) != (column.type_oid, column.type_modifier);
-                if !source.has_same_text(column)
-                    || is_same_column && has_other_type && replaced_file.is_some()
-                {
-                    return Ok(Some(column));
-                }
-                if source.definition.version != column.version && !step.has_only_refills {
-                    altered.push((source.definition.number, column));
-                }
-            }
-            let Some(file) = replaced_file.filter(|_| !altered.is_empty()) else {
-                continue;
-            };
-            let cuts = start..snapshots.resolve_head().await?;
-            let rewrites = list_rewrites(snapshots, history.oid, file, cuts).await?;
-            let last_file = rewrites.last().map_or(Some(file), |it| it.new_file);
-            if last_file.is_some_and(|file| file.file_number != self.table.filenode) {
-                return Ok(Some(altered[0].1));
-            }
-            for rewrite in rewrites {
-                let numbers = rewrite.list_converted_columns(snapshots).await?;
-                for (old_number, column) in &altered {
-                    if numbers.contains(old_number)
-                        || history.oid == self.table.oid && numbers.contains(&column.number)
-                    {
-                        return Ok(Some(column));
-                    }
-                }
-            }
-        }
-        Ok(None)
+    /// `added_numbers` are those of the columns that `batch` has in addition to the batch that it replaces.
+    pub fn replace_batch(
+        &mut self,
+        index: usize,
+        batch: Batch,
+        added_numbers: impl Iterator<Item = i16>,
+    ) {
+        self.batches.to_mut()[index] = batch;
+        self.column_numbers[index].extend(added_numbers.map(Some));
+        let columns = std::mem::take(&mut self.columns).into_iter();
+        self.columns = columns.map(|it| self.match_column(it.definition)).collect();
     }
 
     /// Whether a key and an `xmin`, or a `ctid`, may not identify the row of a change.
@@ -194,18 +121,19 @@ impl<'a> Target<'a> {
             .batches
             .iter()
             .any(|batch| batch.new_filenode != filenode);
-        // The rewrite for an added column gives each row a new `xmin`.
+        // The rewrite for an added or a converted column gives each row a new `xmin`.
         let has_added_column = self.batches.iter().any(|batch| {
-            batch
-                .columns
-                .iter()
-                .all(|it| it.definition.number < self.table.last_column_number)
+            batch.has_computed_columns
+                || batch
+                    .columns
+                    .iter()
+                    .all(|it| it.definition.number < self.table.last_column_number)
         });
         let has_other_versions = match self.find_key() {
             Some(_) => merges_columns || is_rewritten && has_added_column,
             None => is_rewritten,
         };
-        let mut steps = history.steps.iter().zip(self.batches);
+        let mut steps = history.steps.iter().zip(self.batches.iter());
         history.is_refilled()
             || has_other_versions && (self.has_inserts() || self.has_updates())
             || steps.any(|(step, batch)| step.may_copy_rows(batch))

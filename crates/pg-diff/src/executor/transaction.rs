@@ -120,14 +120,15 @@ impl<'a> Transaction<'a> {
 
     /// Fails with `error` if `query` returns a row, and so does a script.
     pub async fn refuse_rows(&mut self, query: &str, error: ApiError) -> Result<()> {
-        let exists = format!("SELECT EXISTS ({query})");
+        // `EXISTS` is planned for an early match, and so may join by nested loops. Here there usually is none.
+        let exists = format!("SELECT count(*) > 0 FROM ({query}) refused");
         if self.session.query_values(&exists, &[]).await?[0] {
             self.is_refused = true;
             return Err(error);
         }
         let message = format_literal(&error.message);
         self.add_block_to_script(&format!(
-            "BEGIN IF EXISTS ({query}) THEN RAISE '%', {message}; END IF; END"
+            "BEGIN IF ({exists}) THEN RAISE '%', {message}; END IF; END"
         ));
         Ok(())
     }

@@ -92,6 +92,19 @@ pub(super) fn unpack_plan(target: &Target) -> String {
     )
 }
 
+/// Returns the text of a composite value. `fields` are in the text format of `COPY`, or `None` for NULL.
+pub(super) fn format_record<'a>(fields: impl IntoIterator<Item = Option<&'a str>>) -> String {
+    let quote_value =
+        |value: String| format!("\"{}\"", value.replace('\\', r"\\").replace('"', "\"\""));
+    let values = fields
+        .into_iter()
+        .map(|field| decode_field(field?).map(quote_value));
+    format!(
+        "({})",
+        join_with(",", values.map(Option::unwrap_or_default))
+    )
+}
+
 /// Returns the lines of a batch of `target`, with one composite value for each of the two versions.
 pub(super) async fn pack_changes(
     transaction: &Transaction<'_>,
@@ -101,8 +114,6 @@ pub(super) async fn pack_changes(
     let batch = &target.batches[batch_index];
     let columns = target.columns.iter();
     let indexes = Vec::from_iter(columns.map(|it| target.find_source(batch_index, &it.definition)));
-    let quote_value =
-        |value: String| format!("\"{}\"", value.replace('\\', r"\\").replace('"', "\"\""));
     let mut writer = LineWriter::new(transaction.spool);
     for extent in &batch.changes.extents {
         let lines = transaction.spool.read_extent(extent).await?;
@@ -114,12 +125,8 @@ pub(super) async fn pack_changes(
             }
             let (old, new) = values.split_at(batch.columns.len());
             for version in [old, new] {
-                let values = indexes.iter().map(|index| decode_field(version[(*index)?]));
-                let record = join_with(
-                    ",",
-                    values.map(|it| it.map(quote_value).unwrap_or_default()),
-                );
-                writer.write_field(&encode_field(Some(&format!("({record})"))));
+                let record = format_record(indexes.iter().map(|index| Some(version[(*index)?])));
+                writer.write_field(&encode_field(Some(&record)));
             }
             writer.end_line().await?;
         }

@@ -4,16 +4,15 @@
 //! the snapshots before and after the commits, and an `Executor` exchanges them in the current database.
 
 mod cascades;
+pub(crate) mod column_history;
 mod copy_order;
 pub mod definitions;
 mod earlier_undos;
-pub(crate) mod initial_values;
 mod large_objects;
 pub(crate) mod lineage;
 mod net;
 pub(crate) mod references;
 mod refill;
-mod reloads;
 pub(crate) mod restored_rows;
 pub(crate) mod rewrites;
 pub(crate) mod sessions;
@@ -88,6 +87,8 @@ pub struct Options {
     pub only: Option<RowChangeKind>,
     /// Also selects what the selected deletes changed through foreign keys and triggers.
     pub includes_cascades: bool,
+    /// By column name, as the user typed it: the SQL expression for its value in a restored row.
+    pub assignments: BTreeMap<String, String>,
     pub merges_columns: bool,
     pub skips_conflicts: bool,
     pub conflict_count_max: Option<u64>,

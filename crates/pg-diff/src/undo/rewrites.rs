@@ -1,12 +1,11 @@
-//! The commits that replaced a relation's file. The log does not say what became of its rows, so
-//! this compares the snapshots directly before and after such a commit.
+//! The commits that replaced a relation's file, and what became of its rows in each.
 //!
-//! **Invariant:** values identify a copy only if the log shows that the commit updated, deleted and converted none of them.
+//! **Invariant:** provenance tells a copy from a truncation. Values identify a copy only if the log shows that the
+//! commit updated, deleted and converted none of them.
 
 use super::Snapshots;
-use super::copy_order::{LoggedRewrite, read_rows};
+use super::copy_order::{LoggedRewrite, read_positions};
 use super::lineage::{Absence, CommitPages, Cut, PositionMap, write_successor};
-use super::reloads::{Inserts, classify_inserts, has_transient_relation};
 use super::sessions::open_session;
 use super::versions::split_line;
 use crate::executor::catalog::{Column, list_columns};
@@ -15,17 +14,12 @@ use crate::sql::join_list;
 use crate::{Result, Session};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use types::RelationId;
-use types::changes::{
-    Change, ChangeQuery, ChangeSet, Commit, CommitSelection, Operation, Position,
-};
+use types::changes::{Change, ChangeQuery, Commit, CommitSelection, Operation};
+use types::provenance::{ColumnOperation, FileContents, ReplacedFile, Statement};
 
-const PG_ATTRIBUTE_OID: u32 = 1249;
-const PG_CLASS_OID: u32 = 1259;
-const PG_ATTRDEF_OID: u32 = 2604;
 pub(super) const SELECT_POSITION: &str = "translate(ctid::text, '()', '{}')::int8[] AS position";
 
 pub(crate) struct Rewrite {
@@ -35,15 +29,6 @@ pub(crate) struct Rewrite {
     old_file: RelationId,
     /// `None` if the commit dropped the relation.
     pub new_file: Option<RelationId>,
-}
-
-/// What a commit did to the `pg_attribute` row of a column that it added.
-pub(super) struct ColumnUpdates {
-    pub count: usize,
-    /// It has dropped or replaced no default.
-    pub has_first_default: bool,
-    /// It may have rewritten the column with `ALTER TYPE ... USING`.
-    pub may_convert: bool,
 }
 
 #[derive(Deserialize)]
@@ -91,220 +76,94 @@ pub(crate) async fn list_rewrites(
     Ok(rewrites)
 }
 
+/// Returns `None` unless the log has a record of every statement of `commit`.
+pub(crate) fn list_statements(commit: &Commit) -> Option<&[Statement]> {
+    let effects = &commit.provenance.as_ref()?.effects;
+    (!effects.has_unrecorded_statements).then_some(&effects.statements)
+}
+
+/// Whether `commit` has replaced files only by truncating their tables, if at all.
+fn has_only_truncations(commit: &Commit) -> bool {
+    list_statements(commit).is_some_and(|statements| {
+        let mut files = statements.iter().flat_map(|it| &it.replaced_files);
+        files.all(|it| it.contents == FileContents::Empty)
+    })
+}
+
 impl Rewrite {
-    /// Returns the commit with the changes of `files`, and the counts of all files.
-    async fn resolve_commit(
-        &self,
-        snapshots: &dyn Snapshots,
-        files: impl IntoIterator<Item = RelationId>,
-    ) -> Result<ChangeSet> {
-        let query = ChangeQuery {
-            selection: CommitSelection::Commits(vec![self.commit.after]),
-            relations: Some(Vec::from_iter(files)),
-        };
-        snapshots.resolve_changes(query).await
-    }
-
-    /// Returns the `attnum` of each column to which the commit may have applied `ALTER TYPE ... USING`.
-    /// That can leave the definition equal, but always updates the column's row of `pg_attribute`.
-    /// Every rewrite also updates that row once if the column has a missing value, and so does a rename.
-    pub async fn list_converted_columns(&self, snapshots: &dyn Snapshots) -> Result<Vec<i16>> {
-        #[derive(Deserialize)]
-        struct Attribute {
-            number: i16,
-            position: Position,
-            has_missing_value: bool,
-            name: String,
-        }
-        let session = open_session(snapshots, self.commit.before).await?;
-        let query = format!(
-            "SELECT attnum AS number, attname AS name, {SELECT_POSITION}, atthasmissing AS has_missing_value \
-             FROM pg_attribute WHERE attrelid = $1 AND attnum > 0"
-        );
-        let mut attributes: Vec<Attribute> =
-            session.query_records(&query, &[&self.relation_oid]).await?;
-        let catalog = find_relation(&session, PG_ATTRIBUTE_OID).await?;
-        let class_file = find_relation(&session, PG_CLASS_OID)
-            .await?
-            .map(|it| it.file);
-        let files = catalog.map(|it| it.file).into_iter().chain(class_file);
-        let commits = self.resolve_commit(snapshots, files).await?.commits;
-        if class_file.is_some_and(|file| {
-            !commits
-                .iter()
-                .any(|it| has_transient_relation(&it.changes, file))
-        }) {
-            return Ok(Vec::new());
-        }
-        let successors: HashMap<Position, Position> = commits
-            .iter()
-            .flat_map(|commit| &commit.changes)
-            .filter(|change| Some(change.relation) != class_file)
-            .flat_map(|change| change.iter_rows())
-            .filter_map(|row| Some((row.old?.1, row.new?.1)))
-            .collect();
-        let after = open_session(snapshots, self.commit.after).await?;
-        let columns = list_columns(&after, self.relation_oid).await?;
-        attributes.retain(|attribute| {
-            let is_renamed = columns
-                .iter()
-                .any(|it| it.number == attribute.number && it.name != attribute.name);
-            let other_update_count =
-                usize::from(attribute.has_missing_value) + usize::from(is_renamed);
-            let mut versions =
-                std::iter::successors(Some(&attribute.position), |it| successors.get(it));
-            versions.nth(other_update_count + 1).is_some()
-        });
-        Ok(attributes.iter().map(|it| it.number).collect())
-    }
-
-    /// Returns the commit's changes of every file that the relation may have had, and their inserts.
+    /// Returns the commit's changes of `files`, or of all files.
     async fn read_changes(
         &self,
         snapshots: &dyn Snapshots,
-        before: &Session,
-    ) -> Result<(Vec<Change>, Inserts)> {
-        #[derive(Deserialize)]
-        struct ClassRow {
-            file: RelationId,
-            position: Position,
-        }
-        let query = format!(
-            "SELECT {SELECT_POSITION}, ARRAY[(SELECT oid FROM pg_database WHERE datname = current_database()),
-  pg_relation_filenode(tableoid)]::int8[] AS file FROM pg_class WHERE oid = $1"
-        );
-        let mut rows = before.query_records(&query, &[&self.relation_oid]).await?;
-        let ClassRow { file, position } = rows.remove(0);
-        let mut files = self.commit.created_relations.clone();
-        files.retain(|file| self.commit.dropped_relations.contains(file));
-        files.extend([file, self.old_file].into_iter().chain(self.new_file));
-        let commit = self.resolve_commit(snapshots, files).await?.commits.pop();
-        let mut changes = commit.unwrap_or_default().changes;
-        let inserts = classify_inserts(&changes, (file, position));
-        changes.retain(|change| change.relation != file);
-        Ok((changes, inserts))
+        files: Option<Vec<RelationId>>,
+    ) -> Result<Vec<Change>> {
+        let query = ChangeQuery {
+            selection: CommitSelection::Commits(vec![self.commit.after]),
+            relations: files,
+        };
+        let commit = snapshots.resolve_changes(query).await?.commits.pop();
+        Ok(commit.unwrap_or_default().changes)
     }
 
-    /// The commit has added the column `number`.
-    pub(super) async fn read_column_updates(
-        &self,
-        snapshots: &dyn Snapshots,
-        [before, after]: [&Session; 2],
-        number: i16,
-    ) -> Result<ColumnUpdates> {
-        #[derive(Deserialize)]
-        struct Attribute {
-            position: Position,
-        }
-        let query = format!(
-            "SELECT {SELECT_POSITION} FROM pg_attribute WHERE attrelid = $1 AND attnum = $2"
-        );
-        let rows: Vec<Attribute> = after
-            .query_records(&query, &[&self.relation_oid, &number])
-            .await?;
-        let mut files = Vec::new();
-        for oid in [PG_ATTRIBUTE_OID, PG_ATTRDEF_OID, PG_CLASS_OID] {
-            files.extend(find_relation(after, oid).await?.map(|it| it.file));
-        }
-        let mut version = (files[0], rows[0].position);
-        let commit = self
-            .resolve_commit(snapshots, files.clone())
-            .await?
-            .commits
-            .pop();
-        let changes = commit.unwrap_or_default().changes;
-        let rows = Vec::from_iter(changes.iter().flat_map(|it| it.iter_rows()));
-        // `rows` is in log order only within each subtransaction.
-        let mut writes: BTreeMap<_, _> = rows
-            .iter()
-            .enumerate()
-            .filter_map(|(index, row)| Some((row.new?, (index, row.old?))))
-            .collect();
-        let (mut count, mut has_first_default) = (0, true);
-        // Newest first. An update that sets or removes a default follows a change of `pg_attrdef`.
-        let mut other_indexes = Vec::new();
-        while let Some((index, old)) = writes.remove(&version) {
-            if let [.., previous] = &rows[..index]
-                && previous
-                    .old
-                    .or(previous.new)
-                    .is_some_and(|(file, _)| file == files[1])
-            {
-                has_first_default &= previous.new.is_some();
-            } else {
-                other_indexes.push(index);
-            }
-            (version, count) = (old, count + 1);
-        }
-        // Two updates store and clear a missing value, so a third or a single one has changed the definition.
-        let mut may_convert = false;
-        if let [index] | [.., index, _, _] = other_indexes[..] {
-            let versions = self.read_changes(snapshots, before).await?.1.class_versions;
-            may_convert = rows[index..]
+    /// Returns the command and the record of each replacement of the relation's file, if the log has them all.
+    fn list_replacements(&self) -> Option<Vec<(&str, &ReplacedFile)>> {
+        let (mut replacements, mut file_number) = (Vec::new(), self.old_file.file_number);
+        for statement in list_statements(&self.commit)? {
+            for file in statement
+                .replaced_files
                 .iter()
-                .any(|row| row.old.is_some_and(|it| versions.contains(&it)));
+                .filter(|it| it.table_oid == self.relation_oid)
+            {
+                if std::mem::replace(&mut file_number, file.new_file_number) != file.old_file_number
+                {
+                    return None;
+                }
+                replacements.push((&*statement.command, file));
+            }
         }
-        Ok(ColumnUpdates {
-            count,
-            has_first_default,
-            may_convert,
+        (self.new_file?.file_number == file_number).then_some(replacements)
+    }
+
+    pub fn may_truncate(&self) -> bool {
+        let replacements = self.list_replacements();
+        replacements.is_none_or(|it| {
+            it.iter()
+                .any(|(_, file)| file.contents == FileContents::Empty)
         })
     }
 
-    /// Returns the same commit's rewrite of the largest other table that inherits this one's columns or is its parent, and its OID.
-    pub(super) async fn find_sibling(
-        &self,
-        [before, after]: [&Session; 2],
-    ) -> Result<Option<(u32, Self)>> {
-        let query = "
-WITH RECURSIVE ancestors (relid) AS (
-  SELECT $1::oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = relid
-  WHERE NOT EXISTS (SELECT attname FROM pg_attribute WHERE attrelid = $1 AND NOT attisdropped
-    EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = inhparent)
-), descendants AS (TABLE ancestors UNION SELECT inhrelid FROM descendants JOIN pg_inherits ON inhparent = relid)
-SELECT relid FROM (TABLE descendants
-  UNION SELECT inhparent FROM pg_inherits WHERE inhrelid = $1) tables, pg_relation_size(relid) size
-WHERE relid <> $1 AND size > 0 ORDER BY size DESC, 1";
-        for relation_oid in after.query_values(query, &[&self.relation_oid]).await? {
-            let (old, new) = tokio::try_join!(
-                find_relation(before, relation_oid),
-                find_relation(after, relation_oid)
-            )?;
-            if let Some((old, new)) = old.zip(new).filter(|(old, new)| old.file != new.file) {
-                let rewrite = Self {
-                    relation_oid,
-                    commit: self.commit.clone(),
-                    old_file: old.file,
-                    new_file: Some(new.file),
-                };
-                return Ok(Some((relation_oid, rewrite)));
-            }
+    /// Returns the `attnum` of each column to which the commit may have applied `ALTER TYPE`. Without provenance, that
+    /// is every column whose row of `pg_attribute` it wrote.
+    pub async fn list_converted_columns(&self, snapshots: &dyn Snapshots) -> Result<Vec<i16>> {
+        if let Some(statements) = list_statements(&self.commit) {
+            let changes = statements.iter().flat_map(|it| &it.columns);
+            let conversions = changes.filter(|it| {
+                it.table_oid == self.relation_oid
+                    && matches!(it.operation, ColumnOperation::Convert { .. })
+            });
+            return Ok(conversions.map(|it| it.number).collect());
         }
-        Ok(None)
+        let read_columns =
+            async |lsn| list_columns(&open_session(snapshots, lsn).await?, self.relation_oid).await;
+        let (mut old, new) = tokio::try_join!(
+            read_columns(self.commit.before),
+            read_columns(self.commit.after)
+        )?;
+        old.retain(|old| {
+            new.iter()
+                .any(|it| it.number == old.number && it.version != old.version)
+        });
+        Ok(old.iter().map(|it| it.number).collect())
     }
 
     /// False if each row that moved out of a replaced file went to a file that the commit truncated or dropped too.
-    async fn may_keep_moved_rows(
-        &self,
-        snapshots: &dyn Snapshots,
-        before: &Session,
-    ) -> Result<bool> {
-        let query = ChangeQuery {
-            selection: CommitSelection::Commits(vec![self.commit.after]),
-            relations: None,
-        };
-        let commit = snapshots.resolve_changes(query).await?.commits.pop();
-        let changes = commit.unwrap_or_default().changes;
+    async fn may_keep_moved_rows(&self, snapshots: &dyn Snapshots) -> Result<bool> {
+        let changes = self.read_changes(snapshots, None).await?;
         let is_dropped = |change: &Change| self.commit.dropped_relations.contains(&change.relation);
-        let catalog = find_relation(before, PG_CLASS_OID).await?;
-        Ok(
-            catalog.is_none_or(|it| has_transient_relation(&changes, it.file))
-                || changes.array_windows().any(|[change, next]| {
-                    change.operation == Operation::MoveOut
-                        && is_dropped(change)
-                        && !is_dropped(next)
-                }),
-        )
+        Ok(!has_only_truncations(&self.commit)
+            || changes.array_windows().any(|[change, next]| {
+                change.operation == Operation::MoveOut && is_dropped(change) && !is_dropped(next)
+            }))
     }
 
     /// Links each row with its copy. `detects_reinsertion` is that of `RowTracer`.
@@ -332,27 +191,26 @@ WHERE relid <> $1 AND size > 0 ORDER BY size DESC, 1";
         if !old.is_logged || !new.is_logged {
             return Ok(UNTRACEABLE);
         }
+        let replacements = self.list_replacements();
+        let mut files = vec![old.file];
+        match &replacements {
+            Some(replacements) => files.extend(replacements.iter().map(|(_, it)| RelationId {
+                file_number: it.new_file_number,
+                ..old.file
+            })),
+            None => files.push(new.file),
+        }
+        files.dedup();
         let query = format!("SELECT count(*) FROM ONLY {}", new.name);
-        let ((changes, inserts), row_counts) = tokio::try_join!(
-            self.read_changes(snapshots, &before),
+        let (changes, row_counts) = tokio::try_join!(
+            self.read_changes(snapshots, Some(files.clone())),
             after.query_values::<i64>(&query, &[])
         )?;
-        let (row_count, mut earlier_copies) = (row_counts[0], inserts.rewrites);
-        let mut copies = earlier_copies.pop().unwrap_or_default();
-        copies.retain(|it| it.relation == new.file);
-        let new_changes = changes.iter().filter(|it| it.relation == new.file);
-        let logged_row_count: i64 = new_changes
-            .flat_map(|it| it.iter_rows())
-            .map(|row| i64::from(row.new.is_some()) - i64::from(row.old.is_some()))
-            .sum();
-        let tables = [(&before, &*old.name), (&after, &*new.name)];
+        let (row_count, tables) = (row_counts[0], [(&before, &*old.name), (&after, &*new.name)]);
         // No row of the old file has a copy that remains.
-        if row_count == 0
-            || row_count < logged_row_count
-            || copies.is_empty() && row_count == logged_row_count
-        {
+        if row_count == 0 || replacements.is_some() && self.may_truncate() {
             let mut may_remain = changes.iter().any(|it| it.operation == Operation::MoveOut)
-                && self.may_keep_moved_rows(snapshots, &before).await?;
+                && self.may_keep_moved_rows(snapshots).await?;
             if detects_reinsertion && row_count > 0 {
                 let names = list_copied_columns(&old_columns, &new_columns, &[]);
                 may_remain |= match_by_values(tables, names, spool).await?.1 == row_count;
@@ -360,61 +218,45 @@ WHERE relid <> $1 AND size > 0 ORDER BY size DESC, 1";
             let deleted = PositionMap::AllRows(Absence::Deleted);
             return Ok(if may_remain { UNTRACEABLE } else { deleted });
         }
-        // The last rewrite may have read other rows than those of the old file.
-        let is_intermediate = |file: RelationId| file != old.file && file != new.file;
-        let is_write = |change: &Change| change.operation != Operation::Insert;
-        if earlier_copies.iter().any(Vec::is_empty)
-            || inserts.loaded_files.iter().any(|it| is_intermediate(*it))
-            || changes
-                .iter()
-                .any(|it| is_write(it) && is_intermediate(it.relation))
-        {
+        let Some(replacements) = replacements else {
             return Ok(UNTRACEABLE);
-        }
-        let has_logged_copies = !copies.is_empty() || !earlier_copies.is_empty();
-        let mut converted = Vec::new();
-        if has_logged_copies {
-            converted = self.list_converted_columns(snapshots).await?;
-        }
-        let names = list_copied_columns(&old_columns, &new_columns, &converted);
+        };
+        // `VACUUM FULL` and `CLUSTER` log no inserts for their copies.
+        let is_logged = |(command, file): &(&str, &ReplacedFile)| {
+            *command == "ALTER TABLE" && file.contents == FileContents::OrderedCopy
+        };
+        let converted = self.list_converted_columns(snapshots).await?;
         let [old_key, new_key] = [&old_columns, &new_columns].map(|columns| {
             let key = columns.iter().filter(|it| it.is_in_primary_key);
             Vec::from_iter(key.map(|it| it.number))
         });
-        let has_column = |columns: &[Column], number| columns.iter().any(|it| it.number == number);
-        let has_key = !old_key.is_empty() && old_key.iter().all(|it| has_column(&new_columns, *it));
-        let has_inserts = !inserts.loaded_files.is_empty();
-        let is_key_unique = has_key
-            && !old_key.iter().any(|it| converted.contains(it))
-            && (!has_inserts || old_key == new_key);
+        let is_key_kept = !old_key.is_empty()
+            && old_key == new_key
+            && !old_key.iter().any(|it| converted.contains(it));
         // Rows that were equal in the remaining columns are then equal in all.
-        let are_equal_rows_interchangeable = !has_logged_copies
-            && (!has_inserts
+        let has_column = |columns: &[Column], number| columns.iter().any(|it| it.number == number);
+        let are_equal_rows_interchangeable = replacements
+            .iter()
+            .all(|(command, _)| *command != "ALTER TABLE")
+            && (changes.is_empty()
                 || new_columns
                     .iter()
                     .all(|it| has_column(&old_columns, it.number)));
-        if !changes.iter().any(is_write) && (is_key_unique || are_equal_rows_interchangeable) {
+        // Unlike the order, the values need no memory for each row.
+        if changes.iter().all(|it| it.operation == Operation::Insert)
+            && (is_key_kept || are_equal_rows_interchangeable)
+        {
+            let names = list_copied_columns(&old_columns, &new_columns, &converted);
             return Ok(match_by_values(tables, names, spool).await?.0);
         }
-        if copies.is_empty() {
+        if !replacements.iter().all(is_logged) {
             return Ok(UNTRACEABLE);
         }
-        let mut exempt = Vec::from_iter(old_columns.iter().map(|it| it.number));
-        exempt.retain(|it| has_key && !old_key.contains(it));
-        let key_names = list_copied_columns(&old_columns, &new_columns, &exempt);
-        let query = "SELECT pg_relation_size($1::oid) / current_setting('block_size')::int";
-        let block_count: i64 = before.query_values(query, &[&oid]).await?[0];
-        let rows = tokio::try_join!(
-            read_rows(&before, &old.name, [&key_names[0], &names[0]]),
-            read_rows(&after, &new.name, [&key_names[1], &names[1]])
-        )?;
-        let block_counts = earlier_copies.iter().flatten().map(|it| it.first.block + 1);
         let rewrite = LoggedRewrite {
             changes,
-            copies,
-            files: [old.file, new.file],
-            rows: rows.into(),
-            scanned_block_count: block_counts.fold(block_count as u32, u32::max),
+            files,
+            positions: read_positions(&before, &old.name).await?,
+            row_count: row_count as usize,
         };
         rewrite.match_by_order(spool).await
     }

@@ -610,9 +610,10 @@ impl StepReader<'_> {
     }
 
     fn describe_columns(&mut self, table_oid: u32, columns: &[Column]) -> Vec<SourceColumn> {
-        // Joining the changes of two steps needs whole rows, and so does a table without a key.
-        let needs_all_values =
-            self.step_count > 1 || !columns.iter().any(|column| column.is_in_primary_key);
+        // Joining the changes of two steps needs whole rows, and so do an expression and a table without a key.
+        let needs_all_values = self.step_count > 1
+            || !self.executor.options.assignments.is_empty()
+            || !columns.iter().any(|column| column.is_in_primary_key);
         let describe_column = |column: &Column| {
             let key = (table_oid, column.number);
             if self.recreated_tables.contains_key(&table_oid) {
@@ -718,6 +719,7 @@ impl StepReader<'_> {
                 step_index,
                 columns,
                 new_filenode,
+                has_computed_columns: false,
                 changes,
             });
         }

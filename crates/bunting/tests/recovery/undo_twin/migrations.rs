@@ -221,7 +221,21 @@ impl Case<'_> {
             self.run_sql("COMMIT /* during the undo */").await;
         }
         undo.as_mut().await;
-        let result = undo.as_mut().take_output().unwrap();
+        let mut result = undo.as_mut().take_output().unwrap();
+        // The model accepts a column's default in a row that never had that column.
+        let mut assignments = Vec::new();
+        while let Err(failure) = &result
+            && let Some((_, rest)) = failure.get_message().split_once("--set '")
+        {
+            let flag = format!("--set={}=DEFAULT", rest.split('=').next().unwrap());
+            assert!(!assignments.contains(&flag), "{failure:?}");
+            assert_eq!(read_tables(&self.client).await, self.copy_current());
+            *self.transcript.borrow_mut() += &format!("-- repeated with {flag}\n");
+            assignments.push(flag);
+            let flags = assignments.iter().map(String::as_str);
+            let arguments = Vec::from_iter(arguments.iter().copied().chain(flags));
+            result = self.cluster.try_run(&arguments).await;
+        }
         let actual = read_tables(&self.client).await;
         if let Err(failure) = result {
             *self.transcript.borrow_mut() += &format!("-- refused: {:?}\n", failure.get_message());

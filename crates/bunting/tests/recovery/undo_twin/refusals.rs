@@ -7,6 +7,8 @@ pub const UNDO_SQL: &str = "undo";
 
 const ANY: &[&str] = &[""];
 const REWRITES: &[&str] = &[" TYPE ", "random()", "CLUSTER", "TRUNCATE"];
+/// The order of their copies does not identify a row.
+const UNORDERED_REWRITES: &[&str] = &["CLUSTER", "TRUNCATE"];
 const CONVERSIONS: &[&str] = &[" TYPE "];
 const DROPS: &[&str] = &["DROP "];
 const TABLE_DROPS: &[&str] = &["DROP TABLE"];
@@ -112,13 +114,6 @@ impl Circumstances<'_> {
         })
     }
 
-    /// The log does not tell a column's second rename in a commit that rewrites its table from an `ALTER TYPE`.
-    fn has_apparent_conversion(&self, statements: &[Statement]) -> bool {
-        self.has_rewriting_commit(statements, &["random()"], |sql| {
-            sql.matches(" RENAME ").count() - sql.matches(" RENAME TO ").count() > 1
-        })
-    }
-
     /// Returns the name of the documented cause of an error, or `None` if none applies.
     pub fn find_cause(&self, code: &str, message: &str) -> Option<&'static str> {
         let is_partial = self.selects_table || self.selects_operation;
@@ -147,12 +142,6 @@ impl Circumstances<'_> {
                 "conflict: later conversion or drop",
                 "conflicts with later commits",
                 self.has_later(ANY, CONVERSIONS) || self.has_later(ANY, TABLE_DROPS),
-            ),
-            (
-                "conflict: renames in a rewrite",
-                "conflicts with later commits",
-                self.has_apparent_conversion(self.later)
-                    || self.selects_operation && self.has_apparent_conversion(self.named),
             ),
             (
                 "conflict: unselected reference",
@@ -214,7 +203,7 @@ impl Circumstances<'_> {
             (
                 "irreversible: later rewrite",
                 "cannot be followed",
-                self.has_later(DROPS, REWRITES),
+                self.has_later(DROPS, UNORDERED_REWRITES),
             ),
             (
                 "irreversible: rows without a column",

@@ -6,7 +6,6 @@
 use super::changes::Change;
 use super::execution::LIST_PARTITIONS;
 use super::{SchemaReversal, report_conflict};
-use crate::executor::added_columns::{format_partition_value, read_sibling_columns};
 use crate::executor::catalog::{Column, list_columns};
 use crate::executor::recreated_columns::find_current_number;
 use crate::executor::transaction::Transaction;
@@ -14,7 +13,6 @@ use crate::undo::rewrites::{find_relation, list_rewrites};
 use crate::undo::sessions::open_session;
 use crate::undo::{Cut, Snapshots};
 use crate::{Result, Session};
-use std::collections::BTreeMap;
 
 pub(super) struct Parent {
     oid: u32,
@@ -26,28 +24,6 @@ pub(super) struct Parent {
 }
 
 impl Parent {
-    /// Returns the name of a detached child that has rows and lacks the column `column_name`.
-    async fn find_incomplete_child(
-        &self,
-        now: &Session,
-        column_name: &str,
-    ) -> Result<Option<String>> {
-        let query = "SELECT oid::regclass::text FROM pg_class c
-            WHERE oid = ANY ($1) AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = $2)";
-        for name in now
-            .query_values::<String>(query, &[&self.child_oids, &column_name])
-            .await?
-        {
-            if now
-                .query_values(&format!("SELECT EXISTS (SELECT FROM {name})"), &[])
-                .await?[0]
-            {
-                return Ok(Some(name));
-            }
-        }
-        Ok(None)
-    }
-
     /// Returns one of the columns `numbers` that a later `ALTER TYPE` may have converted. That rewrites each
     /// table below the parent, so one table that exists throughout decides it.
     async fn find_converted_column(
@@ -142,42 +118,14 @@ impl SchemaReversal {
         Ok(())
     }
 
-    /// Adds to `values` what the other partitions' rows got in the columns that each parent has gained, by its OID.
-    pub(crate) async fn read_parent_values(
-        &self,
-        transaction: &Transaction<'_>,
-        snapshots: &dyn Snapshots,
-        values: &mut BTreeMap<u32, BTreeMap<String, String>>,
-    ) -> Result<()> {
-        let session = transaction.session;
-        for parent in &self.parents {
-            let is_old =
-                |column: &Column| parent.columns.iter().any(|it| it.number == column.number);
-            let columns = list_columns(session, parent.oid).await?;
-            if columns.iter().all(is_old) {
-                continue;
-            }
-            for added in
-                read_sibling_columns(transaction, snapshots, parent.oid, parent.step_end).await?
-            {
-                if columns.iter().all(|it| it.name != added.column.name) {
-                    continue;
-                }
-                let child_name = parent
-                    .find_incomplete_child(session, &added.column.name)
-                    .await?;
-                if let Some(value) =
-                    format_partition_value(session, parent.oid, &added, child_name.as_deref())
-                        .await?
-                {
-                    values
-                        .entry(parent.oid)
-                        .or_default()
-                        .insert(added.column.name, value);
-                }
-            }
-        }
-        Ok(())
+    /// Iterates over the old OID of each child that returns, that of its parent, and the end of the step.
+    pub(crate) fn iter_detached_children(&self) -> impl Iterator<Item = (u32, u32, Cut)> {
+        self.parents.iter().flat_map(|parent| {
+            parent
+                .child_oids
+                .iter()
+                .map(|oid| (*oid, parent.oid, parent.step_end))
+        })
     }
 
     pub(crate) async fn check_parents(

@@ -13,7 +13,7 @@ use crate::executor::suppress_triggers;
 use crate::executor::transaction::Transaction;
 use crate::sql::format_literal;
 use crate::{Result, Session};
-use api::{ApiError, ErrorCode};
+use api::{ApiError, ErrorCode, UndoColumn};
 use postgres_protocol::escape::escape_identifier;
 use std::collections::HashSet;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -40,6 +40,13 @@ FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_attrdef ON (adreli
   format('UPDATE ONLY %s SET %2$I = DEFAULT WHERE num_nulls(%2$I) = 1', attrelid::regclass, attname) command,
   LATERAL (SELECT CASE WHEN relforcerowsecurity THEN 'ALTER TABLE ' || attrelid::regclass END) forced (alter_table)
 WHERE c.oid = ANY ($2) AND relkind = 'r' AND attname = $1::text::json ->> 1";
+
+/// The table and the column of the `StatementKind::Default` $1, and its default.
+const DESCRIBE_DEFAULT: &str = "
+SELECT (pg_identify_object('pg_class'::regclass, attrelid, 0)).identity AS table, quote_ident(attname) AS column,
+  'defaulted' AS action, pg_get_expr(adbin, adrelid) AS value
+FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+WHERE attrelid = ($1::text::json ->> 0)::regclass AND attname = $1::text::json ->> 1";
 
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
@@ -106,12 +113,13 @@ impl<'a> SchemaExecution<'a> {
     }
 
     /// Recreates everything else, and fails unless the definitions equal those before the steps.
-    /// `initial_values` is parameter $2 of `alignment.sql`.
+    /// `initial_values` is parameter $2 of `alignment.sql`. Returns the recreated columns in which rows got the default.
     pub async fn run_after_rows(
         &mut self,
         transaction: &mut Transaction<'_>,
         initial_values: &str,
-    ) -> Result<()> {
+    ) -> Result<Vec<UndoColumn>> {
+        let mut defaulted = Vec::new();
         for reversal in self.reversals {
             transaction.run_statement(DEFINITION_SETTINGS).await?;
             self.set_names(transaction, &reversal.names).await?;
@@ -123,6 +131,7 @@ impl<'a> SchemaExecution<'a> {
                 .chunk_by(|left, right| left.evaluates_rows() == right.evaluates_rows())
             {
                 if statements[0].evaluates_rows() {
+                    defaulted.extend(list_defaulted(transaction.session, statements).await?);
                     transaction.run_statement(&self.restore_path).await?;
                 }
                 run_creation(transaction, statements, initial_values).await?;
@@ -134,7 +143,7 @@ impl<'a> SchemaExecution<'a> {
                 .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
                 .await?;
         }
-        Ok(())
+        Ok(defaulted)
     }
 
     /// The name and the schema are reversed independently, because a later commit may have changed the other.
@@ -383,6 +392,29 @@ impl SchemaReversal {
 
 fn format_temporary_name(address: Address) -> String {
     format!("bunting_undo_{}_{}", address.oid, address.sub)
+}
+
+/// Returns the columns in which `statements` will give some row the default.
+async fn list_defaulted(session: &Session, statements: &[Statement]) -> Result<Vec<UndoColumn>> {
+    let mut columns = Vec::new();
+    for statement in statements
+        .iter()
+        .filter(|it| it.kind == StatementKind::Default)
+    {
+        for it in session
+            .query_records::<UndoColumn>(DESCRIBE_DEFAULT, &[&statement.text])
+            .await?
+        {
+            let query = format!(
+                "SELECT EXISTS (SELECT FROM {} WHERE num_nulls({}) = 1)",
+                it.table, it.column
+            );
+            if session.query_values(&query, &[]).await?[0] {
+                columns.push(it);
+            }
+        }
+    }
+    Ok(columns)
 }
 
 async fn run_creation(

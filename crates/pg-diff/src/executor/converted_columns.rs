@@ -1,0 +1,140 @@
+//! Finds the columns whose old values may be no values now.
+//!
+//! An `ALTER TYPE` that rewrites the table may have had any `USING` expression, even for the same type. One that does
+//! not rewrite it changes no value.
+
+use super::catalog::Column;
+use super::expressions::Expression;
+use super::input::{Identity, SourceColumn};
+use super::target::Target;
+use crate::undo::Snapshots;
+use crate::undo::column_history::TableLog;
+use crate::{Result, Session};
+use std::collections::BTreeMap;
+use types::Lsn;
+
+pub(super) enum Conversion {
+    /// The log proves that the values went through this cast.
+    Cast(Expression),
+    /// The old and the new versions of the step have different types.
+    WithinStep,
+    Unknown,
+}
+
+impl SourceColumn {
+    /// Whether each enum and composite type that both columns contain still gives a value the same text.
+    fn has_same_text(&self, column: &Column) -> bool {
+        let get_owner = |part: &String| part.split(':').next().map(str::to_owned);
+        let mut changed = self.definition.type_parts.difference(&column.type_parts);
+        match self.identity {
+            Identity::Number(number) if number == column.number => changed.next().is_none(),
+            // The type may have been recreated with the column.
+            _ => !changed.any(|old| {
+                column
+                    .type_parts
+                    .iter()
+                    .any(|new| get_owner(new) == get_owner(old))
+            }),
+        }
+    }
+}
+
+/// Returns the cast from `old` to `column`, which is the same column, if `log` proves that nothing else converted it.
+async fn find_cast(
+    session: &Session,
+    log: &TableLog,
+    old: &Column,
+    column: &Column,
+) -> Result<Option<Expression>> {
+    let has_named_parts = !old.type_parts.is_empty() || !column.type_parts.is_empty();
+    let is_known =
+        log.is_recorded_since(Lsn::ZERO) && !(has_named_parts && log.may_alter_type_text());
+    // A conversion without a rewrite may lack provenance, so the casts must end at the current type.
+    let casts = log.find_casts(column.number).filter(|casts| {
+        let last = casts
+            .steps
+            .last()
+            .map(|it| (it.target.oid, it.target.modifier));
+        is_known && last == Some((column.type_oid, column.type_modifier))
+    });
+    match casts {
+        Some(casts) => Expression::from_casts(session, &old.quoted_name, casts).await,
+        None => Ok(None),
+    }
+}
+
+/// Returns the conversions since the batch `index`, by current column number. With `selects_kind`, the undo does not
+/// reverse one within that step either.
+pub(super) async fn list_converted_columns(
+    session: &Session,
+    snapshots: &dyn Snapshots,
+    target: &Target<'_>,
+    index: usize,
+    selects_kind: bool,
+) -> Result<BTreeMap<i16, Conversion>> {
+    let mut conversions = BTreeMap::new();
+    let Some(history) = target.history else {
+        return Ok(conversions);
+    };
+    let (step, filenode) = (&history.steps[index], target.table.filenode);
+    let (mut start, mut file) = (step.cuts.end, step.files[1]);
+    if selects_kind && step.files[0].is_some() {
+        (start, file) = (step.cuts.start, step.files[0]);
+    }
+    let replaced_file = file.filter(|file| file.file_number != filenode);
+    // Each has its source, and whether it has certainly been converted.
+    let mut altered = Vec::new();
+    for column in target.columns.iter().map(|it| &it.definition) {
+        let Some(source) = target
+            .find_source(index, column)
+            .map(|it| &target.batches[index].columns[it])
+        else {
+            continue;
+        };
+        if step.has_only_refills && matches!(source.identity, Identity::Number(_)) {
+            continue;
+        }
+        let old = &source.definition;
+        let has_other_type =
+            (old.type_oid, old.type_modifier) != (column.type_oid, column.type_modifier);
+        let is_converted = !source.has_same_text(column)
+            || source.identity == Identity::Number(column.number)
+                && has_other_type
+                && replaced_file.is_some();
+        if is_converted || old.version != column.version && !step.has_only_refills {
+            altered.push((source, column, is_converted));
+        }
+    }
+    let Some(file) = replaced_file.filter(|_| !altered.is_empty()) else {
+        let converted = altered.iter().filter(|it| it.2);
+        return Ok(converted
+            .map(|it| (it.1.number, Conversion::Unknown))
+            .collect());
+    };
+    let log = TableLog::read_to_head(snapshots, history.oid, (start, file), filenode).await?;
+    let mut rewritten = Vec::new();
+    for rewrite in &log.rewrites {
+        let is_within_step = rewrite.commit.after <= step.cuts.end.lsn;
+        let numbers = rewrite.list_converted_columns(snapshots).await?;
+        rewritten.extend(numbers.into_iter().map(|number| (number, is_within_step)));
+    }
+    for (source, column, is_converted) in altered {
+        let (old, is_same_table) = (&source.definition, history.oid == target.table.oid);
+        let is_own = |number: i16| number == old.number || is_same_table && number == column.number;
+        let own = Vec::from_iter(rewritten.iter().filter(|it| is_own(it.0)));
+        if !is_converted && own.is_empty() && log.is_complete {
+            continue;
+        }
+        let mut conversion = Conversion::Unknown;
+        if own.iter().any(|it| it.1) {
+            conversion = Conversion::WithinStep;
+        } else if is_same_table
+            && old.number == column.number
+            && let Some(cast) = find_cast(session, &log, old, column).await?
+        {
+            conversion = Conversion::Cast(cast);
+        }
+        conversions.insert(column.number, conversion);
+    }
+    Ok(conversions)
+}
