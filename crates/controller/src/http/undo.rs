@@ -8,10 +8,11 @@ use super::{
 use crate::{history_leases::HistoryLease, undo::Undo};
 use api::{UndoEntry, time::parse_time};
 use axum::response::Response;
+use control_protocol::ClusterView;
 use control_protocol::error::{Error, Result};
 use types::changes::CommitSelection;
 use types::names::DEFAULT_DATABASE;
-use types::{CLOCK_SKEW_MAX, Lsn, Timestamp};
+use types::{CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
 use utoipa_axum::routes;
 
 pub fn build_routes() -> Routes {
@@ -72,6 +73,7 @@ async fn undo_commits(
             .update_once(&tenant, request, Some(branch), |_| Ok(()))
             .await?;
     }
+    let packs_ledger = controller.get_format_version() < FormatVersion::V3;
     let undo = Undo {
         lease: HistoryLease::acquire(&controller.0, tenant.id).await,
         controller: controller.0,
@@ -89,6 +91,7 @@ async fn undo_commits(
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,
             operation_id: is_repeatable.then_some(request.operation.0),
+            packs_ledger,
         },
         mode: body.mode,
     };

@@ -13,7 +13,7 @@ use super::stage::MOVES;
 use super::target::{Target, TargetColumn};
 use super::tracing::format_is_traced_row;
 use super::transaction::Transaction;
-use crate::sql::{format_literal, format_nullable, join_list, join_with};
+use crate::sql::{format_literal, format_nullable, join_list};
 use crate::undo::definitions::{SchemaReversal, report_conflict};
 use crate::undo::lineage::Absence;
 use crate::{Result, Session};
@@ -25,22 +25,10 @@ use types::Lsn;
 use types::changes::{Commit, Position};
 
 pub(crate) const LEDGER: &str = "information_schema.bunting_undo";
-/// The `skipped_ids` of an entry for `pg_class` whose undo has also recorded its recreated columns.
-pub(super) const HAS_COLUMN_ENTRIES: &str = "'{1}'";
-/// Replaces the entry of an undo that was itself reversed. `skipped_ids` are the fields of an `EarlierUndo`,
-/// then 1 if that undo had one range of commits and no `--only` and neither undo merged columns, and then the IDs that it skipped.
-const REVERSED_UNDO_KIND: &str = "'reversed undo'";
-/// Marks an undo without `--merge-columns`, so that no later commit had written a row that it reversed.
-const UNMERGED_KIND: &str = "'unmerged'";
-/// `skipped_ids` are the block and item of each version that an undo updated to another row with its key, or
-/// deleted to move its row to another partition.
-const REPLACED_ROWS_KIND: &str = "'replaced rows'";
-/// `skipped_ids` are the block and item of each version that an undo deleted to insert its row again, in the order of those inserts.
-const REINSERTED_ROWS_KIND: &str = "'reinserted rows'";
-/// Precedes those three kinds once their undo is reversed. The first pair of `skipped_ids` is then its transaction ID and 0.
-const FORMER_PREFIX: &str = "'former '";
-/// In the `kind` of an entry for `pg_class`, precedes the `change_keys` that an undo has reversed.
-const SCHEMA_CHANGES_PREFIX: &str = "'schema changes '";
+/// A subquery for the entries of every release, with the columns of `LEDGER` and their `xmin` as `version`.
+pub(super) const ENTRIES: &str = include_str!("ledger_entries.sql");
+/// The last statement of an undo while controllers of format version 2 may read the ledger.
+pub(super) const PACK_ENTRIES: &str = include_str!("packed_entries.sql");
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -88,14 +76,14 @@ pub(crate) async fn list_earlier_undos(
     table_oid: u32,
 ) -> Result<Vec<EarlierUndo>> {
     let query = format!(
-        "WITH entries AS (SELECT xmin::text::int8 AS xid, * FROM {LEDGER} WHERE table_oid = $1)
-SELECT xid, start_lsn, end_lsn,
-  CASE kind WHEN {REPLACED_ROWS_KIND} THEN positions WHEN {UNMERGED_KIND} THEN '{{}}' END AS replaced_positions,
-  CASE kind WHEN {REINSERTED_ROWS_KIND} THEN positions ELSE '{{}}' END AS reinserted_positions
-FROM (SELECT xid, lower(range), upper(range), kind, skipped_ids FROM entries, unnest(commits) range
-  UNION SELECT undo.skipped_ids[1], undo.skipped_ids[2], undo.skipped_ids[3], substr(list.kind, length({FORMER_PREFIX}) + 1), list.skipped_ids[2:]
-  FROM entries undo LEFT JOIN entries list ON list.kind ^@ {FORMER_PREFIX} AND list.skipped_ids[1][1] = undo.skipped_ids[1]
-  WHERE undo.kind = {REVERSED_UNDO_KIND}) undos (xid, start_lsn, end_lsn, kind, positions)"
+        "WITH entries AS (SELECT * FROM {ENTRIES} entry WHERE table_oid = $1)
+SELECT xid, lower(lsns) AS start_lsn, upper(lsns) AS end_lsn,
+  CASE WHEN entry_type IN ('replaced rows', 'unmerged') THEN positions END AS replaced_positions,
+  CASE entry_type WHEN 'reinserted rows' THEN positions ELSE '{{}}' END AS reinserted_positions
+FROM (SELECT version::text::int8, range, entry_type, positions FROM entries, unnest(commits) range
+  UNION SELECT undo.undo_xid, undo.reversed_lsns, list.entry_type, list.positions
+  FROM entries undo LEFT JOIN entries list ON list.positions IS NOT NULL AND list.undo_xid = undo.undo_xid
+  WHERE undo.entry_type = 'reversed undo') undos (xid, lsns, entry_type, positions)"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -104,8 +92,8 @@ FROM (SELECT xid, lower(range), upper(range), kind, skipped_ids FROM entries, un
 pub(super) async fn list_reversed_tables(session: &Session, lsns: Range<Lsn>) -> Result<Vec<u32>> {
     let (start, end) = (lsns.start.0, lsns.end.0);
     let query = format!(
-        "SELECT table_oid FROM {LEDGER} WHERE lower(commits) = {start} AND commits @> numrange({start}, {end})
-  AND skipped_ids = '{{}}' AND (kind IS NULL OR kind = {})",
+        "SELECT table_oid FROM {ENTRIES} entry WHERE lower(commits) = {start} AND commits @> numrange({start}, {end})
+  AND entry_type = 'rows' AND change_ids = '{{}}' AND (change_kind IS NULL OR change_kind = {})",
         format_kind_literal(RowChangeKind::Update)
     );
     session.query_values(&query, &[]).await
@@ -138,17 +126,18 @@ impl Ledger {
         let (commits, kind) = (self.format_commits(), format_kind());
         let is_entry = format!("entry.commits = {commits} AND entry.table_oid = {table_oid}");
         format!(
-            "EXISTS (SELECT FROM {LEDGER} entry WHERE {is_entry}) AND s.id IN (SELECT change_id FROM (
-  SELECT entry.id, s.id FROM {LEDGER} entry, {staging} s WHERE {is_entry} AND (entry.kind IS NULL OR entry.kind = {kind})
-  EXCEPT SELECT entry.id, unnest(skipped_ids) FROM {LEDGER} entry WHERE {is_entry}) reversed (entry_id, change_id))"
+            "EXISTS (SELECT FROM {LEDGER} entry WHERE {is_entry}) AND s.id IN (
+  WITH entries AS (SELECT id, change_kind, change_ids FROM {ENTRIES} entry WHERE {is_entry} AND entry_type = 'rows')
+  SELECT change_id FROM (
+    SELECT entry.id, s.id FROM entries entry, {staging} s WHERE change_kind IS NULL OR change_kind = {kind}
+    EXCEPT SELECT id, unnest(change_ids) FROM entries) reversed (entry_id, change_id))"
         )
     }
 
     /// Returns the `change_keys` of the schema changes that undos of the same commits have reversed.
     pub async fn list_reversed_keys(&self, session: &Session) -> Result<HashSet<String>> {
         let query = format!(
-            "SELECT string_to_table(substr(kind, length({SCHEMA_CHANGES_PREFIX}) + 1), ' ') FROM {LEDGER} \
-             WHERE commits = {} AND kind ^@ {SCHEMA_CHANGES_PREFIX}",
+            "SELECT unnest(schema_change_keys) FROM {ENTRIES} entry WHERE commits = {} AND entry_type = 'schema changes'",
             self.format_commits()
         );
         Ok(HashSet::from_iter(session.query_values(&query, &[]).await?))
@@ -161,7 +150,8 @@ impl Ledger {
         table_oid: u32,
     ) -> Result<bool> {
         let query = format!(
-            "SELECT EXISTS (SELECT FROM {LEDGER} WHERE commits = {} AND table_oid = $1 AND kind IS NULL AND skipped_ids = '{{}}')",
+            "SELECT EXISTS (SELECT FROM {ENTRIES} entry
+WHERE commits = {} AND table_oid = $1 AND entry_type = 'rows' AND change_kind IS NULL AND change_ids = '{{}}')",
             self.format_commits()
         );
         Ok(session.query_values(&query, &[&table_oid]).await?[0])
@@ -189,13 +179,12 @@ impl Ledger {
         if recorded_count == keys.len() {
             return Ok(false);
         }
-        let keys = join_with(" ", keys);
-        // An earlier release writes and reads only the entry with this digest.
         let (commits, is_named) = (self.format_commits(), self.format_is_named());
-        let digest = format!("md5({})", format_literal(&descriptions.join(";")));
-        let fields = format!("{commits}, 'pg_class'::regclass::oid, {digest}");
-        let query =
-            format!("SELECT true FROM {LEDGER} WHERE (commits, table_oid, kind) = ({fields})");
+        // An earlier release has recorded only a digest of the descriptions.
+        let query = format!(
+            "SELECT true FROM {ENTRIES} entry WHERE commits = {commits} AND entry_type ^@ 'schema digest' AND schema_change_keys[1] = md5({})",
+            format_literal(&descriptions.join(";"))
+        );
         let is_new = transaction
             .session
             .query_values::<bool>(&query, &[])
@@ -204,8 +193,9 @@ impl Ledger {
         if is_new {
             let statements = format!(
                 "DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = 'pg_class'::regclass AND NOT commits && {commits};
-INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENTRIES}),
-  (gen_random_uuid(), {commits}, 'pg_class'::regclass, {SCHEMA_CHANGES_PREFIX} || '{keys}', false, {HAS_COLUMN_ENTRIES})"
+INSERT INTO {LEDGER} (entry_type, commits, table_oid, schema_change_keys)
+VALUES ('schema changes', {commits}, 'pg_class'::regclass, '{{{}}}')",
+                join_list(keys)
             );
             transaction.run_statement(statements).await?;
         }
@@ -222,8 +212,8 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
             return Ok(None);
         };
         let entries = format!(
-            "FROM {LEDGER} entry WHERE entry.kind = {REVERSED_UNDO_KIND} AND entry.table_oid = {table_oid} \
-             AND entry.skipped_ids[2:4] = '{{{},{},1}}'",
+            "FROM {ENTRIES} entry WHERE entry.entry_type = 'reversed undo' AND entry.table_oid = {table_oid} \
+             AND entry.reversed_lsns = numrange({}, {}) AND entry.is_adoptable",
             start.0, end.0
         );
         let query = format!("SELECT EXISTS (SELECT {entries})");
@@ -252,8 +242,8 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
             };
             let update = format!(
                 "UPDATE {staging} s SET new_version = t.xmin FROM ONLY {} t WHERE s.new_version IS NOT NULL AND {is_same_row}
-  AND t.xmin IN (SELECT entry.xmin {entries}) AND {is_mergeable}
-  AND NOT EXISTS (SELECT FROM (SELECT entry.xmin, unnest(entry.skipped_ids[5:]) {entries}) skipped (version, id)
+  AND t.xmin IN (SELECT entry.version {entries}) AND {is_mergeable}
+  AND NOT EXISTS (SELECT FROM (SELECT entry.version, unnest(entry.change_ids) {entries}) skipped (version, id)
     WHERE skipped.id = s.id AND skipped.version = t.xmin)",
                 table.name
             );
@@ -265,11 +255,11 @@ INSERT INTO {LEDGER} VALUES (gen_random_uuid(), {fields}, false, {HAS_COLUMN_ENT
     /// Keeps the children `orphan_ids` a conflict in a repetition, which finds a row with their parent's key.
     /// Both parameters are queries.
     pub(super) fn record_orphans(&self, orphan_ids: &str, staged_ids: &str) -> String {
-        let fields = format!("{}, 0, 'orphans'", self.format_commits());
+        let commits = self.format_commits();
         format!(
-            "INSERT INTO {CONFLICTS} SELECT change_id, {ORPHAN_REASON}
-FROM {LEDGER}, unnest(skipped_ids) change_id WHERE (commits, table_oid, kind) = ({fields}) AND change_id IN ({staged_ids});
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), {fields}, false, ARRAY({orphan_ids}) WHERE EXISTS ({orphan_ids})"
+            "INSERT INTO {CONFLICTS} SELECT change_id, {ORPHAN_REASON} FROM {ENTRIES} entry, unnest(change_ids) change_id
+WHERE entry_type = 'orphans' AND commits = {commits} AND change_id IN ({staged_ids});
+INSERT INTO {LEDGER} (entry_type, commits, change_ids) SELECT 'orphans', {commits}, ARRAY({orphan_ids}) WHERE EXISTS ({orphan_ids})"
         )
     }
 
@@ -306,7 +296,7 @@ FROM {staging} WHERE new_version IS NULL AND EXISTS (
         // Two rows that exchanged their partitions and keys look like two replacements.
         let marker = format_nullable(&has_unpaired_moves.then(|| Absence::Moved.format_tid()));
         format!(
-            "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, {}, {REPLACED_ROWS_KIND}, false,
+            "INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT 'replaced rows', {}, {},
   array_agg(translate({TID}::text, '()', '{{}}')::int8[]) || translate({marker}, '()', '{{}}')::int8[]
 FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpaired_moves} OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = p.{ID}) END
   AND {} HAVING count(*) > 0",
@@ -320,7 +310,7 @@ FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpair
 
     pub(super) fn record_reinserted_rows(&self) -> String {
         format!(
-            "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, table_oid, {REINSERTED_ROWS_KIND}, false,
+            "INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT 'reinserted rows', {}, table_oid,
   array_agg(translate(tid::text, '()', '{{}}')::int8[] ORDER BY id) FROM {REINSERTIONS} GROUP BY table_oid",
             self.format_commits()
         )
@@ -343,24 +333,25 @@ FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpair
         );
         let has_effect = format!("EXISTS ({reversed})");
         // Either entry shows that the ledger lists the rows which this undo has replaced.
-        let marker_kind = if merges_columns {
-            REPLACED_ROWS_KIND
+        let marker_type = if merges_columns {
+            "'replaced rows'"
         } else {
-            UNMERGED_KIND
+            "'unmerged'"
         };
         format!(
-            "WITH deleted AS (DELETE FROM {LEDGER} entry WHERE {is_named} AND table_oid = {table_oid} AND NOT commits && {commits}
-  AND ({has_effect} OR NOT has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING xmin::text::int8 AS xid, *
-), lists AS (INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {FORMER_PREFIX} || kind, false, ARRAY[[xid, 0]] || skipped_ids
-  FROM deleted WHERE kind IN ({UNMERGED_KIND}, {REPLACED_ROWS_KIND}, {REINSERTED_ROWS_KIND}))
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {REVERSED_UNDO_KIND}, false, ARRAY[xid, lower(range), upper(range),
-  (kind IS NULL AND commits <@ range
-    AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE kind = {UNMERGED_KIND}))::int]
-  || CASE WHEN kind IS NULL THEN skipped_ids END
-FROM deleted, unnest(commits) range;
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {marker_kind}, false, '{{}}' WHERE {has_effect};
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), {commits}, {table_oid}, {kind},
-  EXISTS ({reversed} AND new_version IS NULL),
+            "WITH deleted AS (DELETE FROM {LEDGER} stored USING {ENTRIES} entry
+  WHERE stored.id = entry.id AND {is_named} AND entry.table_oid = {table_oid} AND NOT entry.commits && {commits}
+    AND ({has_effect} OR NOT entry.has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING entry.version::text::int8 AS xid, entry.*
+), lists AS (INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, positions)
+  SELECT entry_type, table_oid, xid, positions FROM deleted WHERE positions IS NOT NULL)
+INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, reversed_lsns, is_adoptable, change_ids)
+SELECT 'reversed undo', table_oid, xid, range,
+  is_whole AND commits <@ range AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE entry_type = 'unmerged'),
+  CASE WHEN is_whole THEN change_ids END
+FROM deleted, unnest(commits) range, LATERAL (SELECT entry_type = 'rows' AND change_kind IS NULL) whole (is_whole);
+INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT {marker_type}, {commits}, {table_oid}, '{{}}' WHERE {has_effect};
+INSERT INTO {LEDGER} (entry_type, commits, table_oid, change_kind, has_restored_rows, change_ids)
+SELECT 'rows', {commits}, {table_oid}, {kind}, EXISTS ({reversed} AND new_version IS NULL),
   ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) || {left_out_ids} WHERE {has_effect}"
         )
     }

@@ -161,12 +161,15 @@ impl Executor {
             }
             attempt_count += 1;
         };
-        if mode == UndoMode::Sql {
-            transaction.enclose_script(privileges::plan_memberships(session).await?);
-        }
         result.is_applied = mode == UndoMode::Apply && result.error.is_none();
         if result.is_applied {
             applied_requests::record_applied_result(session, &self.options, &result).await?;
+        }
+        if self.options.packs_ledger {
+            transaction.run_statement(ledger::PACK_ENTRIES).await?;
+        }
+        if mode == UndoMode::Sql {
+            transaction.enclose_script(privileges::plan_memberships(session).await?);
         }
         session
             .run_statements(if result.is_applied {

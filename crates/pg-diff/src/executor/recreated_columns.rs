@@ -1,10 +1,10 @@
 //! Matches the columns of old row versions with those that undos have recreated under a new `attnum`.
 //!
-//! The ledger has an entry for each such column, whose `skipped_ids` are its old and its new number.
+//! The ledger has an entry for each such column.
 
 use super::catalog::{Column, Table};
 use super::input::{Batch, Identity, REFILL_BIT, SourceColumn, TableHistory};
-use super::ledger::{HAS_COLUMN_ENTRIES, LEDGER};
+use super::ledger::{ENTRIES, LEDGER};
 use super::target::Target;
 use super::transaction::Transaction;
 use crate::sql::{continue_list, format_literal, join_conditions, join_list};
@@ -13,8 +13,6 @@ use crate::undo::refuse_reversal;
 use crate::{Result, Session, refuse_request};
 use serde::Deserialize;
 
-const ENTRY_KIND: &str = "'recreated column'";
-
 /// Returns the statement that records the new numbers of `columns`, which must have their old names.
 pub(crate) fn plan_entries(columns: &[RecreatedColumn]) -> Option<String> {
     let rows = join_list(columns.iter().map(|column| {
@@ -22,7 +20,7 @@ pub(crate) fn plan_entries(columns: &[RecreatedColumn]) -> Option<String> {
         format!("({}::oid, {}, {name})", column.table_oid, column.number)
     }));
     (!rows.is_empty()).then(|| format!(
-        "INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', attrelid, {ENTRY_KIND}, false, ARRAY[old_number, attnum]
+        "INSERT INTO {LEDGER} (entry_type, table_oid, old_column_number, new_column_number) SELECT 'recreated column', attrelid, old_number, attnum
 FROM (VALUES {rows}) columns (attrelid, old_number, attname) JOIN pg_attribute USING (attrelid, attname)"
     ))
 }
@@ -49,14 +47,15 @@ impl Recreations {
 
 fn select_numbers() -> String {
     format!(
-        "SELECT ARRAY(SELECT skipped_ids FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY 1) AS numbers"
+        "SELECT ARRAY(SELECT ARRAY[old_column_number, new_column_number] FROM {ENTRIES} entry
+WHERE entry_type = 'recreated column' AND table_oid = $1 ORDER BY 1) AS numbers"
     )
 }
 
 /// Returns the numbers that undos have given to recreated columns of the table.
 pub(super) async fn list_new_numbers(session: &Session, table_oid: u32) -> Result<Vec<i16>> {
     let query = format!(
-        "SELECT skipped_ids[2]::int2 FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1"
+        "SELECT new_column_number FROM {ENTRIES} entry WHERE entry_type = 'recreated column' AND table_oid = $1"
     );
     session.query_values(&query, &[&table_oid]).await
 }
@@ -87,9 +86,11 @@ pub(super) async fn match_columns(
     if let Some(step) = history.map(|history| &history.steps[0]) {
         let query = format!(
             "{},
-  EXISTS (SELECT FROM {LEDGER} WHERE table_oid = 'pg_class'::regclass AND skipped_ids <> {HAS_COLUMN_ENTRIES}
+  EXISTS (SELECT FROM {ENTRIES} entry WHERE entry_type = 'schema digest without columns'
           AND upper(commits) > {} AND NOT commits @> {}::numeric) AS is_incomplete",
-            select_numbers(), step.cuts.end.lsn.0, step.cuts.start.lsn.0
+            select_numbers(),
+            step.cuts.end.lsn.0,
+            step.cuts.start.lsn.0
         );
         recreations = session
             .query_records(&query, &[&table.oid])

@@ -4,7 +4,7 @@
 
 use super::apply::disable_replica_triggers;
 use super::catalog::{find_table, list_columns};
-use super::ledger::LEDGER;
+use super::ledger::{ENTRIES, LEDGER};
 use super::privileges::plan_row_security_bypass;
 use super::transaction::Transaction;
 use crate::sql::{join_list, join_with};
@@ -12,7 +12,8 @@ use crate::undo::references::ColumnTypes;
 use crate::{Result, Session};
 use std::collections::HashMap;
 
-const ENTRY_KIND: &str = "'recreated object'";
+/// Its `table_oid` is the old OID.
+const ENTRY_TYPE: &str = "'recreated object'";
 
 /// For each of the objects $1, their row types, array types and extension members: a row of its OID and
 /// the expression that finds it by name.
@@ -53,15 +54,16 @@ pub(crate) async fn plan_entries(before: &Session, oids: &[u32]) -> Result<Optio
 
 /// Each of `rows` has an old OID and the expression for the new one.
 pub(super) fn format_entries(rows: Vec<String>) -> Option<String> {
-    // `table_oid` is the old OID, and `skipped_ids` holds the new one. An object can be recreated twice,
-    // and the rows that an undo has restored in a table are then in its successor.
+    // An object can be recreated twice, and the rows that an undo has restored in a table are then in its successor.
     (!rows.is_empty()).then(|| {
         format!(
             "WITH objects AS (SELECT * FROM (VALUES {}) objects (old_oid, new_oid) WHERE new_oid IS NOT NULL), earlier AS (
-  DELETE FROM {LEDGER} USING objects WHERE kind = {ENTRY_KIND} AND skipped_ids[1] = old_oid RETURNING table_oid, new_oid
-), copied AS (INSERT INTO {LEDGER} SELECT gen_random_uuid(), commits, new_oid, kind, has_restored_rows, skipped_ids
-  FROM {LEDGER} JOIN objects ON table_oid = old_oid WHERE NOT isempty(commits))
-INSERT INTO {LEDGER} SELECT gen_random_uuid(), '{{}}', table_oid, {ENTRY_KIND}, false, ARRAY[new_oid::int8]
+  DELETE FROM {LEDGER} stored USING {ENTRIES} entry, objects
+  WHERE stored.id = entry.id AND entry.new_oid = old_oid RETURNING entry.table_oid, objects.new_oid
+), copied AS (INSERT INTO {LEDGER} (entry_type, commits, table_oid, has_restored_rows, change_kind, change_ids, positions)
+  SELECT entry_type, commits, objects.new_oid, has_restored_rows, change_kind, change_ids, positions
+  FROM {ENTRIES} entry JOIN objects ON table_oid = old_oid WHERE NOT isempty(commits))
+INSERT INTO {LEDGER} (entry_type, table_oid, new_oid) SELECT {ENTRY_TYPE}, table_oid, new_oid
 FROM (TABLE earlier UNION SELECT old_oid::oid, new_oid FROM objects) entries",
             join_list(rows)
         )
@@ -71,7 +73,7 @@ FROM (TABLE earlier UNION SELECT old_oid::oid, new_oid FROM objects) entries",
 /// Returns `old_oid` if no undo has recreated the object.
 pub(crate) async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
     let query = format!(
-        "SELECT skipped_ids[1]::oid FROM {LEDGER} WHERE kind = {ENTRY_KIND} AND table_oid = $1 ORDER BY age(xmin)"
+        "SELECT new_oid FROM {ENTRIES} entry WHERE entry_type = {ENTRY_TYPE} AND table_oid = $1 ORDER BY age(version)"
     );
     let oids = session.query_values(&query, &[&old_oid]).await?;
     Ok(oids.first().copied().unwrap_or(old_oid))
@@ -80,7 +82,7 @@ pub(crate) async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32>
 /// Returns the current OID of each recreated object, by its old one.
 pub(super) async fn list_new_oids(session: &Session) -> Result<HashMap<u32, u32>> {
     let query = format!(
-        "SELECT ARRAY[table_oid, skipped_ids[1]::oid] FROM {LEDGER} WHERE kind = {ENTRY_KIND} ORDER BY age(xmin) DESC"
+        "SELECT ARRAY[table_oid, new_oid] FROM {ENTRIES} entry WHERE entry_type = {ENTRY_TYPE} ORDER BY age(version) DESC"
     );
     let pairs: Vec<Vec<u32>> = session.query_values(&query, &[]).await?;
     Ok(pairs.iter().map(|it| (it[0], it[1])).collect())
@@ -92,7 +94,7 @@ pub(super) async fn update_references(
     table_oids: Option<Vec<u32>>,
 ) -> Result<()> {
     let session = transaction.session;
-    let entries = format!("FROM {LEDGER} WHERE kind = {ENTRY_KIND}");
+    let entries = format!("FROM {ENTRIES} entry WHERE entry_type = {ENTRY_TYPE}");
     if !has_rows(session, &entries).await? {
         return Ok(());
     }
@@ -120,7 +122,7 @@ async fn plan_update(session: &Session, table_oid: u32, entries: &str) -> Result
     let Some(table) = find_table(session, table_oid).await? else {
         return Ok(Vec::new());
     };
-    let new_oids = format!("(SELECT jsonb_object_agg(table_oid, skipped_ids[1]) {entries})");
+    let new_oids = format!("(SELECT jsonb_object_agg(table_oid, new_oid::int8) {entries})");
     let columns = list_columns(session, table_oid).await?;
     let types = ColumnTypes::load_types(session, &columns).await?;
     let (name, mut assignments, mut conditions) = (&table.name, Vec::new(), Vec::new());

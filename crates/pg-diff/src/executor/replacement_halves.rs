@@ -4,7 +4,7 @@
 //! `--only` lists it as skipped, and a reversed half has an entry of its own.
 
 use super::constraints::format_is_reversed;
-use super::ledger::{LEDGER, Ledger};
+use super::ledger::{ENTRIES, LEDGER, Ledger};
 use super::recreated_columns::refuse_partial_rows;
 use super::replacements::REPLACEMENTS;
 use super::target::Target;
@@ -14,11 +14,7 @@ use crate::Result;
 use crate::sql::join_list;
 use api::{RowChangeKind, UndoResult, UndoTable};
 
-/// In ledger entries of these kinds, `skipped_ids` are the replacements whose half is reversed.
-const HALF_KINDS: [(RowChangeKind, &str); 2] = [
-    (RowChangeKind::Delete, "'replacing delete'"),
-    (RowChangeKind::Insert, "'replacing insert'"),
-];
+const HALF_KINDS: [RowChangeKind; 2] = [RowChangeKind::Delete, RowChangeKind::Insert];
 
 /// Returns the temporary table of the IDs of the replacements that `select_halves` has found.
 pub(super) fn format_id_table(target: &Target) -> String {
@@ -40,9 +36,10 @@ pub(super) async fn select_halves(
         format_id_table(target),
     );
     let (commits, table_oid) = (ledger.format_commits(), target.format_oid());
-    let reversed_ids = HALF_KINDS.map(|(_, kind)| {
+    let reversed_ids = HALF_KINDS.map(report::format_kind_literal).map(|kind| {
         format!(
-            "SELECT unnest(skipped_ids) FROM {LEDGER} WHERE (commits, table_oid, kind) = ({commits}, {table_oid}, {kind})"
+            "SELECT unnest(change_ids) FROM {ENTRIES} entry
+WHERE (entry_type, commits, table_oid, change_kind) = ('replacement half', {commits}, {table_oid}, {kind})"
         )
     });
     let [deletes, inserts] = &reversed_ids;
@@ -59,7 +56,7 @@ pub(super) async fn select_halves(
             .await?;
     }
     let (mut left_out_counts, mut removed_ids) = (Vec::new(), Vec::new());
-    for ((kind, _), reversed) in HALF_KINDS.into_iter().zip(&reversed_ids) {
+    for (kind, reversed) in HALF_KINDS.into_iter().zip(&reversed_ids) {
         let query = format!(
             "SELECT unnest(ARRAY[count(r.id), count(*) - count(r.id)]) FROM {ids} LEFT JOIN ({reversed}) r (id) USING (id)"
         );
@@ -99,9 +96,11 @@ pub(super) async fn select_halves(
 
 /// Returns the statement that records the halves that an undo with `only` reverses.
 pub(super) fn write_entry(ledger: &Ledger, target: &Target, only: RowChangeKind) -> Option<String> {
-    let (_, kind) = HALF_KINDS.iter().find(|(kind, _)| *kind == only)?;
+    let kind = HALF_KINDS
+        .contains(&only)
+        .then(|| report::format_kind_literal(only))?;
     Some(format!(
-        "INSERT INTO {LEDGER} SELECT gen_random_uuid(), {}, {}, {kind}, false, array_agg(id)
+        "INSERT INTO {LEDGER} (entry_type, commits, table_oid, change_kind, change_ids) SELECT 'replacement half', {}, {}, {kind}, array_agg(id)
 FROM {} s JOIN {} USING (id) WHERE {} HAVING count(*) > 0",
         ledger.format_commits(),
         target.format_oid(),

@@ -94,6 +94,8 @@ pub struct Options {
     pub conflict_count_max: Option<u64>,
     /// Identifies a request that has an idempotency key and `UndoMode::Apply`.
     pub operation_id: Option<u64>,
+    /// A controller of format version 2 may read the ledger.
+    pub packs_ledger: bool,
 }
 
 /// The rows that the steps changed, as they were before and after.

@@ -1,17 +1,32 @@
--- The ledger has one row per undo and table. An undo writes it in its own transaction, so it exists
--- exactly if the undo committed. pg_dump omits information_schema.
+-- The ledger. An undo writes its entries in its own transaction, so they exist exactly if it committed.
+-- docs/internals/undo.md lists the columns of each entry_type. pg_dump omits information_schema.
 CREATE TABLE IF NOT EXISTS information_schema.bunting_undo (
     id pg_catalog.uuid NOT NULL,
     -- The log positions of the reversed commits.
     commits pg_catalog.nummultirange NOT NULL,
     table_oid pg_catalog.oid NOT NULL,
-    -- If not NULL, only this kind of change was reversed.
+    -- With skipped_ids, the packed form of format version 2.
     kind pg_catalog.text,
     has_restored_rows pg_catalog.bool NOT NULL,
-    -- The changes that were skipped. Every undo of `commits` gives a change the same ID.
     skipped_ids pg_catalog.int8[] NOT NULL
 );
-GRANT SELECT, INSERT, DELETE ON information_schema.bunting_undo TO owner, pg_database_owner;
+-- No stored row is converted, because its xmin identifies its undo. ALTER TABLE would wait for a running undo.
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute
+        WHERE attrelid = 'information_schema.bunting_undo'::pg_catalog.regclass AND attname = 'entry_type') THEN
+        ALTER TABLE information_schema.bunting_undo
+            ALTER id SET DEFAULT pg_catalog.gen_random_uuid(), ALTER commits SET DEFAULT '{}', ALTER table_oid SET DEFAULT 0,
+            ALTER kind SET DEFAULT 'unpacked', ALTER has_restored_rows SET DEFAULT false, ALTER skipped_ids SET DEFAULT '{1}',
+            ADD IF NOT EXISTS entry_type pg_catalog.text, ADD IF NOT EXISTS undo_xid pg_catalog.int8,
+            ADD IF NOT EXISTS change_kind pg_catalog.text, ADD IF NOT EXISTS change_ids pg_catalog.int8[],
+            ADD IF NOT EXISTS positions pg_catalog.int8[], ADD IF NOT EXISTS reversed_lsns pg_catalog.numrange,
+            ADD IF NOT EXISTS is_adoptable pg_catalog.bool, ADD IF NOT EXISTS schema_change_keys pg_catalog.text[],
+            ADD IF NOT EXISTS new_oid pg_catalog.oid, ADD IF NOT EXISTS old_column_number pg_catalog.int2,
+            ADD IF NOT EXISTS new_column_number pg_catalog.int2, ADD IF NOT EXISTS request_id pg_catalog.text,
+            ADD IF NOT EXISTS result pg_catalog.json;
+    END IF;
+END $$;
+GRANT SELECT, INSERT, UPDATE, DELETE ON information_schema.bunting_undo TO owner, pg_database_owner;
 -- Only a superuser can lock these catalogs. A write that appends to an object locks none of its rows.
 CREATE OR REPLACE FUNCTION information_schema.bunting_lock_large_objects(pg_catalog.oid[]) RETURNS pg_catalog.int8
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
