@@ -2,6 +2,7 @@
 
 mod crashes;
 mod definitions;
+mod earlier_release;
 mod idempotency;
 mod known_issues;
 mod limits;

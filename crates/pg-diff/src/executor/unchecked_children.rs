@@ -14,6 +14,7 @@ use super::tracing::Tracing;
 use super::transaction::Transaction;
 use crate::undo::definitions::report_conflict;
 use crate::undo::lineage::CommitPages;
+use crate::undo::rewrites::list_statements;
 use crate::undo::sessions::open_session;
 use crate::undo::{Cut, Snapshots};
 use crate::{Result, Session};
@@ -143,7 +144,13 @@ fn list_written_files(commit: &Commit) -> HashSet<RelationId> {
 
 /// Whether `commit` may have created, renamed or attached a table, or added a foreign key.
 fn may_name_table(commit: &Commit) -> bool {
+    let is_unrelated = |command: &str| {
+        command.starts_with("DROP ")
+            || ["CREATE INDEX", "TRUNCATE TABLE", "VACUUM"].contains(&command)
+    };
     commit.has_catalog_changes
+        && list_statements(commit)
+            .is_none_or(|statements| statements.iter().any(|it| !is_unrelated(&it.command)))
 }
 
 async fn list_recreated_keys<'a>(

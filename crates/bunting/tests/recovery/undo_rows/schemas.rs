@@ -224,7 +224,7 @@ async fn restores_the_rows_of_any_table() {
             later: "ALTER TABLE t RENAME name TO full_name; ALTER TABLE t RENAME TO users;
                 ALTER TABLE users DROP obsolete, ADD name text NOT NULL DEFAULT 'old', ALTER full_name TYPE text;
                 ALTER TABLE users ALTER name SET DEFAULT 'new'",
-            arguments: &["--table", "users"],
+            arguments: &["--table", "users", "--set=name='old'"],
             query: "TABLE users",
             expected: Some("1|a|old 2|b|old"),
             expected_result: "users+1~1-0",

@@ -2,7 +2,7 @@
 
 use super::{Case, TargetCommit, check_cases, check_undo, read_state};
 use crate::{list_fields, run_sql};
-use test_cluster::TestCluster;
+use test_cluster::{TestCluster, get_current_time};
 
 #[tokio::test]
 async fn reports_what_a_selection_leaves_out() {
@@ -111,8 +111,11 @@ async fn restores_a_row_without_a_key_once() {
     );
     assert_eq!(read_notes().await, "a b");
 
-    // The undo of an undo. Its period has no end, so the first request ends it.
-    let undos = TargetCommit(start.0[..3].to_vec());
+    // The undo of an undo.
+    let extend_to_now = |start: &TargetCommit| {
+        TargetCommit([&start.0[..3], &[format!("--until={}", get_current_time())]].concat())
+    };
+    let undos = extend_to_now(&start);
     assert_eq!(undos.apply_undo(&cluster, &[]).await, "t+0~0-1");
     assert_eq!(
         undos.apply_undo(&cluster, &[]).await,
@@ -134,9 +137,9 @@ async fn restores_a_row_without_a_key_once() {
     .await;
     let mistake = TargetCommit::commit(&main, "ALTER TABLE t DROP note CASCADE").await;
     let start = TargetCommit::commit(&main, "").await;
-    for commits in [&mistake, &TargetCommit(start.0[..3].to_vec()), &mistake] {
-        commits.apply_undo(&cluster, &[]).await;
-    }
+    mistake.apply_undo(&cluster, &[]).await;
+    extend_to_now(&start).apply_undo(&cluster, &[]).await;
+    mistake.apply_undo(&cluster, &[]).await;
     assert_eq!(read_notes().await, "a b");
 }
 
