@@ -11,6 +11,7 @@ use crate::{
     error::{Error, Result},
     fences, log_clocks, logs,
     records::{self, RECORD_AGE_MAX},
+    shards,
     window::refuse_time,
 };
 use api::ErrorCode;
@@ -18,6 +19,7 @@ use catalog::{
     ArchivedHead, Authority, BranchRecord, ClientRequest, NewBranch, OperationId, Preconditions,
     Refusal, TenantRecord,
 };
+use futures::future::{Either, select};
 use log_client::Head;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
@@ -421,13 +423,35 @@ pub async fn find_cut(
 async fn send_cut_request(
     environment: &impl Environment,
     tenant: &TenantRecord,
-    request: FindCut,
+    mut request: FindCut,
     timeout: Duration,
 ) -> Result<LogPoint> {
     if request.through_lsn == request.spec.log.start.lsn {
         return Ok(request.spec.log.start);
     }
-    Ok(call_replicas(environment, &tenant.page_shards[0], &request, timeout).await?)
+    let deadline = environment.get_monotonic_time() + timeout;
+    loop {
+        // A page node that is behind its log gets a standby, and then loses the shard.
+        let spec = &request.spec;
+        let timeout = deadline.saturating_sub(environment.get_monotonic_time());
+        let call = Box::pin(call_replicas(
+            environment,
+            &spec.page_shards[0],
+            &request,
+            timeout,
+        ));
+        let reassignment = Box::pin(shards::wait_for_reassignment(
+            environment,
+            &tenant.name,
+            spec,
+        ));
+        let current = match select(call, reassignment).await {
+            Either::Left((cut, _)) => return Ok(cut?),
+            Either::Right((current, _)) => current,
+        };
+        request.spec.catalog_version = current.version;
+        request.spec.page_shards.clone_from(&current.page_shards);
+    }
 }
 
 /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.

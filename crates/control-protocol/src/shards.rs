@@ -16,11 +16,12 @@ use catalog::{BranchRecord, TenantRecord};
 use futures::future::try_join_all;
 use rpc::page::{WaitForIngest, WarmStandby};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use types::{Lsn, NodeAddress, PageShard, ShardId};
+use types::{BranchSpec, Lsn, NodeAddress, PageShard, ShardId};
 
 pub const SHARD_COUNT_MAX: u8 = 64;
 /// A move fails if its target needs longer. The target keeps warming until the move is repeated.
 const WARMING_TIMEOUT: Duration = Duration::from_secs(20);
+const REASSIGNMENT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Applies only if the shard is still assigned as `previous`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -140,6 +141,26 @@ pub(crate) fn plan_moves(
     plan_changes(topology, tenant, should_leave)
         .filter(|change| change.previous != change.next)
         .collect()
+}
+
+/// Returns a later record of the tenant of `spec`, in which the first shard has other nodes.
+pub(crate) async fn wait_for_reassignment(
+    environment: &impl Environment,
+    tenant_name: &str,
+    spec: &BranchSpec,
+) -> Arc<TenantRecord> {
+    loop {
+        environment.sleep_for(REASSIGNMENT_POLL_INTERVAL).await;
+        if let Ok(tenant) = environment
+            .get_tenant(tenant_name, REASSIGNMENT_POLL_INTERVAL)
+            .await
+            && tenant.id == spec.log.key.tenant
+            && tenant.version > spec.catalog_version
+            && tenant.page_shards[0] != spec.page_shards[0]
+        {
+            return tenant;
+        }
+    }
 }
 
 /// Publishes `changes`, and tells the running computes.

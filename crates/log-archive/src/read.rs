@@ -9,6 +9,7 @@ use futures::{
     stream::{self, BoxStream, FuturesOrdered},
 };
 use std::collections::VecDeque;
+use std::time::Duration;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use types::Lsn;
@@ -23,6 +24,9 @@ const PREFETCH_WAL_BYTES_INITIAL: u64 = 24 << 20;
 const DECODED_WAL_BYTES_MAX: u64 = 32 << 20;
 /// A reader fetches one object of up to this size without waiting for other readers' backlogs.
 const UNRESERVED_WAL_BYTES_MAX: u64 = 1 << 20;
+const SLOW_LINK_WAL_BYTES_MAX: u64 = 4 << 20;
+/// Covers an object of the usual size at 300 kB/s, or at half of that if the log compresses 2:1.
+const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Fetch = AbortOnDropHandle<(ArchivedObject, Result<Vec<WalChunk>>)>;
 
@@ -39,6 +43,7 @@ struct Prefetcher {
     fetches: FuturesOrdered<Fetch>,
     fetching_wal_bytes: u64,
     window_factor: usize,
+    wal_bytes_max: u64,
     chunks: VecDeque<WalChunk>,
 }
 
@@ -55,6 +60,26 @@ impl Archive {
         lsn: Lsn,
         budget: Option<ReadBudget>,
     ) -> impl Stream<Item = Result<WalChunk>> + Send + use<> {
+        self.read_with_window(lsn, budget, PREFETCH_WAL_BYTES_MAX)
+    }
+
+    /// Like [`Self::read_with_budget`], for a saturated link: large objects are read one at a time,
+    /// and a slow download is neither hedged nor repeated.
+    pub fn read_on_slow_link(
+        &self,
+        lsn: Lsn,
+        budget: ReadBudget,
+    ) -> impl Stream<Item = Result<WalChunk>> + Send + use<> {
+        let objects = self.objects.with_bulk_timeout(SLOW_LINK_TIMEOUT);
+        Self::new(objects, self.key).read_with_window(lsn, Some(budget), SLOW_LINK_WAL_BYTES_MAX)
+    }
+
+    fn read_with_window(
+        &self,
+        lsn: Lsn,
+        budget: Option<ReadBudget>,
+        wal_bytes_max: u64,
+    ) -> impl Stream<Item = Result<WalChunk>> + Send + use<> {
         let prefetcher = Prefetcher {
             archive: self.clone(),
             budget,
@@ -65,6 +90,7 @@ impl Archive {
             fetches: FuturesOrdered::new(),
             fetching_wal_bytes: 0,
             window_factor: 1,
+            wal_bytes_max,
             chunks: VecDeque::new(),
         };
         stream::try_unfold(prefetcher, |mut prefetcher| async move {
@@ -162,8 +188,9 @@ impl Prefetcher {
 
     async fn start_fetches(&mut self) -> Result<()> {
         let objects_max = PREFETCH_OBJECTS_MAX.min(PREFETCH_OBJECTS_INITIAL * self.window_factor);
-        let wal_bytes_max =
-            PREFETCH_WAL_BYTES_MAX.min(PREFETCH_WAL_BYTES_INITIAL * self.window_factor as u64);
+        let wal_bytes_max = self
+            .wal_bytes_max
+            .min(PREFETCH_WAL_BYTES_INITIAL * self.window_factor as u64);
         while self.fetches.len() < objects_max && self.fetching_wal_bytes < wal_bytes_max {
             if self.deferred_object.is_none() {
                 self.deferred_object = self.listing.try_next().await?;

@@ -1,14 +1,19 @@
 //! The task behind a reader: selects the source of each chunk, and the time to read it.
 
 use crate::batching::{BURST_BYTES, NextRead, schedule_read};
+use crate::link::LinkEstimate;
 use crate::members::{
     ARCHIVE_RETRY_DELAY, MEMBER_RETRY_DELAY, PollOutcome, Substitute, wait_for_commit,
 };
 use crate::{Demand, Error};
-use futures::{FutureExt, StreamExt};
-use log_archive::{Archive, ReadBudget, ReadReservation};
+use futures::{FutureExt, Stream, StreamExt};
+use log_archive::{Archive, ReadBudget, ReadReservation, WalChunk};
 use pg_filter::LogInput;
-use std::{future::pending, pin::pin};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering},
+};
+use std::{future::pending, pin::pin, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until, timeout},
@@ -23,6 +28,8 @@ const BACKLOG_CHUNK_BYTES: u64 = 2 << 20;
 const USUAL_CHUNK_BYTES_MAX: u64 = 4 * BACKLOG_CHUNK_BYTES;
 /// A chunk's reservation also covers the two batches of versions that its consumer holds.
 const RESERVED_BYTES_PER_WAL_BYTE: u64 = 3;
+/// After this time without a chunk, the archive is read as on a slow link.
+const ARCHIVE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Follower {
     pub client: rpc::Client,
@@ -37,6 +44,9 @@ pub(crate) struct Follower {
     pub substitute: Option<Substitute>,
     /// Whether the preferred member reported WAL past `lsn`.
     pub has_backlog: bool,
+    /// Also set while the archive is read, and while a chunk waits for the consumer.
+    pub is_behind: Arc<AtomicBool>,
+    pub link: LinkEstimate,
 }
 
 fn get_buffer(input: &mut LogInput) -> &mut bytes::Bytes {
@@ -87,10 +97,11 @@ impl Follower {
                 None
             };
             let is_newer = |demand: &Demand| demand.configuration.as_ref() != Some(configuration);
+            let (read_time, hedge_time) = (Instant::now(), OnceLock::new());
             let outcome = tokio::select! {
                 biased;
                 () = self.wait_for_demand(is_newer) => PollOutcome::Reconfigured,
-                outcome = self.poll_members(&addresses, preferred_index) => outcome,
+                outcome = self.poll_members(&addresses, preferred_index, &hedge_time) => outcome,
             };
             match outcome {
                 PollOutcome::Wal {
@@ -105,6 +116,10 @@ impl Follower {
                     }
                     let chunk_time = Instant::now();
                     let byte_count = inputs.iter_mut().map(|input| get_buffer(input).len()).sum();
+                    let hedged_duration = hedge_time.get().map(Instant::elapsed);
+                    self.link
+                        .record_chunk(byte_count, read_time.elapsed(), hedged_duration);
+                    self.is_behind.store(true, Ordering::Relaxed);
                     let Some(reservation) = large_reservation
                         .or(reservation)
                         .or_else(|| self.try_reserve_chunk(byte_count))
@@ -121,6 +136,7 @@ impl Follower {
                         self.send_input(input, "log-node").await;
                     }
                     drop(reservation);
+                    self.is_behind.store(has_more, Ordering::Relaxed);
                     let duration =
                         chunk_time - std::mem::replace(&mut previous_chunk_time, chunk_time);
                     // The remainder of a backlog says nothing about the log's rate.
@@ -153,7 +169,9 @@ impl Follower {
                 PollOutcome::Archived => {
                     drop(reservation);
                     let start_lsn = self.lsn;
+                    self.is_behind.store(true, Ordering::Relaxed);
                     let result = self.copy_archive_through(&addresses).await;
+                    self.is_behind.store(false, Ordering::Relaxed);
                     if self.lsn == start_lsn {
                         self.report_failure(result).await;
                         sleep(MEMBER_RETRY_DELAY).await;
@@ -205,7 +223,9 @@ impl Follower {
     /// Like [`Self::copy_archive`], but lets the members at `addresses` filter it if they can.
     async fn copy_archive_through(&mut self, addresses: &[&str]) -> Result<(), Error> {
         let start_lsn = self.lsn;
-        if let Some(shard) = self.shard.filter(|_| !addresses.is_empty())
+        if let Some(shard) = self
+            .shard
+            .filter(|_| !addresses.is_empty() && !self.link.is_slow())
             && let Err(error) = self.copy_archived_records(shard, addresses).await
         {
             tracing::info!(key = %self.key, %error, "reading the archive without a filter");
@@ -217,14 +237,36 @@ impl Follower {
 
     /// Forwards the archive up to its first gap.
     async fn copy_archive(&mut self) -> Result<(), Error> {
-        let budget = Some(self.budget.clone());
-        let mut chunks = pin!(self.archive.read_with_budget(self.lsn, budget));
-        while let Some(chunk) = chunks.next().await {
-            let chunk = chunk?;
+        if !self.link.is_slow() {
+            let chunks = self
+                .archive
+                .read_with_budget(self.lsn, Some(self.budget.clone()));
+            if self.send_chunks(chunks, ARCHIVE_STALL_TIMEOUT).await? {
+                return Ok(());
+            }
+            self.link.record_stall(ARCHIVE_STALL_TIMEOUT);
+        }
+        let chunks = self
+            .archive
+            .read_on_slow_link(self.lsn, self.budget.clone());
+        self.send_chunks(chunks, Duration::MAX).await.map(drop)
+    }
+
+    /// Returns false if a chunk takes longer than `chunk_timeout`.
+    async fn send_chunks(
+        &mut self,
+        chunks: impl Stream<Item = Result<WalChunk, Error>>,
+        chunk_timeout: Duration,
+    ) -> Result<bool, Error> {
+        let mut chunks = pin!(chunks);
+        while let Ok(next) = timeout(chunk_timeout, chunks.next()).await {
+            let Some(chunk) = next.transpose()? else {
+                return Ok(true);
+            };
             assert_eq!(chunk.start_lsn, self.lsn, "chunks must be contiguous");
             self.send_input(LogInput::Wal(chunk.wal), "archive").await;
         }
-        Ok(())
+        Ok(false)
     }
 
     /// The consumer checks that a filtered batch starts at its position.

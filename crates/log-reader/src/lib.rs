@@ -3,6 +3,7 @@
 mod archived_records;
 mod batching;
 mod follower;
+mod link;
 mod members;
 mod messages;
 
@@ -15,6 +16,7 @@ use follower::Follower;
 use log_archive::Archive;
 use object_client::ObjectClient;
 use pg_filter::LogInput;
+use std::sync::{Arc, Weak, atomic::AtomicBool};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 use types::{BranchKey, LogConfiguration, Lsn, ShardId};
@@ -26,6 +28,7 @@ const QUEUED_CHUNKS_MAX: usize = 1;
 pub struct LogReader {
     chunks: mpsc::Receiver<Result<(Lsn, LogInput), Error>>,
     control: ReaderControl,
+    is_behind: Weak<AtomicBool>,
     _follower: AbortOnDropHandle<()>,
 }
 
@@ -71,8 +74,11 @@ impl LogReader {
             output,
             substitute: None,
             has_backlog: false,
+            is_behind: Arc::default(),
+            link: link::LinkEstimate::default(),
         };
         Self {
+            is_behind: Arc::downgrade(&follower.is_behind),
             chunks,
             control: ReaderControl { demand },
             _follower: AbortOnDropHandle::new(tokio::spawn(follower.follow_log())),
@@ -96,6 +102,11 @@ impl LogReader {
             (start_lsn, LogInput::Wal(wal)) => Ok(WalChunk { start_lsn, wal }),
             (_, LogInput::Records(_)) => panic!("read_chunk needs a reader without a shard"),
         }
+    }
+
+    /// Returns a flag that is set while the reader knows of log that its consumer has not taken.
+    pub fn get_backlog_flag(&self) -> Weak<AtomicBool> {
+        self.is_behind.clone()
     }
 
     pub fn get_control(&self) -> ReaderControl {

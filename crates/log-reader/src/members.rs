@@ -8,7 +8,7 @@ use crate::{ReadReservation, messages::decompress_from};
 use futures::{StreamExt, stream::FuturesUnordered};
 use pg_filter::LogInput;
 use rpc::traffic::PeerZone;
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::OnceLock, time::Duration};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use types::{BranchKey, Lsn};
@@ -97,7 +97,13 @@ impl Follower {
         });
     }
 
-    pub async fn poll_members(&self, addresses: &[&str], preferred_index: usize) -> PollOutcome {
+    /// Sets `hedge_time` when it first asks a second member for WAL.
+    pub async fn poll_members(
+        &self,
+        addresses: &[&str],
+        preferred_index: usize,
+        hedge_time: &OnceLock<Instant>,
+    ) -> PollOutcome {
         let preferred_failed = tokio_util::sync::CancellationToken::new();
         let mut polls: FuturesUnordered<_> = addresses
             .iter()
@@ -109,6 +115,7 @@ impl Follower {
                         preferred_failed
                             .run_until_cancelled(self.wait_until_ahead(address))
                             .await;
+                        hedge_time.get_or_init(Instant::now);
                     }
                     let on_failure = || preferred_failed.cancel();
                     self.poll_member(index, address, on_failure).await
@@ -173,9 +180,8 @@ impl Follower {
             start_lsn: self.lsn,
             shard: self.shard,
         };
-        let call = self
-            .client
-            .call_with_timeout(address, &request, CALL_TIMEOUT);
+        let timeout = CALL_TIMEOUT + self.link.get_hedge_delay_min();
+        let call = self.client.call_with_timeout(address, &request, timeout);
         let (reservation, inputs, has_more) = match call.await? {
             ReadOutcome::Frames { frames, has_more } => {
                 let frames = frames.decode_frames(self.lsn)?;
@@ -209,7 +215,8 @@ impl Follower {
         let asked_at = Instant::now();
         wait_for_commit(self.client.clone(), address, self.key, self.lsn).await;
         // A response with WAL takes longer than this one did.
-        sleep((2 * asked_at.elapsed()).clamp(GRACE_PERIOD_MIN, GRACE_PERIOD_MAX)).await;
+        let grace_period = (2 * asked_at.elapsed()).clamp(GRACE_PERIOD_MIN, GRACE_PERIOD_MAX);
+        sleep(grace_period.max(self.link.get_hedge_delay_min())).await;
     }
 
     async fn wait_for_hedge(&self) {
@@ -228,7 +235,7 @@ impl Follower {
     async fn wait_for_archived_request(&self) {
         self.wait_for_demand(|demand| demand.requested_lsn > self.lsn)
             .await;
-        sleep(REQUESTED_ARCHIVE_DELAY).await;
+        sleep(REQUESTED_ARCHIVE_DELAY + self.link.get_hedge_delay_min()).await;
         while !matches!(
             pin!(self.archive.list_contiguous(self.lsn)).next().await,
             Some(Ok(_))

@@ -1,5 +1,6 @@
 //! One shard of one branch in memory: its lifetime, and waiting for its ingest.
 
+use crate::backlog::BacklogTracker;
 use crate::error::convert_error;
 use crate::hint_bits::StatusLoads;
 use crate::registry::BranchRegistry;
@@ -50,6 +51,7 @@ pub(crate) struct Branch {
     pub closed: CancellationToken,
     pub rebuild_lock: tokio::sync::Mutex<()>,
     pub status_loads: StatusLoads,
+    pub backlog: Mutex<BacklogTracker>,
     activity: Mutex<Activity>,
 }
 
@@ -116,6 +118,7 @@ impl Branch {
             closed: CancellationToken::new(),
             rebuild_lock: tokio::sync::Mutex::default(),
             status_loads: StatusLoads::default(),
+            backlog: Mutex::default(),
             activity: Mutex::new(Activity {
                 has_task: false,
                 lease_count: 0,

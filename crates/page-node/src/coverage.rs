@@ -19,12 +19,14 @@ async fn update_coverage(registry: Arc<BranchRegistry>) {
     loop {
         let store = registry.store.clone();
         let usage = tokio::task::spawn_blocking(move || store.update_coverage()).await;
-        let usage = match usage {
+        let mut usage = match usage {
             Ok(usage) => usage,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down.
             Err(_) => std::future::pending().await,
         };
+        let branches = registry.list_branches().into_iter();
+        usage.backlogs = branches.filter_map(|it| it.sample_backlog()).collect();
         publish_metrics(&usage);
         registry.cache_usage.send_replace(usage);
         let tenants = registry.admission.list_small_readers();
@@ -54,6 +56,7 @@ fn publish_metrics(usage: &CacheUsage) {
             usage.capacity_bytes,
         ),
         ("bunting_page_disk_cache_bytes", usage.used_bytes),
+        ("bunting_page_ingest_backlogs", usage.backlogs.len() as u64),
         ("bunting_page_coverable_bytes", usage.coverable_bytes),
         (
             "bunting_page_current_bytes",

@@ -141,6 +141,7 @@ async fn follow_log(branch: &Arc<Branch>, filter: Option<ShardId>) -> rpc::Resul
                 .await,
         );
         let mut log = open_filtered_log(branch, start_lsn, filter);
+        branch.backlog.lock().is_reader_behind = log.get_backlog_flag();
         tokio::select! {
             biased;
             () = forward_demand(branch, log.get_control()) => Ok(()),

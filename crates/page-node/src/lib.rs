@@ -4,6 +4,7 @@
 //! that it has no task and no timer, and it stays in memory only as the ancestor of an open branch.
 
 mod admission;
+mod backlog;
 mod branch;
 mod changes;
 mod coverage;

@@ -341,13 +341,16 @@ impl BranchRegistry {
         self.remove_dropped(tenant);
     }
 
-    pub async fn flush_all(&self) {
-        let branches: Vec<_> = self
-            .tenants
+    pub fn list_branches(&self) -> Vec<Arc<Branch>> {
+        self.tenants
             .lock()
             .values()
             .flat_map(|shards| shards.values().flat_map(TenantShard::iter_branches))
-            .collect();
+            .collect()
+    }
+
+    pub async fn flush_all(&self) {
+        let branches = self.list_branches();
         join_all(
             branches
                 .iter()

@@ -1,8 +1,8 @@
-//! What a page node reports about its disk cache, for placement.
+//! What a page node reports about its disk cache and its ingest, for placement.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ShardId, TenantId};
+use crate::{BranchKey, Lsn, ShardId, TenantId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheUsage {
@@ -12,6 +12,20 @@ pub struct CacheUsage {
     pub coverable_bytes: u64,
     /// The shards that have an active branch.
     pub shards: Vec<ShardUsage>,
+    #[serde(default)]
+    pub backlogs: Vec<IngestBacklog>,
+}
+
+/// A shard of a branch, on its owner or its standby, that has been behind its log for the last 5 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IngestBacklog {
+    pub key: BranchKey,
+    pub shard: ShardId,
+    pub ingested_lsn: Lsn,
+    /// The highest committed position that a request has waited for.
+    pub requested_lsn: Lsn,
+    /// The log that was ingested in those 5 s.
+    pub recent_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +46,11 @@ pub struct ShardUsage {
 }
 
 impl CacheUsage {
+    pub fn has_backlog(&self, tenant: TenantId, shard: ShardId) -> bool {
+        let mut backlogs = self.backlogs.iter();
+        backlogs.any(|it| (it.key.tenant, it.shard) == (tenant, shard))
+    }
+
     pub fn find_shard(&self, tenant: TenantId, shard: ShardId) -> Option<ShardUsage> {
         self.shards
             .iter()

@@ -2,6 +2,7 @@
    comma on both sides, unless the file CONNECTIVITY_FILE exists. Blocks positional writes while the
    file DISK_STALL_FILE exists, and fails them while DISK_FULL_FILE does.
    While the file MTU_FAULT_FILE exists, delivers no input of a socket that has over 1,400 bytes pending.
+   While the file SLOW_LINK_FILE exists, all sockets together receive 4 MB/s, and its size is their total.
    Fails the vectored writes that start with REFUSED_REQUEST.
    Blocks the opening of another process's status while STATUS_STALL_FILE exists, and extends that file. */
 #define _GNU_SOURCE
@@ -9,6 +10,7 @@
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +18,7 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
@@ -64,6 +67,21 @@ ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
     return syscall(SYS_writev, descriptor, buffers, count);
 }
 
+/* A byte takes 250 ns. Up to 200 ms that the link was idle, or that a sleep overshot, are made up. */
+static void delay_input(const char *path, ssize_t byte_count) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static long total_bytes, free_at_ns;
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    long now_ns = now.tv_sec * 1000000000 + now.tv_nsec;
+    pthread_mutex_lock(&mutex);
+    if (free_at_ns < now_ns - 200000000) free_at_ns = now_ns - 200000000;
+    long delay_ns = (free_at_ns += byte_count * 250) - now_ns;
+    int is_counted = truncate(path, total_bytes += byte_count) == 0;
+    pthread_mutex_unlock(&mutex);
+    if (is_counted && delay_ns > 0) usleep(delay_ns / 1000);
+}
+
 ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
     const char *path = getenv("MTU_FAULT_FILE");
     int byte_count = 0;
@@ -71,5 +89,9 @@ ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
         errno = EAGAIN;
         return -1;
     }
-    return syscall(SYS_recvfrom, descriptor, buffer, length, flags, NULL, NULL);
+    int is_slow = (path = getenv("SLOW_LINK_FILE")) && access(path, F_OK) == 0;
+    if (is_slow && length > 131072) length = 131072;
+    ssize_t result = syscall(SYS_recvfrom, descriptor, buffer, length, flags, NULL, NULL);
+    if (is_slow && result > 4096) delay_input(path, result);
+    return result;
 }

@@ -28,6 +28,7 @@ mod provenance;
 mod repair_order;
 mod self_checks;
 mod sessions;
+mod slow_links;
 mod stalled_reads;
 mod stalled_sessions;
 mod standbys;

@@ -1,5 +1,6 @@
 //! Gives large active tenants their standbys, and splits and moves their shards by bytes and load.
 
+mod backlogs;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -49,6 +50,7 @@ struct TrackedTenant {
 pub struct Balancer {
     tenants: BTreeMap<TenantId, TrackedTenant>,
     imbalanced_since: Option<Duration>,
+    backlog_mover: backlogs::BacklogMover,
 }
 
 #[derive(Default)]
@@ -101,6 +103,7 @@ impl Balancer {
             REPORT_TIMEOUT,
         )
         .await;
+        self.backlog_mover.run_round(environment, &reports).await;
         let (sizes, now) = (measure_tenants(&reports), environment.get_monotonic_time());
         self.track_tenants(environment, &sizes, policy).await;
         let (mut large, mut updates) = (BTreeMap::new(), Vec::new());

@@ -219,6 +219,11 @@ impl<'a> Planner<'a> {
                         .map(get_ingest_utilization)
                         .fold(0.0, f64::max),
                     is_standby_warm: standby
+                        .filter(|node| {
+                            reports
+                                .get(node)
+                                .is_some_and(|it| !it.has_backlog(tenant, id))
+                        })
                         .and_then(find_usage)
                         .is_some_and(|usage| usage.is_covered && usage.is_warm()),
                 };

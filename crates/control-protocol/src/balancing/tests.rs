@@ -74,6 +74,7 @@ impl Cluster {
             }
         }
         CacheUsage {
+            backlogs: Vec::new(),
             coverable_bytes: CAPACITY,
             shards,
             ..CacheUsage::default()

@@ -138,6 +138,7 @@ impl StoreCore {
             used_bytes: disk.get_byte_count(),
             coverable_bytes,
             shards,
+            backlogs: Vec::new(),
         }
     }
 }
