@@ -334,12 +334,7 @@ impl BranchCore {
         );
         tokio::spawn(async move {
             tokio::time::sleep(grace).await;
-            while superseded
-                .iter()
-                .any(|manifest| manifest.strong_count() > 0)
-            {
-                tokio::time::sleep(READER_POLL_INTERVAL).await;
-            }
+            wait_for_readers(&superseded).await;
             for _ in 0..DELETION_ATTEMPTS_MAX {
                 match objects.delete_batch(&keys).await {
                     Ok(()) => {
@@ -351,5 +346,12 @@ impl BranchCore {
                 tokio::time::sleep(grace).await;
             }
         });
+    }
+}
+
+/// Returns once no read or job uses one of `manifests`.
+pub(super) async fn wait_for_readers(manifests: &[Weak<Manifest>]) {
+    while manifests.iter().any(|manifest| manifest.strong_count() > 0) {
+        tokio::time::sleep(READER_POLL_INTERVAL).await;
     }
 }

@@ -2,17 +2,19 @@
 //!
 //! An object whose generation is below the manifest's can never enter the manifest again, so it is
 //! garbage unless the manifest names it, as a run or in a checkpoint.
-//! The objects of a shard that was split are garbage when
-//! every shard that descends from it has a manifest and none names them.
+//! The objects of a shard that was split are garbage once every shard that descends from it has
+//! released them: its manifest does not name them, and no read uses a manifest that did.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use tokio::time::Instant;
-use types::ShardId;
+use types::{ShardId, envelope::Format};
 
 use super::BranchCore;
+use super::cleanup::wait_for_readers;
 use super::publish::list_parent_shards;
 use crate::Result;
 use crate::manifest::Manifest;
@@ -21,6 +23,13 @@ use crate::run::RunId;
 /// A sweep lists all objects of the branch, so it runs once per handle and then once per this many
 /// grace periods.
 const GRACE_PERIODS_PER_SWEEP: u32 = 30;
+
+/// A list of run and segment IDs. A release is final, so any version of the list is safe to act on.
+const RELEASE_FORMAT: Format = Format {
+    name: "list of released layers",
+    magic: *b"BLRL",
+    version: 1,
+};
 
 impl BranchCore {
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
@@ -60,8 +69,20 @@ impl BranchCore {
             self.remove_live(&mut candidates, &self.get_manifest())
                 .await?;
         }
-        self.remove_shared(&mut candidates).await?;
-        self.schedule_deletion(candidates.into_iter().map(|(_, key)| key).collect());
+        let (own, shared): (Vec<_>, Vec<_>) = candidates
+            .into_iter()
+            .partition(|(id, _)| id.shard == self.shard);
+        self.schedule_deletion(own.into_iter().map(|(_, key)| key).collect());
+        if !shared.is_empty() {
+            let (core, superseded) = (self.clone(), self.state.lock().superseded.clone());
+            self.spawn_task(async move {
+                wait_for_readers(&superseded).await;
+                if let Err(error) = core.release_shared(shared).await {
+                    tracing::warn!(branch = %core.key, %error, "cannot release the layers of a split shard");
+                    core.state.lock().last_orphan_sweep = None;
+                }
+            });
+        }
         self.state.lock().last_orphan_sweep = Some(Instant::now());
         Ok(())
     }
@@ -90,22 +111,37 @@ impl BranchCore {
         Ok(())
     }
 
-    /// Removes the objects of parent shards that a sibling names or may yet adopt. A sibling only
-    /// ever loses references to them, so its manifest may be stale.
-    async fn remove_shared(&self, candidates: &mut Vec<(RunId, String)>) -> Result<()> {
+    fn get_release_key(&self, shard: ShardId) -> String {
+        format!("manifests/{}/{shard}-released", self.key)
+    }
+
+    /// Releases `objects`, and deletes those that every sibling has released too. Each shard writes
+    /// its list before it reads the others, so the last one to write sees all of them.
+    async fn release_shared(&self, mut objects: Vec<(RunId, String)>) -> Result<()> {
+        let store = &self.store.cache.objects;
+        let ids = BTreeSet::from_iter(objects.iter().map(|(id, _)| *id));
+        let bytes = RELEASE_FORMAT.encode(&ids).into();
+        store
+            .put_object(&self.get_release_key(self.shard), bytes)
+            .await?;
         for index in (0..self.shard.count).filter(|&index| index != self.shard.index) {
             let sibling = ShardId {
                 index,
                 ..self.shard
             };
             let is_shared = |id: &RunId| list_parent_shards(sibling).any(|shard| shard == id.shard);
-            if candidates.iter().any(|(id, _)| is_shared(id)) {
-                match self.fetch_manifest(sibling).await? {
-                    Some((manifest, _)) => self.remove_live(candidates, &manifest).await?,
-                    None => candidates.retain(|(id, _)| !is_shared(id)),
-                }
+            if objects.iter().any(|(id, _)| is_shared(id)) {
+                let list = store.get_object(&self.get_release_key(sibling)).await?;
+                let released: BTreeSet<RunId> = list
+                    .and_then(|it| RELEASE_FORMAT.decode(&it.bytes).ok())
+                    .unwrap_or_default();
+                objects.retain(|(id, _)| !is_shared(id) || released.contains(id));
             }
         }
+        self.schedule_deletion_after(
+            objects.into_iter().map(|(_, key)| key).collect(),
+            Vec::new(),
+        );
         Ok(())
     }
 }

@@ -265,8 +265,8 @@ impl<'a> Pass<'a> {
 
     async fn finish_report(mut self) -> Result<VerifyReport> {
         let core = self.core;
-        // A reader's manifest protects only this shard's objects. A sibling deletes one from before a
-        // split once no stored manifest names it, and that is no damage.
+        // A sibling of the previous release deletes an object from before a split once no stored
+        // manifest names it, and that is no damage.
         if self.failures.iter().any(|(id, _)| id.shard != core.shard)
             && let Ok(live) = core.list_live_ids(&core.get_manifest()).await
         {

@@ -16,7 +16,7 @@ use crate::harness::*;
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// An inherited summary ends one LSN above an ancestor's branch point.
 const ADJACENT_BRANCH_POINTS_SEED: u64 = 93304;
-/// Some schedules read through a fenced parent, or from a shared run that a sibling deletes.
+/// Some schedules read through a fenced parent, or from a shared run that a sibling has released.
 const OUTDATED_MANIFEST_SEEDS: [u64; 3] = [27, 129, 4098];
 const STEP_COUNT: usize = 250;
 const BRANCH_COUNT_MAX: usize = 12;
@@ -192,23 +192,8 @@ impl Model {
                 index: shard_index,
                 count: self.shard_count,
             };
-            let mut released_runs = Vec::new();
-            while let Err(error) = self.check_shard_read(index, shard, keys.clone(), lsn).await {
-                // Only the grace period keeps a sibling from deleting a shared run that a read still
-                // uses. A page node then repeats the read, which must not meet that run again.
-                let Error::Damaged { run, .. } = error else {
-                    panic!("{error}");
-                };
-                let is_shared = !run.to_string().starts_with(&format!("{shard}-"));
-                assert!(is_shared && !released_runs.contains(&run), "{error}");
-                released_runs.push(run);
-                let lineage =
-                    std::iter::successors(Some(index), |&it| self.branches[it].parent_index);
-                for index in lineage {
-                    let handle = &self.owner.handles[index][usize::from(shard_index)];
-                    assert_eq!(handle.verify_runs().await.unwrap().problems, [""; 0]);
-                }
-            }
+            let result = self.check_shard_read(index, shard, keys.clone(), lsn);
+            result.await.unwrap();
         }
     }
 

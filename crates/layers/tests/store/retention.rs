@@ -217,7 +217,7 @@ async fn split_shards_share_layers_until_neither_needs_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn verification_ignores_shared_runs_that_a_sibling_deletes_during_it() {
+async fn sibling_deletes_shared_runs_only_after_the_reads_of_both_shards() {
     let (bucket, mut log) = (Bucket::default(), Log::default());
     let nodes = [1, 1].map(|generation| bucket.start_node(generation, create_small_options()));
     write_updates(&[&nodes[0].open_root()], &mut log, 3000).await;
@@ -225,7 +225,11 @@ async fn verification_ignores_shared_runs_that_a_sibling_deletes_during_it() {
         nodes[usize::from(index)].open_shard(0, ShardId { index, count: 2 }, START_LSN, None)
     });
     write_updates(&[&even, &odd], &mut log, 10_000).await;
-    let connection = &nodes[0].connection;
+    let count_shared_objects = async || {
+        let layers = bucket.list_objects("layers").await;
+        layers.iter().filter(|it| it.key.contains("/0of1-")).count()
+    };
+    let (shared_count, connection) = (count_shared_objects().await, &nodes[0].connection);
     connection.faults.lock().paused_prefix = Some("GET manifests/");
     let mut verification = Box::pin(even.verify_runs());
     // The pass has taken its manifest, and continues only when it is polled again.
@@ -234,12 +238,20 @@ async fn verification_ignores_shared_runs_that_a_sibling_deletes_during_it() {
     for shard in [&even, &odd] {
         shard.collect_garbage(log.get_end_lsn(), &[]).await.unwrap();
     }
-    wait_until("the runs of the unsplit shard are deleted", async || {
-        let layers = bucket.create_client().list_objects("layers").await.unwrap();
-        !layers.iter().any(|object| object.key.contains("/0of1-"))
+    wait_until("the odd shard has released the shared runs", async || {
+        let objects = bucket.list_objects("manifests").await;
+        objects.iter().any(|it| it.key.ends_with("1of2-released"))
     })
     .await;
-    assert_eq!(verification.await.unwrap().problems, [""; 0]);
+    // Longer than a deletion waits between its checks for readers.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    assert_eq!(count_shared_objects().await, shared_count);
+    let report = verification.await.unwrap();
+    assert_eq!(report.problems, [""; 0]);
+    wait_until("the runs of the unsplit shard are deleted", async || {
+        count_shared_objects().await == 0
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
