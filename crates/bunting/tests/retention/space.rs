@@ -16,6 +16,7 @@ struct Sample {
     /// By prefix.
     stored_bytes: [u64; 3],
     written_bytes: u64,
+    verified_bytes: f64,
 }
 
 async fn take_sample(cluster: &TestCluster, database: &Database, lsn: u64) -> Sample {
@@ -32,6 +33,9 @@ async fn take_sample(cluster: &TestCluster, database: &Database, lsn: u64) -> Sa
     Sample {
         lsn,
         stored_bytes,
+        verified_bytes: cluster
+            .read_metric("page-1", "bunting_page_horizon_verified_bytes_total")
+            .await,
         written_bytes: statistics.sum_by(Some(Method::Put), None, |counter| counter.byte_count),
     }
 }
@@ -64,7 +68,9 @@ async fn check_space(seconds: u64, log_rate: f64, account_count: i32) {
         tokio::time::sleep_until(due_at.into()).await;
         samples.push(take_sample(&cluster, &database, read_flushed_lsn(&client).await).await);
     }
-    println!("window, MB of log in it, stored per byte of log (archive, mean, maximum), written");
+    println!(
+        "window, MB of log in it, stored per byte of log (archive, mean, maximum), written, verified"
+    );
     for (index, samples) in samples
         .windows(SAMPLES_PER_WINDOW + 1)
         .step_by(SAMPLES_PER_WINDOW)
@@ -77,13 +83,14 @@ async fn check_space(seconds: u64, log_rate: f64, account_count: i32) {
             .map(|sample| sample.stored_bytes.iter().sum::<u64>());
         let archive_bytes: u64 = samples.iter().map(|sample| sample.stored_bytes[0]).sum();
         println!(
-            "{}, {:.0}, {:.2}, {:.2}, {:.2}, {:.2}",
+            "{}, {:.0}, {:.2}, {:.2}, {:.2}, {:.2}, {:.2}",
             index + 1,
             log_bytes / MEGABYTE,
             (archive_bytes / samples.len() as u64) as f64 / log_bytes,
             (totals.clone().sum::<u64>() / samples.len() as u64) as f64 / log_bytes,
             totals.max().unwrap() as f64 / log_bytes,
             (last.written_bytes - first.written_bytes) as f64 / log_bytes,
+            (last.verified_bytes - first.verified_bytes) / log_bytes,
         );
     }
 

@@ -23,7 +23,7 @@ pub struct RetentionModel {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-struct Record(TenantRecord);
+pub(super) struct Record(pub TenantRecord);
 
 impl Hash for Record {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
@@ -62,7 +62,7 @@ fn iter_lsns(first: Lsn) -> impl Iterator<Item = Lsn> {
     RangeInclusive::new(first.0, END_LSN).map(Lsn)
 }
 
-fn build_point(lsn: Lsn) -> LogPoint {
+pub(super) fn build_point(lsn: Lsn) -> LogPoint {
     LogPoint {
         lsn,
         last_record_lsn: Lsn(lsn.0 - 1),
