@@ -35,3 +35,16 @@ But a shard of four fenced only the nearest ancestor that had a manifest. A shar
 yet stayed writable, and with its sibling could later delete the unsplit shard's runs, which the shard of four still
 named. An adoption now stores a fenced manifest for each shard in between
 (`second_split_fences_shards_that_have_no_manifest`).
+
+## The retry hid a real gap (fixed)
+
+For a while the model repeated a read that had missed a sibling's run, as a page node does. But the invariant is that cleanup deletes nothing that a read in
+progress needs, and the page node counted each such read as damage.
+
+| Option | Result |
+|---|---|
+| Retry inside the store | Not possible for a read that has already passed values to its visitor |
+| Keep the run in the stored manifest until its readers end | Needs a new manifest version, which the previous release cannot read |
+| Each shard stores the shared runs that it has released | Chosen. A release is final, so the list needs no compare-and-swap, and the previous release ignores the object |
+
+The model again fails on any read error.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use types::Lsn;
 
 /// A run of at most this stored size is verified by every step that passes a part of it.
-const SMALL_RUN_BYTES_MAX: u64 = 64 << 20;
+const SMALL_RUN_BYTES_MAX: u64 = 8 << 20;
 
 /// An advance of a shard's horizon.
 pub struct HorizonStep {

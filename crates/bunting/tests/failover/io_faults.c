@@ -90,7 +90,6 @@ ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
         return -1;
     }
     int is_slow = (path = getenv("SLOW_LINK_FILE")) && access(path, F_OK) == 0;
-    if (is_slow && length > 131072) length = 131072;
     ssize_t result = syscall(SYS_recvfrom, descriptor, buffer, length, flags, NULL, NULL);
     if (is_slow && result > 4096) delay_input(path, result);
     return result;

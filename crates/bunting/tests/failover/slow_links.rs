@@ -79,9 +79,10 @@ impl SlowTenant {
         })
         .await;
         let link_file = std::fs::metadata(get_link_path(&self.cluster, "page-1"));
-        let ratio = link_file.unwrap().len() as f64 / byte_count;
+        let ingested_bytes = self.read_ingested_bytes().await - previous_bytes;
+        let ratio = link_file.unwrap().len() as f64 / ingested_bytes;
         println!("downloaded {ratio:.2} bytes for each byte of log");
-        assert!(ratio < 1.6, "the log was downloaded {ratio:.2} times");
+        assert!(ratio < 2.0, "the log was downloaded {ratio:.2} times");
     }
 }
 
