@@ -23,6 +23,18 @@ The shard filter sent every record without blocks to all shards, and forgot its 
 Two mistakes, both found by tests. "The statement wrote WAL" counted `CREATE TABLE IF NOT EXISTS` as DDL when it happened to prune a catalog
 page, so the command counter decides. And the compute host's own `ALTER ROLE` showed as a change adjacent to a tenant's first table.
 
+## Cost
+
+| Measure | Result |
+|---|---|
+| An ordinary commit's record | 40 bytes, which a test asserts |
+| WAL per commit of `pgbench -N`, three runs of 2,000 | 313 to 389 bytes, and 286 to 350 with release c1fd502 |
+| Encoding and inserting the record, medians of three runs of 2,000 commits | 2.2, 2.3 and 2.5 µs; p99 11 to 17 µs |
+
+The time is from a temporary timer in a debug build on PostgreSQL 15, on 32 cores at a load above 60, with a wait for the log quorum between two
+records. It misses the target of 1 µs, which a C prototype met in a loop without that wait. A release build is not measured, nor are the two
+clock reads for each request and the list of each plan's targets.
+
 ## Finding an action's members
 
 The next commit of a session can come any time later, and an hour at 15,000 commits a second has 54 million records, so a forward scan is
