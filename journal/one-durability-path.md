@@ -38,6 +38,14 @@ background worker connects by OID, which avoids `datallowconn`, login triggers a
 Autovacuum waits: it could log the freeze of rows that a crash then reloads unfrozen. Init forks without a row in
 `pg_class` are dropped, or every later start would convert again, and need the object store.
 
+Single runs with a debug build, PostgreSQL 18, a loaded 32-core machine and the local object store:
+
+| Conversion | Time |
+|---|---|
+| One table and its index, 271 MB, with a disk budget of 32 MiB | 6.2 s and 8.5 s |
+| 3,000 tables with an index and a sequence each, read one after another | Stopped after 4 minutes |
+| The same with a prefetch of each 256 relations | 8.2 s |
+
 ## The marker
 
 The reader of a saved state ignores it once the log has advanced, and a conversion advances the log.

@@ -42,7 +42,7 @@ pub struct BranchDetails {
     #[serde(default)]
     pub standby_page_nodes: Vec<String>,
     pub compute: Option<Compute>,
-    /// Whether the compute has stopped serving, and only its host has its unlogged tables so far.
+    /// Whether only the compute's host has the unlogged rows that an earlier release saved at its stop.
     #[serde(default)]
     pub is_suspension_pending: bool,
 }

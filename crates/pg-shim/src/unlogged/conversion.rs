@@ -9,7 +9,7 @@ use crate::abi::*;
 use crate::files::{get_backend, get_library_path};
 use crate::report::{Level, Report};
 use crate::symbols::pad_name;
-use block_cache::{Page, prepare_page_for_logging};
+use block_cache::{FileName, Page, prepare_page_for_logging};
 use commit_channel::CONVERSION_STATEMENT;
 use std::{
     ffi::{CStr, c_char, c_int},
@@ -20,6 +20,9 @@ use std::{
 use types::{FileId, Fork, RelationId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Without a prefetch, each small relation would wait for its own request to the object store.
+const PREFETCHED_RELATION_COUNT: usize = 256;
+const PREFETCHED_BLOCK_COUNT: u32 = 8;
 /// The backend number of a relation that is not temporary.
 const NO_BACKEND: c_int = -1;
 
@@ -145,7 +148,12 @@ unsafe extern "C" fn run_conversion_worker(argument: Datum) {
         StartTransactionCommand();
         PushActiveSnapshot(GetTransactionSnapshot());
         SPI_connect();
-        for relation in iter_database_relations(database) {
+        let mut upcoming = iter_database_relations(database);
+        for (index, relation) in iter_database_relations(database).enumerate() {
+            if index % PREFETCHED_RELATION_COUNT == 0 {
+                let batch = upcoming.by_ref().take(PREFETCHED_RELATION_COUNT);
+                batch.for_each(prefetch_first_blocks);
+            }
             convert_relation(relation);
         }
         // Partitioned relations have no files, and a failed concurrent index build has no init fork.
@@ -153,6 +161,13 @@ unsafe extern "C" fn run_conversion_worker(argument: Datum) {
         SPI_finish();
         PopActiveSnapshot();
         CommitTransactionCommand();
+    }
+}
+
+fn prefetch_first_blocks(relation: RelationId) {
+    let (name, _) = FileName::locate_block(FileId::Relation(relation, Fork::Main), 0);
+    if let Ok(Some(file)) = get_backend().cache.find_file(name) {
+        get_backend().prefetch_blocks(file, 0..PREFETCHED_BLOCK_COUNT);
     }
 }
 
