@@ -7,6 +7,7 @@ use crate::{
     verifiers::{OwnerVerifier, VerifierSource},
 };
 use commit_channel::{DrainPhase, HostEnd, OPERATOR_SOCKET_DIRECTORY, OWNER_VERIFIER_FILE};
+use compute_protocol::run::{SpecUpdate, compare_specs, get_writer_state, merge_stop_requests};
 use compute_storage::ComputeStorage;
 use parking_lot::Mutex;
 use rpc::{
@@ -35,8 +36,6 @@ pub struct HostedCompute {
     /// The spec with the highest catalog version seen.
     spec: watch::Sender<Arc<ComputeSpec>>,
     verifier_source: VerifierSource,
-    /// A spec with another value revokes this run.
-    writer_generation: u32,
     phase: watch::Sender<Phase>,
     stop_request: watch::Sender<Option<StopMode>>,
     usage: Mutex<Usage>,
@@ -120,7 +119,6 @@ impl HostedCompute {
     pub fn new(spec: ComputeSpec, stored_verifier: Option<OwnerVerifier>) -> Self {
         Self {
             verifier_source: VerifierSource::new(stored_verifier),
-            writer_generation: spec.writer_generation,
             spec: watch::Sender::new(Arc::new(spec)),
             phase: watch::Sender::new(Phase::Starting),
             stop_request: watch::Sender::new(None),
@@ -155,28 +153,6 @@ impl HostedCompute {
         self.spec.subscribe()
     }
 
-    /// Adopts `spec` if it is newer. If it has a higher writer generation, kills the server instead
-    /// and returns false.
-    pub fn update_spec(&self, spec: &ComputeSpec) -> bool {
-        if spec.writer_generation > self.writer_generation {
-            self.request_stop(StopMode::Kill);
-            return false;
-        }
-        if spec.writer_generation < self.writer_generation {
-            // The catalog may not have recorded this run's takeover yet.
-            let own_spec = spec.build_successor_spec(self.writer_generation);
-            return own_spec.is_none_or(|spec| self.update_spec(&spec));
-        }
-        self.spec.send_if_modified(|current| {
-            let is_newer = spec.branch.catalog_version > current.branch.catalog_version;
-            if is_newer {
-                *current = Arc::new(spec.clone());
-            }
-            is_newer
-        });
-        true
-    }
-
     /// Returns `None` unless the server runs.
     pub fn get_status(&self) -> Option<ComputeStatus> {
         Some(ComputeStatus {
@@ -187,12 +163,11 @@ impl HostedCompute {
 
     /// Notes that a successor on `host_name` watches this run, and returns the state to report.
     pub fn record_poll(&self, host_name: String) -> WriterState {
-        let state = match self.get_endpoint() {
-            Some(endpoint) if endpoint.lease.is_valid() => WriterState::Serving,
-            Some(_) => WriterState::Stalled,
-            None if matches!(*self.phase.borrow(), Phase::Starting) => WriterState::Starting,
-            None => WriterState::Stopped,
-        };
+        let is_starting = matches!(*self.phase.borrow(), Phase::Starting);
+        let has_lease = self
+            .get_endpoint()
+            .map(|endpoint| endpoint.lease.is_valid());
+        let state = get_writer_state(is_starting, has_lease);
         let is_ready = state == WriterState::Serving || self.get_successor_name().is_some();
         self.last_poll.send_replace(Some(SuccessorPoll {
             host_name,
@@ -279,13 +254,9 @@ impl HostedCompute {
         self.acquire_guard().await.map(drop)
     }
 
-    /// `Kill` overrides `Suspend`.
     pub fn request_stop(&self, mode: StopMode) {
-        self.stop_request.send_modify(|request| {
-            if *request != Some(StopMode::Kill) {
-                *request = Some(mode);
-            }
-        });
+        self.stop_request
+            .send_modify(|request| *request = Some(merge_stop_requests(*request, mode)));
     }
 
     pub fn has_had_client(&self) -> bool {
@@ -353,6 +324,25 @@ impl HostedCompute {
             .await
             .expect("self must hold the sender")
             .clone()
+    }
+}
+
+impl compute_protocol::Run for HostedCompute {
+    fn get_writer_generation(&self) -> u32 {
+        self.spec.borrow().writer_generation
+    }
+
+    fn get_term(&self) -> Option<types::Term> {
+        Some(self.get_endpoint()?.status.term)
+    }
+
+    fn offer_spec(&self, offered: &ComputeSpec) {
+        // The registry's lock keeps the spec from changing in between.
+        match compare_specs(&self.get_spec(), offered) {
+            SpecUpdate::Keep => {}
+            SpecUpdate::Adopt(spec) => drop(self.spec.send_replace(spec.into())),
+            SpecUpdate::Kill => self.request_stop(StopMode::Kill),
+        }
     }
 }
 

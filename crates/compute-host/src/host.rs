@@ -10,7 +10,6 @@ use crate::{
     options::ComputeOptions,
     passed_sessions::PassedSessions,
     postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
-    releases::{Assignment, Releases},
     shared_buffers::BufferBudget,
     sharing::{Sample, UsageTable},
     snapshot::Snapshots,
@@ -18,13 +17,17 @@ use crate::{
     verifiers::VerifierStore,
 };
 use anyhow::Context;
+use compute_protocol::{Assignment, Registry, Run};
 use compute_storage::{StorageHost, StorageOptions};
 use node::Node;
-use parking_lot::Mutex;
-use rpc::{ErrorKind, compute::ReleaseCompute};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rpc::{
+    ErrorKind,
+    compute::{HandOverCompute, ReleaseCompute},
+};
 use rustix::fs::{MemfdFlags, SealFlags};
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
@@ -56,17 +59,14 @@ pub struct Host {
     pub buffer_budget: BufferBudget,
     pub metering_tasks: TaskTracker,
     registry: Mutex<ComputeRegistry>,
+    /// The origin of the registry's times.
+    started_at: Instant,
 }
 
-#[derive(Default)]
 struct ComputeRegistry {
-    /// A compute leaves this map once it has released the log, so at most one writes per branch.
-    computes: HashMap<BranchKey, Arc<HostedCompute>>,
-    /// The highest value seen in any spec.
-    writer_generations: HashMap<BranchKey, u32>,
+    computes: Registry<Arc<HostedCompute>>,
     usage: UsageTable,
     largest_tenant: LargestTenant,
-    releases: Releases,
 }
 
 impl Host {
@@ -122,7 +122,12 @@ impl Host {
             buffer_budget: BufferBudget::new(load.capacity.memory_bytes),
             load,
             metering_tasks: TaskTracker::new(),
-            registry: Mutex::default(),
+            registry: Mutex::new(ComputeRegistry {
+                computes: Registry::new(node.address.name.clone()),
+                usage: UsageTable::default(),
+                largest_tenant: LargestTenant::default(),
+            }),
+            started_at: Instant::now(),
             options,
             node,
         }))
@@ -155,7 +160,7 @@ impl Host {
 
     /// Like `acquire_compute`, but returns `None` instead of starting a compute.
     pub async fn find_compute(&self, spec: &ComputeSpec) -> rpc::Result<Option<ComputeGuard>> {
-        let compute = self.accept_spec(&mut self.registry.lock(), spec)?;
+        let compute = self.registry.lock().computes.accept_spec(spec)?;
         match compute {
             Some(compute) => compute.acquire_client_guard().await,
             None => Ok(None),
@@ -180,11 +185,10 @@ impl Host {
 
     /// Returns once a running compute uses `spec`, or has exited if `spec` revokes its assignment.
     pub async fn update_compute(&self, spec: &ComputeSpec) -> rpc::Result<()> {
-        self.registry.lock().record_writer_generation(spec);
-        let Some(compute) = self.get_compute(spec.branch.log.key) else {
+        let Some(compute) = self.registry.lock().computes.record_spec(spec) else {
             return Ok(());
         };
-        if compute.update_spec(spec) {
+        if spec.writer_generation <= compute.get_writer_generation() {
             compute.apply_owner_verifier().await
         } else {
             compute.wait_until_exited().await;
@@ -194,41 +198,19 @@ impl Host {
 
     /// Passes `spec` to the branch's compute, which stops if `spec` revokes its assignment.
     pub fn record_spec(&self, spec: &ComputeSpec) {
-        // A spec that names another host is no error here.
-        let _ = self.accept_spec(&mut self.registry.lock(), spec);
+        self.registry.lock().computes.record_spec(spec);
     }
 
     pub fn get_compute(&self, key: BranchKey) -> Option<Arc<HostedCompute>> {
-        self.registry.lock().computes.get(&key).cloned()
+        self.registry.lock().computes.get_run(key)
     }
 
-    /// Like `get_compute`, but fails if this host has seen a later generation than `generation`.
-    pub fn get_assigned_compute(
-        &self,
-        (key, generation): Assignment,
-    ) -> rpc::Result<Option<Arc<HostedCompute>>> {
-        let registry = self.registry.lock();
-        match registry.writer_generations.get(&key) {
-            Some(highest) if *highest > generation => Err(ErrorKind::Superseded.with_message(
-                format!("branch {key} has left writer generation {generation} for {highest}"),
-            )),
-            _ => Ok(registry.computes.get(&key).cloned()),
-        }
-    }
-
-    /// Refuses later starts below `generation`, and returns the compute that runs below it.
-    pub fn revoke_earlier_generations(
-        &self,
-        (key, generation): Assignment,
-    ) -> Option<Arc<HostedCompute>> {
-        let mut registry = self.registry.lock();
-        registry.record_assignment((key, generation));
-        let compute = registry.computes.get(&key)?;
-        (compute.get_spec().writer_generation < generation).then(|| compute.clone())
+    pub fn lock_computes(&self) -> MappedMutexGuard<'_, Registry<Arc<HostedCompute>>> {
+        MutexGuard::map(self.registry.lock(), |registry| &mut registry.computes)
     }
 
     pub fn list_computes(&self) -> Vec<Arc<HostedCompute>> {
-        self.registry.lock().computes.values().cloned().collect()
+        self.lock_computes().iter_runs().cloned().collect()
     }
 
     /// `crash_count` is the number of short runs that directly precede this one.
@@ -238,60 +220,57 @@ impl Host {
         crash_count: u32,
     ) -> rpc::Result<Arc<HostedCompute>> {
         let mut registry = self.registry.lock();
-        if let Some(compute) = self.accept_spec(&mut registry, spec)? {
-            return Ok(compute);
-        }
-        if self.node.shutdown.is_cancelled() {
-            return Err(ErrorKind::Unavailable.with_message("the compute host is stopping"));
-        }
-        if registry.releases.is_held(
-            (spec.branch.log.key, spec.writer_generation),
-            Instant::now(),
-        ) {
-            return Err(
-                ErrorKind::Unavailable.with_message("the compute is moving to another host")
+        let mut is_started = false;
+        let start_compute = || {
+            if self.node.shutdown.is_cancelled() {
+                return Err(ErrorKind::Unavailable.with_message("the compute host is stopping"));
+            }
+            let stored_verifier = self.verifiers.read_verifier(spec.branch.log.key);
+            let compute = Arc::new(HostedCompute::new(spec.clone(), stored_verifier));
+            tasks::spawn_critical_task(
+                "the lifecycle of a compute",
+                lifecycle::run_compute(self.clone(), compute.clone(), crash_count),
             );
-        }
-        let stored_verifier = self.verifiers.read_verifier(spec.branch.log.key);
-        let compute = Arc::new(HostedCompute::new(spec.clone(), stored_verifier));
-        registry
+            is_started = true;
+            Ok(compute)
+        };
+        let now = self.started_at.elapsed();
+        let compute = registry
             .computes
-            .insert(spec.branch.log.key, compute.clone());
-        self.report_load(&registry);
-        tasks::spawn_critical_task(
-            "the lifecycle of a compute",
-            lifecycle::run_compute(self.clone(), compute.clone(), crash_count),
-        );
+            .get_or_start_run(spec, now, start_compute)?;
+        if is_started {
+            self.report_load(&registry);
+        }
         Ok(compute)
     }
 
     pub fn remove_compute(&self, key: BranchKey) {
         let mut registry = self.registry.lock();
-        registry.computes.remove(&key);
+        registry.computes.remove_run(key);
         registry.usage.remove_compute(key);
         self.report_load(&registry);
     }
 
     pub fn release_compute(&self, request: &ReleaseCompute) -> bool {
-        let (assignment, now) = ((request.key, request.writer_generation), Instant::now());
         let mut registry = self.registry.lock();
         let cpu_percent = registry
             .usage
             .get_cpu_percent(self.load.capacity.millicores);
-        !registry.computes.contains_key(&request.key)
-            && (registry.releases.is_held(assignment, now)
-                || cpu_percent >= request.cpu_percent_min
-                || self.node.shutdown.is_cancelled())
-            && registry.releases.hold_starts(assignment, now)
+        let should_shed =
+            cpu_percent >= request.cpu_percent_min || self.node.shutdown.is_cancelled();
+        registry
+            .computes
+            .release_branch(request, should_shed, self.started_at.elapsed())
     }
 
-    /// Refuses starts under `assignment` while the result lives.
-    pub fn hold_starts(&self, assignment: Assignment) -> StartHold<'_> {
-        self.registry.lock().releases.begin_handover(assignment);
-        StartHold {
+    /// Refuses starts while the result lives. Returns `None` if the host declines `request`.
+    pub fn begin_handover(&self, request: &HandOverCompute) -> Option<Handover<'_>> {
+        let is_accepted = self.lock_computes().begin_handover(request);
+        is_accepted.then(|| Handover {
             host: self,
-            assignment,
-        }
+            assignment: (request.key, request.writer_generation),
+            is_suspended: false,
+        })
     }
 
     pub fn record_usage(&self, key: BranchKey, sample: Sample) {
@@ -314,37 +293,16 @@ impl Host {
         self.registry.lock().usage.has_other_tenant(tenant)
     }
 
-    /// Checks that `spec` assigns its branch to this host, and passes it to the branch's compute.
-    fn accept_spec(
-        &self,
-        registry: &mut ComputeRegistry,
-        spec: &ComputeSpec,
-    ) -> rpc::Result<Option<Arc<HostedCompute>>> {
-        let (key, generation) = (spec.branch.log.key, spec.writer_generation);
-        let highest_generation = registry.record_writer_generation(spec);
-        let compute = registry.computes.get(&key).cloned();
-        if let Some(compute) = &compute {
-            compute.update_spec(spec);
-        }
-        if generation < highest_generation || spec.host.name != self.node.address.name {
-            return Err(ErrorKind::Superseded.with_message(format!(
-                "writer generation {generation} of branch {key} is not assigned to {}, which has \
-                 seen generation {highest_generation}",
-                self.node.address.name
-            )));
-        }
-        Ok(compute)
-    }
-
     fn report_load(&self, registry: &ComputeRegistry) {
-        self.node.set_load(registry.computes.len() as u64);
+        self.node
+            .set_load(registry.computes.iter_runs().len() as u64);
         let cpu_percent = registry
             .usage
             .get_cpu_percent(self.load.capacity.millicores);
         self.node
             .update_condition(|condition| condition.compute_cpu_percent = cpu_percent);
         metrics::gauge!("bunting_compute_cpu_percent").set(cpu_percent);
-        metrics::gauge!("bunting_compute_active").set(registry.computes.len() as f64);
+        metrics::gauge!("bunting_compute_active").set(registry.computes.iter_runs().len() as f64);
     }
 
     pub fn get_installation(&self, version: MajorVersion) -> io::Result<&Installation> {
@@ -372,42 +330,18 @@ impl Host {
     }
 }
 
-pub struct StartHold<'a> {
+pub struct Handover<'a> {
     host: &'a Host,
-    assignment: Assignment,
+    pub assignment: Assignment,
+    pub is_suspended: bool,
 }
 
-impl StartHold<'_> {
-    /// Keeps refusing starts while the controller writes the move to the catalog.
-    pub fn extend_for_move(self) {
-        self.host
-            .registry
-            .lock()
-            .releases
-            .hold_for_handover(self.assignment, Instant::now());
-    }
-}
-
-impl Drop for StartHold<'_> {
+impl Drop for Handover<'_> {
     fn drop(&mut self) {
+        let now = self.host.started_at.elapsed();
         self.host
-            .registry
-            .lock()
-            .releases
-            .end_handover(self.assignment);
-    }
-}
-
-impl ComputeRegistry {
-    /// Returns the highest writer generation seen for the branch.
-    fn record_writer_generation(&mut self, spec: &ComputeSpec) -> u32 {
-        self.record_assignment((spec.branch.log.key, spec.writer_generation))
-    }
-
-    fn record_assignment(&mut self, (key, generation): Assignment) -> u32 {
-        let highest = self.writer_generations.entry(key).or_default();
-        *highest = generation.max(*highest);
-        *highest
+            .lock_computes()
+            .end_handover(self.assignment, self.is_suspended, now);
     }
 }
 

@@ -19,7 +19,6 @@ mod options;
 mod passed_sessions;
 mod postgres;
 mod readiness;
-mod releases;
 mod server;
 mod service;
 mod service_sessions;

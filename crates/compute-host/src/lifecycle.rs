@@ -8,6 +8,7 @@ use crate::{
     sharing::{SAMPLE_INTERVAL, Sample, UsageMonitor},
     succession::writer::{check_successors, maintain_successor},
 };
+use compute_protocol::run::{EndedRun, Outcome};
 use rpc::{
     ErrorKind,
     compute::StopMode,
@@ -33,20 +34,6 @@ const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// One observation is not enough: when a paused machine resumes, the host may run first.
 const PAUSED_POLLS_UNTIL_KILL: u32 = 3;
-
-/// After this many crashes in a row, each within `SHORT_RUN_DURATION` of its start, only a client
-/// starts the compute again.
-const CRASH_COUNT_MAX: u32 = 10;
-const SHORT_RUN_DURATION: Duration = Duration::from_secs(10);
-
-/// Why a run ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Outcome {
-    Suspended,
-    Killed,
-    Fenced,
-    Crashed,
-}
 
 #[tracing::instrument(name = "compute", skip_all, fields(branch = %compute.get_spec().branch.log.key))]
 pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
@@ -75,11 +62,13 @@ pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_cou
             tracing::info!(?outcome, "stopped");
             let label = format!("{outcome:?}").to_lowercase();
             metrics::counter!("bunting_compute_stops_total", "outcome" => label).increment(1);
-            let is_short = start_time.elapsed() < SHORT_RUN_DURATION;
-            let crash_count = if is_short { crash_count + 1 } else { 0 };
-            if outcome == Outcome::Crashed
-                && crash_count < CRASH_COUNT_MAX
-                && !compute.is_stop_requested()
+            let ended = EndedRun {
+                outcome,
+                duration: start_time.elapsed(),
+                is_stop_requested: compute.is_stop_requested(),
+                crash_count,
+            };
+            if let Some(crash_count) = ended.plan_restart()
                 && let Err(error) = host.get_or_start_compute(&spec, crash_count)
             {
                 tracing::info!(%error, "not restarting");

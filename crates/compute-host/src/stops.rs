@@ -1,6 +1,7 @@
 //! The stops that a controller requests, and the host's own.
 
 use crate::{compute::HostedCompute, host::Host, moves::LongTransaction};
+use compute_protocol::StopDecision;
 use rpc::{
     ErrorKind,
     compute::{HandOverCompute, HandOverOutcome, RevokeCompute, StopCompute, StopMode},
@@ -13,27 +14,18 @@ const STAGED_STATE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Host {
     pub async fn stop_compute(&self, request: StopCompute) -> rpc::Result<()> {
-        let generation = request.writer_generation.unwrap_or(u32::MAX);
-        let compute = self.get_assigned_compute((request.key, generation))?;
-        let status = compute.as_ref().and_then(|compute| compute.get_status());
-        if status
-            .zip(request.term_max)
-            .is_some_and(|(status, term_max)| status.term > term_max)
-        {
+        let StopDecision::Stop(compute) = self.lock_computes().plan_stop(&request)? else {
             return Ok(());
-        }
+        };
         self.succession.retire_branch(request.key);
         limit_duration(stop_and_wait(compute, request.mode)).await
     }
 
     pub async fn revoke_compute(&self, request: RevokeCompute) -> rpc::Result<()> {
-        let compute = self.revoke_earlier_generations((request.key, request.writer_generation));
-        let mode = if request.is_for_other_host {
-            StopMode::Kill
-        } else {
-            StopMode::Suspend
+        let Some((compute, mode)) = self.lock_computes().revoke_generations(&request) else {
+            return Ok(());
         };
-        limit_duration(stop_and_wait(compute, mode)).await
+        limit_duration(stop_and_wait(Some(compute), mode)).await
     }
 
     pub async fn hand_over_compute(
@@ -41,16 +33,16 @@ impl Host {
         request: HandOverCompute,
     ) -> rpc::Result<HandOverOutcome> {
         let hand_over = async {
-            let hold = self.hold_starts((request.key, request.writer_generation));
-            if !request.may_end_sessions && self.get_compute(request.key).is_some() {
+            let Some(mut handover) = self.begin_handover(&request) else {
                 return HandOverOutcome::Declined;
-            }
+            };
             let drain = self.finish_transactions(&request).await;
             if matches!(drain, Some(Err(LongTransaction))) {
                 return HandOverOutcome::Declined;
             }
-            stop_and_wait(self.get_compute(request.key), StopMode::Suspend).await;
-            hold.extend_for_move();
+            let compute = self.lock_computes().get_assigned_run(handover.assignment);
+            stop_and_wait(compute, StopMode::Suspend).await;
+            handover.is_suspended = true;
             drain.map_or(HandOverOutcome::Suspended, |_| {
                 HandOverOutcome::SessionsEnded
             })

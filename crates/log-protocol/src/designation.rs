@@ -60,6 +60,13 @@ impl Designations {
         self.retire_designation(key, id) && self.used_numbers.insert(id.number)
     }
 
+    /// Keeps this process from starting branch `key` by itself.
+    pub fn retire_branch(&mut self, key: BranchKey) {
+        if let Some(id) = self.find_open_designation(key) {
+            self.retire_designation(key, id);
+        }
+    }
+
     pub fn attest_designation(&self, id: DesignationId) -> Attestation {
         if id.process_id != self.process_id {
             Attestation::Unknown

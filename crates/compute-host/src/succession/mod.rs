@@ -1,9 +1,8 @@
 //! Failover to a designated successor, which needs neither a controller nor the object store.
 //!
-//! [`writer`] is the running compute's side, [`successor`] the other host's, and [`detector`] decides
+//! [`writer`] is the running compute's side, [`successor`] the other host's, and [`compute_protocol::detector`] decides
 //! when the writer has failed.
 
-mod detector;
 mod successor;
 pub mod writer;
 
@@ -41,10 +40,7 @@ impl Succession {
 
     /// Keeps this host from starting the branch by itself.
     pub fn retire_branch(&self, key: BranchKey) {
-        let mut designations = self.designations.lock();
-        if let Some(id) = designations.find_open_designation(key) {
-            designations.retire_designation(key, id);
-        }
+        self.designations.lock().retire_branch(key);
     }
 
     /// After the node's shutdown, returns once each designation is reported to a controller. The

@@ -1,10 +1,8 @@
 //! The task of one designation: it watches the writer, and then takes over or retires.
 
-use super::{
-    detector::{Detector, TICK_INTERVAL},
-    writer::resolve_successors,
-};
+use super::writer::resolve_successors;
 use crate::host::Host;
+use compute_protocol::detector::{Detector, TICK_INTERVAL};
 use futures::future::join_all;
 use node::Role;
 use parking_lot::Mutex;

@@ -1,8 +1,8 @@
 //! A writer's side of succession: it requests a successor, answers its polls, and asks for attestations.
 
-use super::detector::UNHEALTHY_TIMEOUT;
 use crate::{compute::HostedCompute, host::Host, log::Lease};
 use commit_channel::get_boot_time_nanoseconds;
+use compute_protocol::detector::UNHEALTHY_TIMEOUT;
 use futures::future::join_all;
 use rpc::{
     ErrorKind,

@@ -1,6 +1,6 @@
 //! Decides from a writer's replies and its lease whether it has failed. No I/O.
 //!
-//! It takes two witnesses: the successor must see no healthy writer, and the log quorum no lease.
+//! It needs two observations: the successor must see no healthy writer, and the log quorum no lease.
 //! Time is counted in ticks, so that a pause of the successor itself does not count.
 
 use rpc::succession::WriterState;

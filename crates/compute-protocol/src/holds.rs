@@ -1,10 +1,6 @@
 //! The suspended computes that a controller is moving to another host.
 
-use std::{
-    collections::HashMap,
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 use types::BranchKey;
 
 /// Covers the catalog write that completes the move.
@@ -12,26 +8,26 @@ const HOLD_DURATION: Duration = Duration::from_secs(3);
 /// If that write fails, the compute starts here, and is not released again within this time.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Covers the catalog's timeout, because the branch's clients try to start it all that time.
-const HANDOVER_HOLD_DURATION: Duration = Duration::from_secs(20);
+pub const HANDOVER_HOLD_DURATION: Duration = Duration::from_secs(20);
 
 /// A branch and its writer generation.
 pub type Assignment = (BranchKey, u32);
 
 #[derive(Default)]
-pub struct Releases {
+pub struct Holds {
     /// When starts are refused.
-    holds: HashMap<Assignment, Range<Instant>>,
+    holds: BTreeMap<Assignment, Range<Duration>>,
     /// One entry for each handover that waits for its compute's stop.
     handovers: Vec<Assignment>,
 }
 
-impl Releases {
+impl Holds {
     /// Returns whether starts are now refused. A repeated call does not extend that.
     /// Returns false during a handover, whose target is already chosen and warm.
-    pub fn hold_starts(&mut self, assignment: Assignment, now: Instant) -> bool {
+    pub fn hold_starts(&mut self, assignment: Assignment, now: Duration) -> bool {
         self.remove_expired_holds(now);
         let is_for_handover =
-            |hold: &Range<Instant>| hold.end - hold.start == HANDOVER_HOLD_DURATION;
+            |hold: &Range<Duration>| hold.end - hold.start == HANDOVER_HOLD_DURATION;
         if self.handovers.contains(&assignment)
             || self.holds.get(&assignment).is_some_and(is_for_handover)
         {
@@ -44,7 +40,7 @@ impl Releases {
             .end
     }
 
-    pub fn hold_for_handover(&mut self, assignment: Assignment, now: Instant) {
+    pub fn hold_for_handover(&mut self, assignment: Assignment, now: Duration) {
         self.remove_expired_holds(now);
         self.holds
             .insert(assignment, now..now + HANDOVER_HOLD_DURATION);
@@ -60,7 +56,7 @@ impl Releases {
             .swap_remove(index.expect("the handover must have begun"));
     }
 
-    pub fn is_held(&self, assignment: Assignment, now: Instant) -> bool {
+    pub fn is_held(&self, assignment: Assignment, now: Duration) -> bool {
         self.handovers.contains(&assignment)
             || self
                 .holds
@@ -68,7 +64,7 @@ impl Releases {
                 .is_some_and(|hold| now < hold.end)
     }
 
-    fn remove_expired_holds(&mut self, now: Instant) {
+    fn remove_expired_holds(&mut self, now: Duration) {
         self.holds
             .retain(|_, hold| now < hold.start + RETRY_INTERVAL);
     }
@@ -85,17 +81,17 @@ mod tests {
             tenant: TenantId(1),
             branch: BranchId(1),
         };
-        let (mut releases, origin) = (Releases::default(), Instant::now());
+        let (mut holds, origin) = (Holds::default(), Duration::ZERO);
         let get_time = |seconds| origin + Duration::from_secs(seconds);
-        let results = [0, 2, 3, 59, 60].map(|now| releases.hold_starts((key, 1), get_time(now)));
+        let results = [0, 2, 3, 59, 60].map(|now| holds.hold_starts((key, 1), get_time(now)));
         assert_eq!(results, [true, true, false, false, true]);
-        assert!(!releases.is_held((key, 2), get_time(60)));
+        assert!(!holds.is_held((key, 2), get_time(60)));
 
         // A client's wake must not redirect a handover to another host.
-        releases.begin_handover((key, 2));
-        assert!(!releases.hold_starts((key, 2), get_time(60)));
-        releases.hold_for_handover((key, 2), get_time(61));
-        releases.end_handover((key, 2));
-        assert!(!releases.hold_starts((key, 2), get_time(61)));
+        holds.begin_handover((key, 2));
+        assert!(!holds.hold_starts((key, 2), get_time(60)));
+        holds.hold_for_handover((key, 2), get_time(61));
+        holds.end_handover((key, 2));
+        assert!(!holds.hold_starts((key, 2), get_time(61)));
     }
 }
