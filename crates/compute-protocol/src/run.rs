@@ -2,7 +2,7 @@
 
 use rpc::{compute::StopMode, succession::WriterState};
 use std::time::Duration;
-use types::ComputeSpec;
+use types::{Attestation, ComputeSpec};
 
 /// After this many crashes in a row, each within `SHORT_RUN_DURATION` of its start, only a client
 /// starts the compute again.
@@ -38,6 +38,12 @@ pub fn compare_specs(current: &ComputeSpec, offered: &ComputeSpec) -> SpecUpdate
     } else {
         SpecUpdate::Keep
     }
+}
+
+/// Returns whether a start needs a controller. A successor that cannot attest may have left a vote
+/// that blocks the election, and would keep the writer from confirming a log node.
+pub fn needs_resolution(attestations: &[Attestation]) -> bool {
+    attestations.iter().any(|it| *it != Attestation::Unused)
 }
 
 /// `Kill` overrides `Suspend`.

@@ -98,6 +98,22 @@ fn passes_seeds_with_two_removed_log_nodes() {
 }
 
 #[test]
+fn passes_seeds_with_the_decisions_of_hosts() {
+    let events = run_seeds(120_000..120_250);
+    for event in [
+        "compute restart",
+        "hand-over",
+        "host crash",
+        "late request",
+        "refused start",
+        "requested stop",
+        "takeover",
+    ] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
 fn passes_the_seed_with_a_future_creation_time() {
     assert!(run_seeds(48_770..48_771).contains("branch"));
 }

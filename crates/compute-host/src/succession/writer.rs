@@ -2,7 +2,7 @@
 
 use crate::{compute::HostedCompute, host::Host, log::Lease};
 use commit_channel::get_boot_time_nanoseconds;
-use compute_protocol::detector::UNHEALTHY_TIMEOUT;
+use compute_protocol::{detector::UNHEALTHY_TIMEOUT, run::needs_resolution};
 use futures::future::join_all;
 use rpc::{
     ErrorKind,
@@ -124,11 +124,10 @@ async fn request_successors(host: &Host, compute: &HostedCompute) -> Infallible 
     }
 }
 
-/// Precedes a start. A successor that cannot attest may have left a vote that blocks the election,
-/// and would keep the writer from confirming a log node, so a controller gets to revoke it.
+/// Precedes a start.
 pub async fn check_successors(host: &Host, spec: &ComputeSpec) {
     let attestations = collect_attestations(host, spec.branch.log.key, &spec.successors).await;
-    if attestations.iter().any(|it| *it != Attestation::Unused)
+    if needs_resolution(&attestations)
         && let Err(error) = resolve_successors(host, spec, true).await
     {
         tracing::debug!(%error, "starting with unresolved successors");

@@ -1,4 +1,5 @@
 //! The computes of one branch: a series of writers that close, crash, or outlive their successors.
+//! They do so at random, which includes more than a host's decisions in [`super::hosts`] permit.
 
 use super::{
     control::{Controller, get_host},
@@ -21,6 +22,9 @@ use types::{Attestation, BranchId, Frame, Successor};
 pub const RECORD_BYTES: usize = 8;
 
 pub async fn run_computes(world: Rc<World>, branch: BranchId) {
+    if world.profile.has_host_processes {
+        return super::hosts::run_clients(world, branch).await;
+    }
     let controller = Rc::new(Controller::new(&world));
     let mut abandoned_writers: Vec<Task> = Vec::new();
     let mut takeover: Option<Successor> = None;
@@ -111,7 +115,11 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
     }
 }
 
-async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, session: Rc<Session>) {
+pub async fn confirm_from_catalog(
+    controller: Rc<Controller>,
+    world: Rc<World>,
+    session: Rc<Session>,
+) {
     let branch = session.proposer.borrow().get_spec().key.branch;
     let mut ended = EndedDesignations::default();
     while session.proposer.borrow().get_stop_reason().is_none() {
@@ -167,7 +175,7 @@ async fn confirm_from_catalog(controller: Rc<Controller>, world: Rc<World>, sess
 }
 
 /// `catalog_version` is that of the record from which the writer has its password.
-async fn run_writer(world: Rc<World>, session: Rc<Session>, catalog_version: u64) {
+pub async fn run_writer(world: Rc<World>, session: Rc<Session>, catalog_version: u64) {
     let (mut end, mut admits_clients) = (None, false);
     let interval = world.draw_choice(&[20, 100, 100, 1000]);
     // A writer that only commits renews its lease near the expiry.

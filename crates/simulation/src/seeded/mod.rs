@@ -7,6 +7,7 @@ mod compute;
 mod control;
 mod disk_faults;
 mod faults;
+mod hosts;
 mod log_node;
 mod page_node;
 mod recovery;

@@ -10,6 +10,8 @@ use futures::{
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    panic::AssertUnwindSafe,
+    rc::Rc,
     time::Duration,
 };
 
@@ -24,6 +26,8 @@ pub struct Scheduler {
     events: RefCell<BTreeMap<(Duration, u64), Event>>,
     event_count: Cell<u64>,
     spawner: LocalSpawner,
+    /// A `Task` that nobody awaits would hide its panic.
+    has_panicked: Rc<Cell<bool>>,
 }
 
 impl Scheduler {
@@ -33,6 +37,7 @@ impl Scheduler {
             events: RefCell::default(),
             event_count: Cell::default(),
             spawner: pool.spawner(),
+            has_panicked: Rc::default(),
         }
     }
 
@@ -53,6 +58,10 @@ impl Scheduler {
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + 'static) -> Task {
+        let has_panicked = self.has_panicked.clone();
+        let record_panic =
+            move |result: Result<(), _>| has_panicked.update(|it| it || result.is_err());
+        let task = AssertUnwindSafe(task).catch_unwind().map(record_panic);
         let (remote, handle) = task.remote_handle();
         self.spawner
             .spawn_local(remote)
@@ -63,6 +72,7 @@ impl Scheduler {
     /// Runs the next event and the tasks that it wakes. Returns false if there is none.
     pub fn run_next_event(&self, pool: &mut LocalPool) -> bool {
         pool.run_until_stalled();
+        assert!(!self.has_panicked.get(), "a task has panicked");
         let Some(((time, _), event)) = self.events.borrow_mut().pop_first() else {
             return false;
         };

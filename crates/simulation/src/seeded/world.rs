@@ -1,6 +1,6 @@
 //! What all simulated processes share: hosts, randomness, the object store and the oracles.
 
-use super::{log_node::LogNode, scheduler::Scheduler, session::Session};
+use super::{hosts::HostProcess, log_node::LogNode, scheduler::Scheduler, session::Session};
 use crate::{Violation, oracle::LogOracle};
 use futures::executor::LocalPool;
 use log_protocol::{Designations, Now};
@@ -26,6 +26,7 @@ const PLACEMENT_FAULTS_SEED_MIN: u64 = 50_000;
 const CLOSED_BRANCHES_SEED_MIN: u64 = 90_000;
 const HOST_RETURNS_SEED_MIN: u64 = 100_000;
 const REMOVALS_SEED_MIN: u64 = 110_000;
+const HOST_PROCESSES_SEED_MIN: u64 = 120_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// The mix of faults, which differs by seed so that no fault always hides another.
@@ -51,6 +52,8 @@ pub struct Profile {
     pub has_host_returns: bool,
     /// Two members of a log are removed and return.
     pub has_removals: bool,
+    /// The hosts' production decisions start, stop and replace the computes.
+    pub has_host_processes: bool,
 }
 
 pub struct Host {
@@ -60,6 +63,7 @@ pub struct Host {
     pub clock_jump_microseconds: Cell<i64>,
     pub pause_end: Cell<Duration>,
     pub designations: RefCell<Designations>,
+    pub process: RefCell<HostProcess>,
 }
 
 /// What the simulation knows about one branch's log.
@@ -125,8 +129,9 @@ impl World {
             object_wal_bytes: [128, 512, 1 << 20][draw_index()],
             has_placement_faults: (PLACEMENT_FAULTS_SEED_MIN..REMOVALS_SEED_MIN).contains(&seed),
             has_closed_branches: (CLOSED_BRANCHES_SEED_MIN..HOST_RETURNS_SEED_MIN).contains(&seed),
-            has_host_returns: seed >= HOST_RETURNS_SEED_MIN,
-            has_removals: seed >= REMOVALS_SEED_MIN,
+            has_host_returns: (HOST_RETURNS_SEED_MIN..HOST_PROCESSES_SEED_MIN).contains(&seed),
+            has_removals: (REMOVALS_SEED_MIN..HOST_PROCESSES_SEED_MIN).contains(&seed),
+            has_host_processes: seed >= HOST_PROCESSES_SEED_MIN,
         };
         let hosts = (0..HOST_COUNT).map(|host| Host {
             clock_rate: random.random_range(980..=1020),
@@ -134,6 +139,7 @@ impl World {
             clock_jump_microseconds: Cell::new(0),
             pause_end: Cell::default(),
             designations: Designations::new(host as u64).into(),
+            process: HostProcess::new(host).into(),
         });
         Rc::new(Self {
             scheduler: Scheduler::new(pool),

@@ -1,7 +1,10 @@
 //! The compute hosts' and page nodes' answers to a controller, in the production encoding.
 
 use super::Controller;
-use crate::seeded::succession::{attest_designation, get_designations};
+use crate::seeded::{
+    hosts,
+    succession::{attest_designation, get_designations},
+};
 use control_protocol::Network;
 use rpc::{
     ErrorKind, Request,
@@ -79,6 +82,11 @@ impl Network for Controller {
     ) -> rpc::Result<R::Response> {
         self.world.sleep_on_host(self.host, 0..20).await;
         let body = encode_value(request)?;
+        if self.world.profile.has_host_processes
+            && let Some(response) = hosts::send_request(&self.world, node, R::METHOD, &body).await
+        {
+            return R::decode_response(response?);
+        }
         let response = match R::METHOD {
             FindCut::METHOD => encode_value(&self.find_cut(decode_value(&body)?)),
             VerifyHorizon::METHOD => {
