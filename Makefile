@@ -12,17 +12,27 @@ VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.
 HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)
 RUNNABLE_TESTS = $(if $(or $(BUNTING_TEST_EARLIER_BINARY),$(HAS_HISTORY)),all(),not test(/earlier_release::|the_earlier_release|rolling_upgrade/))
+# The integration tests that start no cluster. Naming them spares `check` the build of the others.
+CHECK_TARGETS := $(foreach path,$(filter-out crates/bunting/%,$(wildcard crates/*/tests/*.rs crates/*/tests/*/main.rs)), \
+	--test $(basename $(notdir $(path:/main.rs=))))
+THREAD_COUNT := $(or $(NEXTEST_TEST_THREADS),$(shell nproc))
+IS_PARALLEL := $(shell test $(THREAD_COUNT) -ge 16 && echo true)
+# Beside the pass on 15, this share makes both end together.
+THREAD_COUNT_18 := $(if $(IS_PARALLEL),$(shell expr $(THREAD_COUNT) / 3),$(THREAD_COUNT))
 CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
+
+# Runs the command $(1), and no other installation meanwhile: `.ci/run` overlaps `lint` and `test`.
+run_installation = mkdir -p $(TOOLS) && { flock 8 && { $(1); }; } 8>$(TOOLS)/installation.lock
 
 # Installs into $(1) the major version $(2) and the packages $(3). The minor version is one whose
 # regression tests the distribution has.
 install_conda_postgresql = { versions=$$(scripts/fetch-postgresql-tests --list-versions $(2)) && \
 	scripts/install-conda-packages $(1) "postgresql ==$$(echo "$$versions" | sed 's/|/|==/g')" $(3); }
 
-.PHONY: abi all build demo test test-binaries test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 all: build postgresql-18
 
@@ -32,17 +42,34 @@ build: postgresql
 demo: build
 	scripts/demo $(TARGET)/release/bunting
 
-# Builds the previous release beside the tests.
-test-binaries: postgresql postgresql-18 nextest
-	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_EARLIER_BINARY" || scripts/build-earlier-release,true) & \
-		cargo nextest run --workspace --locked --no-run; status=$$?; wait $$! && exit $$status
+# The unit, model and stock-server tests.
+check: postgresql nextest
+	cargo nextest run --workspace --locked --lib --bins $(CHECK_TARGETS) -E 'not (package(bunting) & kind(test))'
 
-test: test-binaries faketime chromium
+test:
+	$(MAKE) --no-print-directory --keep-going $(if $(IS_PARALLEL),--jobs) test-on-15 test-on-18 test-documentation
+
+test-tools: postgresql postgresql-18 nextest faketime chromium
+
+test-binaries:
+	cargo test --workspace --locked --no-run
+
+earlier-release:
+	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_EARLIER_BINARY" || scripts/build-earlier-release,true)
+
+test-on-15: test-tools test-binaries earlier-release
 	cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
-	cargo test --workspace --locked --doc
-	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '($(VERSION_SPECIFIC_TESTS)) & $(RUNNABLE_TESTS)'
 
-test-18: test-binaries faketime chromium
+# Its output is printed at its end, so that it does not mix with that of the pass on 15.
+test-on-18: test-tools test-binaries earlier-release
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked --test-threads $(THREAD_COUNT_18) \
+		-E '($(VERSION_SPECIFIC_TESTS)) & $(RUNNABLE_TESTS)' >$(TARGET)/test-on-18.log 2>&1; \
+		status=$$?; cat $(TARGET)/test-on-18.log; exit $$status
+
+test-documentation: test-binaries
+	cargo test --workspace --locked --doc
+
+test-18: test-tools test-binaries earlier-release
 	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
 
 # The storage suite on a second build, linked against an older glibc.
@@ -95,19 +122,19 @@ abi:
 	scripts/generate-abi write
 
 postgresql:
-	@scripts/install-postgresql $(TOOLS)/postgresql
+	@$(call run_installation,scripts/install-postgresql $(TOOLS)/postgresql)
 
 postgresql-18:
-	@test -x $(POSTGRESQL_18)/bin/postgres || $(call install_conda_postgresql,$(POSTGRESQL_18),18,pgvector postgis)
+	@$(call run_installation,test -x $(POSTGRESQL_18)/bin/postgres || $(call install_conda_postgresql,$(POSTGRESQL_18),18,pgvector postgis))
 
 faketime:
-	@test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime
+	@$(call run_installation,test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime)
 
 chromium:
-	@scripts/install-chromium $(TOOLS)
+	@$(call run_installation,scripts/install-chromium $(TOOLS))
 
 console-tools:
-	@scripts/install-test-clients node >/dev/null
+	@$(call run_installation,scripts/install-test-clients node >/dev/null)
 	@npm --prefix $(CONSOLE) ci --silent --no-audit --no-fund --ignore-scripts
 
 nextest:
