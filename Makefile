@@ -44,7 +44,8 @@ demo: build
 
 # The unit, model and stock-server tests.
 check: postgresql nextest
-	cargo nextest run --workspace --locked --lib --bins $(CHECK_TARGETS) -E 'not (package(bunting) & kind(test))'
+	cargo nextest run --workspace --locked --lib --bins $(CHECK_TARGETS) \
+		-E 'not (package(bunting) & kind(test))'
 
 test:
 	$(MAKE) --no-print-directory --keep-going $(if $(IS_PARALLEL),--jobs) test-on-15 test-on-18 test-documentation

@@ -11,6 +11,8 @@
 //! - Take every structure, constant and symbol of PostgreSQL from `pg-abi`.
 //! - A panic aborts the process, which stops the whole compute.
 
+// `cargo test --lib` ignores the manifest's `test = false`.
+#![cfg(not(test))]
 #![allow(unsafe_code)]
 // PostgreSQL's constants keep their C names in patterns.
 #![allow(non_upper_case_globals)]
