@@ -8,8 +8,8 @@
 that 39,245 of 39,252 patches came from one transaction of 3 s, the setup of `multiple-row-versions`. The failed run had fetched 9,364 pages, against 46,909,
 which fits a commit of that transaction before its ingest. The lag itself was not observed.
 
-**Fix.** The test was wrong. That transaction now scans its table until 100 pages are patched, and then builds its index as before. The limits are unchanged.
+**First fix.** That transaction scanned its table until 100 pages were patched. This edited a stock test and its expected output, so the
+claim that the suite passes unchanged was false.
 
-**Rejected.** A separate transaction beside the suite. It would reach the count without a patched page in any of the suite's results.
-
-**Test.** `isolation_suite_passes_under_continuous_eviction`.
+**Fix.** The suite runs unedited, and asserts only its evictions and fetches. `a_large_transaction_builds_an_index_from_patched_pages` waits for 100
+patches in a transaction of its own, and checks its command IDs, rows and index. The regression suite still asserts 100 patches.
