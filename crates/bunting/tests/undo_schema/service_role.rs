@@ -204,7 +204,8 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
     let add_column = "ALTER TABLE copies ADD number int NOT NULL,
         ALTER number SET DEFAULT run_command('SELECT')::int * nextval('secrets_id_seq'); RESET ROLE";
     query_rows(&client, add_column).await;
-    let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
+    let flags = ["--apply", "--set=number=DEFAULT"];
+    let failure = run_undo(&cluster, &undo, &flags).await.unwrap_err();
     let expected = "permission denied for sequence secrets_id_seq";
     assert!(failure.get_message().contains(expected), "{failure:?}");
     query_rows(&client, "GRANT USAGE ON secrets_id_seq TO web").await;

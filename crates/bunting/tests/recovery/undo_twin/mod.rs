@@ -61,12 +61,20 @@ async fn dropped_values_follow_their_rows_through_generated_commits() {
 #[tokio::test]
 async fn undos_between_generated_migrations_are_exact_or_change_nothing() {
     let coverage = check_seeds(SHORT_CASE_COUNT, migrations::check_case).await;
-    let refusals = coverage
-        .iter()
-        .filter(|(name, _)| !name.starts_with("exact"));
-    let refusal_count: usize = refusals.map(|(_, count)| count).sum();
+    let count_undos = |is_counted: fn(&str) -> bool| -> usize {
+        let counts = coverage.iter().filter(|(name, _)| is_counted(name));
+        counts.map(|(_, count)| count).sum()
+    };
+    // No undo can reverse a conversion, and the generator causes conflicts on purpose.
+    let refusal_count =
+        count_undos(|name| name.starts_with("irreversible") && name != "irreversible: conversion");
+    let (undo_count, exact_count) = (
+        count_undos(|_| true),
+        count_undos(|name| name.starts_with("exact")),
+    );
+    assert!(refusal_count <= undo_count.div_ceil(20), "{coverage:?}");
     assert!(
-        Some(&refusal_count) < coverage.get("exact undos"),
+        undo_count < 100 || 3 * exact_count >= 2 * undo_count,
         "{coverage:?}"
     );
 }
