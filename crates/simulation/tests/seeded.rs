@@ -91,7 +91,15 @@ fn passes_seeds_with_returning_and_crashing_hosts() {
 
 #[test]
 fn passes_seeds_with_two_removed_log_nodes() {
-    let events = check_seeds(110_000..110_250);
+    let events = run_seeds(110_000..110_250);
+    for event in ["fence of a lost log", "missed fence"] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn passes_seeds_with_two_removed_log_nodes_and_every_other_fault() {
+    let events = check_seeds(115_000..115_250);
     for event in ["fence of a lost log", "missed fence"] {
         assert!(events.contains(event), "no seed reached {event:?}");
     }

@@ -149,7 +149,7 @@ async fn controller_refuses_a_token_that_was_revoked_during_its_system_suspend()
     let created = cluster
         .run_command(&["tenant", "create-token", "shop"])
         .await;
-    let request = cluster.build_api_request("GET", "/v1/tenants/shop/branches");
+    let request = cluster.build_api_request("GET", "/v1/tenants");
     let (client, request) = request.build_split();
     let mut request = request.unwrap();
     let header = format!("Bearer {}", created["token"].as_str().unwrap());

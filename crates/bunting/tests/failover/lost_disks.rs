@@ -591,14 +591,12 @@ async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() 
     }
     remove_nodes_and_recover(&cluster, &main).await;
 
-    for name in LOST_NODES {
-        cluster.start_node(name).await;
-        wait_for_node_state(&cluster, name, "up").await;
-    }
-    wait_for_repair(&cluster).await;
-    // Only the nodes that have returned can stop the old writer now.
+    // Only the nodes that return can stop the old writer now.
     cluster.kill_node("log-3");
     cluster.kill_node("controller-1");
+    for name in LOST_NODES {
+        cluster.start_node(name).await;
+    }
     assert!(!client.is_closed(), "the old writer's session must be open");
     host.send_signal(test_cluster::Signal::CONT).unwrap();
     let insert = timeout(
@@ -610,6 +608,14 @@ async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() 
         !matches!(insert, Ok(Ok(()))),
         "the deleted branch acknowledged a commit"
     );
+
+    for name in ["log-3", "controller-1"] {
+        cluster.start_node(name).await;
+    }
+    for name in LOST_NODES {
+        wait_for_node_state(&cluster, name, "up").await;
+    }
+    wait_for_repair(&cluster).await;
     let catalog = catalog::Catalog::new(&cluster.connect_object_store());
     assert_eq!(
         catalog.get_cluster().await.unwrap().destroyed_disks,

@@ -40,7 +40,8 @@ pub fn roll_back_disk(world: &Rc<World>, end: Duration) {
 }
 
 fn choose_faulty_host(world: &World) -> Option<usize> {
-    if world.is_removal_in_progress.get()
+    if !world.profile.has_node_faults
+        || world.is_removal_in_progress.get()
         || world
             .log_nodes
             .iter()

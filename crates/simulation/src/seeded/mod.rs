@@ -88,8 +88,9 @@ async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
         scheduler.spawn_task(compute::run_computes(world.clone(), LOG_KEY.branch)),
         scheduler.spawn_task(control::run_operations(world.clone())),
         scheduler.spawn_task(control::run_operations(world.clone())),
-        scheduler.spawn_task(faults::inject_faults(world.clone())),
     ];
+    let _faults = (world.profile.has_node_faults)
+        .then(|| scheduler.spawn_task(faults::inject_faults(world.clone())));
     let _removal = (world.profile.has_removals)
         .then(|| scheduler.spawn_task(removals::remove_log_nodes(world.clone())));
     let ((), standby) = futures::join!(

@@ -26,6 +26,7 @@ const PLACEMENT_FAULTS_SEED_MIN: u64 = 50_000;
 const CLOSED_BRANCHES_SEED_MIN: u64 = 90_000;
 const HOST_RETURNS_SEED_MIN: u64 = 100_000;
 const REMOVALS_SEED_MIN: u64 = 110_000;
+const REMOVALS_WITH_FAULTS_SEED_MIN: u64 = 115_000;
 const HOST_PROCESSES_SEED_MIN: u64 = 120_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
 
@@ -52,6 +53,8 @@ pub struct Profile {
     pub has_host_returns: bool,
     /// Two members of a log are removed and return.
     pub has_removals: bool,
+    /// Off in some seeds with removals, because the other faults often stop an unfenced writer too.
+    pub has_node_faults: bool,
     /// The hosts' production decisions start, stop and replace the computes.
     pub has_host_processes: bool,
 }
@@ -73,6 +76,8 @@ pub struct BranchOracle {
     pub configuration: LogConfiguration,
     /// The object store has held every byte below this.
     pub archived_lsn: Lsn,
+    /// Cleanup may have deleted the objects that end below this. It can exceed `archived_lsn`.
+    pub expired_lsn: Lsn,
     /// The members of all configurations so far.
     pub member_disks: BTreeSet<DiskId>,
     /// The highest writer generation that the catalog has returned.
@@ -131,6 +136,7 @@ impl World {
             has_closed_branches: (CLOSED_BRANCHES_SEED_MIN..HOST_RETURNS_SEED_MIN).contains(&seed),
             has_host_returns: (HOST_RETURNS_SEED_MIN..HOST_PROCESSES_SEED_MIN).contains(&seed),
             has_removals: (REMOVALS_SEED_MIN..HOST_PROCESSES_SEED_MIN).contains(&seed),
+            has_node_faults: !(REMOVALS_SEED_MIN..REMOVALS_WITH_FAULTS_SEED_MIN).contains(&seed),
             has_host_processes: seed >= HOST_PROCESSES_SEED_MIN,
         };
         let hosts = (0..HOST_COUNT).map(|host| Host {
@@ -279,6 +285,7 @@ impl World {
                 configuration: spec.configuration.clone(),
                 start: spec.start,
                 archived_lsn: spec.start.lsn,
+                expired_lsn: spec.start.lsn,
                 member_disks: BTreeSet::new(),
                 published_generation: 0,
                 routed_generation: 0,

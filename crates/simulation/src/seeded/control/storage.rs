@@ -144,6 +144,9 @@ impl Storage for Controller {
 
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
         let archive = Archive::new(self.store.objects.clone(), key);
+        if let Some(oracle) = self.world.oracles.borrow_mut().get_mut(&key.branch) {
+            oracle.expired_lsn = oracle.expired_lsn.max(lsn);
+        }
         Ok(self.store.run_operation(archive.delete_below(lsn)).await?)
     }
 }

@@ -292,7 +292,7 @@ impl Member {
         }
     }
 
-    /// The store must hold every byte from the highest archived position so far up to `archived_lsn`.
+    /// The store must hold every unexpired byte from the highest archived position so far up to `archived_lsn`.
     fn check_objects(&self, archived_lsn: Lsn) -> Result<(), Violation> {
         let mut oracles = self.world.oracles.borrow_mut();
         let oracle = oracles.get_mut(&self.branch).expect("the log has a writer");
@@ -312,7 +312,8 @@ impl Member {
         let mut objects =
             Vec::from_iter(keys.filter_map(|it| ArchivedObject::parse_key(it.location.as_ref())));
         objects.sort_by_key(|object| object.start_lsn);
-        let stored_lsn = objects.iter().fold(oracle.archived_lsn, |lsn, object| {
+        let start_lsn = oracle.archived_lsn.max(oracle.expired_lsn);
+        let stored_lsn = objects.iter().fold(start_lsn, |lsn, object| {
             if object.start_lsn <= lsn {
                 lsn.max(object.end_lsn)
             } else {
