@@ -50,6 +50,8 @@ Unchanged:
 | The object client's and RPC timeouts | A write may be delayed for any time anyway, so nothing rests on them |
 | The node directory's listing age, pacing, hedging, caches, metrics | No promise depends on them |
 
+The first test of the revoked token passed with the old clock, because it listed branches, which reads the record again. It now lists tenants.
+
 ## What no clock covers
 
 A virtual machine that is frozen together with `CLOCK_BOOTTIME`, or two nodes that run in a partition, observe the same as in an outage without a removal.

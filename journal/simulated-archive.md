@@ -22,4 +22,29 @@ panic a log node or move its commit position back. No correct peer sends either;
 
 ## Results
 
-RESULTS
+Each planted bug was switched on by itself, and the seeds ran in order from 0, or from 110,000 for the last two.
+
+| Planted bug | First failing seed | Violation |
+|---|---|---|
+| The archived position advances over a missing upload | 0 | A gap in the store |
+| A timeout is taken for a lost response | 42 | A gap in the store |
+| A failed upload is forgotten | 86 | No recovery |
+| The uncommitted tail is uploaded | 0 | An upload above the commit position |
+| No member uploads unasked | 0 | No recovery |
+| Trimming does not wait for the archive, or discards later frames | 0 | The journal has lost an unarchived frame |
+| The start moves before the flush; the state is not copied | 0 | The journal has lost a state |
+| One relocation is assumed to copy every frame | 0 | The assertion in `release_log` |
+| A removed node applies no missed fence | 110,284 | A stale read |
+| The same, only for a log that it never held | Not caught by the few hundred seeds that were run | Its cluster test covers it. It is not in `scripts/plant-bugs` |
+
+What went wrong on the way:
+
+- The relocation bug first failed no seed. `RemoteHandle` keeps a task's panic for whoever awaits it, and no one did, so no assertion inside any simulated
+  task had ever failed a seed. The scheduler now resumes the panic.
+- Giving all removal seeds the other faults hid the missing fence: 600 seeds passed with it. The likely cause is that a rebooted node needs the third member for its
+  confirmation. Seeds 110,000 to 114,999 therefore keep their earlier faults, and the later ones have all.
+- Seed 110,135 reported a gap without a planted bug. The check had ignored that a horizon can pass the archived position, so that cleanup deletes an object
+  before its confirmation arrives. It now starts at the highest horizon that cleanup has used.
+- The new uploads change every seed's schedule. The seeds that tests pin for earlier bugs (48,770, 94,412, 112,369 and 112,441) still reach their events, but are not known to reproduce those bugs.
+
+A seed costs more: 100 seeds took 20 s of CPU time instead of 13 s, in one run of a test build on a loaded machine.
