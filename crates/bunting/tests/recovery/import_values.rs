@@ -65,6 +65,22 @@ async fn refuses_truncated_names_and_a_standby_with_unlogged_tables() {
 }
 
 #[tokio::test]
+async fn lists_the_unlogged_relations_that_become_logged() {
+    let (source, url) = start_source(
+        "CREATE UNLOGGED TABLE visits (id serial); INSERT INTO visits DEFAULT VALUES; CREATE TABLE orders ()",
+    );
+    let cluster = TestCluster::start().await;
+    let expected = "writes cost log: public.visits, public.visits_id_seq\n";
+    let client = run_import(&cluster, &["--from", &url], &[expected]).await;
+    expect_equal_results(
+        &source,
+        &client,
+        &["SELECT (id, nextval('visits_id_seq')) FROM visits"],
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn imports_a_materialized_view_that_depends_on_a_primary_key() {
     let (source, url) = start_source(
         "CREATE TABLE customers (id int PRIMARY KEY, name text); INSERT INTO customers VALUES (1, 'a');
