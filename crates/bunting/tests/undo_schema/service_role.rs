@@ -209,6 +209,6 @@ async fn a_constraint_gets_no_privilege_of_the_service_role() {
     let expected = "permission denied for sequence secrets_id_seq";
     assert!(failure.get_message().contains(expected), "{failure:?}");
     query_rows(&client, "GRANT USAGE ON secrets_id_seq TO web").await;
-    run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+    run_undo(&cluster, &undo, &flags).await.unwrap();
     assert_eq!(query_text(&client, "SELECT number FROM copies").await, "1");
 }
