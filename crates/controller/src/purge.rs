@@ -39,8 +39,6 @@ pub const OBJECT_PREFIXES: [&str; 6] = [
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_TENANTS_MAX: usize = 32;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Longer than a log node's default archive interval.
-const GRACE_PERIOD_MIN: Duration = Duration::from_secs(12);
 const TRACKED_PURGES_MAX: usize = 100_000;
 
 /// A tenant, or one of its branches.
@@ -226,7 +224,9 @@ async fn run_purge_pass(
     let unchanged =
         previous.filter(|it| object_count == 0 && it.were_all_nodes_up == were_all_nodes_up);
     let empty_since = unchanged.map_or(now, |progress| progress.empty_since);
-    let grace_period = retention.get_margin().max(GRACE_PERIOD_MIN);
+    let grace_period = retention
+        .get_margin()
+        .max(controller.node.timeouts.purge_grace_period_min);
     let age = Timestamp::now().duration_since(started_at);
     if now >= empty_since + grace_period && (were_all_nodes_up || age > retention.0) {
         // A request that was in flight during the first pass may have written a file since.

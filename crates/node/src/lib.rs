@@ -21,6 +21,7 @@ mod store_identity;
 mod store_probe;
 mod telemetry;
 mod threads;
+mod timeouts;
 mod tls;
 
 pub use directory::NodeDirectory;
@@ -38,6 +39,7 @@ pub use silence::wait_for_silence;
 pub use store_probe::{GetStoreLocation, SetStoreProbe};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
+pub use timeouts::Timeouts;
 pub use tls::{TlsOptions, read_certificates};
 
 use anyhow::Context;
@@ -77,6 +79,7 @@ pub struct Node {
     pub credentials: rpc::Credentials,
     pub format: ClusterFormat,
     pub host_labels: HostLabelKey,
+    pub timeouts: Timeouts,
     pub objects: ObjectClient,
     pub directory: NodeDirectory,
     /// Cancelled on SIGTERM or SIGINT.
@@ -144,6 +147,11 @@ impl Node {
             format,
             host_labels: HostLabelKey::from_secret(options.cluster_secret.expose_value()),
             objects,
+            timeouts: if options.short_timeouts {
+                Timeouts::SHORT
+            } else {
+                Timeouts::DEFAULT
+            },
             shutdown: watch_signals()?,
             store_id,
             store_location,

@@ -36,6 +36,10 @@ pub struct NodeOptions {
     /// CPU time; turn it on to test or measure the path between machines on one (journal/socket-passing.md)
     #[arg(long, env = "BUNTING_ENCRYPT_LOOPBACK")]
     pub encrypt_loopback: bool,
+    /// Use `Timeouts::SHORT`, which saves a scenario test 10 to 20 s (journal/test-loop.md). It is off
+    /// because those values allow for no real object store's delays
+    #[arg(long, env = "BUNTING_SHORT_TIMEOUTS", hide = true)]
+    pub short_timeouts: bool,
     /// The format of the log on stderr; BUNTING_LOG sets its level
     #[arg(long, env = "BUNTING_LOG_FORMAT", default_value = "text")]
     pub log_format: LogFormat,

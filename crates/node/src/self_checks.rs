@@ -5,12 +5,8 @@ use crate::{Node, Role};
 use boot_clock::BootInstant;
 use std::{os::unix::fs::FileExt, path::Path, time::Duration};
 
-const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request outlives its check and counts for a later one, so a slow store is not taken for none.
 const STORE_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// A check with its interval takes longer only if this process was paused.
-const STORE_ROUND_DURATION_MAX: Duration = Duration::from_secs(11);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Exceeds the stalls of a disk that is only overloaded.
 pub const DISK_STALL_SECONDS_MIN: u64 = 20;
@@ -32,11 +28,12 @@ pub fn start_self_checks(node: &Node) {
 /// A check needs a successful read and a successful write. Any call counts, so a node whose requests
 /// queue under load passes. An idle node tries every partition, because a busy one reaches them all.
 async fn watch_store(node: Node) {
+    let timeouts = node.timeouts;
     let objects = node.objects.with_bulk_timeout(STORE_REQUEST_TIMEOUT);
     let keys = objects.choose_partition_keys(&format!("checks/{}", node.address.name));
     loop {
         let (call_counts, started_at) = (objects.count_successful_calls(), BootInstant::now());
-        tokio::time::sleep(STORE_CHECK_INTERVAL).await;
+        tokio::time::sleep(timeouts.store_check_interval).await;
         let has_succeeded = |is_write: bool| {
             let index = usize::from(is_write);
             objects.count_successful_calls()[index] > call_counts[index]
@@ -44,7 +41,8 @@ async fn watch_store(node: Node) {
         let has_progressed = || has_succeeded(false) && has_succeeded(true);
         let mut requests = Vec::new();
         for (key, is_write) in keys.iter().flat_map(|key| [(key, false), (key, true)]) {
-            if !has_succeeded(is_write) && started_at.elapsed() <= STORE_ROUND_DURATION_MAX {
+            if !has_succeeded(is_write) && started_at.elapsed() <= timeouts.store_round_duration_max
+            {
                 let (objects, key) = (objects.clone(), key.clone());
                 requests.push(tokio::spawn(async move {
                     if is_write {
@@ -56,9 +54,9 @@ async fn watch_store(node: Node) {
             }
         }
         let _ =
-            tokio::time::timeout(STORE_CHECK_TIMEOUT, futures::future::join_all(requests)).await;
+            tokio::time::timeout(timeouts.store_check, futures::future::join_all(requests)).await;
         node.update_condition(|condition| {
-            if started_at.elapsed() > STORE_ROUND_DURATION_MAX {
+            if started_at.elapsed() > timeouts.store_round_duration_max {
                 condition.successful_store_check_count = 0;
                 condition.failed_store_check_count = 0;
             } else if has_progressed() {

@@ -74,6 +74,17 @@ impl Builder {
         self
     }
 
+    /// Selects `Timeouts::SHORT`. A test whose subject is a timeout's real value must not.
+    pub fn with_short_timeouts(self) -> Self {
+        let interval = node::Timeouts::SHORT.archive_interval.as_millis();
+        let mut builder = self.with_environment("BUNTING_SHORT_TIMEOUTS", true);
+        let entry = builder
+            .environment
+            .entry("BUNTING_ARCHIVE_INTERVAL".to_owned());
+        entry.or_insert(format!("{interval}ms"));
+        builder
+    }
+
     /// Gives the cluster these versions, instead of only that of [`get_test_version`].
     pub fn with_postgres_versions(self, versions: &[MajorVersion]) -> Self {
         self.with_environment(PG_CONFIG_VARIABLE, format_pg_configs(versions))

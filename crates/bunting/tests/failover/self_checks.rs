@@ -11,7 +11,9 @@ use crate::workload::{Workload, configure_cluster, wait_for_node_state};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn page_node_and_controller_without_the_store_count_as_down() {
-    let workload = Workload::start(configure_cluster("--page-nodes 2 --controllers 2")).await;
+    let workload =
+        Workload::start(configure_cluster("--page-nodes 2 --controllers 2").with_short_timeouts())
+            .await;
     let cluster = &workload.cluster;
     cluster.suspend_compute(&workload.main).await;
     let page_node = workload.get_page_node().await;

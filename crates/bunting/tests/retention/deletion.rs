@@ -41,7 +41,10 @@ async fn deleted_branch_is_recoverable_with_its_history_after_every_restart() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deleted_branch_is_purged_after_the_window_and_after_its_last_child() {
-    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let cluster = configure_cleanup(Duration::from_secs(5))
+        .with_short_timeouts()
+        .start()
+        .await;
     let main = Database::create(&cluster, 200, 2).await;
     let parent = create_written_child(&cluster, &main, "parent").await;
     let child = create_written_child(&cluster, &parent, "child").await;
@@ -123,7 +126,10 @@ async fn deleting_a_busy_tenant_leaves_none_of_its_objects() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn page_node_erases_the_files_of_a_tenant_that_was_purged_while_it_was_down() {
-    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let cluster = configure_cleanup(Duration::from_secs(5))
+        .with_short_timeouts()
+        .start()
+        .await;
     let mut infixes = Vec::new();
     for name in ["purged", "retained"] {
         let branch = cluster.create_tenant(name).await;

@@ -1,0 +1,49 @@
+# The test loop
+
+## Problem
+
+CI took 26 minutes on 32 cores, and no command ran only the tests that need no cluster.
+
+## Evidence
+
+A target runner that adopts a test's detached processes recorded wall and CPU time. These are single runs on PostgreSQL 15, on a shared
+32-core virtual machine at load averages of 30 to 300, so wall times are too high. The run ended before `service`, most of `storage` and `versions`.
+
+| Binary | Tests | Wall, s | CPU, s | Cores per test |
+|---|---|---|---|---|
+| `faults` | 12 | 2,212 | 3,432 | 1.6 |
+| `recovery` | 137 | 4,553 | 3,026 | 0.7 |
+| `failover` | 164 | 3,430 | 1,738 | 0.5 |
+| `undo_scenarios` | 64 | 780 | 1,532 | 2.0 |
+| `retention` (part) | 47 | 2,138 | 1,189 | 0.6 |
+| `exactness` | 9 | 607 | 644 | 1.1 |
+
+Extrapolated to all tests and the pass on 18, that is about 25,000 CPU seconds, or 13 minutes on 32 cores. The first guess, that waiting for timeouts
+dominates, was wrong: once waiting tests count as one thread, CI is bound by CPU.
+
+## Changes
+
+| Change | Gain |
+|---|---|
+| Debug builds compile the shims incrementally at `opt-level` 1, without LTO | After a comment was added to the shim, 18.5 s became 1.8 s; to `types`, 23.3 s became 2.8 s. Only release builds now run the shim with fat LTO |
+| One thread for a cluster test, and two for those that use more than a core | Up to 32 clusters at a time instead of 16. Not measured by itself |
+| The pass on 18 runs beside that on 15, with a third as many threads | By the sums above, both end together. Not measured by itself |
+| The lint has its own target directory, and runs beside the builds and tests | Not measured by itself |
+| `Timeouts::SHORT` | Three tests went from 54, 26 and 49 s to 33, 14 and 24 s, at different loads. CPU time is almost unchanged |
+| Undo's 435 cases are data files | A new case needs no compilation |
+
+Fault tests counted as three threads for a while, which lowered the load that they ran under. They count as two again.
+
+## Rejected
+
+| Option | Why |
+|---|---|
+| Short timeouts for every scenario test | Tests that delay a write by 4 s or a request by 10 s depend on the real values, and shorter failure detection would misfire on a saturated machine |
+| A shorter delay of the fence job | It must exceed a catalog write's timeout of 8 s |
+| Four runtime threads for each node, or no huge pages | One scenario file took 27.6 and 26.5 CPU seconds against 30.8, and 26.3 in another unchanged run. In its profile PostgreSQL has 49% |
+| One cluster for each undo case | A file's cases share one, because a trivial cluster test costs about 7 CPU seconds and a case about 3 |
+| `--exclude` in `make check` | Excluding only the shims changed a feature of `rustix`, which rebuilt most of the workspace. `make check` selects targets instead |
+
+## Open
+
+`make check` waits for its longest tests. Under load, two checks of the log model ran for over 90 s, and the after-images of the isolation suite for 92 s.
