@@ -2,7 +2,7 @@
 
 use catalog::BranchRecord;
 use std::time::Duration;
-use test_cluster::{ProcessId, TestCluster, query_i64, try_connect, wait_until};
+use test_cluster::{TestCluster, query_i64, try_connect, wait_until};
 use tokio::time::timeout;
 
 const INSERTION: &str = "INSERT INTO orders DEFAULT VALUES";
@@ -256,18 +256,12 @@ async fn reconnecting_client_does_not_cancel_a_promotion_during_a_slow_log_uploa
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replaced_branch_reopens_while_the_promoted_compute_is_slow_to_stop() {
+async fn clients_do_not_wait_for_the_clean_stop_of_a_promoted_compute() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
-    client
-        .batch_execute("CREATE TABLE carts (id int)")
-        .await
-        .unwrap();
     let copy = cluster.create_branch(&main, "copy").await;
     let (session, observer) = tokio::join!(copy.connect_client(), copy.connect_client());
-    let backend =
-        ProcessId::find(query_i64(&session, "SELECT pg_backend_pid()").await as i32).unwrap();
     // PostgreSQL does not interrupt this comparison.
     let comparison = "SELECT array_fill(1, '{2000000}') && array_fill(2, '{2000000}')";
     tokio::spawn(async move { session.batch_execute(comparison).await });
@@ -290,7 +284,9 @@ async fn replaced_branch_reopens_while_the_promoted_compute_is_slow_to_stop() {
         () = promote => {}
         () = reconnect => {}
     }
-    assert!(backend.is_alive());
+    // The comparison outlasts the shutdown's timeout, which would have logged this.
+    let log = cluster.read_log("compute-1");
+    assert!(!log.contains("the clean shutdown failed"), "{log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

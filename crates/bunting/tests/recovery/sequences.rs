@@ -13,7 +13,8 @@ const CASES: [(&str, &str, &str, i64); 14] = [
     ("CREATE SEQUENCE $sequence", "", "", 1),
     ("CREATE SEQUENCE $sequence INCREMENT -2", "DRAW(1, 50)", "", -101),
     ("CREATE SEQUENCE $sequence CACHE 500", "DRAW(1, 1)", "", 501),
-    ("CREATE UNLOGGED SEQUENCE $sequence", "DRAW(1, 100)", "", 101),
+    // The promotion stops both computes, which resets an ephemeral sequence.
+    ("CREATE UNLOGGED SEQUENCE $sequence", "DRAW(1, 100)", "", 1),
     (
         "CREATE SEQUENCE $sequence",
         "ALTER SEQUENCE $sequence RESTART 700",
