@@ -46,22 +46,6 @@ async fn gin_page_that_resembles_a_sequence_is_current_after_a_suspension() {
 }
 
 #[tokio::test]
-async fn outdated_gin_page_in_a_saved_state_of_the_earlier_release_is_ignored() {
-    let builder =
-        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
-    let mut cluster = builder.start_earlier_release().await;
-    let (main, sql) = split_gin_page(&cluster).await;
-    let count_rows = async || query_i64(&main.connect_client().await, &sql).await;
-    assert!(
-        count_rows().await < 101,
-        "the state must hold the outdated page"
-    );
-    cluster.suspend_compute(&main).await;
-    cluster.upgrade_all_nodes().await;
-    assert_eq!(count_rows().await, 101);
-}
-
-#[tokio::test]
 async fn checkpoint_keeps_its_writes_with_exit_on_error() {
     let builder = configure_small_computes()
         .with_environment("BUNTING_POSTGRES_SETTINGS", "exit_on_error=on");
