@@ -22,6 +22,7 @@ pub mod logs;
 mod lost_disks;
 pub mod members;
 pub mod placement;
+pub mod promotion;
 pub mod records;
 pub mod retention;
 pub mod reversed_failovers;

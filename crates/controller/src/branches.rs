@@ -4,10 +4,10 @@ use crate::{Controller, maintenance, promotion};
 use catalog::{Authority, BranchRecord, BranchState, ClientRequest, Refusal, TenantRecord};
 use control_protocol::{
     ClusterView, Storage, computes,
-    deleted_logs::skip_deleted_log,
     error::{Error, Result},
     fences, logs,
     placement::compute_hash,
+    promotion::Promotion,
     records,
 };
 use futures::TryFutureExt;
@@ -248,53 +248,14 @@ pub async fn promote_branch(
             "branch {promoted_name:?} cannot replace itself"
         )));
     }
-    let ClientRequest {
-        operation,
-        authority,
-        expected,
-    } = request;
-    let mut tenant = controller.read_expected_tenant(name, &request).await?;
-    if tenant.find_promotion(operation).is_none() && !tenant.is_applied(operation) {
-        // A promotion that cannot fence must not begin, and one that begins must end fenced.
-        let (promoted, replaced) = (
-            tenant.find_expected_branch(&promoted_name, expected.branch, authority)?,
-            tenant.find_expected_branch(&replaced_name, expected.replaced_branch, authority)?,
-        );
-        tokio::try_join!(
-            logs::resolve_head(controller, &tenant, promoted),
-            async {
-                if logs::is_quorum_destroyed(controller, replaced) {
-                    Ok(())
-                } else {
-                    let head = logs::resolve_head(controller, &tenant, replaced).await;
-                    skip_deleted_log(head.map(drop))
-                }
-            },
-            // An interrupted promotion may have left an earlier branch of that name unfenced.
-            fences::release_name(controller, &tenant, &replaced_name),
-        )?;
-        let archives_log = !skips_sequences && !logs::is_quorum_destroyed(controller, replaced);
-        if !skips_sequences {
-            promotion::prepare_promotion(controller, &tenant, [promoted.id, replaced.id]).await?;
-        }
-        if archives_log {
-            // Clients wait for the upload after the fence, which is then short.
-            promotion::archive_log(controller, &tenant, replaced.id).await?;
-        }
-        let exchange = promotion::exchange::Exchange {
-            request,
-            ids: [promoted.id, replaced.id],
-            names: [promoted_name, replaced_name],
-            skips_sequences,
-            archives_log,
-        };
-        let update = maintenance::change_before_job(controller, name, |deadline| {
-            exchange
-                .clone()
-                .exchange_names(controller, &tenant, deadline)
-        });
-        tenant = update.await?;
-    }
+    let (operation, authority) = (request.operation, request.authority);
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    let steps = Promotion {
+        request,
+        names: [promoted_name, replaced_name],
+        skips_sequences,
+    };
+    let tenant = control_protocol::promotion::promote_branch(controller, tenant, steps).await?;
     let describe = |id| describe_branch(controller, &tenant, tenant.get_branch(id)?, authority);
     let Some((promoted, replaced)) = tenant.find_promotion(operation) else {
         // A later promotion of the same branch has superseded this one.
@@ -306,18 +267,7 @@ pub async fn promote_branch(
             reset_sequences: None,
         });
     };
-    promotion::copy_working_set(controller, &tenant, replaced, promoted);
-    let fences = tokio::try_join!(
-        fences::revoke_writer(controller, &tenant, replaced),
-        fences::revoke_writer(controller, &tenant, promoted)
-    );
     let previous = describe(replaced)?;
-    fences.map_err(|error| {
-            Error::new_unavailable(format!(
-                "the branch is promoted, but connections to {:?} stay open until its log nodes answer: {error}",
-                previous.branch
-            ))
-        })?;
     let completion = if skips_sequences {
         promotion::complete_promotion(controller, &tenant, promoted)
             .await

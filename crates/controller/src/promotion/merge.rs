@@ -12,7 +12,7 @@ use super::{
     server::{self, Server},
 };
 use crate::Controller;
-use catalog::{Authority, BranchRecord, BranchState, Refusal, TenantRecord};
+use catalog::{Authority, BranchRecord, BranchState, TenantRecord};
 use control_protocol::{
     error::{Error, Result},
     logs,
@@ -103,21 +103,6 @@ pub(super) async fn find_head(
     }
     let head = logs::resolve_head(controller, tenant, branch).await?;
     Ok(head.position.lsn)
-}
-
-/// Uploads the log of `replaced`, so that a merge finds its sequence values even after a loss of the log disks.
-pub async fn archive_log(
-    controller: &Controller,
-    tenant: &TenantRecord,
-    replaced: BranchId,
-) -> std::result::Result<(), Refusal> {
-    let upload = async {
-        let head = logs::resolve_head(controller, tenant, tenant.get_branch(replaced)?).await?;
-        logs::archive_head(controller, &head).await
-    };
-    upload.await.map_err(|error| Refusal::FailedArchive {
-        reason: error.to_string(),
-    })
 }
 
 /// Only a branch's own compute has its unlogged sequences, and the exact values of the others.

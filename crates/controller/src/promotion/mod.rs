@@ -1,13 +1,6 @@
-//! The steps of a promotion that keep sequence values from repeating.
-//!
-//! The catalog write that exchanges the names also sets the promoted branch's `is_promotion_pending`.
-//! The request, a client's route lookup or a maintenance job then fences both branches, advances the
-//! sequences, and clears it.
-//!
-//! Invariant: no proxy gets a route to a branch that is closed, or whose promotion is pending.
+//! Keeps sequence values from repeating after a promotion. `control_protocol::promotion` orders the steps.
 
 mod encoding;
-pub mod exchange;
 mod history;
 mod merge;
 mod past_names;
@@ -15,9 +8,9 @@ pub mod resets;
 mod sequence;
 mod server;
 
-pub use merge::{archive_log, build_setup};
+pub use merge::build_setup;
 
-use crate::Controller;
+use crate::{Controller, maintenance};
 use api::ErrorCode;
 use catalog::TenantRecord;
 use control_protocol::{
@@ -26,7 +19,8 @@ use control_protocol::{
     closed_branches::{find_closed_branch, wait_for_archive},
     error::{Error, Result},
     fences,
-    records::{RECORD_AGE_MAX, is_purging},
+    promotion::{self, PromotionEnvironment},
+    records::RECORD_AGE_MAX,
 };
 use history::History;
 use quick_cache::sync::Cache;
@@ -65,7 +59,7 @@ impl Default for PromotionLocks {
 
 /// Performs every read of the merge, because a promotion admits no client until those succeed.
 /// `ids` are the promoted branch and the replaced one.
-pub async fn prepare_promotion(
+async fn prepare_promotion(
     controller: &Controller,
     tenant: &Arc<TenantRecord>,
     ids: [BranchId; 2],
@@ -100,21 +94,34 @@ pub async fn prepare_promotion(
         })
 }
 
-/// Lets the next compute of `promoted` load the blocks that the application read on `replaced`.
-pub fn copy_working_set(
-    controller: &Controller,
-    tenant: &TenantRecord,
-    replaced: BranchId,
-    promoted: BranchId,
-) {
-    let (objects, tenant) = (controller.node.objects.clone(), tenant.id);
-    let [source, target] =
-        [replaced, promoted].map(|branch| format_working_set_key(BranchKey { tenant, branch }));
-    // A failure costs only a slower start.
-    tokio::spawn(async move {
-        let object = objects.get_object(&source).await.ok()??;
-        objects.put_object(&target, object.bytes).await.ok()
-    });
+impl PromotionEnvironment for Controller {
+    async fn check_sequences(&self, tenant: &Arc<TenantRecord>, ids: [BranchId; 2]) -> Result<()> {
+        prepare_promotion(self, tenant, ids).await
+    }
+
+    async fn exchange_before_job(
+        &self,
+        tenant: &TenantRecord,
+        exchange: promotion::Exchange,
+    ) -> Result<Arc<TenantRecord>> {
+        let update = maintenance::change_before_job(self, &tenant.name, |deadline| {
+            promotion::exchange_names(self, tenant, exchange.clone(), move || {
+                deadline.check_attempt()
+            })
+        });
+        update.await
+    }
+
+    fn copy_working_set(&self, tenant: &TenantRecord, replaced: BranchId, promoted: BranchId) {
+        let (objects, tenant) = (self.node.objects.clone(), tenant.id);
+        let [source, target] =
+            [replaced, promoted].map(|branch| format_working_set_key(BranchKey { tenant, branch }));
+        // A failure costs only a slower start.
+        tokio::spawn(async move {
+            let object = objects.get_object(&source).await.ok()??;
+            objects.put_object(&target, object.bytes).await.ok()
+        });
+    }
 }
 
 pub async fn complete_promotions(
@@ -158,48 +165,20 @@ pub async fn complete_promotion(
     let lock = &*controller.promotion_locks.get_lock(id);
     let _guard = lock.attempt.lock().await;
     let tenant = controller.get_current_tenant(&tenant.name).await?;
-    let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
-        return Ok(tenant);
-    };
-    // Only a branch that is deleted for a whole retention window is purged.
-    if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
-        let ids = [id, replaced];
-        futures::future::try_join_all(ids.map(|id| fences::revoke_writer(controller, &tenant, id)))
-            .await?;
-        // A caller that finds the fences recorded does not stop the computes that start next.
-        let fenced = fences::record_fences(controller, &tenant, |branch| ids.contains(&branch.id));
-        let merge = |tenant: Arc<TenantRecord>| async move {
-            if tenant.find_pending_promotion(id) != Some(source) {
+    let source = tenant.find_pending_promotion(id);
+    promotion::complete_promotion(controller, &tenant, id, |fenced, replaced| {
+        let merge = move |tenant: Arc<TenantRecord>| async move {
+            if tenant.find_pending_promotion(id) != source {
                 return Ok(());
             }
             let mut history = lock.history.lock().await;
             merge::merge_sequences(controller, &tenant, id, replaced, &mut history).await?;
             *history = History::default();
-            finish_promotion(controller, &tenant, id).await
+            Ok(())
         };
-        retry_on_computes(controller, fenced.await?, ids, merge).await?;
-    } else {
-        finish_promotion(controller, &tenant, id).await?;
-    }
-    Ok(controller
-        .catalog
-        .get_tenant(&tenant.name, Duration::MAX)
-        .await?)
-}
-
-async fn finish_promotion(
-    controller: &Controller,
-    tenant: &TenantRecord,
-    id: BranchId,
-) -> Result<()> {
-    let source = tenant.find_pending_promotion(id);
-    let update = controller.catalog.update_tenant(tenant, move |record| {
-        if record.find_pending_promotion(id) == source {
-            record.finish_promotion(id)?;
-        }
-        Ok(())
-    });
-    Ok(update.await.map(drop)?)
+        retry_on_computes(controller, fenced, [id, replaced], merge)
+    })
+    .await
 }
 
 /// Repeats the idempotent `operation` if the compute of one of the branches `ids` fails under it.

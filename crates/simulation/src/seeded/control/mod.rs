@@ -3,6 +3,7 @@
 mod logs;
 mod network;
 mod operations;
+mod promotions;
 mod restores;
 mod revocations;
 mod storage;

@@ -1,11 +1,8 @@
 //! Deletions, promotions and password rotations, each of which must also cover a branch's successors.
 
 use super::Controller;
-use catalog::{BranchRecord, OperationId, PasswordSeed, Refusal, TenantRecord, TokenScope};
-use control_protocol::{
-    RecordChange, Storage, closed_branches::fence_closed_branches, computes, error::Result, fences,
-    revocations,
-};
+use catalog::{BranchRecord, OperationId, PasswordSeed, TenantRecord, TokenScope};
+use control_protocol::{RecordChange, Storage, computes, error::Result, fences, revocations};
 use std::{
     sync::{Arc, mpsc},
     time::Duration,
@@ -49,13 +46,13 @@ impl Controller {
             return Ok(());
         }
         let operation = OperationId(self.world.draw_number(2..u64::MAX));
-        let mut check_fences = None;
         if self.world.profile.has_closed_branches {
-            check_fences = Some(self.close_branches(record, [id, replaced_id]).await?);
+            return self
+                .run_promotion(record, operation, [id, replaced_id])
+                .await;
         }
         let promote = move |record: &mut TenantRecord| {
             if record.find_promotion(operation).is_none() {
-                check_fences.iter().try_for_each(|check| check(record))?;
                 let name = record.choose_free_name("replaced");
                 record.promote_branch(operation, id, replaced_id, &name, PasswordSeed(0))?;
             }
@@ -69,45 +66,6 @@ impl Controller {
         )
         .await
         .map(drop)
-    }
-
-    /// Returns the check for the exchange of names. While that passes, the exchange can take effect at
-    /// any time, so no writer that a route reaches may hold a lease.
-    async fn close_branches(
-        &self,
-        record: &TenantRecord,
-        ids: [BranchId; 2],
-    ) -> Result<impl Fn(&TenantRecord) -> std::result::Result<(), Refusal> + use<>> {
-        let close = move |record: &mut TenantRecord| {
-            record.get_live_branch(ids[1])?;
-            ids.iter().try_for_each(|id| record.close_branch(*id))
-        };
-        let record = self.update_tenant(record, close).await?;
-        let fences = self.attempt_operation(fence_closed_branches(self, &record, ids));
-        let check_fences = fences.await.ok_or(Refusal::Overdue)?;
-        if self.world.draw_fault(0.3) {
-            // A route lookup reopens the branches, and another promotion closes them again.
-            fences::complete_fences(self, &record).await?;
-            self.world.record_event("reopened branch", ids);
-            self.update_tenant(&record, close).await?;
-        }
-        // Another controller can reopen a branch after the next read, which fails the exchange.
-        let routes = ids.map(|id| {
-            let spec = record.build_log_spec(&record.branches[&id]);
-            (
-                self.world.update_oracle(&spec, |it| it.routed_generation),
-                spec,
-            )
-        });
-        check_fences(&*self.get_record().await)?;
-        for (generation, spec) in routes {
-            let term = Term::new(generation + 1, 0);
-            self.world
-                .update_oracle(&spec, |it| it.log.record_fence(term));
-        }
-        self.world.record_event("closed branch", ids);
-        self.world.sleep_on_host(self.host, 0..300).await;
-        Ok(check_fences)
     }
 
     /// Applies `change`, and fences the branches `ids`. After a successful fence, no writer or successor

@@ -1,0 +1,249 @@
+//! The order of a promotion's steps.
+//!
+//! 1. Check both logs and read the sequences, so that a promotion which cannot end does not begin.
+//! 2. Close both branches, and fence their writers.
+//! 3. Exchange the names. That write also sets the promoted branch's `is_promotion_pending`.
+//! 4. Fence both branches again, advance the sequences, and clear the flag. A client's route lookup or a
+//!    maintenance job does this if the request does not.
+//!
+//! Invariant: no proxy gets a route to a branch that is closed, or whose promotion is pending.
+
+use crate::{
+    Environment, RecordChange,
+    closed_branches::fence_closed_branches,
+    deleted_logs::skip_deleted_log,
+    error::{Error, Result},
+    fences,
+    fork::format_compact_time,
+    logs,
+    records::is_purging,
+};
+use catalog::{ClientRequest, Refusal, TenantRecord};
+use futures::future::try_join_all;
+use std::{result::Result as StdResult, sync::Arc};
+use types::BranchId;
+
+/// Leaves room in a name for the suffix that a promotion adds.
+const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
+
+pub type Write = StdResult<Arc<TenantRecord>, catalog::Error>;
+
+/// What a promotion needs beyond an [`Environment`]. No method here orders a step.
+#[expect(async_fn_in_trait, reason = "the simulation's futures are not `Send`")]
+pub trait PromotionEnvironment: Environment + 'static {
+    /// Completes earlier promotions of the branches `ids`, and performs every read of the merge of
+    /// their sequences.
+    async fn check_sequences(&self, tenant: &Arc<TenantRecord>, ids: [BranchId; 2]) -> Result<()>;
+    /// Stores a maintenance job, and runs [`exchange_names`]. May repeat both if that is refused as `Overdue`.
+    async fn exchange_before_job(
+        &self,
+        tenant: &TenantRecord,
+        exchange: Exchange,
+    ) -> Result<Arc<TenantRecord>>;
+    /// Lets the next compute of `promoted` load the blocks that the application read on `replaced`.
+    fn copy_working_set(&self, tenant: &TenantRecord, replaced: BranchId, promoted: BranchId);
+
+    /// The simulation checks the moment from which this write can take effect.
+    async fn write_names(&self, tenant: &TenantRecord, change: impl RecordChange) -> Write {
+        self.update_tenant(tenant, change).await
+    }
+}
+
+#[derive(Clone)]
+pub struct Promotion {
+    pub request: ClientRequest,
+    /// The promoted branch and the replaced one.
+    pub names: [String; 2],
+    pub skips_sequences: bool,
+}
+
+/// Runs steps 1 to 3 unless an earlier attempt of the request has, and fences both branches. Returns a
+/// record that has the exchange.
+pub async fn promote_branch(
+    environment: &impl PromotionEnvironment,
+    mut tenant: Arc<TenantRecord>,
+    promotion: Promotion,
+) -> Result<Arc<TenantRecord>> {
+    let operation = promotion.request.operation;
+    if tenant.find_promotion(operation).is_none() && !tenant.is_applied(operation) {
+        let exchange = prepare_exchange(environment, &tenant, promotion).await?;
+        tenant = environment.exchange_before_job(&tenant, exchange).await?;
+    }
+    // A later promotion of the same branch can have superseded this one.
+    if let Some((promoted, replaced)) = tenant.find_promotion(operation) {
+        environment.copy_working_set(&tenant, replaced, promoted);
+        let previous_name = &tenant.get_branch(replaced)?.name;
+        let fences = revoke_writers(environment, &tenant, [replaced, promoted]);
+        fences.await.map_err(|error| {
+            Error::new_unavailable(format!(
+                "the branch is promoted, but connections to {previous_name:?} stay open until its log nodes answer: {error}"
+            ))
+        })?;
+    }
+    Ok(tenant)
+}
+
+/// Runs step 4, if `tenant` shows a pending promotion of branch `id`. `merge_sequences` gets a record
+/// in which both branches are fenced, and the replaced branch.
+pub async fn complete_promotion<F: Future<Output = Result<()>>>(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    id: BranchId,
+    merge_sequences: impl FnOnce(Arc<TenantRecord>, BranchId) -> F,
+) -> Result<Arc<TenantRecord>> {
+    let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
+        return Ok(tenant.clone());
+    };
+    // Only a branch that is deleted for a whole retention window is purged.
+    if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
+        let ids = [id, replaced];
+        revoke_writers(environment, tenant, ids).await?;
+        // A caller that finds the fences recorded does not stop the computes that start next.
+        let fenced = fences::record_fences(environment, tenant, |branch| ids.contains(&branch.id));
+        merge_sequences(fenced.await?, replaced).await?;
+    }
+    let update = environment.update_tenant(tenant, move |record| {
+        if record.find_pending_promotion(id) == Some(source) {
+            record.finish_promotion(id)?;
+        }
+        Ok(())
+    });
+    Ok(update.await?)
+}
+
+/// Uploads the log of `replaced`, so that a merge finds its sequence values even after a loss of the log disks.
+async fn archive_log(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    replaced: BranchId,
+) -> StdResult<(), Refusal> {
+    let upload = async {
+        let head = logs::resolve_head(environment, tenant, tenant.get_branch(replaced)?).await?;
+        logs::archive_head(environment, &head).await
+    };
+    upload.await.map_err(|error| Refusal::FailedArchive {
+        reason: error.to_string(),
+    })
+}
+
+async fn revoke_writers(
+    environment: &impl Environment,
+    tenant: &Arc<TenantRecord>,
+    ids: [BranchId; 2],
+) -> Result<()> {
+    let fences = ids.map(|id| fences::revoke_writer(environment, tenant, id));
+    try_join_all(fences).await.map(drop)
+}
+
+/// A promotion that has passed step 1.
+#[derive(Clone)]
+pub struct Exchange {
+    promotion: Promotion,
+    /// In the order of `Promotion::names`.
+    ids: [BranchId; 2],
+    /// The merge of the sequences needs the replaced branch's log.
+    archives_log: bool,
+}
+
+impl Exchange {
+    fn check_branches(&self, record: &TenantRecord) -> StdResult<(), Refusal> {
+        for (name, id) in self.promotion.names.iter().zip(self.ids) {
+            record.find_expected_branch(name, Some(id), self.promotion.request.authority)?;
+        }
+        let is_pending = |id| record.has_pending_sequences(id);
+        if !self.promotion.skips_sequences && self.ids.into_iter().any(is_pending) {
+            return Err(Refusal::Outdated);
+        }
+        Ok(())
+    }
+}
+
+async fn prepare_exchange(
+    environment: &impl PromotionEnvironment,
+    tenant: &Arc<TenantRecord>,
+    promotion: Promotion,
+) -> Result<Exchange> {
+    let (request, [promoted_name, replaced_name]) = (promotion.request, &promotion.names);
+    let find_branch = |name, id| tenant.find_expected_branch(name, id, request.authority);
+    let promoted = find_branch(promoted_name, request.expected.branch)?;
+    let replaced = find_branch(replaced_name, request.expected.replaced_branch)?;
+    futures::try_join!(
+        logs::resolve_head(environment, tenant, promoted),
+        async {
+            if logs::is_quorum_destroyed(environment, replaced) {
+                return Ok(());
+            }
+            let head = logs::resolve_head(environment, tenant, replaced).await;
+            skip_deleted_log(head.map(drop))
+        },
+        // An interrupted promotion may have left an earlier branch of that name unfenced.
+        fences::release_name(environment, tenant, replaced_name),
+    )?;
+    let ids = [promoted.id, replaced.id];
+    let archives_log =
+        !promotion.skips_sequences && !logs::is_quorum_destroyed(environment, replaced);
+    if !promotion.skips_sequences {
+        environment.check_sequences(tenant, ids).await?;
+    }
+    if archives_log {
+        // Clients wait for the upload after the fence, which is then short.
+        archive_log(environment, tenant, replaced.id).await?;
+    }
+    Ok(Exchange {
+        promotion,
+        ids,
+        archives_log,
+    })
+}
+
+/// Runs steps 2 and 3. `check_deadline` refuses once the maintenance job may have run, because nothing
+/// would reopen the branches then.
+pub async fn exchange_names(
+    environment: &impl PromotionEnvironment,
+    tenant: &TenantRecord,
+    exchange: Exchange,
+    check_deadline: impl Fn() -> StdResult<(), Refusal> + Send + Sync + 'static,
+) -> Write {
+    let (request, ids @ [promoted, replaced]) = (exchange.promotion.request, exchange.ids);
+    let closed = exchange.clone();
+    let closure = environment.update_tenant(tenant, move |record| {
+        record.check_preconditions(request.operation, &request.expected)?;
+        if record.is_applied(request.operation) {
+            return Ok(());
+        }
+        closed.check_branches(record)?;
+        check_deadline()?;
+        ids.into_iter().try_for_each(|id| record.close_branch(id))
+    });
+    let tenant = closure.await?;
+    let check_fences = fence_closed_branches(environment, &tenant, ids).await;
+    let check_fences = check_fences.map_err(|error| Refusal::FailedFence {
+        reason: error.to_string(),
+    })?;
+    if exchange.archives_log && !tenant.is_applied(request.operation) {
+        archive_log(environment, &tenant, replaced).await?;
+    }
+    let name = &exchange.promotion.names[1];
+    let prefix = &name[..name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
+    let time = format_compact_time(environment.get_wall_time());
+    let (base, (_, seed)) = (
+        format!("{prefix}-before-{time}"),
+        environment.generate_branch_identity(),
+    );
+    let update = environment.write_names(&tenant, move |record| {
+        record.apply_once(&request, Some(promoted), |record| {
+            exchange.check_branches(record)?;
+            check_fences(record)?;
+            let name = record.choose_free_name(&base);
+            record.promote_branch(request.operation, promoted, replaced, &name, seed)?;
+            if !record.has_pending_sequences(replaced) {
+                record.finish_promotion(replaced)?;
+            }
+            if exchange.promotion.skips_sequences {
+                record.finish_promotion(promoted)?;
+            }
+            Ok(())
+        })
+    });
+    update.await
+}
