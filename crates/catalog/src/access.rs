@@ -6,7 +6,7 @@
 use crate::{BranchRecord, BranchState, Refusal, TenantRecord};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use types::{BranchId, Password};
+use types::{BranchId, FormatVersion, Password};
 
 pub(crate) const TOKEN_COUNT_MAX: usize = 100;
 const PASSWORD_HEX_DIGIT_COUNT: usize = 32;
@@ -84,7 +84,7 @@ impl TenantRecord {
 
     /// Also marks the log of each live branch, so that a writer can tell a spec from before this
     /// write. A deleted branch needs no mark, because such a spec has a revoked writer generation.
-    pub fn rotate_passwords(&mut self, password_key: &Password) {
+    pub fn rotate_passwords(&mut self, password_key: &Password, format_version: FormatVersion) {
         self.password_key = password_key.clone();
         for branch in self.branches.values_mut().map(Arc::make_mut) {
             // No client learns the new key, so this seed need not be secret.
@@ -92,7 +92,7 @@ impl TenantRecord {
             branch.password_seed.get_or_insert(seed);
             if branch.state == BranchState::Live {
                 let configuration = &mut branch.log_configuration;
-                configuration.raise_credentials_version(self.version + 1);
+                configuration.raise_credentials_version(self.version + 1, format_version);
             }
         }
     }
@@ -137,13 +137,15 @@ impl TenantRecord {
     }
 
     /// Also marks the log of each live branch, with a configuration that has the same members.
-    pub fn revoke_tokens(&mut self) {
+    pub fn revoke_tokens(&mut self, format_version: FormatVersion) {
         if !self.tokens.is_empty() {
             self.token_generation += 1;
             self.tokens.clear();
             for branch in self.branches.values_mut() {
                 if branch.state == BranchState::Live {
-                    Arc::make_mut(branch).log_configuration.generation += 1;
+                    Arc::make_mut(branch)
+                        .log_configuration
+                        .increment_generation(format_version);
                 }
             }
         }

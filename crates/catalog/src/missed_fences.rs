@@ -5,12 +5,17 @@
 use crate::{Catalog, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use types::{DiskId, LogSpec, envelope::Format};
+use types::{DiskId, LogSpec, PositionalLogSpec, envelope::Format};
 
 const FORMAT: Format = Format {
     name: "missed fence",
     magic: *b"BFEN",
+    version: 2,
+};
+/// Holds a fence without a credentials version, which programs of format version 2 can read.
+const POSITIONAL_FORMAT: Format = Format {
     version: 1,
+    ..FORMAT
 };
 const CONCURRENT_REQUESTS_MAX: usize = 64;
 
@@ -18,6 +23,24 @@ const CONCURRENT_REQUESTS_MAX: usize = 64;
 pub struct MissedFence {
     pub spec: LogSpec,
     pub writer_generation: u32,
+}
+
+fn encode_fence(fence: &MissedFence) -> Vec<u8> {
+    match PositionalLogSpec::split_spec(fence.spec.clone()) {
+        (spec, None) => POSITIONAL_FORMAT.encode(&(spec, fence.writer_generation)),
+        (_, Some(_)) => FORMAT.encode_named(fence),
+    }
+}
+
+fn decode_fence(bytes: &[u8]) -> Option<MissedFence> {
+    FORMAT.decode_named(bytes).ok().or_else(|| {
+        let (spec, writer_generation): (PositionalLogSpec, _) =
+            POSITIONAL_FORMAT.decode(bytes).ok()?;
+        Some(MissedFence {
+            spec: spec.into_spec(None),
+            writer_generation,
+        })
+    })
 }
 
 fn get_fence_prefix(disk: DiskId) -> String {
@@ -37,7 +60,7 @@ fn get_fence_key(disk: DiskId, fence: &MissedFence) -> String {
 
 impl Catalog {
     pub async fn store_missed_fence(&self, disk: DiskId, fence: &MissedFence) -> Result<(), Error> {
-        let (key, bytes) = (get_fence_key(disk, fence), FORMAT.encode(fence));
+        let (key, bytes) = (get_fence_key(disk, fence), encode_fence(fence));
         Ok(self.objects.put_object(&key, bytes.into()).await?)
     }
 
@@ -50,7 +73,7 @@ impl Catalog {
             .try_collect()
             .await?;
         let fences = objects.iter().flatten();
-        Ok(fences.flat_map(|it| FORMAT.decode(&it.bytes)).collect())
+        Ok(fences.flat_map(|it| decode_fence(&it.bytes)).collect())
     }
 
     /// `fences` must be durable on `disk`.

@@ -12,7 +12,7 @@ use crate::{
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use types::{BranchId, LogConfiguration, LogMember};
+use types::{BranchId, FormatVersion, LogConfiguration, LogMember};
 
 /// Keeps a tenant that rotates its password continuously from holding up a pass.
 const ROTATION_RETRY_COUNT: usize = 4;
@@ -80,6 +80,7 @@ fn plan_joint_configuration(
     topology: &Topology,
     branch: &BranchRecord,
     rebalances: bool,
+    format_version: FormatVersion,
 ) -> Result<Option<LogConfiguration>> {
     let mut joint = branch.log_configuration.clone();
     if let Some(members) = choose_target(topology, branch, rebalances) {
@@ -96,7 +97,7 @@ fn plan_joint_configuration(
                 && !incarnations.contains(initial)
         });
         joint.initial_incarnations.extend(incarnations);
-        joint.generation += 1;
+        joint.increment_generation(format_version);
         joint.next_members = Some(members);
     }
     if joint.next_members.is_none() {
@@ -184,7 +185,9 @@ async fn repair_log(
     rebalances: bool,
 ) -> Result<RepairOutcome> {
     let confirmation = confirmation::confirm_log(environment, topology, tenant, branch).await;
-    let Some(joint) = plan_joint_configuration(topology, branch, rebalances)? else {
+    let format_version = environment.get_format_version();
+    let Some(joint) = plan_joint_configuration(topology, branch, rebalances, format_version)?
+    else {
         return confirmation.and(check_members(topology, branch, false));
     };
     environment.wait_for_repair_permit().await;
@@ -217,15 +220,13 @@ async fn change_members(
 ) -> Result<Arc<TenantRecord>> {
     let tenant = publish_configuration(environment, tenant, id, joint.clone()).await?;
     logs::complete_joint_phase(environment, &tenant, tenant.get_branch(id)?).await?;
-    let last = LogConfiguration {
-        generation: joint.generation + 1,
-        members: joint
-            .next_members
-            .clone()
-            .expect("the configuration must be joint"),
-        next_members: None,
-        initial_incarnations: joint.initial_incarnations.clone(),
-    };
+    let mut last = joint.clone();
+    last.members = last
+        .next_members
+        .take()
+        .expect("the configuration must be joint");
+    // Two controllers must derive the same configuration, whichever format version they know.
+    last.generation += 1;
     let tenant = publish_configuration(environment, &tenant, id, last).await?;
     let branch = tenant.get_branch(id)?;
     metrics::counter!("bunting_controller_membership_changes_total").increment(1);

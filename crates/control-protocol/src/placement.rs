@@ -280,6 +280,7 @@ impl Topology {
                 ))
             })?;
         Ok(LogConfiguration {
+            credentials_version: None,
             generation: 1,
             // An unavailable member may return in its last incarnation, with no repair pass.
             initial_incarnations: members

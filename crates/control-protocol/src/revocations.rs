@@ -3,18 +3,10 @@
 //! A revocation succeeds only once the log quorum of each branch has its mark or a later fence. So the
 //! quorum of any branch that is live in an earlier record shows that the record is outdated.
 
-use crate::{
-    Environment,
-    calls::call_while_up,
-    clock::run_until_timeout,
-    computes,
-    error::Result,
-    fences, logs,
-    records::{map_branches, try_for_each_branch},
-};
+use crate::{Environment, computes, error::Result, fences, logs, records::try_for_each_branch};
 use catalog::{BranchRecord, BranchState, Refusal, TenantRecord};
 use futures::{StreamExt, stream::FuturesUnordered};
-use rpc::{compute::UpdateCompute, succession::AttestDesignation};
+use rpc::succession::AttestDesignation;
 use std::time::Duration;
 use types::Attestation;
 
@@ -33,28 +25,6 @@ pub async fn store_revocation(environment: &impl Environment, tenant: &TenantRec
         computes::store_rotation_mark(environment, tenant, branch).await
     })
     .await
-}
-
-/// Marks carry into the credentials version, which a start from a cached route must reach. Each call
-/// blocks a thread of its host in a disk write, so few run at once, and those left after `HOST_TIMEOUT` are omitted.
-pub async fn notify_hosts(environment: &impl Environment, tenant: &TenantRecord) {
-    let live_branches = tenant
-        .iter_branches()
-        .filter(|it| it.state == BranchState::Live);
-    let calls = map_branches(live_branches, async |branch| {
-        let request = UpdateCompute {
-            spec: tenant.build_compute_spec(branch),
-            is_rotation: true,
-        };
-        let call = call_while_up(
-            environment,
-            &branch.compute_host,
-            &request,
-            computes::START_TIMEOUT,
-        );
-        Ok(call.await?)
-    });
-    run_until_timeout(environment, HOST_TIMEOUT, calls).await;
 }
 
 /// Returns true only if no revocation that `tenant` lacks, and no deletion of it, has succeeded before the call.

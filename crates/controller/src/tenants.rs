@@ -156,10 +156,13 @@ pub async fn rotate_password(
 ) -> Result<Arc<TenantRecord>> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
     let update = maintenance::change_before_job(controller, name, |deadline| {
-        let password_key = generate_password_key();
+        let (password_key, format_version) = (
+            generate_password_key(),
+            controller.node.format.get_version(),
+        );
         controller.update_once(&tenant, request, None, move |record| {
             deadline.check_attempt()?;
-            record.rotate_passwords(&password_key);
+            record.rotate_passwords(&password_key, format_version);
             Ok(())
         })
     });

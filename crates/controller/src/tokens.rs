@@ -63,14 +63,14 @@ pub async fn revoke_tokens(
     request: ClientRequest,
 ) -> Result<()> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
-    let update = controller.update_once(&tenant, request, None, |record| {
-        record.revoke_tokens();
+    let format_version = controller.node.format.get_version();
+    let update = controller.update_once(&tenant, request, None, move |record| {
+        record.revoke_tokens(format_version);
         Ok(())
     });
     let tenant = update.await?;
-    let (result, (), ()) = tokio::join!(
+    let (result, ()) = tokio::join!(
         revocations::store_revocation(controller, &tenant),
-        revocations::notify_hosts(controller, &tenant),
         tokio::time::sleep(RECORD_AGE_MAX)
     );
     result.map_err(|error| {

@@ -48,6 +48,7 @@ async fn start_node(
         memory: log_node::MemoryShares::divide_budget(1 << 30).unwrap(),
         archive_interval: Duration::from_secs(10),
         scrub_interval: Duration::from_secs(600),
+        format: types::ClusterFormat::new(types::FormatVersion::NEWEST),
     };
     std::fs::create_dir(&settings.data_directory).unwrap();
     let client = rpc::Client::new(credentials.clone());
@@ -100,6 +101,7 @@ async fn measure_commits(
             members: members.to_vec(),
             next_members: None,
             initial_incarnations: Vec::new(),
+            credentials_version: None,
         },
     };
     // Four random bits per byte compress about 2:1.

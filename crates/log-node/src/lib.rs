@@ -24,6 +24,7 @@ mod shard_reads;
 mod shared;
 mod space;
 mod store;
+mod stored_state;
 mod waiters;
 
 pub use memory::MemoryShares;
@@ -115,6 +116,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         memory,
         archive_interval: options.archive_interval,
         scrub_interval: options.scrub_interval,
+        format: node.format.clone(),
     };
     let mut service =
         LogService::start(settings, node.client.clone(), node.objects.clone()).await?;

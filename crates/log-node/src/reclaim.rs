@@ -7,7 +7,8 @@ use crate::{
     reads::{ExtentRead, fetch_extents},
     shared::Shared,
     space::{Consumer, allocate_space},
-    store::{Store, encode_state},
+    store::Store,
+    stored_state::encode_state,
 };
 use log_protocol::{Journal, ReclaimedSegment, StoredExtent, StoredLogs};
 use parking_lot::Mutex;
@@ -27,7 +28,13 @@ pub async fn reclaim_segments(
         shared: shared.clone(),
         control_file: Arc::new(Mutex::new(control_file)),
     };
+    let mut is_version_raised = false;
     loop {
+        if !is_version_raised && shared.settings.format.supports(types::FormatVersion::V3) {
+            let control_file = journal.control_file.clone();
+            tokio::task::spawn_blocking(move || control_file.lock().raise_version()).await??;
+            is_version_raised = true;
+        }
         let Some((contents, end_position)) = shared.update_store(|store| {
             let retained_bytes = store.budget.get_retained_bytes(store.get_state_bytes());
             let is_due = store.appender.get_journal_bytes() > retained_bytes

@@ -11,6 +11,7 @@ use crate::{
     },
     restart_record::{IncarnationState, JournalEnd, RUN_FILE, RestartRecord},
     store::{ActiveLog, Store},
+    stored_state::decode_state,
 };
 use log_protocol::{Acceptor, AcceptorState, Confirmation};
 use std::{collections::HashMap, fs, io, path::Path, time::Duration};
@@ -259,7 +260,7 @@ impl Replay {
         let (key, start_lsn, end_lsn) = match entry {
             Entry::Padding => return Some(()),
             Entry::State { key, .. } => {
-                let state: Box<AcceptorState> = postcard::from_bytes(body).ok()?;
+                let state = Box::new(decode_state(body).ok()?);
                 let log = self.logs.entry(key).or_default();
                 if let Some(previous) = &log.state {
                     previous.check_transition(&state).ok()?;

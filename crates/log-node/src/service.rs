@@ -44,6 +44,7 @@ pub struct Settings {
     pub memory: MemoryShares,
     pub archive_interval: Duration,
     pub scrub_interval: Duration,
+    pub format: types::ClusterFormat,
 }
 
 /// A running log node. Call [`LogService::stop`] before another service opens its directory.

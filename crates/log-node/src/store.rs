@@ -5,6 +5,7 @@ use crate::{
     budget::{Budget, LogUsage},
     index::FrameIndex,
     space::Consumer,
+    stored_state::{decode_state, encode_state},
     waiters::Waiters,
 };
 use log_protocol::{
@@ -80,13 +81,8 @@ pub struct IdleLog {
 
 impl IdleLog {
     fn decode_state(&self) -> AcceptorState {
-        postcard::from_bytes(&self.encoded_state).expect("an encoded state must decode")
+        decode_state(&self.encoded_state).expect("an encoded state must decode")
     }
-}
-
-pub fn encode_state(state: &AcceptorState) -> Box<[u8]> {
-    // Copying leaves no oversized allocation behind.
-    postcard::to_stdvec(state).expect("a state must serialize")[..].into()
 }
 
 /// Work for other tasks, which is handed over after the store's lock is released.

@@ -43,6 +43,7 @@ fn build_spec() -> LogSpec {
             members: vec![LogMember { node, disk: DISK }],
             next_members: None,
             initial_incarnations: Vec::new(),
+            credentials_version: None,
         },
     }
 }

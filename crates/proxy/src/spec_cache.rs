@@ -49,6 +49,7 @@ mod tests {
                 members: Vec::new(),
                 next_members: None,
                 initial_incarnations: Default::default(),
+                credentials_version: None,
             },
         };
         ComputeSpec {

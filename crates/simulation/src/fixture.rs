@@ -45,6 +45,7 @@ pub fn build_configuration(
         members: build_members(disks),
         next_members: next_disks.map(build_members),
         initial_incarnations: Vec::new(),
+        credentials_version: None,
     }
 }
 

@@ -14,6 +14,7 @@ mod latency;
 mod log;
 pub mod names;
 mod page;
+mod positional_log;
 mod rate;
 pub mod reports;
 pub mod sequences;
@@ -34,6 +35,7 @@ pub use page::{
     BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,
 };
 pub use pg_abi::MajorVersion;
+pub use positional_log::PositionalLogSpec;
 pub use provenance;
 pub use rate::RateSchedule;
 pub use spec::{

@@ -1,6 +1,6 @@
 //! Positions in a branch's log, and the nodes that hold it.
 
-use crate::{BranchKey, DiskId, Incarnation, NodeAddress, Timestamp};
+use crate::{BranchKey, DiskId, FormatVersion, Incarnation, NodeAddress, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -102,26 +102,45 @@ pub struct LogConfiguration {
     /// The incarnations that were running before their nodes became members, and so need no
     /// confirmation.
     pub initial_incarnations: Vec<Incarnation>,
+    /// `None` if the last change precedes format version 3. See `get_credentials_version`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials_version: Option<u64>,
 }
 
-/// A configuration's generation has this many bits below its credentials version.
+/// In format version 2, the generation holds the credentials version above this many bits.
 const MEMBERSHIP_STEP_BITS: u32 = 4;
 /// Leaves half of all generations to membership changes.
 const CREDENTIALS_VERSION_MAX: u32 = u32::MAX >> (MEMBERSHIP_STEP_BITS + 1);
 
 impl LogConfiguration {
     /// Returns the lowest catalog version from which a compute may take the owner's password.
-    ///
-    /// Membership changes can carry into it. Each of their steps is a catalog write, so it never
-    /// exceeds the version of the record that holds this configuration.
+    /// It never exceeds the version of the record that holds this configuration.
     pub fn get_credentials_version(&self) -> u64 {
-        (self.generation >> MEMBERSHIP_STEP_BITS).into()
+        let packed_version = (self.generation >> MEMBERSHIP_STEP_BITS).into();
+        self.credentials_version.unwrap_or(packed_version)
     }
 
-    /// Raises the generation and keeps the members.
-    pub fn raise_credentials_version(&mut self, catalog_version: u64) {
-        let version = catalog_version.min(CREDENTIALS_VERSION_MAX.into()) as u32;
-        self.generation = self.generation.max(version << MEMBERSHIP_STEP_BITS);
+    /// Keeps the credentials version, except that in format version 2 every 16th call raises it.
+    pub fn increment_generation(&mut self, format_version: FormatVersion) {
+        if format_version >= FormatVersion::V3 {
+            self.credentials_version = Some(self.get_credentials_version());
+        }
+        self.generation += 1;
+    }
+
+    /// Raises the generation too, and keeps the members.
+    pub fn raise_credentials_version(
+        &mut self,
+        catalog_version: u64,
+        format_version: FormatVersion,
+    ) {
+        if format_version >= FormatVersion::V3 || self.credentials_version.is_some() {
+            self.credentials_version = Some(catalog_version);
+            self.generation += 1;
+        } else {
+            let version = catalog_version.min(CREDENTIALS_VERSION_MAX.into()) as u32;
+            self.generation = self.generation.max(version << MEMBERSHIP_STEP_BITS);
+        }
     }
 
     /// Iterates over the members of both lists, without duplicates.
@@ -146,21 +165,41 @@ pub struct LogSpec {
 mod tests {
     use super::*;
 
-    #[test]
-    fn credentials_version_outlasts_membership_changes_and_never_lowers_the_generation() {
-        let mut configuration = LogConfiguration {
+    fn build_configuration() -> LogConfiguration {
+        LogConfiguration {
             generation: 1,
             members: Vec::new(),
             next_members: None,
             initial_incarnations: Vec::new(),
-        };
-        configuration.raise_credentials_version(7);
+            credentials_version: None,
+        }
+    }
+
+    #[test]
+    fn credentials_version_outlasts_membership_changes_and_never_lowers_the_generation() {
+        let mut configuration = build_configuration();
+        configuration.raise_credentials_version(7, FormatVersion::V2);
         configuration.generation += 15;
         assert_eq!(configuration.get_credentials_version(), 7);
-        configuration.raise_credentials_version(u64::MAX);
+        configuration.raise_credentials_version(u64::MAX, FormatVersion::V2);
         configuration.generation += 1 << 31;
         let expected = configuration.clone();
-        configuration.raise_credentials_version(u64::MAX);
+        configuration.raise_credentials_version(u64::MAX, FormatVersion::V2);
         assert_eq!(configuration, expected);
+    }
+
+    #[test]
+    fn packed_credentials_version_moves_to_its_field_and_stays_there() {
+        let mut configuration = build_configuration();
+        configuration.raise_credentials_version(7, FormatVersion::V2);
+        for _ in 0..100 {
+            configuration.increment_generation(FormatVersion::V3);
+        }
+        assert_eq!(configuration.get_credentials_version(), 7);
+        // A controller can learn of the rise late.
+        let generation = configuration.generation;
+        configuration.raise_credentials_version(9, FormatVersion::V2);
+        assert_eq!(configuration.get_credentials_version(), 9);
+        assert!(configuration.generation > generation);
     }
 }

@@ -181,59 +181,10 @@ async fn many_revocations_do_not_block_a_start_from_a_cached_route() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: many missed revocations count as a rotation")]
 async fn many_revocations_that_a_host_misses_do_not_block_a_start_from_a_cached_route() {
     let cluster = TestCluster::start().await;
     let main = revoke_tokens_while_suspended(&cluster, 48, true).await;
     let connection = tokio::spawn(async move { main.connect_client().await });
     let result = tokio::time::timeout(std::time::Duration::from_secs(10), connection).await;
-    assert!(
-        matches!(result, Ok(Ok(_))),
-        "known issue: many missed revocations count as a rotation"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn revocation_occupies_few_threads_of_a_host() {
-    const BRANCH_COUNT: usize = 300;
-    let cluster = TestCluster::start().await;
-    cluster.create_tenant("shop").await;
-    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
-    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
-    let main = tenant.find_live_branch("main").unwrap().clone();
-    let update = catalog.update_tenant(&tenant, move |record| {
-        for id in (1..=BRANCH_COUNT as u64).map(types::BranchId) {
-            let name = format!("branch-{id}");
-            let branch = catalog::BranchRecord {
-                id,
-                name,
-                ..main.clone()
-            };
-            record.branches.insert(id, branch.into());
-        }
-        Ok(())
-    });
-    update.await.unwrap();
-    cluster
-        .run_command(&["tenant", "rotate-password", "shop"])
-        .await;
-    // Opening a FIFO blocks each write of a verifier, as a slow disk does.
-    let directory = cluster.get_node("compute-1").data_dir.join("verifiers");
-    let paths = Vec::from_iter(
-        std::fs::read_dir(directory)
-            .unwrap()
-            .map(|it| it.unwrap().path()),
-    );
-    paths
-        .iter()
-        .for_each(|path| std::fs::remove_file(path).unwrap());
-    let status = std::process::Command::new("mkfifo").args(paths).status();
-    assert!(status.unwrap().success());
-    let task_directory = format!("/proc/{}/task", cluster.get_process("compute-1").pid);
-    let count_threads = || std::fs::read_dir(&task_directory).unwrap().count();
-    let thread_count_max = count_threads() + BRANCH_COUNT / 3;
-    for command in ["create-token", "revoke-tokens"] {
-        cluster.run_command(&["tenant", command, "shop"]).await;
-    }
-    assert!(count_threads() <= thread_count_max);
+    result.unwrap().unwrap();
 }

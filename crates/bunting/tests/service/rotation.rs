@@ -158,7 +158,10 @@ async fn url_that_is_printed_after_a_late_rotation_opens() {
     ] {
         let tenant = catalog.read_stored_tenant("shop").await.unwrap();
         let late_write = catalog.update_tenant(&tenant, move |record| {
-            record.rotate_passwords(&types::Password(command.to_owned()));
+            record.rotate_passwords(
+                &types::Password(command.to_owned()),
+                types::FormatVersion::NEWEST,
+            );
             Ok(())
         });
         late_write.await.unwrap();

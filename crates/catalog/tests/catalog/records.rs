@@ -49,6 +49,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
             members: build_members("log-1"),
             next_members: Some(build_members("log-2")),
             initial_incarnations: vec![Incarnation(20)],
+            credentials_version: None,
         },
         compute_host: build_address("compute-1"),
         writer_generation: 21,

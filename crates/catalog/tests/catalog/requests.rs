@@ -42,7 +42,7 @@ fn revoked_token_completes_only_the_requests_that_were_applied() {
         ..Default::default()
     };
     apply_request(&mut tenant, 100, expected).unwrap();
-    tenant.revoke_tokens();
+    tenant.revoke_tokens(types::FormatVersion::NEWEST);
     assert_eq!(apply_request(&mut tenant, 100, expected), Ok(()));
     assert_eq!(
         apply_request(&mut tenant, 101, expected),

@@ -60,6 +60,7 @@ impl TestCluster {
                 },
                 archive_interval: Duration::from_secs(3600),
                 scrub_interval: Duration::from_secs(600),
+                format: types::ClusterFormat::new(types::FormatVersion::NEWEST),
             };
             let service = LogService::start(settings, client.clone(), objects.clone());
             let service = service.await.unwrap();
@@ -121,6 +122,7 @@ impl TestCluster {
                 members: list_members(indexes),
                 next_members: next.map(list_members),
                 initial_incarnations: Vec::new(),
+                credentials_version: None,
             },
         }
     }

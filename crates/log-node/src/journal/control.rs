@@ -22,6 +22,11 @@ const FORMAT: Format = Format {
     magic: *b"BJRN",
     version: 2,
 };
+/// A state can have a credentials version, which a reader of `FORMAT` would drop.
+const CREDENTIALS_FORMAT: Format = Format {
+    version: 3,
+    ..FORMAT
+};
 pub(super) const FILE_NAME: &str = "control";
 const COPY_BYTES: usize = 4096;
 
@@ -39,13 +44,19 @@ pub struct Control {
 pub struct ControlFile {
     file: File,
     control: Control,
+    format: Format,
 }
 
 impl ControlFile {
     pub fn create(directory: &Path, control: Control) -> io::Result<()> {
         let path = directory.join("control.tmp");
         let file = File::create(&path)?;
-        Self { file, control }.update_control(|_| {})?;
+        Self {
+            file,
+            control,
+            format: FORMAT,
+        }
+        .update_control(|_| {})?;
         fs::rename(path, directory.join(FILE_NAME))?;
         sync_directory(directory)
     }
@@ -61,8 +72,19 @@ impl ControlFile {
             let encoded = copy
                 .split_first_chunk()
                 .and_then(|(length, rest)| rest.get(..u16::from_le_bytes(*length).into()));
-            match FORMAT.decode_or_migrate::<Control, _>(encoded.unwrap_or_default()) {
-                Ok(control) => return Ok(Self { file, control }),
+            let encoded = encoded.unwrap_or_default();
+            let (format, control) = match CREDENTIALS_FORMAT.decode(encoded) {
+                Ok(control) => (CREDENTIALS_FORMAT, Ok(control)),
+                Err(_) => (FORMAT, FORMAT.decode_or_migrate::<Control, _>(encoded)),
+            };
+            match control {
+                Ok(control) => {
+                    return Ok(Self {
+                        file,
+                        control,
+                        format,
+                    });
+                }
                 Err(error @ EnvelopeError::Corrupt { .. }) => tracing::warn!(%error),
                 Err(error) => return Err(io::Error::other(error).into()),
             }
@@ -76,10 +98,16 @@ impl ControlFile {
         &self.control
     }
 
+    /// Keeps programs of the cluster's format version 2 from opening the journal.
+    pub fn raise_version(&mut self) -> io::Result<()> {
+        self.format = CREDENTIALS_FORMAT;
+        self.update_control(|_| {})
+    }
+
     /// Returns once the change is durable.
     pub fn update_control(&mut self, change: impl FnOnce(&mut Control)) -> io::Result<()> {
         change(&mut self.control);
-        let encoded = FORMAT.encode(&self.control);
+        let encoded = self.format.encode(&self.control);
         let mut copy = [&(encoded.len() as u16).to_le_bytes()[..], &encoded].concat();
         assert!(
             copy.len() <= COPY_BYTES,

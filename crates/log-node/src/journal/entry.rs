@@ -10,7 +10,7 @@ use types::{BranchKey, Lsn};
 pub enum Entry {
     /// Encodes as a zero byte, and ends the batch.
     Padding,
-    /// The body is an `AcceptorState` in postcard.
+    /// The body is an `AcceptorState`, as `stored_state` encodes it.
     State {
         key: BranchKey,
         length: u32,

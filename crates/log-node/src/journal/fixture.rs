@@ -6,7 +6,7 @@ use crate::{
     appender::{Appender, SegmentUsage},
     index::FrameIndex,
     recovery::open_disk,
-    store::encode_state,
+    stored_state::encode_state,
 };
 use log_protocol::{Acceptor, AcceptorState, Command, Context, LogPosition, Now, Record, Request};
 use std::{fs, path::Path, sync::Arc, time::Duration};
@@ -46,6 +46,7 @@ fn build_state() -> AcceptorState {
             members: vec![LogMember { node, disk: DISK }],
             next_members: None,
             initial_incarnations: Vec::new(),
+            credentials_version: None,
         },
     };
     let context = Context {
@@ -130,6 +131,7 @@ fn recovers_the_fixture() {
         memory: crate::MemoryShares::divide_budget(1 << 30).unwrap(),
         archive_interval: Duration::from_secs(10),
         scrub_interval: Duration::from_secs(600),
+        format: types::ClusterFormat::new(types::FormatVersion::NEWEST),
     })
     .unwrap();
     assert_eq!(disk.control_file.get_control().disk, DISK);

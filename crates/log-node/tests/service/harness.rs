@@ -80,6 +80,7 @@ impl LogCluster {
                 },
                 archive_interval: Duration::from_millis(200),
                 scrub_interval: Duration::from_secs(600),
+                format: types::ClusterFormat::new(types::FormatVersion::NEWEST),
             };
             configure(&mut settings);
             TestNode {
@@ -183,6 +184,7 @@ impl LogCluster {
                 members: members.collect(),
                 next_members: None,
                 initial_incarnations: Vec::new(),
+                credentials_version: None,
             },
         }
     }

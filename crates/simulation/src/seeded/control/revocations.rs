@@ -2,7 +2,9 @@
 
 use super::Controller;
 use catalog::{BranchRecord, OperationId, PasswordSeed, TenantRecord, TokenScope};
-use control_protocol::{RecordChange, Storage, computes, error::Result, fences, revocations};
+use control_protocol::{
+    ClusterView, RecordChange, Storage, computes, error::Result, fences, revocations,
+};
 use std::{
     sync::{Arc, mpsc},
     time::Duration,
@@ -112,9 +114,10 @@ impl Controller {
 
     /// After a successful revocation, no log may confirm the tokens of an earlier record.
     async fn revoke_tokens(&self, record: &TenantRecord) -> Result<()> {
-        let update = self.update_tenant(record, |record| {
+        let format_version = self.get_format_version();
+        let update = self.update_tenant(record, move |record| {
             record.add_token([0; 32], TokenScope::Tenant, record.token_generation)?;
-            record.revoke_tokens();
+            record.revoke_tokens(format_version);
             Ok(())
         });
         revocations::store_revocation(self, &*update.await?).await?;
@@ -134,8 +137,9 @@ impl Controller {
         if self.world.profile.has_closed_branches && self.world.draw_fault(0.5) {
             return self.revoke_tokens(record).await;
         }
-        let update = self.update_tenant(record, |record| {
-            record.rotate_passwords(&record.password_key.clone());
+        let format_version = self.get_format_version();
+        let update = self.update_tenant(record, move |record| {
+            record.rotate_passwords(&record.password_key.clone(), format_version);
             Ok(())
         });
         let rotated = update.await?;
