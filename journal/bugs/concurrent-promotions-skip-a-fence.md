@@ -11,4 +11,4 @@ first could then exchange the names while a writer from in between still held a 
 
 **Cost.** Such a promotion closes and fences again.
 
-**Test.** `passes_the_seed_with_three_concurrent_promotions`.
+**Test.** `branch_that_other_promotions_rename_and_close_has_not_stayed_closed`.

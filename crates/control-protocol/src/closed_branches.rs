@@ -98,7 +98,8 @@ pub fn find_closed_branch(tenant: &TenantRecord, id: BranchId) -> Option<&Branch
     tenant.get_branch(id).ok().filter(|it| it.is_closed())
 }
 
-fn has_stayed_closed(earlier: &TenantRecord, later: &TenantRecord, id: BranchId) -> bool {
+/// Returns whether branch `id` has been closed without a break from `earlier` to `later`.
+pub fn has_stayed_closed(earlier: &TenantRecord, later: &TenantRecord, id: BranchId) -> bool {
     let branches = find_closed_branch(earlier, id).zip(find_closed_branch(later, id));
     // Another promotion's exchange also reopens a branch, under its new name.
     branches.is_some_and(|(earlier, later)| {

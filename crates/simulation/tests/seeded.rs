@@ -72,7 +72,12 @@ fn passes_seeds_with_zones_and_returning_disks() {
 #[test]
 fn passes_seeds_with_closed_branches() {
     let events = run_seeds(90_000..90_250);
-    for event in ["closed branch", "reopened branch", "refused token"] {
+    for event in [
+        "closed branch",
+        "reopened branch",
+        "merged sequences",
+        "refused token",
+    ] {
         assert!(events.contains(event), "no seed reached {event:?}");
     }
 }
@@ -124,11 +129,6 @@ fn passes_seeds_with_the_decisions_of_hosts() {
 #[test]
 fn passes_the_seed_with_a_future_creation_time() {
     assert!(run_seeds(48_770..48_771).contains("branch"));
-}
-
-#[test]
-fn passes_the_seed_with_three_concurrent_promotions() {
-    assert!(run_seeds(94_412..94_413).contains("reopened branch"));
 }
 
 #[test]

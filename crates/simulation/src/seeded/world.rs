@@ -46,7 +46,7 @@ pub struct Profile {
     pub has_log_node_clock_jumps: bool,
     /// The log nodes are in three zones and are replaced while they are down, and a lost disk can return.
     pub has_placement_faults: bool,
-    /// A promotion closes its branches first, unlike one by a controller of the previous release.
+    /// A promotion runs all the controller's steps. Otherwise it is one write and its fences.
     /// Tokens are revoked too.
     pub has_closed_branches: bool,
     /// A compute host can return during its failover, and a successor can crash before it is recorded.
