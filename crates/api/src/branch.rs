@@ -1,5 +1,6 @@
 //! Branches, restores and computes. Times in responses are RFC 3339 in UTC with microseconds.
 
+use outcomes::Compute;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -45,16 +46,6 @@ pub struct BranchDetails {
     /// Whether only the compute's host has the unlogged rows that an earlier release saved at its stop.
     #[serde(default)]
     pub is_suspension_pending: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Compute {
-    pub host: String,
-    /// The postmaster's process ID.
-    pub pid: u32,
-    pub term: u64,
-    /// The compute host that is ready to take over without a controller.
-    pub successor_host: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

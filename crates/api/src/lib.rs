@@ -14,17 +14,16 @@ mod undo;
 
 pub use branch::*;
 pub use diff::*;
-pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use error::{ApiError, ErrorBody, get_http_status};
 pub use history::*;
 pub use node::*;
+pub use outcomes::*;
 pub use preconditions::*;
 pub use reports::*;
 pub use retention::*;
 pub use tenant::*;
+pub use types::names::DEFAULT_BRANCH;
 pub use undo::*;
-
-/// The branch that a new tenant has, and that requests mean when they name none.
-pub const DEFAULT_BRANCH: &str = "main";
 
 /// Creating requests that repeat this header's value create nothing twice.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

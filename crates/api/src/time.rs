@@ -3,7 +3,7 @@
 use crate::{ApiError, ErrorCode};
 use jiff::{Span, civil, tz::TimeZone};
 use std::time::Duration;
-use types::Timestamp;
+use types::{Timestamp, check_duration_units};
 
 const EXAMPLES: &str = "2027-01-06T13:05:09Z, \"2027-01-06 14:05:09.12+01\" or \"10 minutes ago\"";
 
@@ -79,15 +79,6 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
             &format!("expected a date and time with an offset, or a relative time: {EXAMPLES}"),
         )
     })
-}
-
-/// Fails if lowercasing `text` could turn months into minutes. An ISO 8601 duration is unambiguous.
-pub fn check_duration_units(text: &str) -> Result<(), &'static str> {
-    let units = Vec::from_iter(text.split(|character: char| !character.is_ascii_alphabetic()));
-    if units.contains(&"M") && !units.iter().any(|unit| ["P", "PT"].contains(unit)) {
-        return Err("the unit M is ambiguous; write \"minutes\" or \"months\"");
-    }
-    Ok(())
 }
 
 fn has_second_60(instant: &str) -> bool {

@@ -12,9 +12,9 @@ use crate::{
     reversed_failovers::{Failover, is_host_connected},
     shards::{self, ShardChange},
 };
-use api::ErrorCode;
 use catalog::{BranchRecord, Refusal, TenantRecord};
 use futures::future::{Either, select};
+use outcomes::ErrorCode;
 use rpc::compute::{
     CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
 };

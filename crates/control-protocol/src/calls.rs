@@ -7,9 +7,8 @@ use crate::{
     placement::{NodeView, Topology},
 };
 use futures::future::{Either, join_all, select};
-use node::Role;
 use std::{collections::BTreeMap, pin::pin, time::Duration};
-use types::{NodeAddress, PageShard};
+use types::{NodeAddress, PageShard, Role};
 
 const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers the ping that notices a node's return.

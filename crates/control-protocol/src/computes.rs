@@ -62,7 +62,7 @@ pub async fn get_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,
-) -> Option<api::Compute> {
+) -> Option<outcomes::Compute> {
     let request = GetCompute {
         key: tenant.get_key(branch),
     };
@@ -154,7 +154,7 @@ pub async fn restart_compute(
     environment: &impl Environment,
     name: &str,
     stop: StopRequest<'_>,
-) -> Result<api::Compute> {
+) -> Result<outcomes::Compute> {
     let tenant = records::get_tenant_with_branch(environment, name, stop.branch_name).await?;
     let id = tenant.resolve_live_branch(stop.branch_name, &stop.request)?;
     let tenant = successors::record_takeover(environment, tenant, id).await?;
@@ -170,7 +170,7 @@ pub(crate) async fn start_compute(
     environment: &impl Environment,
     tenant: &TenantRecord,
     id: BranchId,
-) -> Result<api::Compute> {
+) -> Result<outcomes::Compute> {
     let branch = tenant.get_live_branch(id)?;
     let request = StartCompute {
         spec: tenant.build_compute_spec(branch),
@@ -185,7 +185,7 @@ pub async fn move_compute(
     tenant: Arc<TenantRecord>,
     id: BranchId,
     target: NodeAddress,
-) -> Result<Option<api::Compute>> {
+) -> Result<Option<outcomes::Compute>> {
     let previous = get_compute(environment, &tenant, tenant.get_live_branch(id)?).await;
     let tenant = assignments::move_to_host(
         environment,
@@ -398,8 +398,8 @@ async fn update_compute(
     response.map_err(Error::from)
 }
 
-fn describe_compute(host: &NodeAddress, status: &ComputeStatus) -> api::Compute {
-    api::Compute {
+fn describe_compute(host: &NodeAddress, status: &ComputeStatus) -> outcomes::Compute {
+    outcomes::Compute {
         host: host.name.clone(),
         pid: status.pid,
         term: status.term.0,

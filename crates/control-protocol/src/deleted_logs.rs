@@ -8,8 +8,8 @@ use crate::{
     error::{Error, Result},
     logs,
 };
-use api::ErrorCode;
 use catalog::{BranchRecord, BranchState, TenantRecord};
+use outcomes::ErrorCode;
 use rpc::page::VerifyReport;
 
 /// `error` is that of an operation of [`crate::logs`]. A member that merely lacks the log, or does

@@ -1,17 +1,12 @@
-//! The controller's failures, and their forms in the REST API and in RPC.
+//! The controller's failures, and their form in RPC.
 
-use api::{ApiError, ErrorBody, ErrorCode};
-use axum::{
-    Json,
-    http::StatusCode,
-    response::{IntoResponse, Response},
-};
 use catalog::Refusal;
+use outcomes::{ErrorCode, OperationError};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Clone, Debug)]
-pub struct Error(pub ApiError);
+pub struct Error(pub OperationError);
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl std::fmt::Display) -> Self {
@@ -33,8 +28,8 @@ impl std::fmt::Display for Error {
     }
 }
 
-impl From<ApiError> for Error {
-    fn from(error: ApiError) -> Self {
+impl From<OperationError> for Error {
+    fn from(error: OperationError) -> Self {
         Self(error)
     }
 }
@@ -114,12 +109,5 @@ impl From<Error> for rpc::Error {
             _ => rpc::ErrorKind::Internal,
         };
         kind.with_message(error)
-    }
-}
-
-impl IntoResponse for Error {
-    fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("a valid status");
-        (status, Json(ErrorBody { error: self.0 })).into_response()
     }
 }

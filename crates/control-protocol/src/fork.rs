@@ -14,13 +14,13 @@ use crate::{
     shards,
     window::refuse_time,
 };
-use api::ErrorCode;
 use catalog::{
     ArchivedHead, Authority, BranchRecord, ClientRequest, NewBranch, OperationId, Preconditions,
     Refusal, TenantRecord,
 };
 use futures::future::{Either, select};
 use log_client::Head;
+use outcomes::ErrorCode;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, CLOCK_SKEW_MAX, LogPoint, Lsn, Timestamp};
@@ -112,7 +112,7 @@ pub async fn fork_branch(
         let topology = environment.get_topology();
         let can_fail_over = topology.is_down(&tenant.page_shards[0].node)
             && topology
-                .iter_role(node::Role::PageNode)
+                .iter_role(types::Role::PageNode)
                 .any(|node| node.is_answering);
         match failure {
             Failure::Unconfirmed(error) => return Err(error),

@@ -6,10 +6,10 @@
 //! compute host that is much busier than the others is passed over.
 
 use crate::error::{Error, Result};
-use node::{NodeRecord, Role};
 use std::{collections::BTreeMap, time::Duration};
 use types::{
-    BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, PageShard, Replica, TenantId,
+    BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, NodeRecord, PageShard,
+    Replica, Role, TenantId,
 };
 
 pub const LOG_MEMBER_COUNT: usize = 3;

@@ -6,9 +6,9 @@ use crate::{
 };
 use catalog::BranchRecord;
 use futures::future::join_all;
-use node::{PingPeer, Role};
+use rpc::peer::PingPeer;
 use std::time::Duration;
-use types::NodeAddress;
+use types::{NodeAddress, Role};
 
 /// Exceeds the log node's own timeout.
 const PEER_PING_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -4,9 +4,8 @@ use crate::{
     error::{Error, Result},
     placement::{NodeView, Topology},
 };
-use node::Role;
 use std::collections::BTreeSet;
-use types::MajorVersion;
+use types::{MajorVersion, Role};
 
 impl NodeView {
     /// Returns false for a host whose versions are not known yet.

@@ -1,8 +1,8 @@
 //! The retention window and the intervals derived from it. No I/O.
 
 use crate::error::Error;
-use api::ErrorCode;
 use catalog::TenantRecord;
+use outcomes::ErrorCode;
 use std::time::Duration;
 use types::Timestamp;
 
@@ -16,7 +16,7 @@ pub struct Retention(pub Duration);
 pub fn parse_retention(text: &str) -> Result<Retention, String> {
     // `M` means months and `m` minutes, so only a text that fails as typed is folded.
     let duration = humantime::parse_duration(text).or_else(|_| {
-        api::time::check_duration_units(text)?;
+        types::check_duration_units(text)?;
         humantime::parse_duration(&text.to_lowercase())
             .map_err(|error| format!("{error}; expected a duration such as 7d or \"36 hours\""))
     })?;

@@ -2,8 +2,7 @@
 //! of three zones has a member of every log, so ingest stays inside too.
 
 use crate::placement::{NodeView, Topology, compute_hash};
-use node::Role;
-use types::{BranchId, LogMember, TenantId};
+use types::{BranchId, LogMember, Role, TenantId};
 
 impl Topology {
     /// Returns the candidates for the tenant's next compute host or page node. The home zone is that

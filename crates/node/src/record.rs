@@ -1,50 +1,12 @@
-//! What a node says about itself, in the object store and in reply to a ping.
+//! What a node says about itself in reply to a ping.
 
 use serde::{Deserialize, Serialize};
-use types::{DiskId, FormatVersion, Incarnation, NodeAddress, TenantId, Timestamp};
+use types::{DiskId, FormatVersion, Incarnation, NodeRecord, TenantId, Timestamp};
 
-rpc::define_requests! { Ping => NodeStatus, PingPeer => bool, ReadMetrics => String }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Role {
-    LogNode,
-    PageNode,
-    ComputeHost,
-    Controller,
-    Proxy,
-}
-
-impl Role {
-    /// Returns the role's subcommand name.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::LogNode => "log-node",
-            Self::PageNode => "page-node",
-            Self::ComputeHost => "compute-host",
-            Self::Controller => "controller",
-            Self::Proxy => "proxy",
-        }
-    }
-}
-
-/// Stored at `nodes/NAME`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeRecord {
-    pub node: NodeAddress,
-    pub role: Role,
-    pub zone: String,
-    /// Present on log nodes.
-    pub disk: Option<DiskId>,
-}
+rpc::define_requests! { Ping => NodeStatus, ReadMetrics => String }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
-
-/// Returns whether `peer` answers a ping of the called node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PingPeer {
-    pub peer: NodeAddress,
-}
 
 /// Returns the text of the node's `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,15 +1,11 @@
-//! The body of every failed response.
+//! Why an operation has failed.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ErrorBody {
-    pub error: ApiError,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ApiError {
+#[schema(as = ApiError)]
+pub struct OperationError {
     pub code: ErrorCode,
     pub message: String,
     /// With `time_out_of_range`: the closest instant that can be restored.
@@ -40,34 +36,19 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    pub fn with_message(self, message: impl std::fmt::Display) -> ApiError {
-        ApiError {
+    pub fn with_message(self, message: impl std::fmt::Display) -> OperationError {
+        OperationError {
             code: self,
             message: format!("{message:#}"),
             nearest_reachable: None,
         }
     }
-
-    pub fn get_http_status(self) -> u16 {
-        match self {
-            Self::InvalidValue => 400,
-            Self::Unauthorized => 401,
-            Self::Forbidden => 403,
-            Self::NotFound => 404,
-            Self::AlreadyExists | Self::Conflict => 409,
-            Self::PreconditionFailed => 412,
-            Self::TimeOutOfRange | Self::Irreversible => 422,
-            Self::LimitExceeded => 429,
-            Self::VerificationFailed | Self::Internal => 500,
-            Self::Unavailable => 503,
-        }
-    }
 }
 
-impl std::fmt::Display for ApiError {
+impl std::fmt::Display for OperationError {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&self.message)
     }
 }
 
-impl std::error::Error for ApiError {}
+impl std::error::Error for OperationError {}

@@ -16,6 +16,7 @@ pub mod lineage;
 pub mod log;
 pub mod log_stream;
 pub mod page;
+pub mod peer;
 mod receive_window;
 mod request;
 mod response_memory;

@@ -13,6 +13,7 @@ mod id;
 mod latency;
 mod log;
 pub mod names;
+mod node;
 mod page;
 mod positional_log;
 mod rate;
@@ -31,6 +32,7 @@ pub use frame::{
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use latency::PeakLatency;
 pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
+pub use node::{NodeRecord, Role};
 pub use page::{
     BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,
 };
@@ -43,7 +45,7 @@ pub use spec::{
     UnloggedTables,
 };
 pub use successor::{Attestation, DesignationId, Successor};
-pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp};
+pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp, check_duration_units};
 pub use transactions::{EndedTransactions, is_earlier_id};
 
 pub const POSTGRES_MAJOR_VERSION: u32 = pg_abi::v15::PG_MAJORVERSION_NUM;

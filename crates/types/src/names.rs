@@ -1,5 +1,8 @@
 //! Names that every tenant has.
 
+/// The branch that a new tenant has, and that requests mean when they name none.
+pub const DEFAULT_BRANCH: &str = "main";
+
 /// The role and the database that every template contains and every branch URL names.
 pub const OWNER_ROLE: &str = "owner";
 pub const DEFAULT_DATABASE: &str = "app";

@@ -71,6 +71,15 @@ impl fmt::Debug for Timestamp {
     }
 }
 
+/// Fails if lowercasing `text` could turn months into minutes. An ISO 8601 duration is unambiguous.
+pub fn check_duration_units(text: &str) -> Result<(), &'static str> {
+    let units = Vec::from_iter(text.split(|character: char| !character.is_ascii_alphabetic()));
+    if units.contains(&"M") && !units.iter().any(|unit| ["P", "PT"].contains(unit)) {
+        return Err("the unit M is ambiguous; write \"minutes\" or \"months\"");
+    }
+    Ok(())
+}
+
 /// A source of wall-clock time that tests can replace.
 pub trait Clock: Send + Sync + 'static {
     fn now(&self) -> Timestamp;

@@ -16,11 +16,10 @@ use crate::{
 };
 use catalog::TenantRecord;
 use futures::future::join_all;
-use node::Role;
 use plan::{Adjustment, LargeTenant, Planner, Reports};
 use rpc::page::GetCacheUsage;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use types::{ShardId, TenantId};
+use types::{Role, ShardId, TenantId};
 
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 /// An outdated record only makes a change a no-op, which also refreshes it.
@@ -81,7 +80,7 @@ fn measure_tenants(reports: &Reports) -> BTreeMap<TenantId, TenantSize> {
 }
 
 fn describe_tenant<'a>(topology: &'a Topology, record: &'a TenantRecord) -> LargeTenant<'a> {
-    let main = record.find_live_branch(api::DEFAULT_BRANCH).ok();
+    let main = record.find_live_branch(types::names::DEFAULT_BRANCH).ok();
     let host = main.and_then(|branch| topology.find_node(&branch.compute_host.name));
     LargeTenant {
         assignments: &record.page_shards,

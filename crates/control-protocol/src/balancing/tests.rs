@@ -29,7 +29,7 @@ impl Cluster {
         topology
             .nodes
             .iter_mut()
-            .for_each(|node| node.record.role = node::Role::PageNode);
+            .for_each(|node| node.record.role = types::Role::PageNode);
         let shard = PageShard {
             node: topology.nodes[0].record.node.clone(),
             assignment_generation: 1,

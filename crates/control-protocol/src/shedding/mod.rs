@@ -12,14 +12,13 @@ use crate::{
     placement::Topology,
 };
 use futures::{StreamExt, future::join_all};
-use node::Role;
 use plan::{Move, Reports, Utilization};
 use rpc::compute::{GetHostLoad, ReserveHost};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use types::{BranchKey, NodeAddress, host_load::Reservation};
+use types::{BranchKey, NodeAddress, Role, host_load::Reservation};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// No move of a plan starts later than this, because its reports are outdated by then.

@@ -56,7 +56,7 @@ impl Cluster {
     fn new(zones: &[&str], computes: Vec<Compute>, seed: u64) -> Self {
         let mut topology = create_topology(zones);
         for node in &mut topology.nodes {
-            node.record.role = node::Role::ComputeHost;
+            node.record.role = types::Role::ComputeHost;
         }
         Self {
             topology,

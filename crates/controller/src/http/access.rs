@@ -1,6 +1,6 @@
 //! Who calls, which operations they may call, and how often.
 
-use super::{State, extract::receive_body};
+use super::{State, error::HttpResult, extract::receive_body};
 use crate::{
     Controller,
     tokens::{hash_token, read_token_record},
@@ -112,7 +112,7 @@ pub async fn authenticate_request(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     request: Request,
     next: Next,
-) -> Result<Response> {
+) -> HttpResult<Response> {
     let header = request
         .headers()
         .get(AUTHORIZATION)
@@ -121,7 +121,7 @@ pub async fn authenticate_request(
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim().to_owned(),
         _ => {
             let message = "the request needs the header \"Authorization: Bearer TOKEN\"";
-            return Err(Error::new(ErrorCode::Unauthorized, message));
+            return Err(Error::new(ErrorCode::Unauthorized, message).into());
         }
     };
     // Otherwise a slow body would let a request begin after the revocation of its token.
@@ -142,10 +142,7 @@ pub async fn authenticate_request(
     } else {
         ErrorCode::Unavailable
     };
-    Err(Error::new(
-        code,
-        "the API token was revoked during the request",
-    ))
+    Err(Error::new(code, "the API token was revoked during the request").into())
 }
 
 /// The cached record is at least as new as any that a handler has read. While it holds the token,

@@ -5,6 +5,7 @@
 
 use super::{
     access::{Caller, check_scope},
+    error::{HttpError, HttpResult},
     extract::{Body, TenantPath, check_name},
 };
 use crate::{Controller, tokens::format_token_id};
@@ -14,7 +15,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use control_protocol::error::{Error, Result};
+use control_protocol::error::Error;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -71,7 +72,7 @@ pub fn format_audit_key(tenant: &str, time: Timestamp) -> String {
 async fn run_within_scope(caller: &Caller, request: Request, next: Next) -> Response {
     match check_scope(caller, &request) {
         Ok(()) => next.run(request).await,
-        Err(error) => error.into_response(),
+        Err(error) => HttpError(error).into_response(),
     }
 }
 
@@ -80,7 +81,7 @@ pub async fn run_audited(
     caller: &Caller,
     request: Request,
     next: Next,
-) -> Result<Response> {
+) -> HttpResult<Response> {
     let path = request
         .extensions()
         .get()

@@ -3,6 +3,7 @@
 use super::{
     Routes, State,
     access::Caller,
+    error::{HttpError, HttpResult},
     extract::{
         Body, BranchPath, Idempotency, Operator, Parameters, TenantPath, check_branch_name,
         check_name, require_operator,
@@ -86,7 +87,7 @@ async fn create_branch(
     Extension(caller): Extension<Caller>,
     idempotency: Idempotency,
     Body(body): Body<api::CreateBranch>,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     let expiry = body.expires_at.as_deref();
     let clock = controller.start_clock_for(expiry.as_slice()).await?;
     let target = match &body.lsn {
@@ -111,7 +112,7 @@ async fn create_branch(
         authority: request.authority,
         expected: request.expected,
     };
-    run_fork(controller, path, request).await
+    Ok(run_fork(controller, path, request).await?)
 }
 
 /// Create a branch that holds exactly what was committed by a past instant
@@ -122,7 +123,7 @@ async fn restore_branch(
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::Restore>,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     let expiry = body.expires_at.as_deref();
     let clock = controller
         .start_clock_for(&[&body.at, expiry.unwrap_or_default()])
@@ -141,7 +142,7 @@ async fn restore_branch(
         authority: request.authority,
         expected: request.expected,
     };
-    run_fork(controller, path, request).await
+    Ok(run_fork(controller, path, request).await?)
 }
 
 /// List a tenant's branches, oldest first
@@ -152,7 +153,7 @@ async fn list_branches(
     Extension(caller): Extension<Caller>,
     path: TenantPath,
     Parameters(parameters): Parameters<api::ListBranches>,
-) -> Result<Json<api::BranchList>> {
+) -> HttpResult<Json<api::BranchList>> {
     let tenant = controller.get_current_tenant(&path.tenant).await?;
     computes::refresh_passwords(
         controller.as_ref(),
@@ -175,7 +176,7 @@ async fn show_branch(
     controller: State,
     Extension(caller): Extension<Caller>,
     path: BranchPath,
-) -> Result<Json<api::BranchDetails>> {
+) -> HttpResult<Json<api::BranchDetails>> {
     branches::show_branch(
         &controller,
         &path.tenant,
@@ -184,6 +185,7 @@ async fn show_branch(
     )
     .await
     .map(Json)
+    .map_err(HttpError)
 }
 
 /// Get a branch and its URL from the catalog alone
@@ -193,12 +195,14 @@ async fn get_url(
     controller: State,
     Extension(caller): Extension<Caller>,
     path: BranchPath,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     let tenant =
         records::get_tenant_with_branch(controller.as_ref(), &path.tenant, &path.branch).await?;
     let branch = tenant.find_live_branch(&path.branch)?;
     computes::refresh_passwords(controller.as_ref(), &tenant, vec![branch]).await;
-    branches::describe_branch(&controller, &tenant, branch, caller.get_authority()).map(Json)
+    branches::describe_branch(&controller, &tenant, branch, caller.get_authority())
+        .map(Json)
+        .map_err(HttpError)
 }
 
 /// Delete a branch; it stays recoverable for the retention window
@@ -208,7 +212,7 @@ async fn delete_branch(
     controller: State,
     path: BranchPath,
     idempotency: Idempotency,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     branches::delete_branch(
         &controller,
         &path.tenant,
@@ -217,6 +221,7 @@ async fn delete_branch(
     )
     .await
     .map(Json)
+    .map_err(HttpError)
 }
 
 /// Recover the most recently deleted branch of this name
@@ -227,7 +232,7 @@ async fn undelete_branch(
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::Undelete>,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     let name = check_name(body.name.as_ref().unwrap_or(&path.branch))?;
     branches::undelete_branch(
         &controller,
@@ -238,6 +243,7 @@ async fn undelete_branch(
     )
     .await
     .map(Json)
+    .map_err(HttpError)
 }
 
 /// Give this branch the name and URL of another, which stays under a new name
@@ -248,7 +254,7 @@ async fn promote_branch(
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::Promote>,
-) -> Result<Json<api::Promotion>> {
+) -> HttpResult<Json<api::Promotion>> {
     let (replaced, request) = (
         check_branch_name(body.replace.as_deref())?,
         idempotency.build_request(&body),
@@ -263,6 +269,7 @@ async fn promote_branch(
     )
     .await
     .map(Json)
+    .map_err(HttpError)
 }
 
 /// Set or remove the time at which a branch is deleted
@@ -273,7 +280,7 @@ async fn set_expiry(
     path: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::SetExpiry>,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     let text = body.expires_at.as_deref();
     let received_at = controller
         .start_clock_for(text.as_slice())
@@ -285,6 +292,7 @@ async fn set_expiry(
     branches::set_expiry(&controller, &path.tenant, &path.branch, time, request)
         .await
         .map(Json)
+        .map_err(HttpError)
 }
 
 fn build_stop_request<'a>(
@@ -310,7 +318,7 @@ async fn restart_compute(
     BranchPath { tenant, branch }: BranchPath,
     idempotency: Idempotency,
     Body(body): Body<api::RestartCompute>,
-) -> Result<Json<api::ComputeState>> {
+) -> HttpResult<Json<api::ComputeState>> {
     let mode = if body.kill {
         StopMode::Kill
     } else {
@@ -334,7 +342,7 @@ async fn move_compute(
     _: Operator,
     idempotency: Idempotency,
     Body(body): Body<api::MoveCompute>,
-) -> Result<Json<api::ComputeState>> {
+) -> HttpResult<Json<api::ComputeState>> {
     let request = idempotency.build_request(&body);
     let record = controller.read_expected_tenant(&tenant, &request).await?;
     let moved = record.get_branch(record.resolve_live_branch(&branch, &request)?)?;
@@ -351,7 +359,7 @@ async fn move_compute(
         && body.to.as_ref() != Some(&moved.compute_host.name)
     {
         let message = format!("the compute of {branch:?} has moved since the request was made");
-        return Err(Error::new(api::ErrorCode::PreconditionFailed, message));
+        return Err(Error::new(api::ErrorCode::PreconditionFailed, message).into());
     }
     let target = crate::nodes::choose_move_target(
         &controller,
@@ -379,7 +387,7 @@ async fn suspend_compute(
     controller: State,
     BranchPath { tenant, branch }: BranchPath,
     idempotency: Idempotency,
-) -> Result<Json<api::ComputeState>> {
+) -> HttpResult<Json<api::ComputeState>> {
     let stop = build_stop_request(&idempotency, &(), &branch, StopMode::Suspend);
     computes::suspend_compute(controller.as_ref(), &tenant, stop).await?;
     Ok(Json(api::ComputeState {

@@ -2,6 +2,7 @@
 
 use super::{
     Routes, State,
+    error::HttpResult,
     extract::{Body, Idempotency, TenantPath, check_name},
 };
 use crate::diff::ComparedBranches;
@@ -65,7 +66,7 @@ async fn compare_branches(
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::Diff>,
-) -> Result<Response> {
+) -> HttpResult<Response> {
     let (old_branch, new_branch) = (check_name(&body.old_branch)?, check_name(&body.new_branch)?);
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;

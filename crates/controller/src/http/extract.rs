@@ -1,6 +1,10 @@
 //! Checked parts of a request. A handler gets a tenant's name only if the caller may reach it.
 
-use super::{access::Caller, preconditions::PreconditionHeaders};
+use super::{
+    access::Caller,
+    error::{HttpError, HttpResult},
+    preconditions::PreconditionHeaders,
+};
 use api::ErrorCode;
 use axum::{
     body::Bytes,
@@ -51,10 +55,11 @@ async fn parse_path<T: DeserializeOwned + Send>(parts: &mut Parts) -> Result<T> 
 pub struct Operator;
 
 impl<S: Sync> FromRequestParts<S> for Operator {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        require_operator(get_caller(parts)).map(|()| Self)
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
+        require_operator(get_caller(parts))?;
+        Ok(Self)
     }
 }
 
@@ -65,15 +70,15 @@ pub struct TenantPath {
 }
 
 impl<S: Sync> FromRequestParts<S> for TenantPath {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         let path: Self = parse_path(parts).await?;
         check_name(&path.tenant)?;
         match get_caller(parts) {
             Caller::Tenant { name, .. } if *name != path.tenant => {
                 let message = format!("this API token reaches only tenant {name:?}");
-                Err(Error::new(ErrorCode::Forbidden, message))
+                Err(Error::new(ErrorCode::Forbidden, message).into())
             }
             _ => Ok(path),
         }
@@ -88,12 +93,13 @@ pub struct BranchPath {
 }
 
 impl<S: Sync> FromRequestParts<S> for BranchPath {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
         TenantPath::from_request_parts(parts, state).await?;
         let path: Self = parse_path(parts).await?;
-        check_name(&path.branch).map(|_| path)
+        check_name(&path.branch)?;
+        Ok(path)
     }
 }
 
@@ -104,11 +110,11 @@ pub struct NodePath {
 }
 
 impl<S: Sync> FromRequestParts<S> for NodePath {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         require_operator(get_caller(parts))?;
-        parse_path(parts).await
+        Ok(parse_path(parts).await?)
     }
 }
 
@@ -154,9 +160,9 @@ impl Idempotency {
 }
 
 impl<S: Sync> FromRequestParts<S> for Idempotency {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         let preconditions = PreconditionHeaders::from_request_parts(parts, &()).await?;
         let key = parts.headers.get(api::IDEMPOTENCY_KEY_HEADER);
         Ok(Self {
@@ -172,13 +178,13 @@ impl<S: Sync> FromRequestParts<S> for Idempotency {
 pub struct Parameters<T>(pub T);
 
 impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         let query = Query::try_from_uri(&parts.uri);
         query
             .map(|query| Self(query.0))
-            .map_err(|rejection| Error::new_invalid_value(rejection.body_text()))
+            .map_err(|rejection| Error::new_invalid_value(rejection.body_text()).into())
     }
 }
 
@@ -205,9 +211,9 @@ pub async fn receive_body(request: Request) -> Result<Request> {
 pub struct Body<T>(pub T);
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self> {
+    async fn from_request(request: Request, state: &S) -> HttpResult<Self> {
         let bytes = Bytes::from_request(request, state).await;
         let bytes = bytes.map_err(|rejection| Error::new_invalid_value(rejection.body_text()))?;
         let json = match bytes
@@ -219,7 +225,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
             json => json,
         };
         let body = serde_json::from_slice(json);
-        body.map(Self)
-            .map_err(|error| Error::new_invalid_value(format!("invalid request body: {error}")))
+        body.map(Self).map_err(|error| {
+            Error::new_invalid_value(format!("invalid request body: {error}")).into()
+        })
     }
 }

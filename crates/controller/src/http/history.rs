@@ -5,6 +5,7 @@ mod events;
 use super::{
     Routes, State,
     access::Caller,
+    error::HttpResult,
     extract::{BranchPath, Parameters},
 };
 use crate::{Controller, format_version::require_format};
@@ -103,7 +104,7 @@ async fn list_history(
     Extension(caller): Extension<Caller>,
     path: BranchPath,
     Parameters(parameters): Parameters<api::ListHistory>,
-) -> Result<Json<api::History>> {
+) -> HttpResult<Json<api::History>> {
     let event_count_max = check_range(
         "limit",
         parameters.limit.unwrap_or(EVENT_COUNT_DEFAULT),
@@ -170,7 +171,7 @@ async fn get_activity(
     Extension(caller): Extension<Caller>,
     path: BranchPath,
     Parameters(parameters): Parameters<api::GetActivity>,
-) -> Result<Json<api::Activity>> {
+) -> HttpResult<Json<api::Activity>> {
     let interval_count_max = check_range(
         "intervals",
         parameters.intervals.unwrap_or(INTERVAL_COUNT_DEFAULT),

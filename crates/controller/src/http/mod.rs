@@ -5,6 +5,7 @@ mod audit;
 mod branches;
 mod console;
 mod diff;
+mod error;
 mod extract;
 mod history;
 mod nodes;
@@ -25,7 +26,8 @@ use axum::{
     routing::get,
 };
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use control_protocol::error::{Error, Result};
+use control_protocol::error::Error;
+use error::{HttpError, HttpResult};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, time::Instant};
 use utoipa::{
@@ -125,7 +127,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
 async fn load_cluster_record(
     axum::extract::State(controller): State,
     request: axum::extract::Request,
-) -> Result<axum::extract::Request> {
+) -> HttpResult<axum::extract::Request> {
     if controller.cluster.lock().version == 0 {
         controller.cache_cluster_record(controller.catalog.get_cluster().await?);
     }
@@ -173,8 +175,8 @@ async fn run_to_completion(request: Request, next: Next) -> Response {
         .to_owned();
     let (method, started_at) = (request.method().clone(), Instant::now());
     let response = tokio::spawn(next.run(request)).await;
-    let response =
-        response.unwrap_or_else(|error| Error::new(ErrorCode::Internal, error).into_response());
+    let response = response
+        .unwrap_or_else(|error| HttpError(Error::new(ErrorCode::Internal, error)).into_response());
     let status = response.status();
     if status != StatusCode::NOT_FOUND {
         let route = format!("{method} {path}");
@@ -186,16 +188,17 @@ async fn run_to_completion(request: Request, next: Next) -> Response {
     response
 }
 
-async fn refuse_unknown_route(method: Method, uri: Uri) -> Error {
+async fn refuse_unknown_route(method: Method, uri: Uri) -> HttpError {
     let message = format!(
         "{method} {} is not an operation; see /v1/openapi.json",
         uri.path()
     );
-    Error::new(ErrorCode::NotFound, message)
+    Error::new(ErrorCode::NotFound, message).into()
 }
 
 /// Check that tenants can be created
 #[utoipa::path(get, path = "/v1/health", security(()), responses((status = OK)))]
-async fn get_health(axum::extract::State(controller): State) -> Result<&'static str> {
-    controller.check_readiness().map(|_| "serving\n")
+async fn get_health(axum::extract::State(controller): State) -> HttpResult<&'static str> {
+    controller.check_readiness()?;
+    Ok("serving\n")
 }

@@ -2,12 +2,12 @@
 
 use super::{
     Routes, State,
+    error::{HttpError, HttpResult},
     extract::{NodePath, Operator, Parameters},
     preconditions::PreconditionHeaders,
 };
 use crate::{format_version, nodes, repair, repair_status};
 use axum::Json;
-use control_protocol::error::Result;
 use types::FormatVersion;
 use utoipa_axum::routes;
 
@@ -34,8 +34,11 @@ async fn list_nodes(controller: State, _: Operator) -> Json<api::NodeList> {
 
 /// Read a node's metrics
 #[utoipa::path(get, path = "/v1/nodes/{node}/metrics", params(NodePath), responses((status = OK, body = api::NodeMetrics)))]
-async fn get_node_metrics(controller: State, path: NodePath) -> Result<Json<api::NodeMetrics>> {
-    nodes::read_metrics(&controller, &path.node).await.map(Json)
+async fn get_node_metrics(controller: State, path: NodePath) -> HttpResult<Json<api::NodeMetrics>> {
+    nodes::read_metrics(&controller, &path.node)
+        .await
+        .map(Json)
+        .map_err(HttpError)
 }
 
 /// Start moving all work off a node
@@ -44,10 +47,11 @@ async fn drain_node(
     controller: State,
     path: NodePath,
     headers: PreconditionHeaders,
-) -> Result<Json<api::Node>> {
+) -> HttpResult<Json<api::Node>> {
     nodes::set_draining(&controller, &path.node, true, headers.cluster_version)
         .await
         .map(Json)
+        .map_err(HttpError)
 }
 
 /// Let a drained node take work again
@@ -56,10 +60,11 @@ async fn undrain_node(
     controller: State,
     path: NodePath,
     headers: PreconditionHeaders,
-) -> Result<Json<api::Node>> {
+) -> HttpResult<Json<api::Node>> {
     nodes::set_draining(&controller, &path.node, false, headers.cluster_version)
         .await
         .map(Json)
+        .map_err(HttpError)
 }
 
 /// Forget a stopped node, and declare its disk destroyed
@@ -69,7 +74,7 @@ async fn remove_node(
     path: NodePath,
     headers: PreconditionHeaders,
     Parameters(query): Parameters<api::RemoveNode>,
-) -> Result<Json<api::Node>> {
+) -> HttpResult<Json<api::Node>> {
     nodes::remove_node(
         &controller,
         &path.node,
@@ -78,10 +83,14 @@ async fn remove_node(
     )
     .await
     .map(Json)
+    .map_err(HttpError)
 }
 
 /// Spread logs, page shards and suspended computes evenly over the nodes
 #[utoipa::path(post, path = "/v1/rebalance", responses((status = OK, body = api::Rebalancing)))]
-async fn rebalance_nodes(controller: State, _: Operator) -> Result<Json<api::Rebalancing>> {
-    repair::rebalance_tenants(&controller).await.map(Json)
+async fn rebalance_nodes(controller: State, _: Operator) -> HttpResult<Json<api::Rebalancing>> {
+    repair::rebalance_tenants(&controller)
+        .await
+        .map(Json)
+        .map_err(HttpError)
 }

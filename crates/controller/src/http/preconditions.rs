@@ -3,6 +3,7 @@
 use super::{
     Routes, State,
     access::Caller,
+    error::{HttpError, HttpResult},
     extract::{Operator, Parameters, TenantPath, check_name},
 };
 use api::{ErrorCode, RequestKind, time::parse_time};
@@ -52,9 +53,9 @@ fn parse_header<T: FromStr>(value: Option<String>) -> Result<Option<T>> {
 }
 
 impl<S: Sync> FromRequestParts<S> for PreconditionHeaders {
-    type Rejection = Error;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         let fields = parts.headers.iter();
         let fields =
             fields.map(|(name, value)| (name.as_str(), String::from_utf8_lossy(value.as_bytes())));
@@ -86,7 +87,7 @@ impl<S: Sync> FromRequestParts<S> for PreconditionHeaders {
 async fn read_cluster_preconditions(
     controller: State,
     _: Operator,
-) -> Result<Json<api::Preconditions>> {
+) -> HttpResult<Json<api::Preconditions>> {
     let cluster = controller.catalog.get_cluster().await?;
     Ok(Json(api::Preconditions {
         cluster_version: Some(cluster.get_request_count().to_string()),
@@ -102,7 +103,7 @@ async fn read_tenant_preconditions(
     path: TenantPath,
     Extension(caller): Extension<Caller>,
     Parameters(target): Parameters<api::RequestTarget>,
-) -> Result<Json<api::Preconditions>> {
+) -> HttpResult<Json<api::Preconditions>> {
     let ((clock, is_disputed), state) = tokio::join!(
         controller.compare_clocks(),
         read_target_state(&controller, &caller, &path.tenant, &target)

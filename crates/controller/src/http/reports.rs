@@ -4,6 +4,7 @@ use super::{
     Routes, State,
     access::Caller,
     audit::{AUDIT_FORMAT, STORE_TIMEOUT, format_audit_key, format_audit_prefix},
+    error::HttpResult,
     extract::{BranchPath, Parameters, TenantPath},
 };
 use crate::{Controller, purge::OBJECT_PREFIXES};
@@ -119,7 +120,7 @@ async fn read_server_log(
     Extension(caller): Extension<Caller>,
     path: BranchPath,
     Parameters(query): Parameters<api::TailQuery>,
-) -> Result<Json<api::ServerLog>> {
+) -> HttpResult<Json<api::ServerLog>> {
     let (since, until) = parse_period(&query.since, &query.until)?;
     let tail = check_tail(&query, api::LOG_LINE_COUNT_MAX)?;
     let tenant = controller.get_current_tenant(&path.tenant).await?;
@@ -216,7 +217,7 @@ async fn read_usage(
     Extension(caller): Extension<Caller>,
     path: TenantPath,
     Parameters(query): Parameters<api::UsageQuery>,
-) -> Result<Json<api::TenantUsage>> {
+) -> HttpResult<Json<api::TenantUsage>> {
     let (since, until) = parse_period(&query.since, &query.until)?;
     let tenant = match controller.get_current_tenant(&path.tenant).await {
         Err(error) if error.0.code == api::ErrorCode::NotFound && caller == Caller::Operator => {
@@ -274,7 +275,7 @@ async fn read_audit_log(
     Extension(caller): Extension<Caller>,
     path: TenantPath,
     Parameters(query): Parameters<api::TailQuery>,
-) -> Result<Json<api::AuditLog>> {
+) -> HttpResult<Json<api::AuditLog>> {
     let (mut since, until) = parse_period(&query.since, &query.until)?;
     let (name, tail) = (&path.tenant, check_tail(&query, AUDIT_RECORD_COUNT_MAX)?);
     if caller != Caller::Operator {

@@ -2,6 +2,7 @@
 
 use super::{
     Routes, State,
+    error::HttpResult,
     extract::{Body, Idempotency, Operator},
 };
 use axum::Json;
@@ -28,7 +29,7 @@ fn describe_retention(record: RetentionRecord, now: Timestamp) -> Json<api::Rete
 
 /// Show how far back a restore reaches
 #[utoipa::path(get, path = "/v1/retention", responses((status = OK, body = api::Retention)))]
-async fn show_retention(controller: State, _: Operator) -> Result<Json<api::Retention>> {
+async fn show_retention(controller: State, _: Operator) -> HttpResult<Json<api::Retention>> {
     let record = controller.read_retention().await?;
     Ok(describe_retention(record, Timestamp::now()))
 }
@@ -41,10 +42,10 @@ async fn set_retention(
     _: Operator,
     idempotency: Idempotency,
     Body(body): Body<api::SetRetention>,
-) -> Result<Json<api::Retention>> {
+) -> HttpResult<Json<api::Retention>> {
     let cluster_version = idempotency.preconditions.cluster_version;
     if !idempotency.has_key() {
-        return store_window(&controller, &body, cluster_version).await;
+        return Ok(store_window(&controller, &body, cluster_version).await?);
     }
     let operation = idempotency.derive_operation(&body);
     while let Some(version) = controller.catalog.read_version_before(operation).await? {

@@ -3,6 +3,7 @@
 use super::{
     Routes, State,
     access::Caller,
+    error::{HttpError, HttpResult},
     extract::{Body, Idempotency, Operator, Parameters, TenantPath, check_name},
 };
 use crate::{
@@ -12,10 +13,7 @@ use crate::{
 use api::ErrorCode;
 use axum::{Extension, Json};
 use catalog::{Authority, BranchState, Refusal, TenantRecord, TokenScope};
-use control_protocol::{
-    Storage,
-    error::{Error, Result},
-};
+use control_protocol::{Storage, error::Error};
 use utoipa_axum::routes;
 
 const REPORTED_PROBLEMS_MAX: usize = 100;
@@ -70,7 +68,7 @@ async fn create_tenant(
     _: Operator,
     idempotency: Idempotency,
     Body(body): Body<api::CreateTenant>,
-) -> Result<Json<api::Branch>> {
+) -> HttpResult<Json<api::Branch>> {
     let operation = idempotency.derive_operation(&body);
     let placement = late_placement::Placement::start(&controller);
     let tenant = tenants::create_tenant(
@@ -86,7 +84,9 @@ async fn create_tenant(
     placement
         .confirm_branch(&controller, &tenant, branch)
         .await?;
-    branches::describe_branch(&controller, &tenant, branch, Authority::Tenant).map(Json)
+    branches::describe_branch(&controller, &tenant, branch, Authority::Tenant)
+        .map(Json)
+        .map_err(HttpError)
 }
 
 /// List the tenants that the token reaches
@@ -94,7 +94,7 @@ async fn create_tenant(
 async fn list_tenants(
     controller: State,
     Extension(caller): Extension<Caller>,
-) -> Result<Json<api::TenantList>> {
+) -> HttpResult<Json<api::TenantList>> {
     let names = match caller {
         Caller::Operator => controller.catalog.list_tenants().await?,
         Caller::Tenant { name, .. } => vec![name],
@@ -108,7 +108,7 @@ async fn list_tenants(
 
 /// Show a tenant and its settings
 #[utoipa::path(get, path = "/v1/tenants/{tenant}", params(TenantPath), responses((status = OK, body = api::Tenant)))]
-async fn show_tenant(controller: State, path: TenantPath) -> Result<Json<api::Tenant>> {
+async fn show_tenant(controller: State, path: TenantPath) -> HttpResult<Json<api::Tenant>> {
     Ok(describe_tenant(
         &*controller.get_current_tenant(&path.tenant).await?,
     ))
@@ -123,7 +123,7 @@ async fn delete_tenant(
     path: TenantPath,
     idempotency: Idempotency,
     Parameters(query): Parameters<api::DeleteTenant>,
-) -> Result<Json<api::TenantName>> {
+) -> HttpResult<Json<api::TenantName>> {
     let request = idempotency.build_request(&query);
     let name = &path.tenant;
     match idempotency.preconditions.commit_time_max {
@@ -146,7 +146,7 @@ async fn undelete_tenant(
     _: Operator,
     path: TenantPath,
     idempotency: Idempotency,
-) -> Result<Json<api::Tenant>> {
+) -> HttpResult<Json<api::Tenant>> {
     let request = idempotency.build_request(&());
     let tenant = tenant_deletion::undelete_tenant(&controller, &path.tenant, request).await?;
     late_placement::move_undeleted_tenant(&controller, &tenant).await?;
@@ -162,7 +162,7 @@ async fn update_settings(
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::TenantSettings>,
-) -> Result<Json<api::Tenant>> {
+) -> HttpResult<Json<api::Tenant>> {
     let request = idempotency.build_request(&body);
     Ok(describe_tenant(
         &*tenants::update_settings(&controller, &path.tenant, body, request).await?,
@@ -178,7 +178,7 @@ async fn split_shards(
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::SplitShards>,
-) -> Result<Json<api::Tenant>> {
+) -> HttpResult<Json<api::Tenant>> {
     let request = idempotency.build_request(&body);
     Ok(describe_tenant(
         &*tenants::split_shards(&controller, &path.tenant, body.shard_count, request).await?,
@@ -193,7 +193,7 @@ async fn create_token(
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::CreateToken>,
-) -> Result<Json<api::TenantToken>> {
+) -> HttpResult<Json<api::TenantToken>> {
     let scope = match body.scope {
         api::TokenScope::Tenant => TokenScope::Tenant,
         api::TokenScope::Branches => TokenScope::Branches,
@@ -220,7 +220,7 @@ async fn revoke_tokens(
     controller: State,
     path: TenantPath,
     idempotency: Idempotency,
-) -> Result<Json<api::TenantName>> {
+) -> HttpResult<Json<api::TenantName>> {
     tokens::revoke_tokens(&controller, &path.tenant, idempotency.build_request(&())).await?;
     Ok(Json(api::TenantName {
         tenant: path.tenant,
@@ -235,7 +235,7 @@ async fn rotate_password(
     Extension(caller): Extension<Caller>,
     path: TenantPath,
     idempotency: Idempotency,
-) -> Result<Json<api::BranchList>> {
+) -> HttpResult<Json<api::BranchList>> {
     let tenant =
         tenants::rotate_password(&controller, &path.tenant, idempotency.build_request(&())).await?;
     Ok(Json(branches::describe_branches(
@@ -253,7 +253,7 @@ async fn verify_tenant(
     controller: State,
     path: TenantPath,
     Body(body): Body<api::Verify>,
-) -> Result<Json<api::Verification>> {
+) -> HttpResult<Json<api::Verification>> {
     let verification =
         verify::verify_by_name(&controller, &path.tenant, body.branch.as_deref()).await?;
     let problem_count = verification.problems.len();
@@ -262,5 +262,5 @@ async fn verify_tenant(
     }
     let problems = verification.problems[..problem_count.min(REPORTED_PROBLEMS_MAX)].join("\n");
     let message = format!("verification found {problem_count} problems:\n{problems}");
-    Err(Error::new(ErrorCode::VerificationFailed, message))
+    Err(Error::new(ErrorCode::VerificationFailed, message).into())
 }

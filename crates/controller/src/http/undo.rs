@@ -3,6 +3,7 @@
 use super::{
     Routes, State,
     diff::{Permit, check_sql_names, stream_entries},
+    error::HttpResult,
     extract::{Body, Idempotency, TenantPath, check_branch_name},
 };
 use crate::{history_leases::HistoryLease, undo::Undo};
@@ -27,14 +28,12 @@ async fn undo_commits(
     path: TenantPath,
     idempotency: Idempotency,
     Body(body): Body<api::Undo>,
-) -> Result<Response> {
+) -> HttpResult<Response> {
     let branch_name = check_branch_name(body.branch.as_deref())?;
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     check_sql_names(database, &body.tables)?;
     if body.cascade && (body.tables.is_empty() || body.only != Some(api::RowChangeKind::Delete)) {
-        return Err(Error::new_invalid_value(
-            "--cascade needs --table and --only delete",
-        ));
+        return Err(Error::new_invalid_value("--cascade needs --table and --only delete").into());
     }
     if body.set.iter().any(|(name, sql)| {
         [name, sql]
@@ -56,7 +55,7 @@ async fn undo_commits(
         if until > received_at + CLOCK_SKEW_MAX && controller.compare_clocks().await.1 {
             return Err(Error::new_unavailable(format!(
                 "cannot tell whether until ({until}) is in the past, because the nodes' clocks disagree"
-            )));
+            )).into());
         }
         wait_until_past(until, received_at).await?;
     }

@@ -56,10 +56,7 @@ impl Controller {
         let published = match fork_branch(self, TENANT_NAME, &request).await {
             Ok(published) => published,
             Err(error) => {
-                world.record_event(
-                    "refused branch",
-                    (source.id, time, error.0.code.get_http_status()),
-                );
+                world.record_event("refused branch", (source.id, time, error.0.code as u16));
                 return Ok(None);
             }
         };
