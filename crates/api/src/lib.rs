@@ -1,7 +1,6 @@
 //! The JSON bodies of the REST API, which the controller serves and the CLI prints.
 
 mod branch;
-mod diff;
 mod error;
 mod history;
 mod node;
@@ -10,10 +9,8 @@ mod reports;
 mod retention;
 mod tenant;
 pub mod time;
-mod undo;
 
 pub use branch::*;
-pub use diff::*;
 pub use error::{ApiError, ErrorBody, get_http_status};
 pub use history::*;
 pub use node::*;
@@ -23,7 +20,6 @@ pub use reports::*;
 pub use retention::*;
 pub use tenant::*;
 pub use types::names::DEFAULT_BRANCH;
-pub use undo::*;
 
 /// Creating requests that repeat this header's value create nothing twice.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-const PROTOCOL_CRATES: [&str; 2] = ["control-protocol", "log-protocol"];
+const PROTOCOL_CRATES: [&str; 3] = ["control-protocol", "log-protocol", "pg-diff"];
 const FORBIDDEN_CRATES: [&str; 3] = ["api", "axum", "axum-core"];
 
 #[test]

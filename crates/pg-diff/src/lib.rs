@@ -30,14 +30,14 @@ pub use session::Session;
 pub use table::Side;
 pub use tokio_postgres::Config;
 
-use api::{ApiError, Diff, DiffEntry, DiffSummary, ErrorCode, UndoMode};
 use column_statements::CatalogCommits;
+use outcomes::{Diff, DiffEntry, DiffSummary, ErrorCode, OperationError, UndoMode};
 use std::ops::Range;
 use table::TablePair;
 use tokio::sync::OnceCell;
 use types::{Lsn, RelationId, changes::Commit};
 
-pub type Result<T> = std::result::Result<T, ApiError>;
+pub type Result<T> = std::result::Result<T, OperationError>;
 
 const TABLE_COUNT_MAX: usize = 1000;
 
@@ -241,6 +241,6 @@ fn check_table_count(table_count: usize) -> Result<()> {
     }
 }
 
-fn refuse_request(message: impl std::fmt::Display) -> ApiError {
+fn refuse_request(message: impl std::fmt::Display) -> OperationError {
     ErrorCode::InvalidValue.with_message(message)
 }

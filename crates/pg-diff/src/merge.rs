@@ -2,9 +2,9 @@
 
 use crate::session::get_trust_prefix;
 use crate::{Result, Session, refuse_request};
-use api::Change;
 use bytes::Bytes;
 use futures::StreamExt;
+use outcomes::Change;
 use std::cmp::Ordering;
 use std::pin::Pin;
 use tokio_postgres::CopyOutStream;

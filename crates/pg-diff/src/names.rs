@@ -1,7 +1,7 @@
 //! Finds tables by the names that users type.
 
 use crate::{Result, Session, refuse_request};
-use api::ErrorCode;
+use outcomes::ErrorCode;
 
 /// An exact name wins. Otherwise the text is an SQL name, found through the search path.
 const FIND_BY_EXACT_NAME: &str = "
@@ -56,7 +56,7 @@ pub(crate) async fn resolve_name(session: &Session, name: &str) -> Result<String
 pub(crate) fn report_ambiguous_table<'a>(
     name: &str,
     candidates: impl Iterator<Item = &'a String>,
-) -> api::ApiError {
+) -> outcomes::OperationError {
     refuse_request(format!(
         "table {name:?} is ambiguous; name one of {}",
         crate::sql::join_list(candidates)
@@ -73,6 +73,6 @@ pub(crate) async fn list_descendants(session: &Session, name: &str) -> Result<Ve
     session.check_result(names).await
 }
 
-pub(crate) fn report_missing_table(session: &Session, name: &str) -> api::ApiError {
+pub(crate) fn report_missing_table(session: &Session, name: &str) -> outcomes::OperationError {
     ErrorCode::NotFound.with_message(format!("branch {:?} has no table {name:?}", session.branch))
 }

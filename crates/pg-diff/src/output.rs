@@ -5,8 +5,8 @@
 
 use crate::Result;
 use crate::spool::{Extent, Spool};
-use api::{ErrorCode, UndoEntry, UndoProgress};
 use bytes::Bytes;
+use outcomes::{ErrorCode, UndoEntry, UndoProgress};
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::sync::Arc;

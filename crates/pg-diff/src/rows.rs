@@ -4,7 +4,7 @@ use crate::candidates::find_candidates;
 use crate::merge::{Merge, Pair};
 use crate::table::{Side, TablePair};
 use crate::{Branches, Comparison, Output, Result};
-use api::{ColumnValues, DiffEntry, RowDifference, TableSummary};
+use outcomes::{ColumnValues, DiffEntry, RowDifference, TableSummary};
 
 /// The differences of one table, counted as they are read.
 pub(crate) struct Differences<'a> {

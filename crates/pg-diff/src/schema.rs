@@ -4,7 +4,7 @@ use crate::merge::{KeyOrder, Merge, Row, format_text_order};
 use crate::sql::{join_list, join_with};
 use crate::table::{Side, TablePair};
 use crate::{Output, Result, Session};
-use api::{DiffEntry, SchemaDifference};
+use outcomes::{DiffEntry, SchemaDifference};
 use postgres_protocol::escape::escape_literal;
 use std::collections::BTreeSet;
 use types::names::TRUSTED_STATEMENT_PREFIX;

@@ -17,7 +17,7 @@ use crate::sql::{decode_field, encode_field};
 use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair, find_new_name, match_columns};
 use crate::undo::{Options, definitions};
 use crate::{Branches, Comparison, Result, refuse_request};
-use api::{Diff, ErrorCode, TableSummary, UndoResult};
+use outcomes::{Diff, ErrorCode, TableSummary, UndoResult};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 

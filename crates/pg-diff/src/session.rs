@@ -1,8 +1,8 @@
 //! One side of a comparison.
 
 use crate::Result;
-use api::{ApiError, ErrorCode};
 use bytes::BytesMut;
+use outcomes::{ErrorCode, OperationError};
 use serde::de::DeserializeOwned;
 use std::io;
 use std::pin::Pin;
@@ -207,7 +207,7 @@ impl Decoder for MessageLimit {
     }
 }
 
-fn convert_error(branch: &str, error: &tokio_postgres::Error) -> ApiError {
+fn convert_error(branch: &str, error: &tokio_postgres::Error) -> OperationError {
     let cause =
         std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
     let (code, reason) = match (error.as_db_error(), cause) {

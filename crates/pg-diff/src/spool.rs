@@ -1,8 +1,8 @@
 //! An anonymous temporary file, which keeps rows out of memory.
 
 use crate::Result;
-use api::ErrorCode;
 use bytes::Bytes;
+use outcomes::ErrorCode;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -108,6 +108,6 @@ async fn run_blocking<T: Send + 'static>(
         .map_err(convert_error)
 }
 
-fn convert_error(error: io::Error) -> api::ApiError {
+fn convert_error(error: io::Error) -> outcomes::OperationError {
     ErrorCode::Unavailable.with_message(format!("temporary file of the controller: {error}"))
 }

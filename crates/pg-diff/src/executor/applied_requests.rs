@@ -4,7 +4,7 @@ use super::ledger::{ENTRIES, LEDGER};
 use crate::sql::format_literal;
 use crate::undo::Options;
 use crate::{Result, Session};
-use api::UndoResult;
+use outcomes::UndoResult;
 
 /// Returns the result of the committed undo with the same `options.operation_id`, if there is one.
 pub async fn read_applied_result(

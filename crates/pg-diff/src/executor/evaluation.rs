@@ -12,7 +12,7 @@ use crate::sql::format_literal;
 use crate::undo::definitions::SchemaReversal;
 use crate::undo::sessions::open_session;
 use crate::undo::{Snapshots, refuse_reversal};
-use api::ApiError;
+use outcomes::OperationError;
 use types::Lsn;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 
@@ -57,7 +57,7 @@ pub(super) async fn load_rows_in_utc(
     transaction.run_statement(statement).await
 }
 
-fn refuse_generated_values(table: &str, column: &str) -> ApiError {
+fn refuse_generated_values(table: &str, column: &str) -> OperationError {
     refuse_reversal(format!(
         "the rows of {table}, because the expression of generated column {column} now gives other values than they had; \
          it is evaluated with the TimeZone and default_text_search_config of role owner"

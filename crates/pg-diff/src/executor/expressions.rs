@@ -10,7 +10,7 @@ use super::wide_tables::format_record;
 use crate::sql::{NULL_FIELD, encode_field, format_literal, join_list};
 use crate::undo::column_history::Casts;
 use crate::{Result, Session};
-use api::{ApiError, ErrorCode};
+use outcomes::{ErrorCode, OperationError};
 use postgres_protocol::escape::escape_identifier;
 
 const ROW_TYPE: &str = "pg_temp.undo_old_row";
@@ -110,7 +110,7 @@ FROM (SELECT {FUNCTION}(record::{ROW_TYPE}) FROM unnest($1::text[]) record OFFSE
         values.map_err(|error| self.explain_error(error, column))
     }
 
-    fn explain_error(&self, mut error: ApiError, column: &Column) -> ApiError {
+    fn explain_error(&self, mut error: OperationError, column: &Column) -> OperationError {
         if matches!(
             error.code,
             ErrorCode::InvalidValue | ErrorCode::Forbidden | ErrorCode::Conflict

@@ -17,7 +17,7 @@ use crate::sql::{format_nullable, join_list, join_with};
 use crate::undo::definitions::SchemaReversal;
 use crate::undo::{Cut, Options, Snapshots, refuse_reversal};
 use crate::{Result, Session, refuse_request};
-use api::{ApiError, RowChangeKind, UndoColumn, UndoColumnAction};
+use outcomes::{OperationError, RowChangeKind, UndoColumn, UndoColumnAction};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The schema and the name of the tables $1 and of their ancestors.
@@ -75,7 +75,7 @@ fn describe_column(
 }
 
 /// `causes` has a quoted column name and its `Outcome::refusal`. `operands` tells what an expression can read.
-fn refuse_columns(table: &str, causes: &BTreeMap<&str, &str>, operands: &str) -> ApiError {
+fn refuse_columns(table: &str, causes: &BTreeMap<&str, &str>, operands: &str) -> OperationError {
     let flags = causes
         .keys()
         .map(|name| format!("--set '{}=SQL'", name.replace('\'', r"'\''")));

@@ -17,7 +17,7 @@ use crate::sql::{format_literal, format_nullable, join_list};
 use crate::undo::definitions::{SchemaReversal, report_conflict};
 use crate::undo::lineage::Absence;
 use crate::{Result, Session};
-use api::RowChangeKind;
+use outcomes::RowChangeKind;
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;

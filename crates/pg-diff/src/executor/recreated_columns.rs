@@ -160,7 +160,7 @@ pub(super) async fn convert_to_refills(
     transaction.run_statement(update).await
 }
 
-pub(super) fn refuse_partial_rows(target: &Target) -> api::ApiError {
+pub(super) fn refuse_partial_rows(target: &Target) -> outcomes::OperationError {
     refuse_reversal(format!(
         "the dropped columns of {}, because an undo with --only has restored rows without them; \
          reverse that undo first",

@@ -12,7 +12,7 @@ use super::transaction::Transaction;
 use super::{report, stage};
 use crate::Result;
 use crate::sql::join_list;
-use api::{RowChangeKind, UndoResult, UndoTable};
+use outcomes::{RowChangeKind, UndoResult, UndoTable};
 
 const HALF_KINDS: [RowChangeKind; 2] = [RowChangeKind::Delete, RowChangeKind::Insert];
 

@@ -8,7 +8,7 @@ use super::target::Target;
 use crate::spool::Spool;
 use crate::sql::decode_field;
 use crate::{Result, Session};
-use api::{RowChangeKind, UNDO_CONFLICTS_LISTED_MAX, UndoConflict, UndoResult, UndoTable};
+use outcomes::{RowChangeKind, UNDO_CONFLICTS_LISTED_MAX, UndoConflict, UndoResult, UndoTable};
 use std::sync::Arc;
 
 /// The kind of the staged change `s`.

@@ -6,7 +6,7 @@ use super::transaction::Transaction;
 use super::{Executor, large_objects, recreated_columns, replacement_halves, report};
 use crate::Result;
 use crate::sql::{format_literal, join_list};
-use api::{RowChangeKind, UndoResult, UndoTable};
+use outcomes::{RowChangeKind, UndoResult, UndoTable};
 
 /// The staged changes of a table, or those of the large objects.
 pub(super) struct StagedSet<'a> {

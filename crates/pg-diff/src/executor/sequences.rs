@@ -7,7 +7,7 @@ use super::transaction::Transaction;
 use crate::sql::format_literal;
 use crate::undo::Snapshots;
 use crate::{Result, Session};
-use api::LaggingSequence;
+use outcomes::LaggingSequence;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use types::names::TRUSTED_STATEMENT_PREFIX;

@@ -7,8 +7,8 @@ use super::privileges::Elevation;
 use crate::spool::{Extent, LineWriter, Spool};
 use crate::sql::{decode_field, format_literal, join_list, join_with};
 use crate::{Output, Result, Session};
-use api::ApiError;
 use futures::{SinkExt, TryStreamExt};
+use outcomes::OperationError;
 use std::sync::Arc;
 use types::names::{CONFINEMENT_SETTING, TRUSTED_STATEMENT_PREFIX};
 
@@ -119,7 +119,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Fails with `error` if `query` returns a row, and so does a script.
-    pub async fn refuse_rows(&mut self, query: &str, error: ApiError) -> Result<()> {
+    pub async fn refuse_rows(&mut self, query: &str, error: OperationError) -> Result<()> {
         // `EXISTS` is planned for an early match, and so may join by nested loops. Here there usually is none.
         let exists = format!("SELECT count(*) > 0 FROM ({query}) refused");
         if self.session.query_values(&exists, &[]).await?[0] {

@@ -10,7 +10,7 @@ use super::rewrites::{find_relation, list_rewrites};
 use super::sessions::open_session;
 use crate::Result;
 use crate::executor::ledger::{EarlierUndo, list_earlier_undos};
-use api::ErrorCode;
+use outcomes::ErrorCode;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;

@@ -13,7 +13,7 @@ use super::versions::format_tid;
 use crate::Result;
 use crate::executor::ledger::EarlierUndo;
 use crate::spool::{Extent, LineWriter, Spool};
-use api::ErrorCode;
+use outcomes::ErrorCode;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;

@@ -25,8 +25,8 @@ pub use lineage::Cut;
 
 use crate::executor::Executor;
 use crate::{Output, Result, Session, names};
-use api::{ApiError, ErrorCode, RowChangeKind, UndoMode, UndoResult};
 use futures::future::BoxFuture;
+use outcomes::{ErrorCode, OperationError, RowChangeKind, UndoMode, UndoResult};
 use sessions::SessionPool;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -159,7 +159,7 @@ impl Plan {
 }
 
 /// Returns the error for a `subject` whose exact reversal is not known. `--skip-conflicts` has no effect on it.
-pub(crate) fn refuse_reversal(subject: String) -> ApiError {
+pub(crate) fn refuse_reversal(subject: String) -> OperationError {
     ErrorCode::Irreversible.with_message(format!(
         "undo cannot reverse: {subject}\nNothing was changed. --table limits an undo to the changes of some tables."
     ))

@@ -4,7 +4,7 @@
 use crate::executor::catalog::Column;
 use crate::sql::{format_is_identical, join_list, join_with};
 use crate::{Result, Session};
-use api::ErrorCode;
+use outcomes::ErrorCode;
 use serde::Deserialize;
 use std::collections::HashMap;
 

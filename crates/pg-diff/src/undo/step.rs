@@ -19,7 +19,7 @@ use crate::executor::ledger::{LEDGER, list_earlier_undos};
 use crate::executor::report::add_counts;
 use crate::executor::{invalid_checks, roles, sequences};
 use crate::{Output, Result};
-use api::{ErrorCode, UndoTable};
+use outcomes::{ErrorCode, UndoTable};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
@@ -221,7 +221,7 @@ fn has_unpaired_moves(commits: &[Commit]) -> bool {
     })
 }
 
-pub(crate) fn refuse_moves(table: &str) -> api::ApiError {
+pub(crate) fn refuse_moves(table: &str) -> outcomes::OperationError {
     refuse_reversal(format!(
         "a part of the changes of {table}, because rows moved in an undo, or to or from a partition that the commits \
          also rewrote or dropped; select the whole table, without --only and --skip-conflicts"

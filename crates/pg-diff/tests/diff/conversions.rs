@@ -69,11 +69,11 @@ const CHANGES: [(&str, &str); 14] = [
 
 /// Without `overwrite`, which would give every row its old values.
 async fn build_script(databases: &Databases, without_conversion: bool) -> pg_diff::Result<String> {
-    let request = api::Diff {
+    let request = outcomes::Diff {
         tables: vec!["t".to_owned()],
         sql: true,
         without_conversion,
-        ..api::Diff::default()
+        ..outcomes::Diff::default()
     };
     Ok(join_script(&databases.run_request(request).await?))
 }

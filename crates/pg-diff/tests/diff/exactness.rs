@@ -1,7 +1,7 @@
 //! Differences and scripts for uncommon schemas.
 
 use crate::Databases;
-use api::DiffEntry;
+use outcomes::DiffEntry;
 
 #[tokio::test]
 async fn lists_a_difference_for_each_kind_of_definition() {

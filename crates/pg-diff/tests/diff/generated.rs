@@ -4,7 +4,7 @@
 //! knows each original table and column by its comment. `BUNTING_TEST_DIFF_SEEDS` selects other seeds, as in `100..200`.
 
 use crate::{build_request, join_script, open_session, open_stream, run_request};
-use api::{Change, ColumnValues, DiffEntry, RowDifference};
+use outcomes::{Change, ColumnValues, DiffEntry, RowDifference};
 use pg_diff::{Branches, Session};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::Deserialize;
@@ -253,7 +253,7 @@ impl Servers {
             open_session(&self.0[0], "app").await,
             open_session(&self.0[1], "app").await,
         ];
-        let request = api::Diff {
+        let request = outcomes::Diff {
             skip_conflicts: writes_sql,
             ..build_request(&[name], writes_sql)
         };

@@ -4,7 +4,7 @@ mod conversions;
 mod exactness;
 mod generated;
 
-use api::{ApiError, Change, DiffEntry, ErrorCode};
+use outcomes::{Change, DiffEntry, ErrorCode, OperationError};
 use pg_diff::{Branches, Comparison, Output, Session};
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,20 +35,20 @@ impl Branches for Databases {
 }
 
 /// With `writes_sql`, requests a script with `overwrite`.
-fn build_request(tables: &[&str], writes_sql: bool) -> api::Diff {
-    api::Diff {
+fn build_request(tables: &[&str], writes_sql: bool) -> outcomes::Diff {
+    outcomes::Diff {
         tables: tables.iter().map(|table| table.to_string()).collect(),
         sql: writes_sql,
         overwrite: writes_sql,
-        ..api::Diff::default()
+        ..outcomes::Diff::default()
     }
 }
 
 async fn run_request(
     branches: impl Branches + 'static,
     [old, new]: [Session; 2],
-    request: api::Diff,
-) -> Result<Vec<DiffEntry>, ApiError> {
+    request: outcomes::Diff,
+) -> Result<Vec<DiffEntry>, OperationError> {
     let comparison = Comparison::prepare(branches, old, new, request).await?;
     let (output, mut receiver) = Output::create_channel();
     tokio::spawn(comparison.write_differences(output));
@@ -113,11 +113,11 @@ impl Databases {
         &self,
         tables: &[&str],
         writes_sql: bool,
-    ) -> Result<Vec<DiffEntry>, ApiError> {
+    ) -> Result<Vec<DiffEntry>, OperationError> {
         self.run_request(build_request(tables, writes_sql)).await
     }
 
-    async fn run_request(&self, request: api::Diff) -> Result<Vec<DiffEntry>, ApiError> {
+    async fn run_request(&self, request: outcomes::Diff) -> Result<Vec<DiffEntry>, OperationError> {
         let sessions = [
             self.open_session("old").await,
             self.open_session("new").await,
@@ -130,7 +130,7 @@ impl Databases {
     }
 
     async fn build_skipping_script(&self, tables: &[&str]) -> String {
-        let request = api::Diff {
+        let request = outcomes::Diff {
             skip_conflicts: true,
             ..build_request(tables, true)
         };
@@ -446,9 +446,9 @@ async fn locks_tables_against_a_rewrite_after_the_snapshot() {
         databases.open_session("old").await,
         databases.open_session("new").await,
     );
-    let request = api::Diff {
+    let request = outcomes::Diff {
         tables: vec!["t".to_owned()],
-        ..api::Diff::default()
+        ..outcomes::Diff::default()
     };
     let _comparison = Comparison::prepare(databases.clone(), old, new, request)
         .await

@@ -13,7 +13,7 @@ use crate::executor::suppress_triggers;
 use crate::executor::transaction::Transaction;
 use crate::sql::format_literal;
 use crate::{Result, Session};
-use api::{ApiError, ErrorCode, UndoColumn};
+use outcomes::{ErrorCode, OperationError, UndoColumn};
 use postgres_protocol::escape::escape_identifier;
 use std::collections::HashSet;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -506,7 +506,7 @@ async fn run_command(transaction: &mut Transaction<'_>, command: &str) -> Result
     })
 }
 
-pub(crate) fn report_conflict(cause: String) -> ApiError {
+pub(crate) fn report_conflict(cause: String) -> OperationError {
     ErrorCode::Conflict.with_message(format!(
         "nothing was changed, because of a schema conflict, which --skip-conflicts does not skip: {cause}"
     ))

@@ -22,11 +22,11 @@ use super::{Snapshots, refuse_reversal, sessions::open_session};
 use crate::executor::input::{Identity, TableHistory};
 use crate::executor::{recreated_columns, recreated_objects};
 use crate::{Result, Session};
-use api::ApiError;
 use changes::{Change, NOT_NULL_FIELD, describe_changes, extract_changes};
 use creation::{Creation, StatementKind, plan_creation};
 use entries::{Address, Entry, list_entries};
 use objects::Names;
+use outcomes::OperationError;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use types::Lsn;
 
@@ -395,7 +395,7 @@ async fn read_digest(
     }
 }
 
-fn refuse_changes(changes: Vec<&Change>) -> ApiError {
+fn refuse_changes(changes: Vec<&Change>) -> OperationError {
     let mut descriptions = describe_changes(changes, false);
     if descriptions.len() > REFUSALS_LISTED_MAX {
         let omitted_count = descriptions.split_off(REFUSALS_LISTED_MAX).len();

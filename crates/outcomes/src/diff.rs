@@ -1,6 +1,6 @@
 //! The comparison of two branches. Its response is a stream of JSON lines, one `DiffEntry` each.
 
-use crate::{ApiError, UndoResult};
+use crate::{OperationError, UndoResult};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -40,7 +40,7 @@ pub enum DiffEntry {
     /// The next part of the script.
     Sql(String),
     Summary(DiffSummary),
-    Error(ApiError),
+    Error(OperationError),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

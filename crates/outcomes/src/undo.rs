@@ -1,6 +1,6 @@
 //! The reversal of commits. Its response is a stream of JSON lines, one `UndoEntry` each.
 
-use crate::{ApiError, ColumnValues};
+use crate::{ColumnValues, OperationError};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -75,7 +75,7 @@ pub enum UndoEntry {
     /// The next part of the script.
     Sql(String),
     Result(Box<UndoResult>),
-    Error(ApiError),
+    Error(OperationError),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -117,7 +117,7 @@ pub struct UndoResult {
     pub lagging_sequences: Vec<LaggingSequence>,
     /// Has the code `conflict`. Present if there are conflicts that may not be skipped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub error: Option<ApiError>,
+    pub error: Option<OperationError>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
