@@ -92,7 +92,7 @@ impl From<Reply> for MemberState {
     fn from(reply: Reply) -> Self {
         let Reply::Answered {
             status,
-            answer: Answer::History(_),
+            answer: Answer::TermMap(_),
             ..
         } = reply
         else {

@@ -1,7 +1,7 @@
 //! The body of a journal's state entry: `StoredState` in postcard, and then the credentials version if
 //! the configuration has one.
 
-use log_protocol::{AcceptorState, LogPosition, TermHistory};
+use log_protocol::{AcceptorState, LogPosition, TermMap};
 use serde::{Deserialize, Serialize};
 use types::{Lsn, PositionalLogSpec, Term};
 
@@ -9,7 +9,7 @@ use types::{Lsn, PositionalLogSpec, Term};
 struct StoredState {
     spec: PositionalLogSpec,
     term: Term,
-    history: TermHistory,
+    term_map: TermMap,
     first_lsn: Lsn,
     commit: LogPosition,
     end: LogPosition,
@@ -20,7 +20,7 @@ pub fn encode_state(state: &AcceptorState) -> Box<[u8]> {
     let AcceptorState {
         spec,
         term,
-        history,
+        term_map,
         first_lsn,
         commit,
         end,
@@ -30,7 +30,7 @@ pub fn encode_state(state: &AcceptorState) -> Box<[u8]> {
     let stored = StoredState {
         spec,
         term,
-        history,
+        term_map,
         first_lsn,
         commit,
         end,
@@ -50,7 +50,7 @@ pub fn decode_state(bytes: &[u8]) -> postcard::Result<AcceptorState> {
     Ok(AcceptorState {
         spec: stored.spec.into_spec(credentials_version.transpose()?),
         term: stored.term,
-        history: stored.history,
+        term_map: stored.term_map,
         first_lsn: stored.first_lsn,
         commit: stored.commit,
         end: stored.end,

@@ -2,7 +2,7 @@
 
 use crate::{
     AcceptorState, Answer, Command, Confirmation, InvariantViolation, LEASE_DURATION, LogPosition,
-    Now, Record, Rejection, Reply, Request, Status, TermHistory, lease::GrantedLease,
+    Now, Record, Rejection, Reply, Request, Status, TermMap, lease::GrantedLease,
 };
 use std::time::Duration;
 use types::{CLOCK_SKEW_MAX, DiskId, Frame, Incarnation, LogSpec, Lsn, Term};
@@ -207,13 +207,13 @@ impl Acceptor {
         records: &mut Vec<Record>,
     ) -> Result<Answer, Rejection> {
         match command {
-            Command::Query => Ok(Answer::History(self.state.history.clone())),
+            Command::Query => Ok(Answer::TermMap(self.state.term_map.clone())),
             Command::Vote { term } if term <= self.state.term => Err(Rejection::StaleTerm),
             Command::Vote { term } => {
                 self.raise_term(term);
-                Ok(Answer::VoteGranted(self.state.history.clone()))
+                Ok(Answer::VoteGranted(self.state.term_map.clone()))
             }
-            Command::Synchronize { history, .. } => self.synchronize_log(history),
+            Command::Synchronize { term_map, .. } => self.synchronize_log(term_map),
             Command::Append {
                 term,
                 frames,
@@ -291,31 +291,31 @@ impl Acceptor {
         }
     }
 
-    fn synchronize_log(&mut self, mut history: TermHistory) -> Result<Answer, Rejection> {
-        let term = history.get_writer_term().ok_or(Rejection::StaleHistory)?;
+    fn synchronize_log(&mut self, mut term_map: TermMap) -> Result<Answer, Rejection> {
+        let term = term_map.get_writer_term().ok_or(Rejection::StaleTermMap)?;
         match self.require_synchronized(term) {
             Err(Rejection::NotSynchronized) => {}
             result => return result.map(|()| Answer::Accepted),
         }
         let mut state = self.state.clone();
-        if history.check_invariants().is_err()
-            || (state.commit.lsn >= history.get_archived().lsn
-                && !history.contains_position(state.commit))
+        if term_map.check_invariants().is_err()
+            || (state.commit.lsn >= term_map.get_archived().lsn
+                && !term_map.contains_position(state.commit))
         {
-            return Err(Rejection::StaleHistory);
+            return Err(Rejection::StaleTermMap);
         }
-        match state.history.find_common_position(state.end, &history) {
+        match state.term_map.find_common_position(state.end, &term_map) {
             Some(common) => {
                 state.end = common;
-                state.commit.advance_to(history.get_archived());
+                state.commit.advance_to(term_map.get_archived());
             }
-            None => state.skip_to(history.get_archived()),
+            None => state.skip_to(term_map.get_archived()),
         }
-        history.advance_archived(state.get_archived());
-        state.history = history;
+        term_map.advance_archived(state.get_archived());
+        state.term_map = term_map;
         state.term = term;
         self.replace_state(state)
-            .map_err(|_| Rejection::StaleHistory)?;
+            .map_err(|_| Rejection::StaleTermMap)?;
         Ok(Answer::Accepted)
     }
 
@@ -325,11 +325,11 @@ impl Acceptor {
             return;
         }
         let mut state = self.state.clone();
-        let is_contained = state.history.contains_position(archived);
+        let is_contained = state.term_map.contains_position(archived);
         if is_contained {
-            state.history.advance_archived(archived)
+            state.term_map.advance_archived(archived)
         } else if archived.lsn > state.commit.lsn {
-            state.history = TermHistory::new(archived)
+            state.term_map = TermMap::new(archived)
         } else {
             return;
         }
@@ -358,7 +358,7 @@ impl Acceptor {
             let frame_end = LogPosition::from_frame_end(frame);
             if frame.start_lsn != end.lsn
                 || frame.max_commit_time < end.max_commit_time
-                || !state.history.contains_position(frame_end)
+                || !state.term_map.contains_position(frame_end)
             {
                 return Err(Rejection::Gap);
             }
@@ -380,7 +380,7 @@ impl Acceptor {
     fn advance_commit(&mut self, commit: LogPosition) -> Option<Record> {
         let state = &mut self.state;
         let commit = std::cmp::min_by_key(commit, state.end, |position| -> Lsn { position.lsn });
-        (state.history.contains_position(commit) && state.commit.advance_to(commit))
+        (state.term_map.contains_position(commit) && state.commit.advance_to(commit))
             .then_some(Record::Commit(commit))
     }
 }

@@ -10,7 +10,6 @@ mod archive_schedule;
 mod clock_error;
 mod confirmation;
 mod designation;
-mod history;
 mod inquiry;
 mod lease;
 mod message;
@@ -23,6 +22,7 @@ mod reclaim;
 mod removal;
 mod replicator;
 mod state;
+mod term_map;
 
 pub use acceptor::{Acceptor, Context, Outcome};
 pub use archive_schedule::{
@@ -32,7 +32,6 @@ pub use archive_schedule::{
 pub use clock_error::ClockError;
 pub use confirmation::{Confirmation, StatusVersion};
 pub use designation::{Designations, EndedDesignations};
-pub use history::{LogPosition, TermHistory};
 pub use inquiry::MissingConfirmation;
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};
 pub use message::{Answer, Command, Rank, Rejection, Reply, Request, Status};
@@ -42,3 +41,4 @@ pub use proposer::{Completion, Goal, Proposer, StopReason, Urgency, WriterStart}
 pub use reclaim::{Journal, LogExtent, ReclaimedSegment, StoredExtent, StoredLogs};
 pub use removal::{DestroyedDisks, RemovalCheck, RemovalReport, build_missed_fence};
 pub use state::{AcceptorState, InvariantViolation, Record};
+pub use term_map::{LogPosition, TermMap};

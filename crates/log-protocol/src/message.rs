@@ -2,7 +2,7 @@
 //!
 //! Names are part of the encoding, so those in every append and acknowledgement have one letter.
 
-use crate::{LogPosition, StatusVersion, TermHistory};
+use crate::{LogPosition, StatusVersion, TermMap};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use types::{
@@ -48,12 +48,15 @@ impl Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {
-    /// Returns the status and the term history.
+    /// Returns the status and the term map.
     Query,
     /// Granted only if `term` exceeds the acceptor's, so each term has at most one winner.
     Vote { term: Term },
-    /// Adopts the history of an elected writer, and truncates the log where it differs.
-    Synchronize { history: TermHistory },
+    /// Adopts the term map of an elected writer, and truncates the log where it differs.
+    Synchronize {
+        #[serde(rename = "history")]
+        term_map: TermMap,
+    },
     /// Appends consecutive frames, if any, and advances the two positions.
     #[serde(rename = "A")]
     Append {
@@ -157,8 +160,9 @@ pub enum Answer {
     #[serde(rename = "A")]
     Accepted,
     /// Answers `Query`.
-    History(TermHistory),
-    VoteGranted(TermHistory),
+    #[serde(rename = "History")]
+    TermMap(TermMap),
+    VoteGranted(TermMap),
     LeaseGranted {
         requested_at: Duration,
         duration: Duration,
@@ -180,7 +184,8 @@ pub enum Rejection {
     /// `Status::term` is too high for the request.
     StaleTerm,
     /// The sender's log lacks a committed position, so a later term has superseded it.
-    StaleHistory,
+    #[serde(rename = "StaleHistory")]
+    StaleTermMap,
     NotMember,
     /// `Synchronize` must come first.
     NotSynchronized,

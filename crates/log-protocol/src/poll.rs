@@ -1,6 +1,6 @@
 //! One command sent to every member, and the replies to it: a query, a vote or a release.
 
-use crate::{Answer, Command, Status, TermHistory, output::Outbox, quorum::has_quorum};
+use crate::{Answer, Command, Status, TermMap, output::Outbox, quorum::has_quorum};
 use std::collections::{BTreeMap, BTreeSet};
 use types::{DiskId, LogConfiguration};
 
@@ -8,7 +8,7 @@ use types::{DiskId, LogConfiguration};
 pub(crate) struct Poll {
     pub command: Command,
     /// The members that performed the command.
-    pub responses: BTreeMap<DiskId, (Status, Option<TermHistory>)>,
+    pub responses: BTreeMap<DiskId, (Status, Option<TermMap>)>,
     /// The members that refused a vote.
     pub refusals: BTreeSet<DiskId>,
 }
@@ -33,10 +33,10 @@ impl Poll {
 
     /// Ignores answers to other commands.
     pub fn record_answer(&mut self, disk: DiskId, status: Status, answer: Answer) {
-        let history = match (&self.command, answer) {
-            (Command::Query, Answer::History(history)) => Some(history),
-            (Command::Vote { term }, Answer::VoteGranted(history)) if status.term == *term => {
-                Some(history)
+        let term_map = match (&self.command, answer) {
+            (Command::Query, Answer::TermMap(term_map)) => Some(term_map),
+            (Command::Vote { term }, Answer::VoteGranted(term_map)) if status.term == *term => {
+                Some(term_map)
             }
             (Command::ReleaseLease { .. }, Answer::LeaseReleased) => None,
             (Command::Vote { term }, Answer::Rejected(_)) if status.term >= *term => {
@@ -45,7 +45,7 @@ impl Poll {
             }
             _ => return,
         };
-        self.responses.insert(disk, (status, history));
+        self.responses.insert(disk, (status, term_map));
     }
 
     pub fn has_trusted_quorum(&self, outbox: &Outbox, predicate: impl Fn(&Status) -> bool) -> bool {
@@ -72,13 +72,13 @@ impl Poll {
         responses.map(|(disk, (status, _))| (*disk, status))
     }
 
-    /// Returns the log with the highest rank, once a trusted quorum has reported its history.
-    pub fn find_best_log(&self, outbox: &Outbox) -> Option<(Status, TermHistory)> {
+    /// Returns the log with the highest rank, once a trusted quorum has reported its term map.
+    pub fn find_best_log(&self, outbox: &Outbox) -> Option<(Status, TermMap)> {
         if !self.has_trusted_quorum(outbox, |_| true) {
             return None;
         }
         let responses = self.responses.values();
-        let (status, history) = responses.max_by_key(|(status, _)| status.get_rank())?;
-        Some((*status, history.clone()?))
+        let (status, term_map) = responses.max_by_key(|(status, _)| status.get_rank())?;
+        Some((*status, term_map.clone()?))
     }
 }

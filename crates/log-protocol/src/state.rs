@@ -1,19 +1,18 @@
 //! What an acceptor stores, and the journal records that change it.
 
-use crate::{LogPosition, TermHistory};
-use serde::{Deserialize, Serialize};
+use crate::{LogPosition, TermMap};
 use std::ops::Range;
 use types::{Frame, LogSpec, Lsn, Term};
 
 /// The persistent state of one member's copy of a log, apart from the frames.
 ///
-/// Invariant: `first_lsn <= archived <= commit <= end`, and `history` contains all three positions.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Invariant: `first_lsn <= archived <= commit <= end`, and `term_map` contains all three positions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct AcceptorState {
     /// Holds the highest configuration seen.
     pub spec: LogSpec,
     pub term: Term,
-    pub history: TermHistory,
+    pub term_map: TermMap,
     /// Stored frames below this LSN are invalid: the log skipped ahead to an archived position.
     pub first_lsn: Lsn,
     pub commit: LogPosition,
@@ -49,7 +48,7 @@ impl AcceptorState {
         Self {
             spec,
             term: Term::ZERO,
-            history: TermHistory::new(start),
+            term_map: TermMap::new(start),
             first_lsn: start.lsn,
             commit: start,
             end: start,
@@ -59,7 +58,7 @@ impl AcceptorState {
 
     /// Frames below this position may be trimmed, once a record with this state is durable.
     pub fn get_archived(&self) -> LogPosition {
-        self.history.get_archived()
+        self.term_map.get_archived()
     }
 
     /// Returns the frames that a member must store. It may trim those below.
@@ -68,15 +67,15 @@ impl AcceptorState {
     }
 
     pub fn check_invariants(&self) -> Result<(), InvariantViolation> {
-        let (history, archived) = (&self.history, self.get_archived());
-        history.check_invariants()?;
+        let (term_map, archived) = (&self.term_map, self.get_archived());
+        term_map.check_invariants()?;
         require_invariant(
             [self.first_lsn, archived.lsn, self.commit.lsn, self.end.lsn].is_sorted(),
             "first_lsn <= archived <= commit <= end",
         )?;
         require_invariant(
-            history.get_term_at(Lsn::MAX) <= self.term,
-            "no term of history exceeds term",
+            term_map.get_term_at(Lsn::MAX) <= self.term,
+            "no term of term map exceeds term",
         )
     }
 
@@ -84,8 +83,9 @@ impl AcceptorState {
     pub fn check_transition(&self, next: &Self) -> Result<(), InvariantViolation> {
         next.check_invariants()?;
         require_invariant(
-            next.history.contains_position(next.commit) && next.history.contains_position(next.end),
-            "history contains commit and end",
+            next.term_map.contains_position(next.commit)
+                && next.term_map.contains_position(next.end),
+            "term_map contains commit and end",
         )?;
         let [generation, next_generation] = [self, next].map(|it| it.spec.configuration.generation);
         require_invariant(
@@ -124,11 +124,11 @@ impl AcceptorState {
     }
 
     pub(crate) fn get_last_log_term(&self) -> Term {
-        self.history.get_term_at(self.end.lsn)
+        self.term_map.get_term_at(self.end.lsn)
     }
 
     pub(crate) fn is_synchronized(&self) -> bool {
-        self.history.get_writer_term() == Some(self.term)
+        self.term_map.get_writer_term() == Some(self.term)
     }
 
     /// Discards all frames and continues with an empty log at `position`, which is archived.
@@ -140,7 +140,7 @@ impl AcceptorState {
 
     pub(crate) fn discard_log(&mut self) {
         let start = LogPosition::from_start(&self.spec.start);
-        self.history = TermHistory::new(start);
+        self.term_map = TermMap::new(start);
         self.skip_to(start);
     }
 }

@@ -183,11 +183,11 @@ fn build_position((lsn, election): (u64, u32)) -> LogPosition {
     }
 }
 
-/// The histories come from the wire format, which admits any order of terms and positions.
+/// The term maps come from the wire format, which admits any order of terms and positions.
 fn generate_command() -> impl Strategy<Value = Command> {
     let position = || (14..30u64, 0..4u32).prop_map(build_position);
     let term = || (0..4u32).prop_map(|election| Term::new(1, election));
-    let history = (position(), any::<bool>(), vec((term(), position()), 0..3));
+    let term_map = (position(), any::<bool>(), vec((term(), position()), 0..3));
     let frame = (position(), 1..4usize).prop_map(|(start, length)| Frame {
         term: start.term,
         start_lsn: start.lsn,
@@ -196,13 +196,13 @@ fn generate_command() -> impl Strategy<Value = Command> {
     });
     prop_oneof![
         term().prop_map(|term| Command::Vote { term }),
-        history.prop_map(|(archived, starts_at_archived, mut starts)| {
+        term_map.prop_map(|(archived, starts_at_archived, mut starts)| {
             if starts_at_archived && let Some(first) = starts.first_mut() {
                 first.1 = archived;
             }
             let encoded = postcard::to_stdvec(&(archived, starts)).unwrap();
-            let history = postcard::from_bytes(&encoded).unwrap();
-            Command::Synchronize { history }
+            let term_map = postcard::from_bytes(&encoded).unwrap();
+            Command::Synchronize { term_map }
         }),
         (term(), vec(frame, 0..2), position(), position()).prop_map(
             |(term, frames, commit, archived)| Command::Append {

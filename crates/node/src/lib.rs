@@ -2,7 +2,7 @@
 
 mod directory;
 mod format_upgrade;
-mod heartbeat_history;
+mod heartbeat_chain;
 mod host_label;
 mod identity_object;
 mod memory;

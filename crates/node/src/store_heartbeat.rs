@@ -1,9 +1,9 @@
 //! Tells a complete copy of the store from an older backup.
 //!
-//! The controllers extend a history of heartbeats in the store, and each node with state keeps the last one on its
-//! disk. Histories are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
+//! The controllers extend a chain of heartbeats in the store, and each node with state keeps the last one on its
+//! disk. Chains are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
 
-use crate::{Role, StoreId, heartbeat_history::History, store_claim};
+use crate::{Role, StoreId, heartbeat_chain::HeartbeatChain, store_claim};
 use anyhow::bail;
 use boot_clock::BootInstant;
 use object_client::{CasOutcome, ObjectClient, Version};
@@ -21,7 +21,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A controller that has stored no heartbeat for this long may continue a backup, so it starts an epoch.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(20);
 
-type Histories = BTreeMap<StoreId, History>;
+type Chains = BTreeMap<StoreId, HeartbeatChain>;
 
 #[derive(Debug)]
 struct OutdatedStore {
@@ -47,14 +47,14 @@ pub async fn check_heartbeat(
     objects: &ObjectClient,
     path: &Path,
     store_id: StoreId,
-) -> anyhow::Result<(Histories, Option<Version>)> {
+) -> anyhow::Result<(Chains, Option<Version>)> {
     let bytes = tokio::fs::read(path).await.unwrap_or_default();
-    let recorded: Histories = FORMAT.decode(&bytes).unwrap_or_default();
-    let (histories, version) = match objects.get_object(KEY).await? {
+    let recorded: Chains = FORMAT.decode(&bytes).unwrap_or_default();
+    let (chains, version) = match objects.get_object(KEY).await? {
         // An object that cannot be decoded is no evidence of a backup. A controller replaces it.
         Some(object) => (
             FORMAT.decode(&object.bytes).unwrap_or_else(|_| {
-                Histories::from_iter(
+                Chains::from_iter(
                     recorded
                         .iter()
                         .map(|(id, it)| (*id, it.build_replacement())),
@@ -62,27 +62,27 @@ pub async fn check_heartbeat(
             }),
             Some(object.version),
         ),
-        None => (Histories::new(), None),
+        None => (Chains::new(), None),
     };
     if let Some(expected) = recorded.get(&store_id) {
-        let history = histories.get(&store_id);
+        let chain = chains.get(&store_id);
         let outdated = OutdatedStore {
-            count: history.map_or(0, |it| it.count),
+            count: chain.map_or(0, |it| it.count),
             expected: expected.count,
-            is_proven: match history {
-                Some(history) => history.lacks_heartbeat(expected),
+            is_proven: match chain {
+                Some(chain) => chain.lacks_heartbeat(expected),
                 // A backup of the previous release has neither.
                 None => {
                     version.is_none() && objects.list_objects(store_claim::PREFIX).await?.is_empty()
                 }
             },
         };
-        let has_restarted = history.is_some_and(|it| it.has_restarted_since(expected));
+        let has_restarted = chain.is_some_and(|it| it.has_restarted_since(expected));
         if outdated.is_proven || has_restarted || outdated.count < outdated.expected {
             bail!(outdated);
         }
     }
-    Ok((histories, version))
+    Ok((chains, version))
 }
 
 /// Returns only if a backup has replaced the store.
@@ -127,19 +127,18 @@ async fn record_heartbeat(
     store_id: StoreId,
     starts_epoch: bool,
 ) -> anyhow::Result<()> {
-    let (mut histories, version) = check_heartbeat(objects, path, store_id).await?;
+    let (mut chains, version) = check_heartbeat(objects, path, store_id).await?;
     if role == Role::Controller {
-        let history = histories.entry(store_id).or_insert_with(|| match version {
-            None => History::new_first(),
-            Some(_) => History::new(0),
+        let chain = chains.entry(store_id).or_insert_with(|| match version {
+            None => HeartbeatChain::new_first(),
+            Some(_) => HeartbeatChain::new(0),
         });
-        history.add_heartbeat(starts_epoch);
-        let write =
-            objects.compare_and_swap(KEY, version.as_ref(), FORMAT.encode(&histories).into());
+        chain.add_heartbeat(starts_epoch);
+        let write = objects.compare_and_swap(KEY, version.as_ref(), FORMAT.encode(&chains).into());
         if !matches!(write.await?, CasOutcome::Written(_)) {
             bail!("the write was not confirmed");
         }
     }
-    histories.retain(|id, _| *id == store_id);
-    crate::pending_uploads::replace_file(path.to_owned(), FORMAT.encode(&histories)).await
+    chains.retain(|id, _| *id == store_id);
+    crate::pending_uploads::replace_file(path.to_owned(), FORMAT.encode(&chains)).await
 }

@@ -33,7 +33,7 @@ pub struct CallAcceptor(pub Request);
 
 /// Returns consecutive frames from `start_lsn`, committed or not: at least one, and no more once
 /// `max_bytes` or the node's own limit is reached. Returns none, without waiting, if no stored frame
-/// starts there. The caller checks each frame's term against its history, so a concurrent
+/// starts there. The caller checks each frame's term against its term map, so a concurrent
 /// truncation is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadStoredFrames {

@@ -1,5 +1,5 @@
 //! The safety properties of one log, judged from every frame that any writer created. It uses no
-//! term history, so it shares no logic with the protocol.
+//! term map, so it shares no logic with the protocol.
 
 use crate::{Violation, replica::Replica, require};
 use log_protocol::{LogPosition, Proposer, WriterStart};
@@ -157,7 +157,7 @@ impl LogOracle {
         let get_rank = |member: &LogMember| {
             let state = get_replica(member.disk)?.state.as_ref();
             Some(state.map_or((Term::ZERO, self.start), |state| {
-                (state.history.get_term_at(state.end.lsn), state.end)
+                (state.term_map.get_term_at(state.end.lsn), state.end)
             }))
         };
         for best in configuration.iter_members() {

@@ -42,7 +42,8 @@ async fn undo_commits(
     }) {
         return Err(Error::new_invalid_value(
             "--set needs COLUMN=SQL, with both parts and without a NUL character",
-        ));
+        )
+        .into());
     }
     let until = body.until.as_deref().unwrap_or("now");
     let times = Vec::from_iter(body.since.iter().flat_map(|since| [since, until]));

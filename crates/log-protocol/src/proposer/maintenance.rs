@@ -3,7 +3,7 @@
 
 use super::{Completion, Goal, Phase, Proposer, StopReason};
 use crate::{
-    LogPosition, Now, Status, TermHistory,
+    LogPosition, Now, Status, TermMap,
     output::Outbox,
     poll::Poll,
     quorum::has_all_added_members,
@@ -25,7 +25,7 @@ impl Proposer {
         if self.goal == Goal::GetArchived && poll.has_quorum(configuration) {
             return self.enter_phase(Phase::Completed(summarize_poll(poll)));
         }
-        let Some((best, history)) = poll.find_best_log(&self.outbox) else {
+        let Some((best, term_map)) = poll.find_best_log(&self.outbox) else {
             return;
         };
         let completion = summarize_poll(poll);
@@ -58,13 +58,13 @@ impl Proposer {
         } else if matches!(self.goal, Goal::Fence { .. }) || self.highest_term == Term::ZERO {
             self.timer.get_or_insert(now.monotonic + RETRY_DELAY);
         } else {
-            self.decide_tail(&best, history, now);
+            self.decide_tail(&best, term_map, now);
         }
     }
 
-    fn decide_tail(&mut self, best: &Status, history: TermHistory, now: Now) {
+    fn decide_tail(&mut self, best: &Status, term_map: TermMap, now: Now) {
         if best.is_synchronized && best.last_log_term == self.highest_term {
-            return self.start_replication(history, best, now);
+            return self.start_replication(term_map, best, now);
         }
         let term = self.highest_term;
         self.unfinished_election

@@ -8,7 +8,7 @@ pub use writer::Urgency;
 
 use crate::{
     Answer, Command, LogPosition, Now, Output, Read, Rejection, Reply, Status, StatusVersion,
-    TermHistory,
+    TermMap,
     inquiry::Inquiries,
     output::Outbox,
     poll::Poll,
@@ -303,7 +303,7 @@ impl Proposer {
                 }
             }
             Phase::Replicating(replicator) => {
-                let is_stale = answer == Answer::Rejected(Rejection::StaleHistory);
+                let is_stale = answer == Answer::Rejected(Rejection::StaleTermMap);
                 if is_stale || status.term > replicator.term {
                     return self.handle_preemption(now);
                 }
@@ -328,16 +328,16 @@ impl Proposer {
         let configuration = &self.outbox.spec.configuration;
         if self.highest_term > term || !poll.can_reach_quorum(configuration) {
             self.handle_preemption(now);
-        } else if let Some((best, mut history)) = poll.find_best_log(&self.outbox) {
-            history.start_term(term, best.end);
-            self.start_replication(history, &best, now);
+        } else if let Some((best, mut term_map)) = poll.find_best_log(&self.outbox) {
+            term_map.start_term(term, best.end);
+            self.start_replication(term_map, &best, now);
         } else if !poll.refusals.is_empty() {
             self.timer.get_or_insert(now.monotonic + RETRY_DELAY);
         }
     }
 
-    fn start_replication(&mut self, history: TermHistory, best: &Status, now: Now) {
-        let replicator = Replicator::start(history, best, &mut self.outbox);
+    fn start_replication(&mut self, term_map: TermMap, best: &Status, now: Now) {
+        let replicator = Replicator::start(term_map, best, &mut self.outbox);
         self.enter_phase(Phase::Replicating(replicator));
         self.check_replication(true, now);
     }

@@ -1,13 +1,13 @@
 //! Replication of one term's log: the commit position, the lease, and each member's progress.
 //!
-//! The term's elected writer runs one. So can anyone who has the term's history: what such a
+//! The term's elected writer runs one. So can anyone who has the term's term map: what such a
 //! relay sends is indistinguishable from delayed copies of the writer's own messages.
 
 mod lease;
 mod transfer;
 
 use crate::{
-    Answer, ClockError, Command, LogPosition, Now, Rejection, Status, TermHistory, output::Outbox,
+    Answer, ClockError, Command, LogPosition, Now, Rejection, Status, TermMap, output::Outbox,
 };
 use std::{collections::VecDeque, time::Duration};
 use types::{DiskId, Frame, Lsn, Term};
@@ -109,7 +109,7 @@ impl Peer {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Replicator {
     pub term: Term,
-    history: TermHistory,
+    term_map: TermMap,
     pub end: LogPosition,
     pub commit: LogPosition,
     /// Whether a quorum has held the recovered tail under this term, with no earlier lease left.
@@ -122,11 +122,13 @@ pub(crate) struct Replicator {
 }
 
 impl Replicator {
-    /// Starts to replicate the log of `best`, under the last term of `history`.
-    pub fn start(history: TermHistory, best: &Status, outbox: &mut Outbox) -> Self {
+    /// Starts to replicate the log of `best`, under the last term of `term_map`.
+    pub fn start(term_map: TermMap, best: &Status, outbox: &mut Outbox) -> Self {
         let mut replicator = Self {
-            term: history.get_writer_term().expect("history must have a term"),
-            history,
+            term: term_map
+                .get_writer_term()
+                .expect("term_map must have a term"),
+            term_map,
             end: best.end,
             commit: best.commit,
             is_established: false,
@@ -148,7 +150,7 @@ impl Replicator {
     }
 
     pub fn get_archived(&self) -> LogPosition {
-        self.history.get_archived()
+        self.term_map.get_archived()
     }
 
     pub fn check_peer(&self, disk: DiskId, predicate: impl Fn(&Peer) -> bool) -> bool {
@@ -172,7 +174,7 @@ impl Replicator {
         peer.phase = PeerPhase::Synchronizing;
         peer.timer = None;
         let command = Command::Synchronize {
-            history: self.history.clone(),
+            term_map: self.term_map.clone(),
         };
         outbox.send_command(peer.disk, command);
     }
@@ -225,8 +227,8 @@ impl Replicator {
     }
 
     fn record_status(&mut self, index: usize, status: &Status, now: Now) -> bool {
-        if self.history.contains_position(status.archived) {
-            self.history.advance_archived(status.archived);
+        if self.term_map.contains_position(status.archived) {
+            self.term_map.advance_archived(status.archived);
             self.commit.advance_to(status.archived);
             // Only a relay's end can be below the archived position.
             self.end.advance_to(status.archived);
@@ -277,7 +279,7 @@ impl Replicator {
                 self.back_off(index, now);
             }
             // These answer an earlier term's request, or the proposer has handled them.
-            Rejection::StaleTerm | Rejection::StaleHistory | Rejection::NotMember => {}
+            Rejection::StaleTerm | Rejection::StaleTermMap | Rejection::NotMember => {}
         }
     }
 

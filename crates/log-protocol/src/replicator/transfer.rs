@@ -68,7 +68,7 @@ impl Replicator {
             term: self.term,
             frames,
             commit: self.commit,
-            archived: self.history.get_archived(),
+            archived: self.term_map.get_archived(),
         };
         outbox.send_command(peer.disk, command);
     }
@@ -114,11 +114,11 @@ impl Replicator {
         peer.is_reading = false;
         if peer.phase == PeerPhase::Streaming
             && peer.next_lsn == read.start_lsn
-            && read.start_lsn >= self.history.get_archived().lsn
+            && read.start_lsn >= self.term_map.get_archived().lsn
         {
             frames.retain(|frame| {
                 let end = LogPosition::from_frame_end(frame);
-                end.lsn <= self.end.lsn && self.history.contains_position(end)
+                end.lsn <= self.end.lsn && self.term_map.contains_position(end)
             });
             if frames.first().map(|frame| frame.start_lsn) == Some(read.start_lsn) {
                 self.send_append(index, frames, outbox);

@@ -49,16 +49,16 @@ struct TermStart {
 }
 
 /// The terms of a log's unarchived part. Each term extends to the start of the next, and the last
-/// is unbounded, so a history can describe more than its holder has stored.
+/// is unbounded, so a term map can describe more than its holder has stored.
 ///
 /// Invariants: terms and start LSNs increase strictly, and the first term starts at `archived`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TermHistory {
+pub struct TermMap {
     archived: LogPosition,
     starts: Vec<TermStart>,
 }
 
-impl TermHistory {
+impl TermMap {
     pub fn new(archived: LogPosition) -> Self {
         Self {
             archived,
@@ -85,7 +85,7 @@ impl TermHistory {
         )
     }
 
-    /// Returns the term of the writer that this history came from.
+    /// Returns the term of the writer that this term map came from.
     pub fn get_writer_term(&self) -> Option<Term> {
         self.starts.last().map(|start| start.term)
     }
@@ -106,14 +106,14 @@ impl TermHistory {
         !self.starts.is_empty() && self.get_term_at(Lsn(position.lsn.0 - 1)) == position.term
     }
 
-    /// Ends the history at `position` and starts `term` there.
+    /// Ends the term map at `position` and starts `term` there.
     pub(crate) fn start_term(&mut self, term: Term, position: LogPosition) {
         self.starts
             .retain(|start| start.position.lsn < position.lsn);
         self.starts.push(TermStart { term, position });
     }
 
-    /// Forgets the terms below `archived`, which the history must contain.
+    /// Forgets the terms below `archived`, which the term map must contain.
     pub(crate) fn advance_archived(&mut self, archived: LogPosition) {
         if self.archived.advance_to(archived) {
             let is_covered = |start: &TermStart| start.position.lsn <= archived.lsn;
@@ -123,7 +123,7 @@ impl TermHistory {
         }
     }
 
-    /// Returns the highest position at or below `end` that both histories contain.
+    /// Returns the highest position at or below `end` that both term maps contain.
     pub(crate) fn find_common_position(
         &self,
         end: LogPosition,

@@ -6,17 +6,17 @@ use std::collections::BTreeMap;
 const EPOCH_COUNT_MAX: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct History {
-    /// Random. Histories with different origins cannot be compared.
+pub struct HeartbeatChain {
+    /// Random. Chains with different origins cannot be compared.
     origin: u64,
-    /// The origin of the store's first history, if that is known. The replacement of a damaged history keeps it.
+    /// The origin of the store's first chain, if that is known. The replacement of a damaged chain keeps it.
     first_origin: Option<u64>,
     pub count: u64,
     /// A random ID for the heartbeats from each count on. A backup and its original continue with different IDs.
     epochs: BTreeMap<u64, u64>,
 }
 
-impl History {
+impl HeartbeatChain {
     pub fn new(count: u64) -> Self {
         Self {
             origin: rand::random(),
@@ -26,11 +26,11 @@ impl History {
         }
     }
 
-    /// Starts the history of a store that has no heartbeat object.
+    /// Starts the chain of a store that has no heartbeat object.
     pub fn new_first() -> Self {
-        let mut history = Self::new(0);
-        history.first_origin = Some(history.origin);
-        history
+        let mut chain = Self::new(0);
+        chain.first_origin = Some(chain.origin);
+        chain
     }
 
     pub fn build_replacement(&self) -> Self {
@@ -56,7 +56,7 @@ impl History {
         }
     }
 
-    /// Returns whether this history provably lacks the last heartbeat of `other`.
+    /// Returns whether this chain provably lacks the last heartbeat of `other`.
     pub fn lacks_heartbeat(&self, other: &Self) -> bool {
         let epoch = self.epochs.range(..=other.count).next_back();
         let has_diverged = epoch.is_some() && epoch != other.epochs.last_key_value();
@@ -69,18 +69,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn replacement_of_a_damaged_history_is_no_restart() {
-        let original = History::new_first();
-        for replacement in [original.build_replacement(), History::new(0)] {
+    fn replacement_of_a_damaged_chain_is_no_restart() {
+        let original = HeartbeatChain::new_first();
+        for replacement in [original.build_replacement(), HeartbeatChain::new(0)] {
             assert!(!replacement.has_restarted_since(&original));
             assert!(!original.has_restarted_since(&replacement));
         }
-        assert!(History::new_first().has_restarted_since(&original.build_replacement()));
+        assert!(HeartbeatChain::new_first().has_restarted_since(&original.build_replacement()));
     }
 
     #[test]
     fn only_a_backup_lacks_a_heartbeat() {
-        let mut original = History::new(0);
+        let mut original = HeartbeatChain::new(0);
         original.add_heartbeat(true);
         let mut backup = original.clone();
         original.add_heartbeat(false);
@@ -93,6 +93,6 @@ mod tests {
             assert!(!original.lacks_heartbeat(&recorded));
             original.add_heartbeat(index % 2 == 0);
         }
-        assert!(!History::new(0).lacks_heartbeat(&recorded));
+        assert!(!HeartbeatChain::new(0).lacks_heartbeat(&recorded));
     }
 }
