@@ -38,7 +38,9 @@ unnecessary.
 in both directions. Before the rise a write converts back, compares, and fails unless version 2 holds the record exactly.
 So a forgotten gate refuses a command, and loses no field.
 
-MEASUREMENTS
+**Failure.** The check for unknown fields, `serde_ignored`, accepts no array as a map's key. The first version wrote a
+tenant's tokens as such a map, and could not read the record again. No upgrade test created a token. The tokens are now
+a list of pairs, and a test reads back a record with every optional field in both versions.
 
 ## Values that stay packed or apart
 

@@ -6,16 +6,13 @@
 
 **Cause.** Each revocation increments the log configuration's generation, and every 16 carry into the credentials version. The host takes that for a rotation.
 
-**Fix.** Each revocation sends the branch's host its spec. The host stores the verifier with that catalog version, as after a
-rotation. The calls run 16 at a time, within the second that a revocation waits anyway.
+**First fix, since removed.** Each revocation sent the branch's host its spec, 16 calls at a time. Sending them all in the background
+had filled the host's blocking threads at 6,000 branches. A host that was down still missed them.
 
-**Failed attempt.** Sending them all in the background. An independent model showed that 6,000 branches then filled the host's blocking threads, so that
-its disk check stalled and it was marked down.
+**Fix.** The credentials version is a field of the configuration, from [format version 3](../cluster-format-version.md) on. A configuration
+without it keeps the packed meaning, and its next change stores that value in the field. The journal appends the value to a state
+entry, so no existing entry changes.
 
-**Still open.** A host that misses at least 16 consecutive revocations, because it is down or the tenant has more branches than it stores in that second. That needs a second counter in the log's configuration, which the journal
-and the catalog store in a format that the previous release must read during an upgrade. Encoding it as an entry of `initial_incarnations` was rejected
-without a trial: a mistake there would admit a rotated password, and this case only waits for a controller.
+**Limit.** Until the version rises, 16 revocations still make a suspended compute wait for a controller.
 
-**Cost.** One call and one file write on the host, for each live branch and revocation.
-
-**Tests.** `many_revocations_do_not_block_a_start_from_a_cached_route`, an expected failure beside it, and `revocation_occupies_few_threads_of_a_host`.
+**Tests.** `many_revocations_do_not_block_a_start_from_a_cached_route`, and the same for a host that is down.

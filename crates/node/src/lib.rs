@@ -2,7 +2,7 @@
 
 mod directory;
 mod format_upgrade;
-mod heartbeat_chain;
+mod heartbeat_history;
 mod host_label;
 mod identity_object;
 mod memory;
@@ -32,9 +32,8 @@ pub use options::{NodeOptions, Secret, parse_name};
 pub use pending_uploads::replace_file;
 pub use reachability::watch_reachability;
 pub use recent_tenants::RecentTenants;
-pub use record::{Condition, NodeStatus, Ping, ReadMetrics};
+pub use record::{Condition, NodeRecord, NodeStatus, Ping, PingPeer, ReadMetrics, Role};
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
-pub use rpc::peer::PingPeer;
 pub use self_checks::DISK_STALL_SECONDS_MIN;
 pub use silence::wait_for_silence;
 pub use store_probe::{GetStoreLocation, SetStoreProbe};
@@ -42,7 +41,6 @@ pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
 pub use timeouts::Timeouts;
 pub use tls::{TlsOptions, read_certificates};
-pub use types::{NodeRecord, Role};
 
 use anyhow::Context;
 use object_client::ObjectClient;

@@ -1,7 +1,10 @@
 //! What a node says about itself in reply to a ping.
 
+pub use rpc::peer::PingPeer;
+pub use types::{NodeRecord, Role};
+
 use serde::{Deserialize, Serialize};
-use types::{DiskId, FormatVersion, Incarnation, NodeRecord, TenantId, Timestamp};
+use types::{DiskId, FormatVersion, Incarnation, TenantId, Timestamp};
 
 rpc::define_requests! { Ping => NodeStatus, ReadMetrics => String }
 

@@ -3,7 +3,7 @@
 //! The controllers extend a chain of heartbeats in the store, and each node with state keeps the last one on its
 //! disk. Chains are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
 
-use crate::{Role, StoreId, heartbeat_chain::HeartbeatChain, store_claim};
+use crate::{Role, StoreId, heartbeat_history::HeartbeatChain, store_claim};
 use anyhow::bail;
 use boot_clock::BootInstant;
 use object_client::{CasOutcome, ObjectClient, Version};
