@@ -8,7 +8,6 @@ use control_protocol::{
 use types::FormatVersion;
 
 /// Fails with the nodes to upgrade unless the cluster has `version`. `subject` names the command.
-#[allow(dead_code)]
 pub fn require_format(
     controller: &Controller,
     version: FormatVersion,
