@@ -3,6 +3,7 @@
 import sys
 
 from alembic import command
+
 from check_sqlalchemy import build_config
 
 if __name__ == "__main__":
