@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use test_cluster::{Branch, Builder, Client, TestCluster, query_i64, wait_for_value, wait_until};
+use types::{Lsn, Timestamp};
 
 use crate::damage::flip_bit;
 use crate::support::*;
@@ -169,5 +170,46 @@ async fn damage_holds_the_horizon_until_the_archive_can_rebuild_the_layer() {
     let mut kept_objects = table.list_log_ends().await;
     kept_objects.retain(|object| log_objects.contains(object));
     table.flip_archive(&kept_objects);
+    table.check_after_expiry(&log_objects).await;
+}
+
+/// A controller has published the horizon and died before it deleted anything.
+#[tokio::test(flavor = "multi_thread")]
+async fn layer_that_is_damaged_after_its_horizon_was_published_is_rebuilt_before_the_deletion() {
+    let table = Table::connect(configure_cluster()).await;
+    let (cluster, layer_key) = (&table.cluster, table.write_layer().await);
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+    let branch = tenant.find_live_branch("main").unwrap();
+    let (id, time, log_objects) = (branch.id, Timestamp::now(), table.list_log_ends().await);
+    let request = rpc::page::FindCut {
+        spec: tenant.build_branch_spec(branch),
+        time,
+        through_lsn: Lsn(log_objects.iter().max().unwrap().0),
+        expects_boot: false,
+    };
+    let credentials =
+        rpc::Credentials::from_secret(cluster.open_local_cluster().get_cluster_secret());
+    let (client, address) = (
+        rpc::Client::new(credentials.unwrap()),
+        &tenant.page_shards[0].node.address,
+    );
+    let cut = client.send_request(address, &request).await.unwrap();
+    let horizon = catalog::Horizon { time, cut };
+    let update = catalog.update_tenant(&tenant, move |record| record.advance_horizon(id, horizon));
+    update.await.unwrap();
+    flip_bit(cluster, &layer_key);
+    cluster.start_node("controller-1").await;
+    // No commit follows, so no later horizon is proposed and verified.
+    let (_, last_expired_key) = log_objects
+        .iter()
+        .rfind(|(end, _)| *end < cut.lsn.0)
+        .unwrap();
+    wait_for_value("cleanup deletes the log", LONG_TIMEOUT, async || {
+        (!cluster.get_object_path(last_expired_key).exists()).then_some(())
+    })
+    .await;
+    let damage_count = cluster.read_metric("page-1", "bunting_page_layer_damage_total");
+    assert!(damage_count.await > 0.0);
     table.check_after_expiry(&log_objects).await;
 }

@@ -164,22 +164,14 @@ async fn each_damaged_or_missing_layer_is_reported_never_misread_and_rebuilt() {
         let (bucket, log) = create_history().await;
         let (objects, client) = (bucket.list_objects("layers").await, bucket.create_client());
         let key = &objects[index % objects.len()].key;
-        let mut bytes = client
-            .get_object(key)
-            .await
-            .unwrap()
-            .unwrap()
-            .bytes
-            .to_vec();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
+        let bytes = client.get_object(key).await.unwrap().unwrap().bytes;
         match index % 3 {
             0 => client.delete_object(key).await.unwrap(),
             1 => client
-                .put_object(key, bytes[..middle].to_vec().into())
+                .put_object(key, bytes.slice(..bytes.len() / 2))
                 .await
                 .unwrap(),
-            _ => client.put_object(key, bytes.into()).await.unwrap(),
+            _ => bucket.flip_bit(key).await,
         }
         let node = bucket.start_node(1, create_small_options());
         let branch = node.open_root();
