@@ -4,13 +4,13 @@ use crate::branch::Branch;
 use crate::error::{convert_error, convert_log_error, count_damage};
 use crate::ingest::open_log;
 use crate::registry::BranchRegistry;
+use boot_clock::BootInstant;
 use bytes::Bytes;
 use futures::FutureExt;
 use layers::{Rebuild, RunId};
 use pg_ingest::RebuildIngester;
 use rpc::{ErrorKind, page::ReadCachedRun};
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::Instant;
 
 /// A run whose damage persists, because the object store corrupts its replacements, stops there.
 const REBUILDS_PER_OPERATION_MAX: usize = 1024;
@@ -125,7 +125,7 @@ impl Branch {
     /// Concurrent calls for one run rebuild it once: the others find it replaced.
     async fn replace_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
         let lease = self.acquire_lease().map_err(RebuildError::Other)?;
-        let damage_time = Instant::now();
+        let damage_time = BootInstant::now();
         let _guard = lease.rebuild_lock.lock().await;
         if self.recover_from_caches(run, damage_time).await? {
             return Ok(());
@@ -139,7 +139,11 @@ impl Branch {
         Ok(())
     }
 
-    async fn recover_from_caches(&self, run: RunId, damage_time: Instant) -> layers::Result<bool> {
+    async fn recover_from_caches(
+        &self,
+        run: RunId,
+        damage_time: BootInstant,
+    ) -> layers::Result<bool> {
         let standby = self.registry.get_standby_address(&self.identity);
         let read_standby = |ranges| {
             let (client, standby) = (self.registry.node.client.clone(), standby.clone());

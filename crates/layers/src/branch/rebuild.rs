@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use boot_clock::BootInstant;
 use tokio::sync::OwnedRwLockWriteGuard;
-use tokio::time::Instant;
 use types::Lsn;
 
 use super::cleanup::EpochChanges;
@@ -37,7 +37,7 @@ impl Branch {
     pub async fn recover_run(
         &self,
         id: RunId,
-        damage_time: Instant,
+        damage_time: BootInstant,
         remote_cache: RemoteCache<'_>,
     ) -> Result<bool> {
         let (core, run_checks) = (&self.core, &self.core.store.run_checks);
@@ -65,7 +65,7 @@ impl Branch {
             failure => failure,
         };
         let check = match &result {
-            Ok(()) => RunCheck::IntactAt(Instant::now()),
+            Ok(()) => RunCheck::IntactAt(BootInstant::now()),
             Err(Error::Damaged { .. }) => RunCheck::Unrecovered { object_index },
             Err(error) => return Err(error.clone()),
         };

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use boot_clock::BootInstant;
 use futures::{StreamExt, stream};
-use tokio::time::Instant;
 use types::Lsn;
 
 use super::{Branch, BranchCore};
@@ -30,7 +30,7 @@ pub struct VerifyReport {
 /// What this process last learned about the stored objects of a run.
 #[derive(Clone, Copy)]
 pub(crate) enum RunCheck {
-    IntactAt(Instant),
+    IntactAt(BootInstant),
     /// No cache had a copy of a damaged part of this object, so the next recovery starts there.
     Unrecovered {
         object_index: u64,
@@ -136,7 +136,7 @@ impl Branch {
         let result = pass.check_runs().await;
         // Timed from the end, so that the repetition of a long pass can skip all of it.
         for &id in &pass.intact_runs {
-            run_checks.insert(id, RunCheck::IntactAt(Instant::now()));
+            run_checks.insert(id, RunCheck::IntactAt(BootInstant::now()));
         }
         result?;
         pass.finish_report().await

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use boot_clock::BootInstant;
 use futures::FutureExt;
 use layers::{Branch, Error, RunId, Store};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::Instant;
 use types::{Lsn, ShardId};
 
 use crate::faults::{KEY_COUNT, create_history, extend_log, rebuild_damaged_runs};
@@ -25,7 +25,7 @@ async fn recover_run(branch: &Branch, run: RunId, standby: &Store) -> bool {
         let standby = standby.clone();
         async move { standby.read_cached_ranges(run, &ranges).await }.boxed()
     };
-    let recovery = branch.recover_run(run, Instant::now(), &read_standby);
+    let recovery = branch.recover_run(run, BootInstant::now(), &read_standby);
     recovery.await.unwrap()
 }
 

@@ -57,7 +57,8 @@ impl Controller {
                 layers.flush_memtables().await?;
             }
             let (horizon, pins) = (request.horizon, &request.pins);
-            layers.verify_horizon(horizon, pins, request.age_max).await
+            // The age of a verification is measured by a clock that is not simulated.
+            layers.verify_horizon(horizon, pins, Duration::ZERO).await
         };
         let result = self.store.run_operation(verify).await;
         let report = result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
