@@ -45,6 +45,7 @@ What went wrong on the way:
   confirmation. Seeds 110,000 to 114,999 therefore keep their earlier faults, and the later ones have all.
 - Seed 110,135 reported a gap without a planted bug. The check had ignored that a horizon can pass the archived position, so that cleanup deletes an object
   before its confirmation arrives. It now starts at the highest horizon that cleanup has used.
-- The new uploads change every seed's schedule. The seeds that tests pin for earlier bugs (48,770, 94,412, 112,369 and 112,441) still reach their events, but are not known to reproduce those bugs.
+- The new uploads change every seed's schedule. The seeds that tests pin for earlier bugs (48,770, 94,412, 112,369 and 112,441) are not known to reproduce those bugs any more.
+  The last two are now in a range that must reach the fence of a log that the node never held.
 
 A seed costs more: 100 seeds took 20 s of CPU time instead of 13 s, in one run of a test build on a loaded machine.

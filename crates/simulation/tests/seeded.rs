@@ -133,9 +133,7 @@ fn passes_the_seed_with_a_future_creation_time() {
 
 #[test]
 fn passes_the_seeds_with_a_new_log_on_removed_nodes() {
-    for seed in [112_369, 112_441] {
-        assert!(run_seeds(seed..seed + 1).contains("missed fence"));
-    }
+    assert!(run_seeds(112_369..112_474).contains("missed fence of an absent log"));
 }
 
 #[test]

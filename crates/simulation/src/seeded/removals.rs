@@ -82,7 +82,11 @@ pub fn apply_missed_fences(world: &Rc<World>, host: usize) {
             configuration: oracle.configuration.clone(),
         };
         let state = node.get_replica(branch).and_then(|it| it.state.as_ref());
-        build_missed_fence(&spec, oracle.published_generation, node.disk, state)
+        let request = build_missed_fence(&spec, oracle.published_generation, node.disk, state)?;
+        if state.is_none() {
+            world.record_event("missed fence of an absent log", (host, branch));
+        }
+        Some(request)
     }));
     drop((node, oracles));
     for request in requests {
