@@ -55,13 +55,13 @@ fn one_wrong_member_causes_no_wait_after_an_idle_period() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a clock error of 2 ms is not waited out")]
+#[should_panic(expected = "documented limit: a clock error of 2 ms is not waited out")]
 fn commits_wait_out_any_proven_error() {
     for lag in [5, 2] {
         let estimate = collect_estimates([lag; 3]).pop().unwrap();
         assert!(
             estimate.lag == Duration::from_millis(lag),
-            "known issue: a clock error of {lag} ms is not waited out"
+            "documented limit: a clock error of {lag} ms is not waited out"
         );
     }
 }

@@ -185,10 +185,10 @@ async fn writer_confirms_a_rebooted_log_node_after_a_restart_of_its_successor() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a silent successor blocks a confirmation")]
+#[should_panic(expected = "documented limit: a silent successor blocks a confirmation")]
 async fn writer_confirms_a_rebooted_log_node_while_its_successor_is_down() {
     assert!(
         commit_after_successor_crash(false).await,
-        "known issue: a silent successor blocks a confirmation"
+        "documented limit: a silent successor blocks a confirmation"
     );
 }

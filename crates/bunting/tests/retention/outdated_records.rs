@@ -99,7 +99,7 @@ async fn restarted_controller_refuses_an_outdated_tenant_record() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a version that was not copied is forgotten")]
+#[should_panic(expected = "documented limit: a version that was not copied is forgotten")]
 async fn restarted_controller_refuses_a_record_whose_newer_version_was_not_copied() {
     let cluster = TestCluster::start().await;
     cluster
@@ -107,6 +107,6 @@ async fn restarted_controller_refuses_a_record_whose_newer_version_was_not_copie
         .await;
     assert!(
         !is_rotation_ignored(&cluster, true).await,
-        "known issue: a version that was not copied is forgotten"
+        "documented limit: a version that was not copied is forgotten"
     );
 }

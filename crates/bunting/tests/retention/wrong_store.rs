@@ -268,7 +268,7 @@ async fn foreign_or_damaged_heartbeat_does_not_outdate_a_bucket() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a restore under running nodes leaves a gap")]
+#[should_panic(expected = "documented limit: a restore under running nodes leaves a gap")]
 async fn archive_has_no_gap_after_a_backup_is_restored_under_running_nodes() {
     let builder = TestCluster::builder().with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms");
     let cluster = builder.start().await;
@@ -297,7 +297,7 @@ async fn archive_has_no_gap_after_a_backup_is_restored_under_running_nodes() {
     let commit_lsn = archive_commit().await;
     assert!(
         database.find_archive_end(&cluster).await > commit_lsn,
-        "known issue: a restore under running nodes leaves a gap"
+        "documented limit: a restore under running nodes leaves a gap"
     );
 }
 

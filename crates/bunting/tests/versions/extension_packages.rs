@@ -44,7 +44,7 @@ async fn extension_that_is_newer_than_its_package_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an older package misreads a newer one's data")]
+#[should_panic(expected = "documented limit: an older package misreads a newer one's data")]
 async fn data_of_a_newer_package_is_not_misread_before_the_extension_is_updated() {
     // Like a library's functions, these follow the package. Version 2 negates what it stores, and reads both formats.
     let version = "(SELECT default_version FROM pg_available_extensions WHERE name = 'codec')";
@@ -84,7 +84,7 @@ async fn data_of_a_newer_package_is_not_misread_before_the_extension_is_updated(
         assert_eq!(
             row.get::<_, i32>(0),
             7,
-            "known issue: an older package misreads a newer one's data"
+            "documented limit: an older package misreads a newer one's data"
         );
     }
 }
