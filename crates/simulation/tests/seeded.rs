@@ -137,6 +137,13 @@ fn passes_the_seeds_with_a_new_log_on_removed_nodes() {
 }
 
 #[test]
+fn passes_the_seeds_with_a_verification_beside_an_earlier_owner() {
+    for seed in [50_126, 121_143] {
+        assert!(run_seeds(seed..seed + 1).contains("cleanup"));
+    }
+}
+
+#[test]
 fn replays_a_seed_identically() {
     for seed in 0..100 {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");

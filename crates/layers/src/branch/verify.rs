@@ -49,7 +49,7 @@ pub(super) struct Verifications {
 /// One verification of a part of a shard's objects.
 struct Pass<'a> {
     core: &'a Arc<BranchCore>,
-    /// Keeps this shard from deleting the objects.
+    /// Keeps this handle from deleting the objects.
     manifest: Arc<Manifest>,
     report: VerifyReport,
     /// In the order in which to rebuild them.
@@ -84,13 +84,20 @@ impl Branch {
             let mut report = VerifyReport::default();
             return report.record_problem(error).map(|()| report);
         }
-        let mut pass = Pass::new(&self.core);
-        pass.check_root(Lsn::ZERO).await?;
-        let epochs = pass.load_epochs(|_| true).await?;
-        let inherited = pass.manifest.inherited.clone();
-        pass.add_runs(epochs.iter().flat_map(Epoch::iter_runs).chain(&inherited));
-        pass.check_runs().await?;
-        pass.finish_report().await
+        loop {
+            let mut pass = Pass::new(&self.core);
+            pass.check_root(Lsn::ZERO).await?;
+            let epochs = pass.load_epochs(|_| true).await?;
+            let inherited = pass.manifest.inherited.clone();
+            pass.add_runs(epochs.iter().flat_map(Epoch::iter_runs).chain(&inherited));
+            pass.check_runs().await?;
+            if pass.failures.is_empty() || !pass.is_inherited_manifest_replaced().await? {
+                return pass.finish_report().await;
+            }
+            self.core
+                .run_detached(self.core.clone().take_over())
+                .await?;
+        }
     }
 
     /// Like [`Self::verify_runs`], and also requires the runs to reach `lsn`. Without that, a manifest
@@ -123,6 +130,10 @@ impl Branch {
         core.fence_earlier_assignments().await?;
         let mut pass = Pass::new(core);
         pass.check_root(horizon).await?;
+        if pass.report.problems.is_empty() && pass.has_inherited_manifest() {
+            core.run_detached(core.clone().take_over()).await?;
+            pass.manifest = core.get_manifest();
+        }
         let step = HorizonStep::new(pass.manifest.horizon, horizon, pins);
         let is_needed =
             |it: &SegmentReference| step.find_last_kept(it.start_lsn..it.end_lsn).is_some();
@@ -174,6 +185,23 @@ impl<'a> Pass<'a> {
             runs: BTreeMap::new(),
             failures: Vec::new(),
             intact_runs: Vec::new(),
+        }
+    }
+
+    /// Until a takeover, the manifest's writer may replace it and delete its runs. That includes an
+    /// earlier handle of the same assignment, which opening a branch does not fence.
+    fn has_inherited_manifest(&self) -> bool {
+        self.manifest.version > 0 && self.manifest.writer_id != self.core.writer_id
+    }
+
+    async fn is_inherited_manifest_replaced(&self) -> Result<bool> {
+        if self.core.is_standby || !self.has_inherited_manifest() {
+            return Ok(false);
+        }
+        match self.core.fetch_manifest(self.core.shard).await {
+            Ok(Some((stored, _))) => Ok(stored.version > self.manifest.version),
+            Ok(None) | Err(Error::Invalid(_)) => Ok(false),
+            Err(error) => Err(error),
         }
     }
 

@@ -159,6 +159,28 @@ async fn damaged_missing_or_earlier_manifest_is_a_problem_although_the_owner_has
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn runs_that_an_earlier_handle_of_the_same_assignment_has_freed_are_not_damaged() {
+    for is_full_pass in [false, true] {
+        let (bucket, log) = create_history().await;
+        let horizon = log.get_end_lsn();
+        let [earlier, later] = [(); 2].map(|()| bucket.start_node(2, create_small_options()));
+        let earlier = earlier.open_root();
+        earlier.collect_garbage(START_LSN + 8, &[]).await.unwrap();
+        let later = later.open_root();
+        later.get_checkpoint().await.unwrap();
+        earlier.collect_garbage(horizon, &[]).await.unwrap();
+        wait_until_garbage_is_deleted(&bucket, &[&earlier]).await;
+        let problems = if is_full_pass {
+            later.verify_runs().await.unwrap().problems
+        } else {
+            list_problems(&later, horizon).await
+        };
+        assert_eq!(problems, [""; 0]);
+        log.check_read(&later, 0..KEY_COUNT, horizon).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_half_of_a_split_shard_verifies_the_shared_runs_and_the_split_shard_refuses() {
     let (bucket, log) = create_history().await;
     let horizon = log.get_end_lsn();
