@@ -86,6 +86,7 @@ fn reads_and_writes_every_pinned_field() {
     check_calls! {
         GetStoreLocation, SetStoreProbe, ListPastSequences, GetSequenceExtrema, ListPastNames
     }
+    check_calls! { VerifyHorizon, ReadCachedRun }
     check_calls! { HasUnsavedState, EraseTenant }
     check_calls! { PingPeer, ExchangeDestroyedDisks, GetSessionSocket }
     check_calls! { FindTransactionStart }
