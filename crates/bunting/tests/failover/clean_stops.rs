@@ -37,6 +37,12 @@ pub async fn count_rows(branch: &Branch) -> i64 {
     .await
 }
 
+/// Two results are consecutive only if every stop between them was clean.
+pub async fn draw_ticket(branch: &Branch) -> i64 {
+    let sql = "CREATE SEQUENCE IF NOT EXISTS tickets; SELECT nextval('tickets')";
+    query_i64(&branch.wait_for_connection().await, sql).await
+}
+
 pub async fn get_main_spec(cluster: &TestCluster, tenant: &str) -> ComputeSpec {
     get_spec(
         cluster,
@@ -106,6 +112,7 @@ async fn deletions_keep_unlogged_tables_whatever_overlaps_their_shutdown() {
     cluster.run_command(&["tenant", "undelete", "shop"]).await;
     assert_eq!(count_rows(&main).await, 1000, "after a log stall");
 
+    let ticket = draw_ticket(&main).await;
     // An undelete fences the branch, as a maintenance job does.
     let undelete = cluster.run_command(&["branch", "undelete", "shop", "main"]);
     overlap_shutdown(
@@ -116,10 +123,12 @@ async fn deletions_keep_unlogged_tables_whatever_overlaps_their_shutdown() {
     )
     .await;
     assert_eq!(count_rows(&main).await, 1000, "after a second fence");
+    assert_eq!(draw_ticket(&main).await, ticket + 1);
 
     overlap_shutdown(&cluster, &main, &["tenant", "delete", "shop"], async {}).await;
     cluster.run_command(&["tenant", "undelete", "shop"]).await;
     assert_eq!(count_rows(&main).await, 1000, "after an outdated start");
+    assert_eq!(draw_ticket(&main).await, ticket + 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -154,12 +163,11 @@ async fn route_to_a_promoted_branch_follows_the_fence_of_the_replaced_one() {
 async fn signal_to_the_postmaster_is_a_clean_stop() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let sql = "CREATE SEQUENCE IF NOT EXISTS tickets; SELECT nextval('tickets')";
-    assert_eq!(query_i64(&main.connect_client().await, sql).await, 1);
+    assert_eq!(draw_ticket(&main).await, 1);
     let postmaster = ProcessId::find(cluster.get_postmaster_pid(&main).await as i32).unwrap();
     postmaster.send_signal(Signal::INT).unwrap();
     wait_until("PostgreSQL exits", async || !postmaster.is_alive()).await;
-    assert_eq!(query_i64(&main.wait_for_connection().await, sql).await, 2);
+    assert_eq!(draw_ticket(&main).await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 //! A move keeps every row, however late its steps are.
 
 use crate::{
-    clean_stops::{count_rows, create_unlogged_table, get_main_spec},
+    clean_stops::{count_rows, create_unlogged_table, draw_ticket, get_main_spec},
     internal_api::create_client,
     workload::{configure_cluster, wait_for_node_state},
 };
@@ -153,6 +153,7 @@ async fn move_and_drain_wait_for_a_paused_source() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = create_unlogged_table(&cluster, "shop").await;
     for is_drain in [false, true] {
+        let ticket = draw_ticket(&main).await;
         let source = get_main_spec(&cluster, "shop").await.host.name;
         let command = if is_drain {
             ["node", "drain", &source, "--wait"]
@@ -167,5 +168,6 @@ async fn move_and_drain_wait_for_a_paused_source() {
         });
         assert_ne!(get_main_spec(&cluster, "shop").await.host.name, source);
         assert_eq!(count_rows(&main).await, 1000, "{command:?}");
+        assert_eq!(draw_ticket(&main).await, ticket + 1, "{command:?}");
     }
 }

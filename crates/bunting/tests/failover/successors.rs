@@ -5,6 +5,7 @@ use std::time::Duration;
 use test_cluster::{query_i64, try_connect, wait_for_value, wait_until};
 use tokio::time::sleep;
 
+use crate::clean_stops::draw_ticket;
 use crate::workload::{Workload, configure_cluster};
 
 const TAKEOVERS: &str = "bunting_compute_takeovers_total";
@@ -99,6 +100,7 @@ async fn successor_ignores_its_own_pause_log_outages_and_clean_stops() {
             100
         );
     }
+    assert_eq!(draw_ticket(main).await, 1);
     cluster.suspend_compute(main).await;
     sleep(Duration::from_millis(1500)).await;
     assert!(cluster.show_branch(main).await["compute"].is_null());
@@ -108,6 +110,7 @@ async fn successor_ignores_its_own_pause_log_outages_and_clean_stops() {
         100
     );
     assert_eq!(cluster.read_metric(&successor, TAKEOVERS).await, 0.0);
+    assert_eq!(draw_ticket(main).await, 2);
 
     // A designation that no process can attest is revoked by the writer's next start.
     wait_for_successor(&workload).await;
@@ -121,6 +124,7 @@ async fn successor_ignores_its_own_pause_log_outages_and_clean_stops() {
         100,
         "{compute}"
     );
+    assert_eq!(draw_ticket(main).await, 3);
 }
 
 /// The successor cannot record its takeover, so each operation must discover it in the log.

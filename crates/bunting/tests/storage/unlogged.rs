@@ -111,3 +111,24 @@ async fn ephemeral_relations_stay_out_of_the_log_and_every_stop_empties_them() {
     execute_sql(&client, refill).await;
     check_table(&crash_compute(&cluster, &main).await, "items", 100).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promotion_repeats_no_value_of_a_sequence_that_was_declared_unlogged() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    execute_sql(&client, "CREATE UNLOGGED SEQUENCE tickets").await;
+    cluster.create_branch(&main, "copy").await;
+    execute_sql(
+        &client,
+        "SELECT nextval('tickets') FROM generate_series(1, 100)",
+    )
+    .await;
+    cluster
+        .run_command(&["branch", "promote", "shop", "copy"])
+        .await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(
+        query_text(&client, "SELECT nextval('tickets')").await,
+        "101"
+    );
+}
