@@ -11,7 +11,7 @@ VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz
 	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade)
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.
 HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)
-RUNNABLE_TESTS = $(if $(or $(BUNTING_TEST_EARLIER_BINARY),$(HAS_HISTORY)),all(),not test(/earlier_release::|the_earlier_release|rolling_upgrade/))
+RUNNABLE_TESTS = $(if $(or $(BUNTING_TEST_EARLIER_BINARY),$(HAS_HISTORY)),all(),not test(/earlier_release::|earlier_hosts::|^conversion::|the_earlier_release|rolling_upgrade/))
 # The integration tests that start no cluster. Naming them spares `check` the build of the others.
 CHECK_TARGETS := $(foreach path,$(filter-out crates/bunting/%,$(wildcard crates/*/tests/*.rs crates/*/tests/*/main.rs)), \
 	--test $(basename $(notdir $(path:/main.rs=))))

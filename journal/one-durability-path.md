@@ -57,8 +57,24 @@ The reader of a saved state ignores it once the log has advanced, and a conversi
 | An object named by the LSN of the start's checkpoint | If that checkpoint is never appended, an earlier release can write its own at the same LSN |
 | An object named by the start's term (chosen) | Every frame carries its term, and a term has one writer. The marker precedes the first frame, and any other writer's first frame voids it |
 
-Not solved: a host of the earlier release that starts the branch after an interrupted conversion takes it for a
-crash, as it always has, and deletes the state. Nothing in the log makes that release refuse a start before it deletes.
+## Hosts of both releases
+
+A host of the earlier release that starts the branch after an interrupted conversion takes it for a
+crash, and deletes the state. Nothing in the log makes that release refuse a start before it deletes.
+
+| Option | Result |
+|---|---|
+| Never move a branch from an upgraded host to an earlier one | The first upgraded host would have no failover, for every tenant |
+| The same, unless no other host exists | Loses the rows in the likeliest case, the failure of the first upgraded host |
+| Refuse only while the branch has a marker (chosen) | One listing before a move to an earlier host. The host deletes its markers after the commit. Only a branch with an interrupted conversion waits for an upgraded host |
+
+A move whose catalog write is late can still meet a conversion that began after the listing. The earlier host then
+revokes the other hosts before its election, and a converting host answers only after its commit. The fence that
+maintenance sends 10 s after the move does not wait. Neither does a controller of the earlier release check for a marker.
+
+Deleting every wait also lost the rows of an earlier host in a stall of 4 s, which that release alone survives. So a
+failover and a fence still wait 10 s for such a host, and its successor must be of its release. They no longer ask
+a page node whether the branch has unlogged tables, so during an upgrade the wait applies to every branch of that host.
 
 ## The wait for a staged state
 

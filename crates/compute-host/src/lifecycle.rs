@@ -126,9 +126,8 @@ impl Run<'_> {
         let fail = |message: &str| Err(ErrorKind::Unavailable.with_message(message));
         let start = async {
             let server = Server::start(self.host, self.compute, &self.log).await?;
-            let spec = self.compute.get_spec();
             server
-                .prepare_for_clients(self.host, &spec, &self.log)
+                .prepare_for_clients(self.host, self.compute, &self.log)
                 .await?;
             Ok(server)
         };

@@ -23,7 +23,7 @@ use std::{
     ffi::OsString,
     io,
     os::fd::{AsFd, OwnedFd},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Instant,
 };
 use types::{ComputeSpec, Lsn};
@@ -96,6 +96,9 @@ impl Server {
         })?;
         let preparation_time = start_time.elapsed();
 
+        compute
+            .is_converting
+            .store(prepared.needs_conversion, SeqCst);
         log.get_channel().set_converting(prepared.needs_conversion);
         let storage = Arc::new(prepared.storage);
         let lag_max = host.options.ingest_lag_max.as_u64();
@@ -181,9 +184,10 @@ impl Server {
     pub async fn prepare_for_clients(
         &self,
         host: &Host,
-        spec: &ComputeSpec,
+        compute: &HostedCompute,
         log: &LogSender,
     ) -> rpc::Result<()> {
+        let spec = compute.get_spec();
         let unavailable = |error: anyhow::Error| ErrorKind::Unavailable.with_message(error);
         let FirstSession {
             ref directory,
@@ -208,6 +212,11 @@ impl Server {
                 .await
                 .map_err(unavailable)?;
             log.get_channel().set_converting(false);
+            compute.is_converting.store(false, SeqCst);
+            let status = &self.endpoint.status;
+            host.storage
+                .finish_conversion(status.key, status.term)
+                .await;
         }
         Ok(())
     }

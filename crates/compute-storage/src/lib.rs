@@ -204,6 +204,14 @@ impl StorageHost {
         self.shared.staged_uploads.is_pending(is_selected)
     }
 
+    /// Follows the commit of the conversion in `term`.
+    pub async fn finish_conversion(&self, branch: BranchKey, term: types::Term) {
+        self.shared
+            .conversion_source
+            .delete_markers(branch, term)
+            .await
+    }
+
     /// Keeps another host's encoded saved state for the branch's next start.
     pub fn store_state_copy(&self, branch: BranchKey, state: &[u8]) -> std::io::Result<()> {
         self.shared.saved_store.write_local_copy(branch, state)

@@ -59,7 +59,7 @@ pub async fn call_across_pause<R: rpc::Request>(
 
 /// Returns true once the compute host `host` is up, and false once it refuses connections or
 /// `may_return` does not hold.
-async fn wait_for_return(
+pub(crate) async fn wait_for_return(
     environment: &impl Environment,
     host: &NodeAddress,
     may_return: impl Fn(&NodeView) -> bool,

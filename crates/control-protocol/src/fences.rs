@@ -9,6 +9,7 @@ use crate::{
     calls::call_while_up,
     closed_branches::{find_closed_branch, wait_for_exchange},
     computes::{self, STOP_TIMEOUT},
+    earlier_hosts::wait_for_stalled_host,
     error::{Error, Result},
     logs,
     records::{is_purging, map_branches},
@@ -146,11 +147,21 @@ pub async fn fence_if_needed(
         writer_generation: branch.writer_generation,
         is_for_other_host: false,
     };
+    let stop_compute = async {
+        let host = &branch.compute_host;
+        loop {
+            let response = call_while_up(environment, host, &request, STOP_TIMEOUT).await;
+            if response.is_ok()
+                || !wait_for_stalled_host(environment, &environment.get_topology(), host).await
+            {
+                return response;
+            }
+        }
+    };
     let mut has_stop_failed = false;
     if !is_erased
         && !logs::is_quorum_destroyed(environment, branch)
-        && let Err(error) =
-            call_while_up(environment, &branch.compute_host, &request, STOP_TIMEOUT).await
+        && let Err(error) = stop_compute.await
     {
         tracing::warn!(branch = %branch.id, %error, "fencing a compute that did not stop");
         has_stop_failed = true;

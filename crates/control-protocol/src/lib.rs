@@ -13,6 +13,7 @@ pub mod closed_branches;
 pub mod computes;
 mod confirmation;
 pub mod deleted_logs;
+mod earlier_hosts;
 mod environment;
 pub mod error;
 pub mod fences;

@@ -37,6 +37,8 @@ pub struct NodeView {
     pub compute_cpu_percent: u32,
     /// Present on a compute host that has answered a ping.
     pub postgres_versions: Option<Vec<u32>>,
+    /// Its last response to a ping shows a program below format version 3.
+    pub runs_earlier_release: bool,
 }
 
 impl NodeView {
@@ -421,6 +423,7 @@ pub(crate) mod tests {
             load: 0,
             compute_cpu_percent: 0,
             postgres_versions: None,
+            runs_earlier_release: false,
         });
         Topology {
             nodes: nodes.collect(),

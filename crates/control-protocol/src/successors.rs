@@ -11,14 +11,17 @@ use types::{Attestation, BranchId, NodeAddress};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(800);
 
-/// Prefers another zone than the writer's.
+/// Prefers another zone than the writer's. Only a successor of the previous release waits for a
+/// stalled writer that has unlogged rows.
 fn choose_successor_host(topology: &Topology, branch: &BranchRecord) -> Option<NodeAddress> {
     let writer = &topology.find_node(&branch.compute_host.name)?.record;
+    let needs_earlier_release = topology.runs_earlier_release(&writer.node);
     [false, true].into_iter().find_map(|may_share_zone| {
         let mut candidates = topology.clone();
         candidates.nodes.retain(|node| {
             node.accepts_work()
                 && node.record.node != writer.node
+                && (node.runs_earlier_release || !needs_earlier_release)
                 && (may_share_zone || node.record.zone != writer.zone)
         });
         let host = candidates.choose_compute_host(branch.id).ok()?;

@@ -36,6 +36,9 @@ pub fn format_compute_key(branch: crate::BranchKey, lsn: crate::Lsn, suffix: &st
     format!("{}{:016x}-{suffix}", format_compute_prefix(branch), lsn.0)
 }
 
+/// Precedes the term in the key of the object that marks a conversion of unlogged tables.
+pub const CONVERSION_MARKER_STEM: &str = "conversion-";
+
 /// The key of the object that lists the blocks which the branch's compute reads most often.
 pub fn format_working_set_key(branch: crate::BranchKey) -> String {
     format_compute_prefix(branch) + "working-set"

@@ -12,10 +12,10 @@ use crate::unlogged::LIST_UNLOGGED;
 use crate::*;
 
 /// More than the state object holds itself, so that the state has page objects.
-const ROW_COUNT: u64 = 6000;
+pub const ROW_COUNT: u64 = 6000;
 const DENY_UPLOADS: [&str; 3] = ["--denial-rate=1", "--method=PUT", "--prefix=compute/"];
 const SUSPEND: [&str; 4] = ["compute", "suspend", "shop", "main"];
-const RESTART: [&str; 4] = ["compute", "restart", "shop", "main"];
+pub const RESTART: [&str; 4] = ["compute", "restart", "shop", "main"];
 
 /// `SET LOGGED` fails on the cycle of foreign keys, and on the index whose function now raises an error.
 const SCHEMA: &str = "
@@ -43,21 +43,21 @@ const SUMMARY: &str = "SET enable_seqscan = off;
         (SELECT count(*) FROM shapes WHERE id < 500) FROM parents";
 
 /// Returns a cluster of the previous release whose branch runs on `compute-1`, with unlogged rows.
-async fn start_earlier_cluster() -> (TestCluster, Branch) {
+pub async fn start_earlier_cluster() -> (TestCluster, Branch) {
     let cluster = TestCluster::builder().start_earlier_release().await;
     let (main, client) = create_tenant(&cluster).await;
     load_table(&client, "UNLOGGED", "items", ROW_COUNT).await;
     (cluster, main)
 }
 
-async fn upgrade_node(cluster: &mut TestCluster, name: &str) {
+pub async fn upgrade_node(cluster: &mut TestCluster, name: &str) {
     cluster.set_binary(get_binary_path());
     cluster.stop_node(name).await;
     cluster.start_node(name).await;
 }
 
 /// Checks that `items` has its rows, and that they are in the log.
-async fn check_converted(cluster: &TestCluster, branch: &Branch) {
+pub async fn check_converted(cluster: &TestCluster, branch: &Branch) {
     let client = branch.wait_for_connection().await;
     assert_eq!(query_rows(&client, LIST_UNLOGGED).await, [[""; 0]; 0]);
     check_table(&client, "items", ROW_COUNT).await;
@@ -65,7 +65,7 @@ async fn check_converted(cluster: &TestCluster, branch: &Branch) {
 }
 
 /// Connects until the result is dropped.
-fn connect_repeatedly(branch: &Branch) -> JoinSet<()> {
+pub fn connect_repeatedly(branch: &Branch) -> JoinSet<()> {
     let (url, mut tasks) = (branch.url.clone(), JoinSet::new());
     tasks.spawn(async move {
         loop {
@@ -76,12 +76,12 @@ fn connect_repeatedly(branch: &Branch) -> JoinSet<()> {
     tasks
 }
 
-fn count_log_lines(cluster: &TestCluster, text: &str) -> usize {
+pub fn count_log_lines(cluster: &TestCluster, text: &str) -> usize {
     cluster.read_log("compute-1").matches(text).count()
 }
 
 /// Kills `compute-1` once a conversion has run on it for `duration`.
-async fn interrupt_conversion(cluster: &TestCluster, branch: &Branch, duration: Duration) {
+pub async fn interrupt_conversion(cluster: &TestCluster, branch: &Branch, duration: Duration) {
     let count_conversions = || count_log_lines(cluster, "converting the unlogged relations");
     let earlier_count = count_conversions();
     let _client = connect_repeatedly(branch);
@@ -95,7 +95,7 @@ async fn interrupt_conversion(cluster: &TestCluster, branch: &Branch, duration: 
 }
 
 /// Suspends the compute, and makes a conversion wait once it has copied the pages of the state object.
-async fn block_page_objects(cluster: &TestCluster) {
+pub async fn block_page_objects(cluster: &TestCluster) {
     cluster.run_command(&SUSPEND).await;
     let objects = cluster.connect_object_store();
     let listing = objects.list_objects("compute/").await.unwrap();

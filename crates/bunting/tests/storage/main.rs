@@ -6,6 +6,7 @@ mod cancellations;
 mod conversion;
 mod cursors;
 mod database_copies;
+mod earlier_hosts;
 mod eviction;
 mod failures;
 mod hint_bits;

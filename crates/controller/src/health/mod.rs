@@ -149,6 +149,9 @@ impl ClusterView for Controller {
                     .as_ref()
                     .filter(|_| node.record.role == node::Role::ComputeHost)
                     .map(|status| status.condition.postgres_versions.clone()),
+                runs_earlier_release: node.status.as_ref().is_some_and(|status| {
+                    status.condition.format_version_max < types::FormatVersion::V3
+                }),
             }
         });
         Topology {

@@ -19,11 +19,12 @@ use futures::future::join_all;
 use page_reader::PageReader;
 use rpc::compute::HasUnsavedState;
 use std::time::{Duration, Instant};
-use types::names::{format_compute_key, format_compute_prefix};
+use types::names::{CONVERSION_MARKER_STEM, format_compute_key, format_compute_prefix};
 use types::{BranchKey, LogSpec, Lsn, Term, boot::BootState};
 
 /// After this, the start fails, and the next connection repeats it.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const UPLOAD_MARKER_SUFFIX: &str = "uploaded";
 const DISCARD_HINT: &str =
@@ -48,7 +49,7 @@ pub struct ConversionSource {
 }
 
 fn format_marker_suffix(term: Term) -> String {
-    format!("conversion-{:016x}", term.0)
+    format!("{CONVERSION_MARKER_STEM}{:016x}", term.0)
 }
 
 /// The keys of a branch's objects, without their common prefix.
@@ -115,6 +116,26 @@ impl ConversionSource {
         };
         load.await
             .context("cannot load the rows of the unlogged tables")
+    }
+
+    /// Follows the commit of the conversion in `term`. Until then, no controller moves the branch to a
+    /// host of an earlier release. After a failure, the next clean stop deletes the markers.
+    pub async fn delete_markers(&self, branch: BranchKey, term: Term) {
+        let delete = async {
+            let (prefix, last_suffix) = (format_compute_prefix(branch), format_marker_suffix(term));
+            let mut names = Listing::read_keys(self, branch).await?.0;
+            names.retain(|name| {
+                name.split_once('-').is_some_and(|(_, suffix)| {
+                    suffix.starts_with(CONVERSION_MARKER_STEM) && *suffix <= *last_suffix
+                })
+            });
+            let keys = Vec::from_iter(names.iter().map(|name| format!("{prefix}{name}")));
+            anyhow::Ok(self.store.objects.delete_batch(&keys).await?)
+        };
+        let result = tokio::time::timeout(DELETION_TIMEOUT, delete).await;
+        if !matches!(result, Ok(Ok(()))) {
+            tracing::warn!(%branch, ?result, "cannot delete the markers of a conversion");
+        }
     }
 }
 

@@ -63,6 +63,7 @@ impl View {
             load: 0,
             compute_cpu_percent: 0,
             postgres_versions: None,
+            runs_earlier_release: false,
         });
         let mut cluster = ClusterRecord::default();
         cluster
