@@ -15,3 +15,13 @@ the plan that followed: it now has a lexer, and decodes the strings of JSON and 
 **Cost.** A slow statement's log no longer shows its strings, nor the body of a `DO`. Numbers, comments and what a tenant's `RAISE` prints remain: nothing marks them as secrets.
 
 **Tests.** `log_explains_a_slow_query_without_passwords_or_other_branches`, `concurrent_long_messages_reveal_no_literal`, and those in `redaction.rs`.
+
+**Leaks of the rule for errors' arguments**, found by an independent model that passed a marker to every type's input and to the functions that take text.
+
+| Leak | Cause | Fix |
+|---|---|---|
+| The client's reason for a failed `COPY`, in which psycopg quotes the bad value; a missing database's or library's name | Their SQLSTATEs counted as free of values | Those messages are redacted like any other |
+| The text of a `RAISE` with such a SQLSTATE in a parallel worker | The leader's copy has no format | It counts as free text. The worker's own line keeps the constants |
+| A literal after a non-ASCII character in a `SQL_ASCII` database | The position counts bytes there, so it pointed into the literal | Outside UTF-8, only the statement's ASCII prefix shows names |
+
+The test is `logged_errors_keep_names_and_no_values`.

@@ -4,8 +4,14 @@
 //! cannot. So each argument is replaced, unless it is known to be a name.
 
 /// The prefixes of the SQLSTATEs whose messages name only existing objects, roles, files and limits.
-const VALUE_FREE_SQLSTATES: [&str; 14] = [
-    "08", "23", "25", "28", "2B", "3D", "40", "42501", "53", "55P03", "57", "58", "XX001", "XX002",
+const VALUE_FREE_SQLSTATES: [&str; 13] = [
+    "08", "23", "25", "28", "2B", "40", "42501", "53", "55P03", "57", "58", "XX001", "XX002",
+];
+/// The formats of those SQLSTATEs that can quote a value. A function can raise any SQLSTATE with a text of its own.
+const VALUE_FORMATS: [&str; 3] = [
+    "%s",
+    "COPY from stdin failed: %s",
+    "access to library \"%s\" is not allowed",
 ];
 const PLACEHOLDER: &str = "?";
 /// Its first argument is the parser's constant text, and its second a token.
@@ -13,10 +19,10 @@ const SYNTAX_ERROR_FORMAT: &str = "%s at or near \"%s\"";
 
 pub struct ErrorMessage<'a> {
     pub sqlstate: &'a str,
-    /// The untranslated `printf` format of `text`.
+    /// The untranslated `printf` format of `text`. It is empty in the leader's copy of a parallel worker's message.
     pub format: &'a str,
     pub text: &'a str,
-    /// The client's current statement, or an empty string.
+    /// A prefix of the client's current statement.
     pub statement: &'a str,
     /// The index of the character of `statement` at which the parser raised the error.
     pub position: Option<usize>,
@@ -24,9 +30,11 @@ pub struct ErrorMessage<'a> {
 
 /// Returns the text to log instead of `message.text`, or `None` if that text holds no value.
 pub fn redact_message(message: &ErrorMessage) -> Option<String> {
-    let (sqlstate, format) = (message.sqlstate, message.format);
-    // A function can raise any SQLSTATE with a text of its own.
-    let is_free_text = format == "%s";
+    let sqlstate = message.sqlstate;
+    let format = match message.format {
+        "" => "%s",
+        format => format,
+    };
     let text_at_position = message.position.map_or("", |index| {
         let offset = message.statement.char_indices().nth(index);
         cut_at_literal(offset.map_or("", |(offset, _)| &message.statement[offset..]))
@@ -40,7 +48,7 @@ pub fn redact_message(message: &ErrorMessage) -> Option<String> {
     let is_value_free = VALUE_FREE_SQLSTATES
         .iter()
         .any(|it| sqlstate.starts_with(it));
-    if !is_free_text && (is_name_error || is_value_free) {
+    if !VALUE_FORMATS.contains(&format) && (is_name_error || is_value_free) {
         return None;
     }
     let constants = split_format(format);
@@ -51,6 +59,7 @@ pub fn redact_message(message: &ErrorMessage) -> Option<String> {
         let is_name = |argument: &&str| {
             let argument = argument.to_lowercase();
             constants[index].ends_with(" for type ")
+                || constants[index].ends_with(" for enum ")
                 || (index == 0 && format == SYNTAX_ERROR_FORMAT)
                 || known_texts.iter().any(|text| text.contains(&argument))
         };
@@ -137,6 +146,13 @@ mod tests {
             ),
             ("22P02", "bad for type %s: %s", "bad for type uuid: KEY", ""),
             ("23505", "%s", "KEY", "CALL raise_error($1)"),
+            ("42501", "", "KEY", "SELECT raise_in_worker(name) FROM t"),
+            (
+                "57014",
+                "COPY from stdin failed: %s",
+                "COPY from stdin failed: KEY",
+                "COPY t FROM STDIN",
+            ),
         ] {
             let logged = get_logged_text(sqlstate, format, text, statement);
             assert_eq!(logged, text.replace("KEY", "?"));

@@ -1,6 +1,7 @@
 //! What a backend writes to the server's log.
 
 use crate::abi::{ERROR, ErrorData, FATAL, MyDatabaseId, MyProcPid, WARNING, debug_query_string};
+use crate::provenance::decode_text;
 use error_redaction::{ErrorMessage, redact_message};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::{retry_on_intr, write};
@@ -35,7 +36,7 @@ pub unsafe fn redact_error(error: &mut ErrorData) {
             sqlstate: &sqlstate,
             format: &format,
             text: &read_text(error.message),
-            statement: &read_text(debug_query_string),
+            statement: read_statement_prefix(),
             position: usize::try_from(error.cursorpos - 1).ok(),
         }) else {
             return;
@@ -44,6 +45,23 @@ pub unsafe fn redact_error(error: &mut ErrorData) {
         write_message(format!("{sqlstate} [{process_id}] {severity}:  {text}\n").as_bytes());
     }
     error.output_to_server = false;
+}
+
+/// Returns the part of the current statement in which PostgreSQL counts the characters as UTF-8 does.
+///
+/// # Safety
+///
+/// The result must not outlive the statement.
+unsafe fn read_statement_prefix<'a>() -> &'a str {
+    // SAFETY: the variable is this process's own, and is null or a C string.
+    let text = unsafe {
+        let pointer = debug_query_string;
+        (!pointer.is_null()).then(|| CStr::from_ptr(pointer))
+    };
+    let bytes = text.unwrap_or_default().to_bytes();
+    decode_text(bytes)
+        .or_else(|| decode_text(bytes.split(|byte| !byte.is_ascii()).next()?))
+        .unwrap_or_default()
 }
 
 /// # Safety

@@ -3,7 +3,7 @@
 use crate::{access::build_request, rest_api::send_request};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
-use test_cluster::{Branch, TestCluster, query_i64, wait_until};
+use test_cluster::{Branch, TestCluster, connect_client, query_i64, wait_until};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use types::{BranchId, Timestamp, reports};
 
@@ -371,14 +371,24 @@ async fn logged_errors_keep_names_and_no_values() {
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
     let schema = "CREATE TYPE mood AS ENUM ('sensitive');
-        CREATE TABLE notes (body text PRIMARY KEY); INSERT INTO notes VALUES ('sensitive a')";
+        CREATE TABLE notes (body text PRIMARY KEY); INSERT INTO notes VALUES ('sensitive a');
+        CREATE FUNCTION deny_access(body text) RETURNS int PARALLEL SAFE LANGUAGE plpgsql
+          AS 'BEGIN RAISE insufficient_privilege USING MESSAGE = body; END'";
     client.batch_execute(schema).await.unwrap();
     let result = client
         .query("SELECT to_tsquery($1)", &[&"sensitive a"])
         .await;
     let error = result.unwrap_err();
     assert!(error.as_db_error().unwrap().message().contains("sensitive"));
+    // Positions count bytes in this encoding.
+    let creation = "CREATE DATABASE bytes ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0";
+    client.batch_execute(creation).await.unwrap();
+    let other_client = connect_client(&main.url.replace("/app", "/bytes")).await;
+    let statement = "SELECT 'é', 'sensitive'::regclass";
+    other_client.batch_execute(statement).await.unwrap_err();
     for statement in [
+        "SELECT pg_database_size(body) FROM notes",
+        "LOAD 'sensitive'",
         "SELECT 'sensitive ''a'::tsvector",
         "SELECT 'sensitive'::regclass",
         "SELECT body::tsquery FROM notes",
@@ -394,6 +404,9 @@ async fn logged_errors_keep_names_and_no_values() {
         // Each version has one of these settings.
         "SET force_parallel_mode = on; SELECT body::tsquery FROM notes",
         "SET debug_parallel_query = on; SELECT body::tsquery FROM notes",
+        "SET force_parallel_mode = on; SELECT deny_access(body) FROM notes",
+        "SET debug_parallel_query = on; SELECT deny_access(body) FROM notes",
+        "SELECT body::mood FROM notes",
         "INSERT INTO notes VALUES ('sensitive a')",
         "SELECT 'sensitive', missing_column FROM notes",
         "DROP TABLE missing_table",
@@ -414,6 +427,7 @@ async fn logged_errors_keep_names_and_no_values() {
     for expected in [
         "syntax error in tsquery",
         "for type integer",
+        "for enum mood",
         "notes_pkey",
         "missing_column",
     ] {

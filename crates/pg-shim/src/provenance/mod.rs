@@ -13,7 +13,7 @@ use provenance::Effects;
 use std::cell::{LazyCell, RefCell};
 use std::ffi::{CStr, c_char, c_void};
 
-pub use columns::classify_conversion;
+pub use columns::{classify_conversion, decode_text};
 pub use runs::{begin_client_wait, end_client_wait};
 pub use statements::{begin_statement, finish_statement, record_object_access};
 pub use writes::record_writes;
