@@ -25,7 +25,7 @@ Details that differ from the first plan:
 - **`pg_class` is compared row by row**, because `TRUNCATE`, `REFRESH` and `RESTART` update it without changing the schema.
 - **Both sides still use `psql`, not `tokio-postgres`.** The source URL promises libpq's service files, password file, certificates and host lists, and the tenant's URL uses libpq's root certificate. The loader gets its statements as arguments, so it reads no command from the source's output.
 
-No snapshot covers sequences. They are read by the statement that takes it, but a `setval` of a transaction that is still open leaves a sequence behind its rows, as its abort would in the source. The import lists every such sequence of a unique column. Advancing it would be a guess, since a source can be in that state on purpose.
+No snapshot covers sequences. They are read by the statement that takes it, but a `setval` of a transaction that is still open leaves a sequence behind its rows, as its abort would in the source. The import lists every such sequence of a numeric column. A first version read only columns that start a unique index, and so missed the second column of a composite key. Any other column costs one scan in the tenant. Advancing it would be a guess, since a source can be in that state on purpose.
 
 ## Poolers
 

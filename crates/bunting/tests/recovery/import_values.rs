@@ -435,13 +435,16 @@ async fn fails_at_once_without_the_privilege_to_lock_a_table() {
 async fn names_a_sequence_that_an_open_transaction_has_set_back() {
     let (_source, url) = start_source(
         "ALTER DATABASE source OWNER TO reader; SET ROLE reader;
-         CREATE TABLE items (id serial PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE, ahead serial UNIQUE);
-         INSERT INTO items SELECT FROM generate_series(1, 9)",
+         CREATE TABLE items (id serial PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE, ahead serial UNIQUE,
+           unindexed serial, amount numeric, unused int);
+         CREATE SEQUENCE owned_ids OWNED BY items.amount; CREATE SEQUENCE unused_ids OWNED BY items.unused;
+         INSERT INTO items (amount) SELECT nextval('owned_ids') FROM generate_series(1, 9)",
     );
     let (cluster, writer) = tokio::join!(TestCluster::start(), connect_client(&url));
-    let reset = "BEGIN; DELETE FROM items; SELECT setval('items_id_seq', 9, false), setval('items_number_seq', -8)";
+    let reset = "BEGIN; DELETE FROM items; SELECT setval('items_id_seq', 9, false), setval('items_number_seq', -8),
+        setval('items_unindexed_seq', 1), setval('owned_ids', 1)";
     query_rows(&writer, reset).await;
-    let expected = "setval: public.items_id_seq, public.items_number_seq\n";
+    let expected = "setval: public.items_id_seq, public.items_number_seq, public.items_unindexed_seq, public.owned_ids\n";
     run_import(&cluster, &["--from", &url], &[expected]).await;
 }
 

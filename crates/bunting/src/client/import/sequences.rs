@@ -13,7 +13,7 @@ SELECT format('SELECT setval(%L, %L, %L)', id, item -> 1 ->> 'last_value', item 
 FROM json_array_elements(:'sequences') item, to_regclass(format('%I.%I', item -> 0 ->> 'schema_name', item -> 0 ->> 'name')) id
 WHERE id IS NOT NULL \gexec";
 
-/// Reads only columns that start a unique index.
+/// Reads each column that owns a sequence or has one as its default. Without an index, that is a scan.
 const LIST_LAGGING_SEQUENCES: &str = r"
 SET search_path = '';
 SELECT DISTINCT format('SELECT %1$L FROM %1$s s WHERE ((SELECT %2$s(%3$I) FROM %4$s) - s.last_value::numeric) * %5$s >= s.is_called::int',
@@ -21,10 +21,10 @@ SELECT DISTINCT format('SELECT %1$L FROM %1$s s WHERE ((SELECT %2$s(%3$I) FROM %
 FROM (
   SELECT refobjid, adrelid, adnum FROM pg_attrdef d JOIN pg_depend ON (classid, objid, refclassid) = (d.tableoid, d.oid, 'pg_class'::regclass)
   WHERE pg_get_expr(adbin, adrelid) ^@ 'nextval('
-  UNION SELECT objid, refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
+  UNION SELECT objid, refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i')
 ) uses (seqrelid, attrelid, attnum) JOIN pg_sequence USING (seqrelid) JOIN pg_attribute USING (attrelid, attnum)
-JOIN pg_index ON indrelid = attrelid AND indkey[0] = attnum AND indisunique
-WHERE atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)
+JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p')
+WHERE atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype, 'numeric'::regtype)
   AND has_table_privilege(attrelid, 'SELECT') AND has_table_privilege(seqrelid, 'SELECT') ORDER BY 1 \gexec";
 
 #[derive(Deserialize, Serialize)]
