@@ -210,7 +210,9 @@ async function offerIntervalRestore(context, activity, interval) {
   const earlierGroup = destructive.findLast(({ commit_time }) => commit_time <= since);
   const first = events.at(-1);
   if (!first && earlierGroup) return openEventRestoreDialog(context, earlierGroup);
-  if (first && !earlierGroup && countUnlistedDeletes([interval], events) <= 0)
+  // A burst's count includes its rows in later bars.
+  const counted = events.filter(({ group }) => group !== "burst");
+  if (first && !earlierGroup && countUnlistedDeletes([interval], counted) <= 0)
     return openEventRestoreDialog(context, first);
   let description = `Just before the ${formatQuantity(interval.commit_count, "commit")} of this bar`;
   if (earlierGroup)

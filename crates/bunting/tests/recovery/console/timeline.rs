@@ -75,6 +75,27 @@ async fn a_delete_without_an_event_is_counted_and_its_bar_restores_it() {
 }
 
 #[tokio::test]
+async fn a_bar_restores_a_delete_before_a_burst_that_outlasts_it() {
+    let (cluster, main, browser) = start_with_orders(5000).await;
+    let setup = "CREATE TABLE notes AS SELECT generate_series(1, 400) id";
+    run_sql(&main, setup).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let since = get_current_time();
+    let deletes = "DO $$ BEGIN
+        DELETE FROM orders WHERE id <= 9; COMMIT;
+        FOR i IN 1..400 LOOP
+            DELETE FROM notes WHERE id = i; COMMIT;
+            IF i = 100 THEN PERFORM pg_sleep(2); END IF;
+        END LOOP; END $$";
+    run_sql(&main, deletes).await;
+    let until = get_current_time();
+    let view = format!("branch=main&table=none&since={since}&until={until}");
+    load_view(&browser, &view).await;
+    click_bar(&browser).await;
+    assert_eq!(finish_restore(&cluster, &browser, "rescue").await, 5000);
+}
+
+#[tokio::test]
 async fn a_bar_inside_a_burst_restores_the_whole_burst() {
     let (cluster, main, browser) = start_with_orders(5000).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
