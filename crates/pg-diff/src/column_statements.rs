@@ -16,6 +16,9 @@ const DEFAULT_SETTINGS: [(&str, &str); 6] = [
     ("lc_monetary", "C"),
 ];
 
+/// Marks a string constant that the log lacks. Unlike the log's own `'?'`, it is a syntax error.
+pub(crate) const MISSING_CONSTANT: &str = "{constant}";
+
 /// The commits of one branch that changed the catalogs of the compared database. Empty if that history has expired.
 pub(crate) struct CatalogCommits(Vec<Commit>);
 
@@ -70,7 +73,10 @@ impl CatalogCommits {
             let is_selected = changes.any(|it| {
                 it.operation != ColumnOperation::Drop && table_oids.contains(&it.table_oid)
             });
-            let text = statement.text.as_ref().filter(|_| is_selected)?;
+            let mut text = statement.text.clone().filter(|_| is_selected)?;
+            if statement.is_text_redacted {
+                text = text.replace("'?'", MISSING_CONSTANT);
+            }
             let settings = statement.settings.iter();
             let settings =
                 settings.filter(|(name, value)| !DEFAULT_SETTINGS.contains(&(name, value)));

@@ -4,9 +4,9 @@
 //! column. So a script copies values only between columns that are provably unconverted, or whose
 //! conversions the log shows to be the same in both branches.
 
-use crate::column_statements::{CatalogCommits, are_same_statements};
+use crate::column_statements::{CatalogCommits, MISSING_CONSTANT, are_same_statements};
 use crate::executor::catalog::{Column, list_columns};
-use crate::table::{ColumnPair, Table};
+use crate::table::{ColumnPair, Table, count_shared_columns};
 use crate::{Branches, Comparison, Result, Session, refuse_request};
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
@@ -226,12 +226,42 @@ pub(crate) async fn check_added_columns(
         column.generation_expression.is_none() && shared.all(|it| it.number != column.number)
     });
     if added.is_empty() {
-        return Ok(());
+        return check_replaced_columns(comparison, [old_table, new_table], columns).await;
     }
     let cause = format!(
         "only branch {:?} has these columns: {}",
         comparison.new.branch,
         Vec::from_iter(added.into_iter().map(|it| it.quoted_name)).join(", ")
+    );
+    refuse_table(comparison, [old_table, new_table], &cause).await
+}
+
+/// Refuses a column that has taken the name of a dropped one in one branch, as when a migration fills
+/// a new column with converted values and then renames it.
+async fn check_replaced_columns(
+    comparison: &Comparison<impl Branches>,
+    [old_table, new_table]: [&Table; 2],
+    columns: &[ColumnPair],
+) -> Result<()> {
+    if comparison.request.without_conversion || old_table.oid != new_table.oid {
+        return Ok(());
+    }
+    let shared_count = count_shared_columns(comparison, old_table.oid).await?;
+    let is_replaced = |pair: &&ColumnPair| {
+        pair.new.as_ref().is_some_and(|new| {
+            new.generation_expression.is_none()
+                && new.number != pair.old.number
+                && Some(new.number.min(pair.old.number)) <= shared_count
+        })
+    };
+    let replaced = columns.iter().filter(is_replaced);
+    let names = Vec::from_iter(replaced.map(|pair| &*pair.old.quoted_name));
+    if names.is_empty() {
+        return Ok(());
+    }
+    let cause = format!(
+        "a branch has dropped these columns and given their names to new ones, whose values may be converted: {}",
+        names.join(", ")
     );
     refuse_table(comparison, [old_table, new_table], &cause).await
 }
@@ -255,6 +285,12 @@ async fn refuse_table(
          in the branch that lacks them, and repeat this command. If the log cannot confirm that, state it with --without-conversion",
         tables[0].name
     );
+    let mut lacking_statements = old[shared_count..].iter().chain(&new[shared_count..]);
+    if lacking_statements.any(|it| it.contains(MISSING_CONSTANT)) {
+        message += &format!(
+            ". The log omits string constants, so replace each {MISSING_CONSTANT} with the migration's own"
+        );
+    }
     for (session, statements) in [
         (&comparison.old, &new[shared_count..]),
         (&comparison.new, &old[shared_count..]),

@@ -447,6 +447,56 @@ async fn a_script_is_refused_until_both_branches_have_had_a_conversion() {
 }
 
 #[tokio::test]
+async fn a_refusal_prints_no_runnable_statement_with_a_redacted_constant() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, code text); INSERT INTO t VALUES (1, 'a')";
+    run_sql(&main, setup).await;
+    let old = cluster.create_branch(&main, "old").await;
+    let change = "DELETE FROM t; ALTER TABLE t ALTER code TYPE varchar(9) USING 'x-' || code";
+    run_sql(&main, change).await;
+    let mut arguments = vec!["diff", "shop", "old", "main", "--table=t", "--sql"];
+    let failure = cluster.expect_failure(&arguments).await;
+    let (advice, statements) = failure.get_message().split_once(" lacks: ").unwrap();
+    let client = old.connect_client().await;
+    client.batch_execute(statements).await.unwrap_err();
+    assert!(advice.contains("replace each {constant}"), "{advice}");
+
+    run_sql(&old, &statements.replace("{constant}", "'x-'")).await;
+    arguments.push("--without-conversion");
+    run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+    let client = main.connect_client().await;
+    assert_eq!(query_text(&client, "SELECT code FROM t").await, "x-a");
+}
+
+#[tokio::test]
+async fn a_script_is_refused_until_both_branches_have_replaced_a_column() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup =
+        "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 1), (2, 2)";
+    run_sql(&main, setup).await;
+    let old = cluster.create_branch(&main, "old").await;
+    let migration = "ALTER TABLE t ADD cents int; UPDATE t SET cents = total * 100;
+        ALTER TABLE t DROP total; ALTER TABLE t RENAME cents TO total";
+    run_sql(&main, &format!("DELETE FROM t WHERE id = 1; {migration}")).await;
+    let arguments = ["diff", "shop", "old", "main", "--table=t", "--sql"];
+    let failure = cluster.expect_failure(&arguments).await;
+    assert!(
+        failure.get_message().contains("converted: total."),
+        "{failure:?}"
+    );
+    let stated_arguments = [&arguments[..], &["--without-conversion"]].concat();
+    cluster.run_command(&stated_arguments).await;
+
+    run_sql(&old, migration).await;
+    run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+    let query = "SELECT array_agg(total ORDER BY id) FROM t";
+    let client = main.connect_client().await;
+    assert_eq!(query_text(&client, query).await, "{100,200}");
+}
+
+#[tokio::test]
 async fn a_script_is_refused_after_a_conversion_of_a_table_without_partitions() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
