@@ -298,6 +298,12 @@ pub struct ListedMigration {
     pub id: TransactionId,
     /// The instant before the event's commit.
     pub restore_time: Time,
+    /// The event's `restore_at`, which precedes its whole action.
+    #[serde(default)]
+    pub action_restore_time: Time,
+    /// When the client began to connect the session that ran it.
+    #[serde(default)]
+    pub connection_time: Time,
 }
 
 /// The attempts of `bunting undo --apply` to reverse `statement`, and sums over its table.

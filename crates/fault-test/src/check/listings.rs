@@ -20,7 +20,11 @@ pub(super) fn check_listings(
         };
         let chains = histories.get_chains(&listing.branch);
         let mut listed_ids = HashSet::new();
-        for &ListedMigration { id, restore_time } in &listing.migrations {
+        for migration in &listing.migrations {
+            let (id, restore_time) = (migration.id, migration.restore_time);
+            if migration.action_restore_time + 1 + tolerance < migration.connection_time {
+                report_problem(id, "is in an action that starts before its session");
+            }
             if !listed_ids.insert(id) {
                 report_problem(id, "is listed twice");
             }
@@ -33,7 +37,7 @@ pub(super) fn check_listings(
             };
             let depth = forest.get_depth(id);
             if restore_time + 1 + tolerance < chains[chain_index].path[depth - 1].commit_sent_at {
-                report_problem(id, "has a restore_at before its COMMIT was sent");
+                report_problem(id, "has a commit_time before its COMMIT was sent");
             }
             let restores = index.copy_requests.iter().filter(|request| {
                 request.restore_time == Some(restore_time) && request.source == listing.branch
@@ -45,7 +49,7 @@ pub(super) fn check_listings(
                     .get(chain_index)
             });
             if heads.any(|&head| forest.get_depth(head) >= depth) {
-                report_problem(id, "is in a copy at its restore_at");
+                report_problem(id, "is in a copy from before its commit_time");
             }
         }
         for chain in chains {

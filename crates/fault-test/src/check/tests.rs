@@ -135,6 +135,8 @@ impl RecordBuilder {
         let migrations = migrations.iter().map(|&(id, time)| ListedMigration {
             id,
             restore_time: time * SECOND,
+            action_restore_time: time * SECOND,
+            connection_time: 0,
         });
         self.add_event(Event::HistoryListing(HistoryListing {
             branch: MAIN.to_owned(),
@@ -560,6 +562,18 @@ fn detects_a_listed_instant_whose_copy_holds_the_migration() {
             .list_migrations(0, &[(3, 31), (4, 41)])
             .copy_main(Some(31), ids)
             .expect_violations(expected);
+    }
+}
+
+#[test]
+fn detects_an_action_that_starts_before_its_session() {
+    for (connection_second, expected) in [(20, &[][..]), (35, &[History])] {
+        let mut record = build_record().list_migrations(0, &[(3, 31), (4, 41)]);
+        let Some(Event::HistoryListing(listing)) = record.events.last_mut() else {
+            panic!("the last event must be the listing");
+        };
+        listing.migrations[0].connection_time = connection_second * SECOND;
+        record.expect_violations(expected);
     }
 }
 

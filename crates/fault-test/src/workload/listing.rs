@@ -34,7 +34,10 @@ pub(super) async fn list_migrations(branch: &Branch) -> anyhow::Result<Vec<Liste
             "restore_at does not directly precede the first commit of the action of {event}"
         );
     }
-    let migrations: Vec<_> = events.iter().filter_map(parse_migration).collect();
+    let migrations: Vec<_> = events
+        .iter()
+        .filter_map(|event| parse_migration(branch, event))
+        .collect();
     let since = parse_time(&history["next_until"]).or(parse_time(&history["since"]));
     let listing = HistoryListing {
         branch: branch.id.clone(),
@@ -49,13 +52,16 @@ pub(super) async fn list_migrations(branch: &Branch) -> anyhow::Result<Vec<Liste
     Ok(migrations)
 }
 
-fn parse_migration(event: &Value) -> Option<ListedMigration> {
+fn parse_migration(branch: &Branch, event: &Value) -> Option<ListedMigration> {
     let id = event["table"]
         .as_str()?
         .strip_prefix(MIGRATION_VIEW_PREFIX)?;
+    let id = id.parse().ok()?;
+    let connection_time = branch.context.connection_times.lock().get(&id).copied();
     Some(ListedMigration {
-        id: id.parse().ok()?,
-        // `restore_at` precedes the session's whole run, so it is no bound of this one commit.
+        id,
         restore_time: parse_time(&event["commit_time"])? - 1,
+        action_restore_time: parse_time(&event["restore_at"])?,
+        connection_time: connection_time.unwrap_or_default(),
     })
 }

@@ -59,6 +59,8 @@ pub struct Context {
     /// The copies that have a log of their own, by ID.
     written_copies: Mutex<BTreeMap<String, Arc<Branch>>>,
     passwords: Passwords,
+    /// When the session of each migration began to connect.
+    connection_times: Mutex<BTreeMap<TransactionId, Time>>,
     /// Announces each command of the administrator, so that a scenario can aim a fault at it.
     operation_starts: broadcast::Sender<OperationKind>,
 }
@@ -80,6 +82,7 @@ impl Context {
             pending_requests: TaskTracker::new(),
             written_copies: Mutex::default(),
             passwords: Passwords::default(),
+            connection_times: Mutex::default(),
             operation_starts: broadcast::Sender::new(64),
         })
     }
@@ -94,6 +97,7 @@ impl Context {
             written_copies: Mutex::default(),
             passwords: Passwords::default(),
             operation_starts: broadcast::Sender::new(1),
+            connection_times: Mutex::default(),
             ..*self
         })
     }

@@ -43,6 +43,7 @@ pub struct Session {
     branch_id: String,
     /// Whether the administrator changes this tenant's branch names and password.
     records_lookups: bool,
+    connection_time: Time,
     client: Client,
     _connection: ConnectionTask,
 }
@@ -73,6 +74,7 @@ impl Session {
             branch_id: branch.id.clone(),
             records_lookups: password.is_some(),
             branch,
+            connection_time: start,
             client,
             _connection,
         };
@@ -169,6 +171,11 @@ impl Session {
             if is_migration {
                 weighted_balance_sum += REBUILT_ROW_COUNT * amount;
                 sql += &format_rebuild_statements(id, amount);
+                self.branch
+                    .context
+                    .connection_times
+                    .lock()
+                    .insert(id, self.connection_time);
             }
         }
         let started_at = get_time();
