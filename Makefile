@@ -18,7 +18,7 @@ CHECK_TARGETS := $(foreach path,$(filter-out crates/bunting/%,$(wildcard crates/
 THREAD_COUNT := $(or $(NEXTEST_TEST_THREADS),$(shell nproc))
 IS_PARALLEL := $(shell test $(THREAD_COUNT) -ge 16 && echo true)
 # Beside the pass on 15, this share makes both end together.
-THREAD_COUNT_18 := $(if $(IS_PARALLEL),$(shell expr $(THREAD_COUNT) / 3),$(THREAD_COUNT))
+THREAD_COUNT_18 := $(if $(IS_PARALLEL),$(shell expr $(THREAD_COUNT) / 2),$(THREAD_COUNT))
 CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
@@ -32,7 +32,7 @@ run_installation = mkdir -p $(TOOLS) && { flock 8 && { $(1); }; } 8>$(TOOLS)/ins
 install_conda_postgresql = { versions=$$(scripts/fetch-postgresql-tests --list-versions $(2)) && \
 	scripts/install-conda-packages $(1) "postgresql ==$$(echo "$$versions" | sed 's/|/|==/g')" $(3); }
 
-.PHONY: abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: test-setup abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
 
 all: build postgresql-18
 
@@ -58,11 +58,15 @@ test-binaries:
 earlier-release:
 	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_EARLIER_BINARY" || scripts/build-earlier-release,true)
 
-test-on-15: test-tools test-binaries earlier-release
+# The writeback of the builds' gigabytes would stall the first tests' disk writes.
+test-setup: test-tools test-binaries earlier-release
+	sync
+
+test-on-15: test-setup
 	cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
 
 # Its output is printed at its end, so that it does not mix with that of the pass on 15.
-test-on-18: test-tools test-binaries earlier-release
+test-on-18: test-setup
 	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked --test-threads $(THREAD_COUNT_18) \
 		-E '($(VERSION_SPECIFIC_TESTS)) & $(RUNNABLE_TESTS)' >$(TARGET)/test-on-18.log 2>&1; \
 		status=$$?; cat $(TARGET)/test-on-18.log; exit $$status
@@ -70,7 +74,7 @@ test-on-18: test-tools test-binaries earlier-release
 test-documentation: test-binaries
 	cargo test --workspace --locked --doc
 
-test-18: test-tools test-binaries earlier-release
+test-18: test-setup
 	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
 
 # The storage suite on a second build, linked against an older glibc.

@@ -26,8 +26,8 @@ dominates, was wrong: once waiting tests count as one thread, CI is bound by CPU
 | Change | Gain |
 |---|---|
 | Debug builds compile the shims incrementally at `opt-level` 1, without LTO | After a comment was added to the shim, 18.5 s became 1.8 s; to `types`, 23.3 s became 2.8 s. Only release builds now run the shim with fat LTO |
-| One thread for a cluster test, and two for those that use more than a core | Up to 32 clusters at a time instead of 16. Not measured by itself |
-| The pass on 18 runs beside that on 15, with a third as many threads | By the sums above, both end together. Not measured by itself |
+| The pass on 18 runs beside that on 15, with half as many threads | Not measured by itself |
+| `sync` after the builds | See below |
 | The lint has its own target directory, and runs beside the builds and tests | Not measured by itself |
 | `Timeouts::SHORT` | Three tests went from 54, 26 and 49 s to 33, 14 and 24 s, at different loads. CPU time is almost unchanged |
 | Undo's 435 cases are data files | A new case needs no compilation |
@@ -38,6 +38,7 @@ Fault tests counted as three threads for a while, which lowered the load that th
 
 | Option | Why |
 |---|---|
+| One thread for each cluster that mostly waits, so up to 42 at once | The estimate counted only CPU. In the first whole run, beside other builds, the kernel throttled the writeback of 9 GB of build output, 1,300 threads waited for it, and the load passed 900. Ten fault tests failed or timed out. After a `sync` the disk was still saturated at a load of 390 |
 | Short timeouts for every scenario test | Tests that delay a write by 4 s or a request by 10 s depend on the real values, and shorter failure detection would misfire on a saturated machine |
 | A shorter delay of the fence job | It must exceed a catalog write's timeout of 8 s |
 | Four runtime threads for each node, or no huge pages | One scenario file took 27.6 and 26.5 CPU seconds against 30.8, and 26.3 in another unchanged run. In its profile PostgreSQL has 49% |

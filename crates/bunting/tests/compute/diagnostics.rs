@@ -70,7 +70,7 @@ async fn owner_uses_statement_statistics_plans_and_the_replica_role() {
         cluster.expect_failure(&arguments).await.get_code(),
         "conflict"
     );
-    cluster.run_command(&arguments[..4]).await;
+    cluster.run_command(&arguments[..5]).await;
     assert_eq!(
         query_i64(&owner, "SELECT count(*) FROM orders JOIN lines USING (id)").await,
         2

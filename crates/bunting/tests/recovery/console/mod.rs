@@ -40,8 +40,15 @@ async fn select_branch(browser: &Browser, name: &str) {
 async fn load_view(browser: &Browser, parameters: &str) {
     let script = "history.replaceState(null, '', '#tenant=shop&' + arguments[0])";
     browser.find_element("#workspace").await;
-    browser.run_script(script, parameters).await;
-    browser.client.refresh().await.unwrap();
+    let check = "const actual = new URLSearchParams(location.hash.slice(1));
+        return [...new URLSearchParams(arguments[0])].every(([name, value]) => (actual.get(name) ?? '') === value)";
+    // A refresh that is in flight writes its own view to the address.
+    test_cluster::wait_until("the page has loaded the view", async || {
+        browser.run_script(script, parameters).await;
+        browser.client.refresh().await.unwrap();
+        browser.run_script(check, parameters).await == true
+    })
+    .await;
     browser.find_element("#timeline svg").await;
 }
 
