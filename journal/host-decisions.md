@@ -25,4 +25,7 @@ replaces a writer that holds a lease or has reported its stop.
   awaited, so an assertion inside a simulated task could fail unnoticed. A panic now fails its seed. That exposed seeds 50,126 and 121,143,
   in the verification of layers.
 
+Eight bugs were planted, and 150 seeds found seven, each within the first 16. The eighth removed the second of a hand-over's two checks of the
+generation, which matters only if a later compute starts during the drain. It is not in `scripts/plant-bugs`.
+
 Idleness, the timeouts of a start and a stop, and the drain of transactions are still outside the simulation.

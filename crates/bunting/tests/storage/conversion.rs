@@ -225,6 +225,8 @@ async fn start_waits_for_a_host_that_has_staged_the_rows_whichever_release_uploa
         cluster.clear_faults().await;
         cluster.set_binary(get_binary_path());
         cluster.add_node("compute-host").await;
+        let is_down = async || cluster.read_log("controller-1").contains("node is down");
+        wait_until("the killed host counts as down", is_down).await;
         let failure = cluster.expect_failure(&RESTART).await;
         let expected = "`bunting node remove compute-1`";
         assert!(failure.get_message().contains(expected), "{failure:?}");
