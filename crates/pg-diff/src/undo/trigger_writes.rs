@@ -15,11 +15,16 @@ const ON_INSERT: i32 = 4;
 const ON_DELETE: i32 = 8;
 const ON_UPDATE: i32 = 16;
 
-/// Lists the triggers, rules and actions of foreign keys that can write.
+/// Lists the triggers, rules and actions of foreign keys that can write. A statement-level trigger is listed for each
+/// partition and child too, because it has no copy there.
 const LIST_TRIGGERS: &str = "
-SELECT tgrelid::int8 AS table_oid, tgtype::int AS events, tgisinternal AS is_foreign_key, false AS is_rule,
-  pg_describe_object(tableoid, oid, 0) AS name
-FROM pg_trigger WHERE NOT tgisinternal OR tgfoid::regproc::text ~ 'RI_FKey_(cascade|set)'
+WITH RECURSIVE targets (trigger_oid, table_oid) AS (
+  SELECT oid, tgrelid FROM pg_trigger
+  UNION SELECT trigger_oid, inhrelid FROM targets JOIN pg_inherits ON inhparent = table_oid
+    JOIN pg_trigger t ON t.oid = trigger_oid WHERE tgtype & 1 = 0)
+SELECT table_oid::int8, tgtype::int AS events, tgisinternal AS is_foreign_key, false AS is_rule,
+  pg_describe_object(t.tableoid, oid, 0) AS name
+FROM targets JOIN pg_trigger t ON oid = trigger_oid WHERE NOT tgisinternal OR tgfoid::regproc::text ~ 'RI_FKey_(cascade|set)'
 UNION ALL
 SELECT ev_class::int8, CASE ev_type WHEN '2' THEN 16 WHEN '3' THEN 4 ELSE 8 END, false, true,
   pg_describe_object(tableoid, oid, 0)
