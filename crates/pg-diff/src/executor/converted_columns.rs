@@ -9,6 +9,8 @@ use super::input::{Identity, SourceColumn};
 use super::target::Target;
 use crate::undo::Snapshots;
 use crate::undo::column_history::TableLog;
+use crate::undo::references::FIRST_USER_OID;
+use crate::undo::sessions::open_session;
 use crate::{Result, Session};
 use std::collections::BTreeMap;
 use types::Lsn;
@@ -39,18 +41,39 @@ impl SourceColumn {
     }
 }
 
+/// Whether an expression reads `old` as `text`, although a function may have been the cast from its type.
+async fn may_bypass_cast(
+    session: &Session,
+    snapshots: &dyn Snapshots,
+    log: &TableLog,
+    old: &Column,
+) -> Result<bool> {
+    let query = "SELECT EXISTS (SELECT FROM pg_type WHERE oid = $1)";
+    if old.type_oid < FIRST_USER_OID
+        || old.type_parts.is_empty() && session.query_values(query, &[&old.type_oid]).await?[0]
+    {
+        return Ok(false);
+    }
+    let before = open_session(snapshots, log.cuts.start.lsn).await?;
+    let query = "SELECT EXISTS (SELECT FROM pg_cast WHERE castsource = $1 AND castfunc <> 0)";
+    Ok(
+        log.may_change_cast("CREATE CAST")
+            || before.query_values(query, &[&old.type_oid]).await?[0],
+    )
+}
+
 /// Returns the cast from `old` to `column`, which is the same column, if `log` proves that nothing else converted it.
 async fn find_cast(
     session: &Session,
+    snapshots: &dyn Snapshots,
     log: &TableLog,
     old: &Column,
     column: &Column,
 ) -> Result<Option<Expression>> {
-    let has_named_parts = !old.type_parts.is_empty() || !column.type_parts.is_empty();
     let is_known =
-        log.is_recorded_since(Lsn::ZERO) && !(has_named_parts && log.may_alter_type_text());
+        log.is_recorded_since(Lsn::ZERO) && !may_bypass_cast(session, snapshots, log, old).await?;
     // A conversion without a rewrite may lack provenance, so the casts must end at the current type.
-    let casts = log.find_casts(column.number).filter(|casts| {
+    let casts = log.find_casts(column.number, old.type_oid).filter(|casts| {
         let last = casts
             .steps
             .last()
@@ -130,7 +153,7 @@ pub(super) async fn list_converted_columns(
             conversion = Conversion::WithinStep;
         } else if is_same_table
             && old.number == column.number
-            && let Some(cast) = find_cast(session, &log, old, column).await?
+            && let Some(cast) = find_cast(session, snapshots, &log, old, column).await?
         {
             conversion = Conversion::Cast(cast);
         }

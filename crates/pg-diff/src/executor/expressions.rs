@@ -16,12 +16,9 @@ use postgres_protocol::escape::escape_identifier;
 const ROW_TYPE: &str = "pg_temp.undo_old_row";
 const FUNCTION: &str = "pg_temp.undo_evaluate";
 
-/// An assignment fails for a string that is too long, whereas a cast to its modifier would truncate it.
-const FORMAT_CAST_TYPE: &str = "
-SELECT format_type(oid, CASE WHEN $3 OR coalesce((SELECT typcategory FROM pg_type e WHERE e.oid = t.typelem AND t.typcategory = 'A'),
-  typcategory) NOT IN ('S', 'V') THEN $2::int ELSE -1 END) FROM pg_type t WHERE oid = $1";
-
 pub(super) struct Expression {
+    /// The PL/pgSQL variables that `text` can read.
+    declarations: String,
     text: String,
     settings: Vec<(String, String)>,
     /// It comes from `--set`.
@@ -31,6 +28,7 @@ pub(super) struct Expression {
 impl Expression {
     pub fn from_assignment(text: &str) -> Self {
         Self {
+            declarations: String::new(),
             text: text.to_owned(),
             settings: Vec::new(),
             is_assignment: true,
@@ -43,18 +41,26 @@ impl Expression {
         operand: &str,
         casts: Casts,
     ) -> Result<Option<Self>> {
-        let mut text = operand.to_owned();
-        for step in &casts.steps {
+        let (mut declarations, mut text) = (String::new(), format!("($1).{operand}"));
+        let query = "SELECT format_type(oid, $2) FROM pg_type WHERE oid = $1";
+        for (index, step) in casts.steps.iter().enumerate() {
             let (oid, modifier) = (&step.target.oid, &step.target.modifier);
             let names = session
-                .query_values::<String>(FORMAT_CAST_TYPE, &[oid, modifier, &step.is_explicit])
+                .query_values::<String>(query, &[oid, modifier])
                 .await?;
             let Some(name) = names.first() else {
                 return Ok(None);
             };
-            text += &format!("::{name}");
+            if step.is_explicit {
+                text += &format!("::{name}");
+            } else {
+                // An assignment fails for a string that is too long, also in a domain. `::` would truncate it.
+                declarations += &format!("value_{index} {name} := {text}; ");
+                text = format!("casts.value_{index}");
+            }
         }
         Ok(Some(Self {
+            declarations,
             text,
             settings: casts.settings,
             is_assignment: false,
@@ -69,8 +75,8 @@ impl Expression {
         column: &Column,
     ) -> Result<()> {
         let body = format!(
-            "#variable_conflict use_column\nBEGIN RETURN (SELECT (\n{}\n) FROM (SELECT ($1).*) old); END",
-            self.text
+            "#variable_conflict use_column\n<<casts>> DECLARE {}BEGIN RETURN (SELECT (\n{}\n) FROM (SELECT ($1).*) old); END",
+            self.declarations, self.text
         );
         let settings = self.settings.iter().map(|(name, value)| {
             format!(
@@ -218,20 +224,25 @@ fn split_versions<'a>(fields: &[&'a str], column_count: usize) -> [Option<Vec<&'
     })
 }
 
-/// An enum, a composite type and a type that was dropped since are read as `text`.
+/// An enum, a composite type and a type that was dropped since are read as `text`. A column keeps its collation if that
+/// still exists.
 async fn format_fields(session: &Session, columns: &[SourceColumn]) -> Result<String> {
     let names = Vec::from_iter(columns.iter().map(|it| &it.definition.base_type));
     let query = "SELECT to_regtype(name) IS NOT NULL FROM unnest($1::text[]) name";
     let are_present: Vec<bool> = session.query_values(query, &[&names]).await?;
-    Ok(join_list(columns.iter().zip(are_present).map(
-        |(source, is_present)| {
+    let clauses = Vec::from_iter(columns.iter().map(|it| &it.definition.collation_clause));
+    let query = "SELECT CASE WHEN to_regcollation(nullif(substr(clause, length(' COLLATE ')), '')) IS NULL THEN '' ELSE clause END
+FROM unnest($1::text[]) clause";
+    let clauses: Vec<String> = session.query_values(query, &[&clauses]).await?;
+    Ok(join_list(columns.iter().zip(are_present).zip(clauses).map(
+        |((source, is_present), clause)| {
             let column = &source.definition;
             let type_name = if is_present && column.type_parts.is_empty() {
                 &column.base_type
             } else {
                 "text"
             };
-            format!("{} {type_name}", column.quoted_name)
+            format!("{} {type_name}{clause}", column.quoted_name)
         },
     )))
 }

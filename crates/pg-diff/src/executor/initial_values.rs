@@ -17,7 +17,7 @@ use serde::Deserialize;
 use types::provenance::FirstValue;
 
 const UNRECORDED: &str = "the log does not record the value that it gave to older rows";
-const CONVERTED: &str = "was converted by an expression";
+const CONVERTED: &str = "was converted by an expression, or by a cast that may have changed";
 const BACKFILLED: &str = "a later update may have been a backfill";
 const EMPTY: &str = "the table had no row that would show a backfill";
 
@@ -30,9 +30,12 @@ WITH RECURSIVE ancestors (oid) AS (
 SELECT oid::int8, oid::regclass AS name, relfilenode::int8 AS filenode FROM relatives JOIN pg_class USING (oid) WHERE relkind = 'r'
 ORDER BY oid <> $1, oid";
 
-/// Whether the transaction $3 has set the default of column $2 of table $1, or that column is an identity.
+/// Whether the transaction $3 has set the default of column $2 of table $1, or that column is an identity. A domain's
+/// constraint also computes a default that is only stable, such as `now()`, whose next value is not that of the older rows.
 const HAS_DEFAULT_OF: &str = "
-SELECT attidentity <> '' OR d.xmin::text::int8 = ANY ($3) IS TRUE
+SELECT attidentity <> '' OR d.xmin::text::int8 = ANY ($3) IS TRUE AND (
+  SELECT coalesce(max(provolatile::text) FILTER (WHERE provolatile <> 'i') = 'v', adbin::text !~ 'SQLVALUEFUNCTION')
+  FROM regexp_matches(adbin::text, 'funcid ([0-9]+)', 'g') match JOIN pg_proc p ON p.oid = match[1]::oid)
 FROM pg_attribute LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = $1 AND attnum = $2";
 
 #[derive(Clone, PartialEq)]
@@ -137,7 +140,7 @@ impl AddedColumns<'_> {
         let Some(addition) = addition.filter(|it| log.is_recorded_since(it.commit.before)) else {
             return Ok(InitialValue::Unknown(UNRECORDED.to_owned()));
         };
-        let Some(casts) = log.find_casts(column.number) else {
+        let Some(casts) = log.find_casts(column.number, addition.column_type.oid) else {
             return Ok(InitialValue::Unknown(CONVERTED.to_owned()));
         };
         let text = match addition.first_value {

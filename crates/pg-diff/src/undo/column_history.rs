@@ -5,6 +5,7 @@
 
 use super::Snapshots;
 use super::lineage::{CommitPages, Cut};
+use super::references::FIRST_USER_OID;
 use super::rewrites::{Rewrite, list_rewrites, list_statements};
 use crate::Result;
 use std::ops::Range;
@@ -117,8 +118,9 @@ impl TableLog {
             })
     }
 
-    /// Returns `None` if a recorded conversion of the column was more than a cast, or if two had different settings.
-    pub fn find_casts(&self, number: i16) -> Option<Casts> {
+    /// Returns `None` if a recorded conversion of the column was more than a cast, if two had different settings, or
+    /// if a cast may give another value now. `first_type_oid` is the column's type before them.
+    pub fn find_casts(&self, number: i16, first_type_oid: u32) -> Option<Casts> {
         let mut casts = Casts::default();
         for (_, statement, operation) in self.iter_operations(number) {
             let ColumnOperation::Convert {
@@ -144,7 +146,19 @@ impl TableLog {
                     is_explicit,
                 }));
         }
-        Some(casts)
+        let has_user_type = casts
+            .steps
+            .iter()
+            .any(|it| it.target.oid.max(first_type_oid) >= FIRST_USER_OID);
+        let may_differ =
+            has_user_type && (self.may_alter_type_text() || self.may_change_cast("DROP CAST"));
+        (!may_differ).then_some(casts)
+    }
+
+    /// Whether a commit may have run `command`, which is `CREATE CAST` or `DROP CAST`.
+    pub fn may_change_cast(&self, command: &str) -> bool {
+        let mut commits = self.commits.iter();
+        commits.any(|commit| may_have_run(commit, command, &["cast"]))
     }
 
     /// Whether a statement may have changed which enum or composite value a text stands for.

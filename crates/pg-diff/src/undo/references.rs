@@ -8,7 +8,7 @@ use outcomes::ErrorCode;
 use serde::Deserialize;
 use std::collections::HashMap;
 
-const FIRST_USER_OID: u32 = 16384;
+pub(crate) const FIRST_USER_OID: u32 = 16384;
 /// Starts the text that is read in place of a value which would be restored as another value.
 pub(crate) const LOSSY_VALUE_PREFIX: &str = "bunting-lossy-value-5f0c1d7e:";
 
