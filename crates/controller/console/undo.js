@@ -136,11 +136,15 @@ export function openUndoDialog(context, event) {
   };
 
   const commits = event.group ? `the ${formatGroup(event)}` : "the whole transaction";
+  const sessionNote =
+    event.group === "migration"
+      ? " They are the commits of one session. If it is pooled or an application's, some may be other work, so check the row changes."
+      : "";
   const dialog = new Dialog({
     title: `Undo ${formatEvent(event)}`,
     content: [
       createParagraph(
-        `Reverses ${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.`,
+        `Reverses ${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.${sessionNote}`,
         "hint",
       ),
       conflictOptions,

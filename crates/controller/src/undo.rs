@@ -165,6 +165,10 @@ impl Undo {
         };
         let branch = self.tenant.get_live_branch(self.branch)?;
         let first_time = changes.commits.iter().map(|commit| commit.time).min();
+        let period_hint = match self.selection {
+            CommitSelection::Commits(_) => format_period_hint(&changes.commits),
+            _ => None,
+        };
         let result = match target {
             Ok(target) => {
                 self.run_engine(changes.commits, omitted_files, target, output)
@@ -173,6 +177,9 @@ impl Undo {
             Err(error) => Err(self.explain_missing_database(&changes.commits, error).await),
         };
         result.map_err(|mut error| {
+            if matches!(error.0.code, ErrorCode::Irreversible | ErrorCode::Conflict) {
+                error.0.message.extend(period_hint);
+            }
             if let (ErrorCode::Irreversible, Some(time)) = (error.0.code, first_time) {
                 error.0.message += &format_restore_commands(&self.tenant.name, &branch.name, time);
             }
@@ -405,6 +412,20 @@ fn group_into_steps(commits: Vec<Commit>, has_omitted_commits: bool) -> Result<V
         return Err(Error::new(ErrorCode::LimitExceeded, message));
     }
     Ok(steps)
+}
+
+/// Returns `None` unless other commits lie between two of `commits` that changed the schema.
+fn format_period_hint(commits: &[Commit]) -> Option<String> {
+    let groups = commits.chunk_by(|left, right| left.after == right.previous);
+    let mut groups = groups.filter(|group| group.iter().any(|it| it.has_catalog_changes));
+    groups.nth(1)?;
+    let times = commits.iter().map(|commit| commit.time);
+    let (since, until) = (Timestamp(times.clone().min()?.0 - 1), times.max()?);
+    Some(format!(
+        "\nOther commits lie between the named ones. If several of the named ones changed one object, preview \
+         their period with each of their tables. It also has other sessions' changes of those tables:\n  \
+         --since {since} --until {until} --table TABLE"
+    ))
 }
 
 fn format_restore_commands(tenant: &str, branch: &str, first_commit_time: Timestamp) -> String {

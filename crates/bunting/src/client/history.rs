@@ -167,6 +167,28 @@ fn format_changes(commands: &[String], has_bookkeeping_write: bool) -> String {
     changes.join(", ")
 }
 
+/// A transaction pooler leaves no trace in a session that it shares among clients with one `application_name`.
+fn format_row_commits(action: &api::HistoryAction) -> Option<String> {
+    let mut commits = Vec::from_iter(&action.commits);
+    commits.retain(|it| !it.commands.is_empty() || it.has_bookkeeping_write);
+    if commits.len() == action.commits.len() {
+        return None;
+    }
+    let mut text = "  If the session is pooled or an application's, the commits marked \"rows\" may be other work.\n".to_owned();
+    if let Some(undo) = &action.undo
+        && (1..=types::history::LISTED_COMMIT_COUNT_MAX).contains(&commits.len())
+    {
+        let undo = api::UndoSelection {
+            branch: undo.branch.clone(),
+            database: undo.database.clone(),
+            commits: commits.iter().map(|it| it.lsn.clone()).collect(),
+            ..api::UndoSelection::default()
+        };
+        text += &format!("  Without them: {}\n", format_undo_options(&undo));
+    }
+    Some(text)
+}
+
 fn format_action(action: &api::HistoryAction) -> String {
     let session = format_session(action.role.as_deref(), action.application_name.as_deref());
     let mut text = format!("Action {} of {session}:\n", action.number);
@@ -186,6 +208,7 @@ fn format_action(action: &api::HistoryAction) -> String {
     if action.is_session_shared {
         text += "  The session has served other work too. If it is pooled, other clients may have made some of these commits.\n";
     }
+    text.extend(format_row_commits(action));
     if action.adjacent_change_count > 0 {
         text += "  Several sessions may have taken part. Adjacent schema changes:\n";
         for change in &action.adjacent_changes {

@@ -14,6 +14,9 @@ const SETUP: &str = "
 const INSERT_ROW: &str = "INSERT INTO schema_migrations VALUES (1)";
 const READ_STATE: &str = "SELECT ((SELECT md5(string_agg(users::text, '' ORDER BY id)) FROM users),
     (SELECT count(*) FROM schema_migrations), (SELECT count(*) FROM pg_tables WHERE schemaname = 'public'))";
+/// dbt replaces a table in this way, and then drops the old one.
+const REPLACE_CARTS: &str = "CREATE TABLE new_carts (id int);
+    ALTER TABLE carts RENAME TO old_carts; ALTER TABLE new_carts RENAME TO carts";
 /// Longer than the idle time that ends an action.
 const IDLE_TIME: Duration = Duration::from_millis(2100);
 
@@ -294,15 +297,57 @@ async fn filters_events_by_role_and_application() {
     }
 }
 
-/// dbt replaces a table in this way.
+/// A transaction pooler shares a session in this way, without a reset or another `application_name`.
+#[tokio::test]
+async fn an_action_with_row_commits_says_that_they_may_be_other_work() {
+    let fixture = Fixture::start().await;
+    let insert = "INSERT INTO clicks VALUES (1)";
+    let client = fixture
+        .run_session("pool", &[insert, "DROP TABLE carts", insert])
+        .await;
+    let arguments = ["history", "shop", "--application", "pool"];
+    let text = run_for_text(&fixture.cluster, &arguments).await;
+    assert!(text.contains("may be other work"), "{text}");
+    let (_, options) = text.split_once("Without them: ").expect(&text);
+    let mut undo = vec!["undo", "shop", "--apply"];
+    undo.extend(options.lines().next().unwrap().split(' '));
+    fixture.cluster.run_command(&undo).await;
+    let query = "SELECT ((SELECT count(*) FROM carts), (SELECT count(*) FROM clicks))";
+    assert_eq!(query_text(&client, query).await, "(100,2)");
+
+    fixture
+        .run_session("migrate", &["CREATE TABLE a ()", INSERT_ROW])
+        .await;
+    let arguments = ["history", "shop", "--application", "migrate"];
+    let text = run_for_text(&fixture.cluster, &arguments).await;
+    assert!(!text.contains("may be other work"), "{text}");
+}
+
+#[tokio::test]
+async fn a_refusal_of_steps_beside_traffic_names_their_period() {
+    let fixture = Fixture::start().await;
+    let application = fixture.run_session("shop", &[]).await;
+    let client = fixture.run_session("dbt", &[REPLACE_CARTS]).await;
+    query_rows(&application, "INSERT INTO clicks VALUES (1)").await;
+    query_rows(&client, "DROP TABLE old_carts").await;
+    let lsns = list_fields(&fixture.find_action("dbt").await["commits"], "lsn");
+    let arguments = ["undo", "shop", "--apply", "--commit", &lsns[0], &lsns[1]];
+    let failure = fixture.cluster.try_run(&arguments).await.unwrap_err();
+    let message = failure.get_message().replace("TABLE", "carts");
+    let options = &message[message.find("--since").expect(&message)..];
+    let mut undo = arguments[..3].to_vec();
+    undo.extend(options.lines().next().unwrap().split(' '));
+    fixture.cluster.run_command(&undo).await;
+    let query = "SELECT ((SELECT count(*) FROM carts), (SELECT count(*) FROM clicks))";
+    assert_eq!(query_text(&application, query).await, "(100,1)");
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: a commit between the steps of an action refuses its undo")]
 async fn the_undo_of_a_replaced_table_succeeds_beside_traffic() {
     let fixture = Fixture::start().await;
     let application = fixture.run_session("shop", &[]).await;
-    let replacement = "CREATE TABLE new_carts (id int);
-        ALTER TABLE carts RENAME TO old_carts; ALTER TABLE new_carts RENAME TO carts";
-    let client = fixture.run_session("dbt", &[replacement]).await;
+    let client = fixture.run_session("dbt", &[REPLACE_CARTS]).await;
     query_rows(&application, "INSERT INTO clicks VALUES (1)").await;
     query_rows(&client, "DROP TABLE old_carts").await;
     let lsns = list_fields(&fixture.find_action("dbt").await["commits"], "lsn");

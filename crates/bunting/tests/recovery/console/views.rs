@@ -54,6 +54,9 @@ async fn dialogs_name_the_group_and_the_database_of_an_event() {
     browser
         .wait_for_texts("dialog .hint", &["in database billing on main"])
         .await;
+    browser
+        .wait_for_texts("dialog .hint", &["some may be other work"])
+        .await;
     open_dialog(&browser, "main", "#events .restore").await;
     browser
         .wait_for_texts(
