@@ -93,6 +93,8 @@ async fn successor_replaces_a_writer_that_answers_but_is_cut_off_from_a_log_quor
     let host = workload.get_compute_host().await;
     let connectivity_file = cluster.get_scratch_directory().join(CONNECTIVITY_FILE_NAME);
     std::fs::write(&connectivity_file, "").unwrap();
+    // Otherwise a successor could take over at the host's restart.
+    cluster.suspend_compute(&workload.main).await;
     cluster.pause_node("controller-1");
     cut_off_node(cluster, &host, &["log-1", "log-2"]).await;
     cluster.resume_node("controller-1");
