@@ -242,3 +242,30 @@ async fn waiting_drain_fails_after_an_undrain_and_does_not_reverse_it() {
     assert!(failure.unwrap().get_message().contains("was cancelled"));
     wait_for_node_state(&cluster, "page-2", "up").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_deletes_the_record_last_and_can_be_repeated() {
+    let builder = test_cluster::TestCluster::builder().with_arguments(["--page-nodes=2"]);
+    let cluster = builder.start().await;
+    cluster
+        .run_command(&["node", "drain", "page-2", "--wait"])
+        .await;
+    cluster.stop_node("page-2").await;
+    let is_down = async || cluster.read_log("controller-1").contains("node is down");
+    test_cluster::wait_until("the node counts as down", is_down).await;
+    let (removal, fault) = (
+        ["node", "remove", "page-2"],
+        ["--outage", "--method=DELETE", "--prefix=nodes/"],
+    );
+    cluster.inject_faults(&fault).await;
+    assert_eq!(
+        cluster.expect_failure(&removal).await.get_code(),
+        "unavailable"
+    );
+    cluster.clear_faults().await;
+    let list = cluster.run_command(&["node", "list"]).await;
+    let mut nodes = list["nodes"].as_array().unwrap().iter();
+    let node = nodes.find(|node| node["name"] == "page-2").unwrap();
+    assert_eq!(node["is_draining"], false);
+    cluster.run_command(&removal).await;
+}

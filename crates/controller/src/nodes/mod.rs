@@ -215,14 +215,14 @@ pub async fn remove_node(
     {
         quorums.check_disks(name, &cluster.destroyed_disks)?;
     }
-    let is_draining = cluster.draining_nodes.contains(name);
     announce_destroyed_disks(controller).await;
+    if cluster.draining_nodes.contains(name) {
+        store_draining(controller, name, false, None).await?;
+    }
+    // The last step that can fail, because a removal cannot be repeated without the record.
     controller.node.directory.remove_record(name).await?;
     // The next request must find the disk destroyed. After a failure, the periodic listing does this.
     let _ = controller.discover_node(name).await;
-    if is_draining {
-        store_draining(controller, name, false, None).await?;
-    }
     Ok(describe_node(controller, &topology, node))
 }
 
