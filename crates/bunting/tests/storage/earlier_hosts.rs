@@ -68,6 +68,7 @@ async fn late_move_to_an_earlier_host_waits_for_the_conversion() {
     .await;
     sleep(Duration::from_secs(1)).await;
     drop(client);
+    cluster.kill_node("proxy-1");
 
     // The write of a failover that began while `compute-1` was restarting.
     let format = ClusterFormat::new(FormatVersion::V2);
@@ -81,6 +82,16 @@ async fn late_move_to_an_earlier_host_waits_for_the_conversion() {
     });
     update.await.unwrap();
     cluster.restart_node("controller-1").await;
+    // The earlier release's controller revokes only the hosts that have answered it.
+    wait_until("both hosts are up", async || {
+        let list = cluster.try_run(&["node", "list"]).await.unwrap_or_default();
+        let nodes = list["nodes"].as_array().into_iter().flatten();
+        let hosts = nodes.filter(|it| it["role"] == "compute-host" && it["state"] == "up");
+        hosts.count() == 2
+    })
+    .await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.start_node("proxy-1").await;
     tokio::join!(cluster.try_run(&RESTART), async {
         sleep(STALL_DURATION).await;
         cluster.clear_faults().await;
