@@ -22,3 +22,16 @@ bunting --json bench pgbench --scale 20 --script select-only,tpcb-like --clients
 
 The log grew by the predicted 40 bytes a commit. The rate fell by 5.5%, but two of the later commit's runs waited more than twice as long for
 the host's CPUs, and the unchanged load generator slowed by 5% too. No fix was timed alone.
+
+## A second benchmark
+
+Five more alternating runs on another such machine, with a third build that installs no provenance hooks.
+
+| Build | Commits a second | Median |
+|---|---|---|
+| c1fd502 | 34,604 / 34,365 / 30,912 / 33,435 / 28,569 | 33,435 |
+| db68b469 | 34,610 / 25,491 / 33,575 / 30,211 / 33,427 | 33,427 |
+| db68b469 without provenance | 34,382 / 33,202 / 32,650 / 32,849 / 31,158 | 32,849 |
+
+The slowdown did not repeat, and provenance's cost in time is below the variation. Over all eight runs the medians are 33,484 and 31,954.
+The slowest runs of both commits waited longest for the host's CPUs. The undo of updates was not repeated.
