@@ -201,7 +201,7 @@ impl PointReader {
         Ok(outcomes.into_iter().map(get_value).collect())
     }
 
-    fn read_local_values(&self, keys: &[Key], mode: ReadMode) -> Vec<Outcome> {
+    pub fn read_local_values(&self, keys: &[Key], mode: ReadMode) -> Vec<Outcome> {
         let start_search = |&key| KeySearch {
             key,
             cached: self.scope.find_value(key),

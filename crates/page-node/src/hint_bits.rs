@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::{iter, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, Semaphore};
+use tokio::task::JoinHandle;
 use types::{BlockRange, BranchKey, FileId, Fork, Lsn, PAGE_BYTES, ShardId, Slru};
 
 const XIDS_PER_PAGE: u64 = 4 * PAGE_BYTES as u64;
@@ -90,6 +91,45 @@ pub(crate) struct HintWriter {
     pub request: HintRequest,
 }
 
+/// Finds the statuses for one response in the cache.
+struct StatusReader<'a> {
+    branch: &'a Branch,
+    lsn: Lsn,
+    request: &'a HintRequest,
+}
+
+/// Sets the hints of one page from the cached statuses, without waiting for the others.
+pub(crate) fn add_cached_hints(
+    branch: &Arc<Branch>,
+    lsn: Lsn,
+    request: &HintRequest,
+    file: FileId,
+    page: &mut [u8; PAGE_BYTES],
+) {
+    if !may_have_hints(file, page) {
+        return;
+    }
+    let reader = StatusReader {
+        branch,
+        lsn,
+        request,
+    };
+    let missing = reader.apply_cached_statuses(page, &[0]);
+    if !missing.is_empty() {
+        let writer = HintWriter {
+            branch: branch.clone(),
+            lsn,
+            request: request.clone(),
+        };
+        let _runtime_guard = branch.registry.background_runtime.enter();
+        Arc::new(writer).start_load(missing);
+    }
+}
+
+fn may_have_hints(file: FileId, page: &[u8; PAGE_BYTES]) -> bool {
+    matches!(file, FileId::Relation(_, Fork::Main)) && is_heap_page(page)
+}
+
 /// Returns the group's index, and the page's index in it.
 fn locate_page(page_number: u64) -> (u64, usize) {
     let group_length = PAGES_PER_GROUP as u64;
@@ -105,9 +145,7 @@ fn list_heap_pages(ranges: &[BlockRange], pages: &[u8]) -> Vec<usize> {
         .flat_map(|range| iter::repeat_n(range.file, range.block_count as usize));
     let candidates = files.zip(pages.as_chunks().0).enumerate();
     candidates
-        .filter(|(_, (file, page))| {
-            matches!(file, FileId::Relation(_, Fork::Main)) && is_heap_page(page)
-        })
+        .filter(|(_, (file, page))| may_have_hints(*file, page))
         .map(|(index, _)| index)
         .collect()
 }
@@ -127,29 +165,105 @@ impl HintWriter {
         }
         // Copies a buffer that a cache shares.
         let mut pages = BytesMut::from(pages);
-        let missing = self.apply_cached_statuses(&mut pages, &heap_indexes);
-        let permits = &self.branch.status_loads.queue_permits;
-        if !missing.is_empty()
-            && let Ok(permit) = permits.clone().try_acquire_owned()
-        {
+        let reader = self.get_reader();
+        let missing = reader.apply_cached_statuses(&mut pages, &heap_indexes);
+        if !missing.is_empty() {
             let should_wait = heap_indexes.len() > SMALL_READ_PAGES_MAX
                 && missing.len() > BUFFERED_STATUS_PAGES_MIN;
-            let writer = Arc::new(self);
-            let loader = writer.clone();
-            let load = tokio::spawn(async move {
-                if let Err(error) = loader.load_status_pages(missing).await {
-                    tracing::debug!(%error, "cannot load pg_xact pages for hint bits");
-                }
-                drop(permit);
-            });
-            let timeout = read_duration.max(LOAD_TIMEOUT_MIN);
-            if should_wait && tokio::time::timeout(timeout, load).await.is_ok() {
-                writer.apply_cached_statuses(&mut pages, &heap_indexes);
+            let (writer, timeout) = (Arc::new(self), read_duration.max(LOAD_TIMEOUT_MIN));
+            if let Some(load) = writer.clone().start_load(missing)
+                && should_wait
+                && tokio::time::timeout(timeout, load).await.is_ok()
+            {
+                let reader = writer.get_reader();
+                reader.apply_cached_statuses(&mut pages, &heap_indexes);
             }
         }
         pages.freeze()
     }
 
+    fn get_reader(&self) -> StatusReader<'_> {
+        StatusReader {
+            branch: &self.branch,
+            lsn: self.lsn,
+            request: &self.request,
+        }
+    }
+
+    /// Returns `None` if too many loads are queued.
+    fn start_load(self: Arc<Self>, page_numbers: BTreeSet<u64>) -> Option<JoinHandle<()>> {
+        let permits = &self.branch.status_loads.queue_permits;
+        let permit = permits.clone().try_acquire_owned().ok()?;
+        Some(tokio::spawn(async move {
+            if let Err(error) = self.load_status_pages(page_numbers).await {
+                tracing::debug!(%error, "cannot load pg_xact pages for hint bits");
+            }
+            drop(permit);
+        }))
+    }
+
+    async fn load_status_pages(&self, page_numbers: BTreeSet<u64>) -> anyhow::Result<()> {
+        let _guard = self.branch.status_loads.lock.lock().await;
+        let reader = self.get_reader();
+        let is_still_missing = |page_number: &u64| {
+            let (group_index, page_index) = locate_page(*page_number);
+            let group = reader.get_group(group_index);
+            group.is_none_or(|group| reader.is_outdated(group[page_index].as_ref()))
+        };
+        let page_numbers: Vec<u64> = page_numbers.into_iter().filter(is_still_missing).collect();
+        if page_numbers.is_empty() {
+            return Ok(());
+        }
+        let pages = self.read_status_pages(&page_numbers).await?;
+        metrics::counter!("bunting_page_status_page_loads_total")
+            .increment(page_numbers.len() as u64);
+        let mut groups = FxHashMap::default();
+        for (page_number, bytes) in page_numbers.into_iter().zip(pages.chunks(PAGE_BYTES)) {
+            let (group_index, page_index) = locate_page(page_number);
+            let group = groups.entry(group_index).or_insert_with(|| {
+                let cached = reader.get_group(group_index);
+                cached.unwrap_or_else(|| Arc::new([const { None }; PAGES_PER_GROUP]))
+            });
+            let (lsn, bytes) = (self.lsn, bytes.into());
+            Arc::make_mut(group)[page_index] = Some(StatusPage { lsn, bytes });
+        }
+        let cache = &self.branch.registry.status_cache;
+        for (group_index, group) in groups {
+            cache.0.insert(reader.build_group_key(group_index), group);
+        }
+        Ok(())
+    }
+
+    async fn read_status_pages(&self, page_numbers: &[u64]) -> anyhow::Result<Bytes> {
+        let slru = Slru::TransactionStatus;
+        let build_range = |page_number: &u64| BlockRange {
+            file: FileId::Slru(slru),
+            first_block: slru.locate_entry((page_number * XIDS_PER_PAGE) as u32).0,
+            block_count: 1,
+        };
+        let ranges: Vec<BlockRange> = page_numbers.iter().map(build_range).collect();
+        let identity = self.branch.identity;
+        let Some(address) = &self.request.first_shard_address else {
+            return Ok(self.branch.reader.read_pages(&ranges, self.lsn).await?);
+        };
+        let request = GetPages {
+            key: identity.key,
+            shard: ShardId {
+                index: 0,
+                ..identity.shard
+            },
+            lsn: self.lsn,
+            ranges,
+            pages_per_second_max: None,
+            is_cache_only: false,
+            hints: None,
+        };
+        let client = &self.branch.registry.node.client;
+        Ok(client.send_request(address, &request).await?)
+    }
+}
+
+impl StatusReader<'_> {
     fn build_group_key(&self, group_index: u64) -> GroupKey {
         (self.branch.identity.key, self.request.boot_lsn, group_index)
     }
@@ -186,64 +300,5 @@ impl HintWriter {
 
     fn is_outdated(&self, page: Option<&StatusPage>) -> bool {
         page.is_none_or(|page| page.lsn < self.lsn)
-    }
-
-    async fn load_status_pages(&self, page_numbers: BTreeSet<u64>) -> anyhow::Result<()> {
-        let _guard = self.branch.status_loads.lock.lock().await;
-        let is_still_missing = |page_number: &u64| {
-            let (group_index, page_index) = locate_page(*page_number);
-            let group = self.get_group(group_index);
-            group.is_none_or(|group| self.is_outdated(group[page_index].as_ref()))
-        };
-        let page_numbers: Vec<u64> = page_numbers.into_iter().filter(is_still_missing).collect();
-        if page_numbers.is_empty() {
-            return Ok(());
-        }
-        let pages = self.read_status_pages(&page_numbers).await?;
-        metrics::counter!("bunting_page_status_page_loads_total")
-            .increment(page_numbers.len() as u64);
-        let mut groups = FxHashMap::default();
-        for (page_number, bytes) in page_numbers.into_iter().zip(pages.chunks(PAGE_BYTES)) {
-            let (group_index, page_index) = locate_page(page_number);
-            let group = groups.entry(group_index).or_insert_with(|| {
-                let cached = self.get_group(group_index);
-                cached.unwrap_or_else(|| Arc::new([const { None }; PAGES_PER_GROUP]))
-            });
-            let (lsn, bytes) = (self.lsn, bytes.into());
-            Arc::make_mut(group)[page_index] = Some(StatusPage { lsn, bytes });
-        }
-        let cache = &self.branch.registry.status_cache;
-        for (group_index, group) in groups {
-            cache.0.insert(self.build_group_key(group_index), group);
-        }
-        Ok(())
-    }
-
-    async fn read_status_pages(&self, page_numbers: &[u64]) -> anyhow::Result<Bytes> {
-        let slru = Slru::TransactionStatus;
-        let build_range = |page_number: &u64| BlockRange {
-            file: FileId::Slru(slru),
-            first_block: slru.locate_entry((page_number * XIDS_PER_PAGE) as u32).0,
-            block_count: 1,
-        };
-        let ranges: Vec<BlockRange> = page_numbers.iter().map(build_range).collect();
-        let identity = self.branch.identity;
-        let Some(address) = &self.request.first_shard_address else {
-            return Ok(self.branch.reader.read_pages(&ranges, self.lsn).await?);
-        };
-        let request = GetPages {
-            key: identity.key,
-            shard: ShardId {
-                index: 0,
-                ..identity.shard
-            },
-            lsn: self.lsn,
-            ranges,
-            pages_per_second_max: None,
-            is_cache_only: false,
-            hints: None,
-        };
-        let client = &self.branch.registry.node.client;
-        Ok(client.send_request(address, &request).await?)
     }
 }

@@ -13,6 +13,8 @@ mod hint_bits;
 mod history;
 mod ingest;
 mod listing_queue;
+#[allow(dead_code)]
+mod local_read;
 mod memory;
 mod prefetch;
 mod purged_files;

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use layers::{Branch, MissPolicy};
 use std::sync::Arc;
 use types::{
-    BlockRange, ClusterFormat, Fork, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId, Timestamp,
+    BlockRange, ClusterFormat, FileId, Fork, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId,
+    Timestamp,
 };
 
 /// The caller must wait until the branch and its ancestors have ingested the position of a read.
@@ -64,6 +65,26 @@ impl BranchReader {
             [page] => page.clone(),
             _ => pages.concat().into(),
         })
+    }
+
+    /// Fills `page`, which must be zeros, on this thread. Returns `None` if only [`Self::read_pages`]
+    /// can return the page, or the reason why there is none.
+    pub fn read_local_page(
+        &self,
+        file: FileId,
+        block: u32,
+        lsn: Lsn,
+        page: &mut [u8; PAGE_BYTES],
+    ) -> Option<()> {
+        if ShardId::for_block(file, block, self.shard.count) != self.shard {
+            return None;
+        }
+        let key = key::build_page_key(file, block);
+        let value = self.layers.read_local_value(key, lsn)?;
+        if let Some(value) = value.filter(|value| !value.is_empty()) {
+            *page = *value.as_array()?;
+        }
+        Some(())
     }
 
     /// Returns, for each block of `ranges`, whether it has no version and no tombstone above `after`

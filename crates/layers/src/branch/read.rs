@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 use types::{Key, Lsn};
 
 use super::{Branch, BranchCore, State};
-use crate::cache::ValueScope;
+use crate::cache::{ReadMode, ValueScope};
 use crate::chain::LsnRange;
 use crate::compaction::plan::LINEAGE_BRANCHES_MIN;
 use crate::key_ranges::KeySet;
@@ -85,6 +85,23 @@ impl Branch {
             .map(spawn_read)
             .buffered(TASKS_PER_READ_MAX);
         results.map(|result| result?).boxed().try_concat().await
+    }
+
+    /// Returns the value of `key` at `lsn` from the local caches, and may block on the disk. Returns
+    /// `None` if only [`Self::read_values`] can return the value, or the reason why there is none.
+    pub fn read_local_value(&self, key: Key, lsn: Lsn) -> Option<Option<Bytes>> {
+        let _runtime_guard = self.core.store.runtime.enter();
+        let mut view = self.core.create_view();
+        let extend = self
+            .core
+            .extend_view(&mut view, lsn, true, Access::CacheOnly);
+        extend.now_or_never()?.ok()?;
+        if view.branch_floors.len() > LINEAGE_BRANCHES_MIN && lsn >= self.core.start_lsn {
+            self.core.start_inheritance();
+        }
+        let scope = self.core.create_value_scope(lsn);
+        let outcomes = PointReader { view, scope }.read_local_values(&[key], ReadMode::Blocking);
+        outcomes.into_iter().next()?.ok()
     }
 
     /// Downloads what a read of `ranges` at `lsn` needs. Errors are left to that read.

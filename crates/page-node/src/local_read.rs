@@ -1,0 +1,46 @@
+//! The read of one page on the caller's thread, from what the node has in memory and on its disk.
+
+use crate::branch::Branch;
+use crate::hint_bits::add_cached_hints;
+use page_encoding::{PageEncoding, compress_page};
+use rpc::page::HintRequest;
+use std::sync::{Arc, LazyLock};
+use types::{FileId, Lsn, PAGE_BYTES};
+
+static READ_COUNT: LazyLock<metrics::Counter> =
+    LazyLock::new(|| metrics::counter!("bunting_page_reads_total"));
+
+pub(crate) struct LocalRead<'a> {
+    pub file: FileId,
+    pub block: u32,
+    pub lsn: Lsn,
+    pub hints: Option<&'a HintRequest>,
+    pub should_compress: bool,
+}
+
+impl Branch {
+    /// Appends the page at `read.lsn` to `output`. May block on the local disk. Returns `None`, and
+    /// leaves `output` unchanged, where `GetPages` would wait for ingest or a download, or fail.
+    pub(crate) fn read_local_page(
+        self: &Arc<Self>,
+        read: &LocalRead<'_>,
+        output: &mut Vec<u8>,
+    ) -> Option<PageEncoding> {
+        if self.closed.is_cancelled() {
+            return None;
+        }
+        let mut page = [0; PAGE_BYTES];
+        self.reader
+            .read_local_page(read.file, read.block, read.lsn, &mut page)?;
+        self.layers.record_request(1);
+        READ_COUNT.increment(1);
+        if let Some(request) = read.hints {
+            add_cached_hints(self, read.lsn, request, read.file, &mut page);
+        }
+        if read.should_compress {
+            return Some(compress_page(&page, output));
+        }
+        output.extend_from_slice(&page);
+        Some(PageEncoding::Plain)
+    }
+}
