@@ -69,12 +69,26 @@ crash, and deletes the state. Nothing in the log makes that release refuse a sta
 | Refuse only while the branch has a marker (chosen) | One listing before a move to an earlier host. The host deletes its markers after the commit. Only a branch with an interrupted conversion waits for an upgraded host |
 
 A move whose catalog write is late can still meet a conversion that began after the listing. The earlier host then
-revokes the other hosts before its election, and a converting host answers only after its commit. The fence that
-maintenance sends 10 s after the move does not wait. Neither does a controller of the earlier release check for a marker.
+revokes the other hosts before its election, and a converting host answers only after its commit. A controller's fence
+waits in the same way: without that, a suspension after such a move left 0 of 6,000 rows.
+
+A controller of the earlier release does not check for a marker, so a crash during a conversion still empties the
+tables if it picks an earlier host. That is what the earlier release does after any crash. These would close it:
+
+| Option | Why not |
+|---|---|
+| Convert only at format version 3, or once no earlier controller is registered | Every tenant with an unlogged table is out of service for part of the rollout, to guard against a crash within seconds |
+| Copy the state to keys that the earlier release does not delete, and log a shared relation map with a wrong checksum until the commit | Every copy of an instant inside the conversion inherits a deliberately damaged catalog |
+| Raise the log's generation or credentials version, which an earlier host checks before it deletes | Neither can be lowered again |
 
 Deleting every wait also lost the rows of an earlier host in a stall of 4 s, which that release alone survives. So a
 failover and a fence still wait 10 s for such a host, and its successor must be of its release. They no longer ask
 a page node whether the branch has unlogged tables, so during an upgrade the wait applies to every branch of that host.
+
+With a controller of the earlier release, the same stall still lost the rows. The first guess was the upgraded successor,
+which indeed took over without a wait, and now leaves such a writer to the controller. The test still failed: that
+controller reassigns at once, and waits only when the new host asks it to revoke the others, a call that had been
+deleted. Below format version 3, a host again makes that call before an election with a pending fence.
 
 ## The wait for a staged state
 

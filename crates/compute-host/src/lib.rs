@@ -6,6 +6,7 @@
 
 mod compute;
 mod copy_starts;
+mod earlier_hosts;
 mod host;
 mod ingress;
 mod lifecycle;

@@ -39,6 +39,7 @@ const PAUSED_POLLS_UNTIL_KILL: u32 = 3;
 pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
     let start_time = Instant::now();
     let initial_spec = compute.get_spec();
+    crate::earlier_hosts::revoke_earlier_hosts(&host, &initial_spec).await;
     let step_detector = crate::log::StepDetector::new();
     let result = match LogSender::start(&host.log_threads, &initial_spec) {
         Ok(log) => {

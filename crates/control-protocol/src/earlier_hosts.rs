@@ -5,10 +5,13 @@
 
 use crate::{
     Environment,
-    calls::wait_for_return,
+    calls::{call_while_up, wait_for_return},
+    computes::STOP_TIMEOUT,
     error::{Error, Result},
     placement::{NodeView, Topology},
 };
+use futures::future::try_join_all;
+use rpc::compute::RevokeCompute;
 use std::time::Duration;
 use types::{BranchKey, NodeAddress};
 
@@ -49,5 +52,26 @@ pub(crate) async fn check_move_target(
             target.name
         )));
     }
+    Ok(())
+}
+
+/// Must precede a fence of a branch that is assigned to `host`. After a late move to a host of the
+/// previous release, the source may be converting, and answers `request` only once it has finished.
+pub(crate) async fn wait_for_conversion(
+    environment: &impl Environment,
+    host: &NodeAddress,
+    request: &RevokeCompute,
+) -> Result<()> {
+    let topology = environment.get_topology();
+    if !topology.runs_earlier_release(host)
+        || !environment.has_conversion_marker(request.key).await?
+    {
+        return Ok(());
+    }
+    let sources = topology
+        .iter_live_compute_hosts()
+        .filter(|source| !topology.runs_earlier_release(source));
+    try_join_all(sources.map(|source| call_while_up(environment, source, request, STOP_TIMEOUT)))
+        .await?;
     Ok(())
 }

@@ -70,8 +70,8 @@ pub struct StopCompute {
 pub struct RevokeCompute {
     pub key: BranchKey,
     pub writer_generation: u32,
-    /// The catalog names another host than the receiver, which therefore kills the compute. Only
-    /// earlier releases set it.
+    /// The catalog names another host than the receiver, which therefore kills the compute unless it has
+    /// unlogged rows to save or convert. It is set only during an upgrade.
     #[serde(default)]
     pub is_for_other_host: bool,
 }

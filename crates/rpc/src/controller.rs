@@ -1,11 +1,12 @@
 //! Requests that a controller serves to other nodes.
 
 use serde::{Deserialize, Serialize};
-use types::{BranchId, ComputeSpec, LogSpec, Successor};
+use types::{BranchId, BranchKey, ComputeSpec, LogSpec, NodeAddress, Successor};
 
 crate::define_requests! {
     GetComputeSpec => ComputeSpec,
     RereadTenant => (),
+    RevokeOtherHosts => (),
     ResolveHostName => (String, String),
     FindTenantName => Option<String>,
     ReadCurrentLog => (LogSpec, u32, Vec<Successor>),
@@ -52,4 +53,14 @@ pub struct FindTenantName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RereadTenant {
     pub tenant_name: String,
+}
+
+/// Served only by the previous release. Returns once each compute host other than `assigned_host` has
+/// stopped the generations below `writer_generation`, or has been down for 10 s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeOtherHosts {
+    pub key: BranchKey,
+    pub writer_generation: u32,
+    pub assigned_host: NodeAddress,
+    pub tenant_name: Option<String>,
 }

@@ -70,6 +70,9 @@ pub struct WriterReport {
     pub state: WriterState,
     /// Present if it is newer than the request's `catalog_version`.
     pub spec: Option<ComputeSpec>,
+    /// Set only by the previous release, whose unlogged rows a takeover would lose.
+    #[serde(default)]
+    pub has_unlogged_relations: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

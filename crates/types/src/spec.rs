@@ -129,8 +129,8 @@ pub struct ComputeSpec {
     /// By ascending writer generation.
     #[serde(default)]
     pub successors: Vec<Successor>,
-    /// A compute of an earlier writer generation may still run, on any host. Only a compute host of an
-    /// earlier release reads this.
+    /// A compute of an earlier writer generation may still run, on any host. Compute hosts read
+    /// this only below format version 3.
     #[serde(default)]
     pub is_fence_pending: bool,
 }

@@ -14,7 +14,7 @@ use crate::*;
 /// More than the state object holds itself, so that the state has page objects.
 pub const ROW_COUNT: u64 = 6000;
 const DENY_UPLOADS: [&str; 3] = ["--denial-rate=1", "--method=PUT", "--prefix=compute/"];
-const SUSPEND: [&str; 4] = ["compute", "suspend", "shop", "main"];
+pub const SUSPEND: [&str; 4] = ["compute", "suspend", "shop", "main"];
 pub const RESTART: [&str; 4] = ["compute", "restart", "shop", "main"];
 
 /// `SET LOGGED` fails on the cycle of foreign keys, and on the index whose function now raises an error.

@@ -1,9 +1,9 @@
 //! Unlogged rows survive one fault while some compute hosts run the previous release.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use catalog::Catalog;
-use test_cluster::{get_binary_path, get_earlier_binary_path, wait_until};
+use test_cluster::{get_binary_path, get_earlier_binary_path, query_i64, wait_until};
 use tokio::time::sleep;
 use types::{ClusterFormat, FormatVersion, NodeAddress};
 
@@ -50,6 +50,16 @@ async fn interrupted_conversion_fails_over_only_to_an_upgraded_host() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn late_move_to_an_earlier_host_waits_for_the_conversion() {
+    check_late_move(get_earlier_binary_path(), &RESTART).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fence_after_a_late_move_to_an_earlier_host_waits_for_the_conversion() {
+    check_late_move(get_binary_path(), &SUSPEND).await;
+}
+
+/// Runs `command` while `compute-1` converts a branch that the catalog assigns to an earlier host.
+async fn check_late_move(controller_binary: PathBuf, command: &[&str]) {
     let (mut cluster, main) = start_earlier_cluster().await;
     block_page_objects(&cluster).await;
     upgrade_node(&mut cluster, "compute-1").await;
@@ -81,6 +91,7 @@ async fn late_move_to_an_earlier_host_waits_for_the_conversion() {
         record.move_compute(id, generation, &target)
     });
     update.await.unwrap();
+    cluster.set_binary(controller_binary);
     cluster.restart_node("controller-1").await;
     // The earlier release's controller revokes only the hosts that have answered it.
     wait_until("both hosts are up", async || {
@@ -92,7 +103,7 @@ async fn late_move_to_an_earlier_host_waits_for_the_conversion() {
     .await;
     sleep(Duration::from_secs(1)).await;
     cluster.start_node("proxy-1").await;
-    tokio::join!(cluster.try_run(&RESTART), async {
+    tokio::join!(cluster.try_run(command), async {
         sleep(STALL_DURATION).await;
         cluster.clear_faults().await;
     })
@@ -122,4 +133,44 @@ async fn upgraded_nodes_wait_for_a_stalled_host_of_the_earlier_release() {
     // A host that stays silent has crashed.
     cluster.pause_node("compute-1");
     check_table(&main.wait_for_connection().await, "items", 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upgraded_successor_leaves_a_stalled_writer_its_unlogged_rows() {
+    let builder = TestCluster::builder().with_environment("BUNTING_SUCCESSOR_CPU_MILLICORES", 0);
+    let mut cluster = builder.start_earlier_release().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "UNLOGGED", "items", ROW_COUNT).await;
+    cluster.set_binary(get_binary_path());
+    cluster.add_node("compute-host").await;
+    cluster.run_command(&RESTART).await;
+    let _session = main.connect_client().await;
+    wait_until("the upgraded host is the successor", async || {
+        let branch = cluster
+            .run_command(&["branch", "show", "shop", "main"])
+            .await;
+        branch["compute"]["successor_host"] == "compute-2"
+    })
+    .await;
+    sleep(Duration::from_secs(1)).await;
+    run_during_stall(&cluster, check_rows(&main)).await;
+}
+
+/// A controller and a host of the previous release treat this like any crash of a compute.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the previous release does not resume a conversion")]
+async fn conversion_survives_a_crash_before_the_controllers_are_upgraded() {
+    let (mut cluster, main) = start_earlier_cluster().await;
+    block_page_objects(&cluster).await;
+    upgrade_node(&mut cluster, "compute-1").await;
+    cluster.set_binary(get_earlier_binary_path());
+    cluster.add_node("compute-host").await;
+    interrupt_conversion(&cluster, &main, Duration::from_secs(2)).await;
+    cluster.clear_faults().await;
+    let client = main.wait_for_connection().await;
+    assert_eq!(
+        query_i64(&client, "SELECT count(*) FROM items").await as u64,
+        ROW_COUNT,
+        "known issue: the previous release does not resume a conversion"
+    );
 }

@@ -8,7 +8,7 @@ use node::Role;
 use parking_lot::Mutex;
 use rpc::{
     ErrorKind,
-    succession::{AnnounceTakeover, PollWriter, WatchWriter},
+    succession::{AnnounceTakeover, PollWriter, WatchWriter, WriterState},
 };
 use std::{
     convert::Infallible,
@@ -74,9 +74,13 @@ async fn poll_writer(
             .call_with_timeout(&spec.host.address, &request, POLL_TIMEOUT)
             .await
         {
-            detector
-                .lock()
-                .record_reply(report.state, sent_at.elapsed());
+            // A controller waits for a stalled writer that has unlogged rows, so it does that failover.
+            let state = if report.has_unlogged_relations {
+                WriterState::Starting
+            } else {
+                report.state
+            };
+            detector.lock().record_reply(state, sent_at.elapsed());
             if let Some(spec) = report
                 .spec
                 .filter(|spec| spec.successors.contains(successor))

@@ -33,6 +33,7 @@ pub fn answer_poll(host: &Host, request: PollWriter) -> WriterReport {
         return WriterReport {
             state: WriterState::Stopped,
             spec: None,
+            has_unlogged_relations: false,
         };
     };
     let spec = compute.get_spec();
@@ -40,6 +41,7 @@ pub fn answer_poll(host: &Host, request: PollWriter) -> WriterReport {
         state: compute.record_poll(request.successor_name),
         spec: (spec.branch.catalog_version > request.catalog_version)
             .then(|| ComputeSpec::clone(&spec)),
+        has_unlogged_relations: false,
     }
 }
 
