@@ -266,6 +266,49 @@ async fn check_replaced_columns(
     refuse_table(comparison, [old_table, new_table], &cause).await
 }
 
+/// Refuses unless each of `new_oids`, which are `new_table` or its partitions, is the same relation in
+/// both branches. Another one may hold a converted copy of the old rows, which no catalog shows.
+pub(crate) async fn check_same_relations(
+    comparison: &Comparison<impl Branches>,
+    [old_table, new_table]: [&Table; 2],
+    new_oids: &[u32],
+) -> Result<()> {
+    if comparison.request.without_conversion || new_oids.is_empty() {
+        return Ok(());
+    }
+    let Comparison { old, new, .. } = comparison;
+    let ancestor = comparison.get_ancestor_session().await?;
+    let old_versions = TableVersions::load(old, ancestor, old_table).await?;
+    let new_versions = TableVersions::load(new, None, new_table).await?;
+    // Relations that were created after the branches diverged can have equal OIDs by chance.
+    let shared_relations = match ancestor {
+        Some(_) => old_versions.inherited,
+        None => old_versions.current,
+    };
+    let shared_relations = HashSet::<_>::from_iter(
+        shared_relations
+            .iter()
+            .map(|it| (it.oid, &it.first_version)),
+    );
+    let is_replaced = |it: &&Relation| {
+        new_oids.contains(&it.oid) && !shared_relations.contains(&(it.oid, &it.first_version))
+    };
+    let Some(replaced) = new_versions.current.iter().find(is_replaced) else {
+        return Ok(());
+    };
+    let leaf = new_table.leaves.iter().find(|it| it.oid == replaced.oid);
+    Err(refuse_request(format!(
+        "a script cannot restore the rows of {}, because {} of branch {:?} is not the relation that has them in branch {:?}, \
+         and may be a converted copy. If a migration converted the values, run it in branch {:?} first. \
+         Then repeat this command with --without-conversion, which states that the old values fit",
+        old_table.name,
+        leaf.map_or(&new_table.name, |it| &it.name),
+        new.branch,
+        old.branch,
+        old.branch
+    )))
+}
+
 /// Returns an error that has the statements which each branch lacks, as far as the log knows them.
 async fn refuse_table(
     comparison: &Comparison<impl Branches>,

@@ -3,7 +3,7 @@
 //! Two snapshots cannot tell a mistake from an intended write. So the executor inserts the missing rows
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
-use crate::compatibility::{check_added_columns, check_shared_columns};
+use crate::compatibility::{check_added_columns, check_same_relations, check_shared_columns};
 use crate::executor::Executor;
 use crate::executor::input::{
     Batch, ChangeWriter, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
@@ -104,6 +104,14 @@ pub(crate) async fn build_executor(
         .await?;
         if let Some(new) = table.new.as_ref().filter(|_| summary.missing_row_count > 0) {
             check_added_columns(comparison, [&table.old, new], &table.columns).await?;
+        }
+        if let Some(new) = &table.new {
+            let find_oid = |changes: &TableChanges| {
+                let leaf = new.leaves.iter().find(|it| it.name == changes.last_name);
+                leaf.map_or(new.oid, |it| it.oid)
+            };
+            let oids = Vec::from_iter(leaves.iter().map(find_oid));
+            check_same_relations(comparison, [&table.old, new], &oids).await?;
         }
         summaries.push(summary);
         for changes in leaves {
@@ -209,6 +217,7 @@ SELECT oid::regclass::text FROM tables ORDER BY oid";
         if let Some((old, Some(new), columns)) = load_columns(comparison, &name, &new_name).await? {
             check_shared_columns(comparison, [&old, &new], &columns).await?;
             check_added_columns(comparison, [&old, &new], &columns).await?;
+            check_same_relations(comparison, [&old, &new], &[new.oid]).await?;
             let is_renamed = |it: &&ColumnPair| it.new.iter().any(|new| new.name != it.old.name);
             let renamed = columns.iter().filter(is_renamed);
             renamed_columns.extend(renamed.map(|it| (old.oid, it.old.number)));

@@ -157,6 +157,36 @@ async fn refuses_a_detached_partition_until_it_has_the_type_of_its_parent() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_table_or_partition_that_a_converted_copy_has_replaced() {
+    let copy = "CREATE TABLE copy (LIKE t INCLUDING ALL);
+        INSERT INTO copy SELECT id, total * 100, note, state, place FROM t";
+    for (layout, swap, name) in [
+        (
+            "",
+            "DROP TABLE t; ALTER TABLE copy RENAME TO t",
+            "public.t of",
+        ),
+        (
+            "PARTITION BY LIST (id); CREATE TABLE part PARTITION OF t DEFAULT",
+            "DROP TABLE part; ALTER TABLE copy RENAME TO part; ALTER TABLE t ATTACH PARTITION part DEFAULT",
+            "public.part of",
+        ),
+    ] {
+        let databases = Databases::create(
+            &format!("{TYPES}; CREATE TABLE t ({COLUMNS}) {layout}; {ROWS}"),
+            &format!("DELETE FROM t WHERE id = 1; {copy}; {swap}"),
+        );
+        let error = build_script(&databases, false).await.expect_err(swap);
+        for expected in [name, "--without-conversion"] {
+            assert!(error.message.contains(expected), "{error:?}");
+        }
+        databases.run_sql("old", &format!("{copy}; {swap}"));
+        databases.run_sql("new", &build_script(&databases, true).await.expect(swap));
+        databases.assert_same_results(&["TABLE t"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn accepts_changes_that_convert_no_value() {
     for change in [
         "TRUNCATE t",

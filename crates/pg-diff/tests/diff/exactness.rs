@@ -169,7 +169,8 @@ async fn routes_rows_by_the_partitions_of_the_new_branch() {
         "old",
         "CREATE TYPE region AS ENUM ('eu', 'us'); ALTER TABLE t ADD region region DEFAULT 'us'",
     );
-    databases.run_sql("new", &databases.build_script(&["t"]).await);
+    let entries = databases.compare_replaced_tables(&["t"]).await.unwrap();
+    databases.run_sql("new", &crate::join_script(&entries));
     databases.assert_same_results(&["SELECT id, note FROM t"]);
 }
 
@@ -180,7 +181,7 @@ async fn refuses_a_script_that_writes_two_tables_into_one() {
         "DROP TABLE a; DELETE FROM b; ALTER TABLE b RENAME TO a",
     );
     let error = databases
-        .compare_tables(&["a", "b"], true)
+        .compare_replaced_tables(&["a", "b"])
         .await
         .unwrap_err();
     assert!(

@@ -248,16 +248,24 @@ impl Servers {
         Self(Arc::new(servers))
     }
 
+    /// No statement copies converted values, so this follows the refusal of a replaced table.
     async fn compare_table(&self, name: &str, writes_sql: bool) -> pg_diff::Result<Vec<DiffEntry>> {
-        let sessions = [
-            open_session(&self.0[0], "app").await,
-            open_session(&self.0[1], "app").await,
-        ];
-        let request = outcomes::Diff {
-            skip_conflicts: writes_sql,
-            ..build_request(&[name], writes_sql)
+        let compare = async |without_conversion| {
+            let sessions = [
+                open_session(&self.0[0], "app").await,
+                open_session(&self.0[1], "app").await,
+            ];
+            let request = outcomes::Diff {
+                skip_conflicts: writes_sql,
+                without_conversion,
+                ..build_request(&[name], writes_sql)
+            };
+            run_request(self.clone(), sessions, request).await
         };
-        run_request(self.clone(), sessions, request).await
+        match compare(false).await {
+            Err(error) if error.message.contains("may be a converted copy") => compare(true).await,
+            result => result,
+        }
     }
 }
 

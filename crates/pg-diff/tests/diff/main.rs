@@ -117,6 +117,17 @@ impl Databases {
         self.run_request(build_request(tables, writes_sql)).await
     }
 
+    async fn compare_replaced_tables(
+        &self,
+        tables: &[&str],
+    ) -> Result<Vec<DiffEntry>, OperationError> {
+        let request = outcomes::Diff {
+            without_conversion: true,
+            ..build_request(tables, true)
+        };
+        self.run_request(request).await
+    }
+
     async fn run_request(&self, request: outcomes::Diff) -> Result<Vec<DiffEntry>, OperationError> {
         let sessions = [
             self.open_session("old").await,
