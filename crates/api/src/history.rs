@@ -86,16 +86,17 @@ pub struct HistoryAction {
     pub commits: Vec<ActionCommit>,
     /// The instant just before the first commit.
     pub restore_at: Option<String>,
-    /// Covers exactly `commits`.
+    /// Covers exactly `commits`. Absent if `is_session_shared`.
     pub undo: Option<UndoSelection>,
     /// The session has served other work too, so a pooler or an application may have added commits.
+    /// Each event then has the instant and the undo of its own commit.
     pub is_session_shared: bool,
     /// Up to 20 schema changes of other actions that overlap this one or follow each other within
     /// 2 s, oldest first. A tool with several sessions makes such changes.
     pub adjacent_changes: Vec<AdjacentChange>,
     pub adjacent_change_count: u64,
     /// The period of this action and all adjacent ones, with every other session's commits in it. Its
-    /// `since` is the instant to restore. Present if `undo` may not cover the whole task.
+    /// `since` is the instant to restore. Present if `undo` may not cover the whole task, unless `is_session_shared`.
     pub period: Option<UndoSelection>,
 }
 

@@ -150,7 +150,7 @@ fn format_history(history: &api::History) -> String {
 
 /// An action of one commit without adjacent changes adds nothing to its events.
 fn needs_details(action: &api::HistoryAction) -> bool {
-    action.commits.len() != 1 || action.period.is_some()
+    action.commits.len() != 1 || action.adjacent_change_count > 0
 }
 
 fn format_session(role: Option<&str>, application_name: Option<&str>) -> String {
@@ -167,7 +167,7 @@ fn format_changes(commands: &[String], has_bookkeeping_write: bool) -> String {
     changes.join(", ")
 }
 
-/// A transaction pooler leaves no trace in a session that it shares among clients with one `application_name`.
+/// A transaction pooler leaves no trace in a session until its first idle time, reset or new `application_name`.
 fn format_row_commits(action: &api::HistoryAction) -> Option<String> {
     let mut commits = Vec::from_iter(&action.commits);
     commits.retain(|it| !it.commands.is_empty() || it.has_bookkeeping_write);
@@ -200,15 +200,18 @@ fn format_action(action: &api::HistoryAction) -> String {
         (Some(time), Some(undo)) => {
             format!("  Restore at: {time}\n  Undo with: {}\n", format_undo_options(undo))
         }
+        (Some(time), None) if action.is_session_shared => format!(
+            "  Restore at: {time}\n  The session has served other work too, so other clients may have made some of these commits. \
+             Each event covers only its own commit. To reverse more, name those that you know with --commit.\n"
+        ),
         (Some(time), None) => format!(
             "  Restore at: {time}\n  No undo covers exactly these commits: they are too many to name, and others lie between them.\n"
         ),
         (None, _) => "  Its commits are too many to list, or some are no longer retained. Each event covers only its own commit.\n".into(),
     };
-    if action.is_session_shared {
-        text += "  The session has served other work too. If it is pooled, other clients may have made some of these commits.\n";
+    if !action.is_session_shared {
+        text.extend(format_row_commits(action));
     }
-    text.extend(format_row_commits(action));
     if action.adjacent_change_count > 0 {
         text += "  Several sessions may have taken part. Adjacent schema changes:\n";
         for change in &action.adjacent_changes {

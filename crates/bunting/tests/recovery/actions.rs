@@ -166,10 +166,35 @@ async fn an_action_ends_at_an_idle_time_a_reset_or_a_branch_point() {
         [r#"["CREATE TABLE"]"#, r#"["DROP TABLE"]"#]
     );
     let text = run_for_text(&fixture.cluster, &["history", "shop", "--table", "d"]).await;
-    assert!(
-        text.contains("served other work") && text.contains("The whole period"),
-        "{text}"
+    assert!(text.contains("served other work"), "{text}");
+}
+
+#[tokio::test]
+async fn no_undo_of_a_shared_session_has_other_commits() {
+    let fixture = Fixture::start().await;
+    let insert = "INSERT INTO clicks VALUES (1)";
+    let client = fixture.run_session("pool", &[insert]).await;
+    tokio::time::sleep(IDLE_TIME).await;
+    for sql in [insert, "DROP TABLE carts", insert] {
+        query_rows(&client, sql).await;
+    }
+    run_sql(&fixture.main, "CREATE TABLE adjacent ()").await;
+    let history = fixture.list_history(&["--application", "pool"]).await;
+    let (event, action) = (&history["events"][0], &history["actions"][0]);
+    assert_eq!(count_commits(action), 3);
+    assert_eq!(
+        json!([action["undo"], action["period"], event["group"]]),
+        json!([null, null, null])
     );
+    let arguments = ["history", "shop", "--application", "pool"];
+    let text = run_for_text(&fixture.cluster, &arguments).await;
+    let own_option = format!("--commit {}\n", event["lsn"].as_str().unwrap());
+    assert!(text.contains(&own_option), "{text}");
+    assert_eq!(text.matches("--commit 0/").count(), 1, "{text}");
+    assert!(!text.contains("--since"), "{text}");
+    fixture.apply_undo(&event["undo"]).await;
+    let query = "SELECT ((SELECT count(*) FROM carts), (SELECT count(*) FROM clicks))";
+    assert_eq!(query_text(&client, query).await, "(100,3)");
 }
 
 #[tokio::test]
@@ -321,6 +346,21 @@ async fn an_action_with_row_commits_says_that_they_may_be_other_work() {
     let arguments = ["history", "shop", "--application", "migrate"];
     let text = run_for_text(&fixture.cluster, &arguments).await;
     assert!(!text.contains("may be other work"), "{text}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a pooled session's first run counts as one client's")]
+async fn the_undo_of_a_pooled_session_without_an_idle_time_keeps_other_commits() {
+    let fixture = Fixture::start().await;
+    let statements = ["INSERT INTO clicks VALUES (1)", "DROP TABLE carts"];
+    let client = fixture.run_session("pool", &statements).await;
+    let history = fixture.list_history(&["--application", "pool"]).await;
+    fixture.apply_undo(&history["events"][0]["undo"]).await;
+    assert_eq!(
+        query_text(&client, "SELECT count(*) FROM clicks").await,
+        "1",
+        "known issue: a pooled session's first run counts as one client's"
+    );
 }
 
 #[tokio::test]

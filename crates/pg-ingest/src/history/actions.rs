@@ -171,7 +171,10 @@ pub(super) async fn add_actions(
             page.actions.push(action);
         }
         event.action_index = Some(action_indexes[&id]);
-        if event.group.is_none() && (2..=LISTED_COMMIT_COUNT_MAX).contains(&commits.len()) {
+        if event.group.is_none()
+            && !page.actions[action_indexes[&id]].is_session_shared
+            && (2..=LISTED_COMMIT_COUNT_MAX).contains(&commits.len())
+        {
             event.group = Some(EventGroup::Migration {
                 first_commit_time: Period::span_commits(commits).first_time,
                 commits: commits.iter().map(|commit| commit.lsn).collect(),

@@ -46,15 +46,17 @@ fn describe_action(
     scope: &UndoSelection,
 ) -> HistoryAction {
     let own_period = (!action.commits.is_empty()).then(|| Period::span_commits(&action.commits));
-    let undo = own_period.and_then(|period| match action.commits.len() {
+    // Nothing shows which commits of a shared session are one client's.
+    let attributed_period = own_period.filter(|_| !action.is_session_shared);
+    let undo = attributed_period.and_then(|period| match action.commits.len() {
         ..=LISTED_COMMIT_COUNT_MAX => Some(UndoSelection {
             commits: action.commits.iter().map(|it| it.lsn.to_string()).collect(),
             ..scope.clone()
         }),
         _ => action.is_whole_period.then(|| select_period(scope, period)),
     });
-    let needs_period = undo.is_none() || (action.is_session_shared && action.commits.len() > 1);
-    let period = action.chain_period.or(own_period.filter(|_| needs_period));
+    let period = action.chain_period.filter(|_| !action.is_session_shared);
+    let period = period.or(attributed_period.filter(|_| undo.is_none()));
     let commits = action.commits.into_iter().map(|commit| api::ActionCommit {
         lsn: commit.lsn.to_string(),
         commit_time: commit.time.to_string(),
@@ -115,7 +117,7 @@ fn describe_event(
             }
             (Some(HistoryGroup::Burst), commit_count, Some(undo))
         }
-        (_, Some(action)) if action.commits.len() > 1 => {
+        (_, Some(action)) if action.commits.len() > 1 && !action.is_session_shared => {
             restore_at = action.restore_at.clone().unwrap_or(restore_at);
             let commit_count = action.commits.len() as u64;
             (
