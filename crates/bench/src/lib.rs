@@ -128,6 +128,9 @@ struct Setup {
     #[arg(long = "postgres-setting", value_name = "SETTING")]
     #[arg(env = "BUNTING_POSTGRES_SETTINGS", value_delimiter = ';')]
     postgres_settings: Vec<String>,
+    /// The same for the peers only
+    #[arg(long = "peer-setting", value_name = "SETTING", requires = "peers")]
+    peer_settings: Vec<String>,
     /// Add this round-trip time, such as 1ms, to the path to each log node or standby
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     round_trip: Option<std::time::Duration>,

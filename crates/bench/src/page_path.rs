@@ -15,13 +15,18 @@ const REPORTED_WAIT_PERCENT_MIN: f64 = 0.5;
 type Counter = (&'static str, &'static str, &'static str);
 
 const MISSES: Counter = ("compute", "compute_page_misses_total", "");
+/// A backend waits for one read at a time, so a transaction's waits are in series.
+const WAITS: Counter = ("compute", "compute_page_waits_total", "");
+const WAIT_TIME: Counter = ("compute", "compute_page_wait_microseconds_total", "");
 const PAGE_READS: Counter = ("page", "page_reads_total", "");
 const MISS_REQUESTS: Counter = ("compute", "compute_page_miss_seconds_count", "");
 
 /// A figure's name, counter, divisor (by default the transactions) and factor.
 #[rustfmt::skip]
-const FIGURES: [(&str, Counter, Option<Counter>, f64); 12] = [
+const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
     ("per_txn.misses", MISSES, None, 1.0),
+    ("per_txn.waits", WAITS, None, 1.0),
+    ("per_txn.page_wait_us", WAIT_TIME, None, 1.0),
     ("per_txn.miss_requests", MISS_REQUESTS, None, 1.0),
     ("per_txn.fetched_pages", ("compute", "compute_pages_fetched_total", ""), None, 1.0),
     ("per_txn.spilled_pages", ("compute", "compute_pages_spilled_total", ""), None, 1.0),
@@ -30,7 +35,7 @@ const FIGURES: [(&str, Counter, Option<Counter>, f64); 12] = [
     ("per_page.materialized_writes", ("page", "page_materialized_writes_total", ""), Some(PAGE_READS), 1.0),
     ("per_page.blocks", ("page", "page_read_blocks_total", ""), Some(PAGE_READS), 1.0),
     ("per_page.index_nodes", ("page", "page_read_index_nodes_total", ""), Some(PAGE_READS), 1.0),
-    ("miss_us.backend", ("compute", "compute_page_wait_microseconds_total", ""), Some(MISSES), 1.0),
+    ("miss_us.backend", WAIT_TIME, Some(WAITS), 1.0),
     ("miss_us.host", ("compute", "compute_page_miss_seconds_sum", ""), Some(MISS_REQUESTS), 1e6),
     ("miss_us.page_node", ("page", "rpc_duration_seconds_sum", "getpages"),
         Some(("page", "rpc_duration_seconds_count", "getpages")), 1e6),
@@ -72,7 +77,7 @@ impl PagePath {
 
     pub fn add_figures(&self, earlier: &Self, transaction_count: f64, figures: &mut Figures) {
         let get_increase = |counter| self.sum_counter(counter) - earlier.sum_counter(counter);
-        for (name, counter, divisor, factor) in FIGURES {
+        for (name, counter, divisor, factor) in FIGURES.iter().copied() {
             let value = get_increase(counter) / divisor.map_or(transaction_count, get_increase);
             if value.is_finite() && value > 0.0 {
                 figures.add_figure(name, value * factor);

@@ -16,6 +16,8 @@ pub(crate) struct Usage {
     pub sampled_at: Instant,
     cpu_times: BTreeMap<String, Duration>,
     wal_position: i64,
+    /// What the page nodes, or a peer's primary, have read from the disk.
+    disk_read_bytes: u64,
 }
 
 impl Usage {
@@ -27,7 +29,12 @@ impl Usage {
             wal_position += client.query_one(sql, &[]).await?.get::<_, i64>(0);
         }
         let mut cpu_times = BTreeMap::<String, Duration>::new();
+        let mut disk_read_bytes = 0;
         for (name, process) in system.list_processes() {
+            if name.starts_with("page") || name == "postgres" {
+                let processes = find_descendants(&[process]).into_iter().chain([process]);
+                disk_read_bytes += processes.filter_map(count_disk_read_bytes).sum::<u64>();
+            }
             let (own_time, exited_children_time) = process.read_cpu_times().unwrap_or_default();
             let descendants = find_descendants(&[process]).into_iter();
             let times = descendants.filter_map(ProcessId::read_cpu_times);
@@ -50,6 +57,7 @@ impl Usage {
             sampled_at: Instant::now(),
             cpu_times,
             wal_position,
+            disk_read_bytes,
         })
     }
 
@@ -74,6 +82,10 @@ impl Usage {
         let log_bytes = (self.wal_position - earlier.wal_position) as f64;
         figures.add_figure(format!("{prefix}log_mb_per_s"), log_bytes / 1e6 / seconds);
         figures.add_figure(format!("{prefix}log_bytes_per_txn"), log_bytes / count);
+        if self.disk_read_bytes > earlier.disk_read_bytes {
+            let kilobytes = (self.disk_read_bytes - earlier.disk_read_bytes) as f64 / 1e3;
+            figures.add_figure(format!("{prefix}disk_read_kb_per_txn"), kilobytes / count);
+        }
         let mut total_microseconds = 0.0;
         for (name, time) in &self.cpu_times {
             let earlier_time = earlier.cpu_times.get(name).copied().unwrap_or_default();
@@ -85,6 +97,12 @@ impl Usage {
         }
         figures.add_figure(format!("{prefix}cpu_us_per_txn"), total_microseconds);
     }
+}
+
+fn count_disk_read_bytes(process: ProcessId) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{}/io", process.pid)).ok()?;
+    let mut lines = text.lines();
+    lines.find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
 }
 
 /// Adds the peak resident memory of each running storage node, and its budget.

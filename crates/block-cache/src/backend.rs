@@ -221,7 +221,7 @@ impl Backend {
         mut on_wait: impl FnMut(bool) -> Option<Duration>,
     ) -> Result<()> {
         let (file, number) = (key.get_file(), key.get_block());
-        let mut has_requested = false;
+        let (mut has_requested, mut has_waited) = (false, false);
         loop {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
             if slot.has_flag(VALID) {
@@ -251,6 +251,9 @@ impl Backend {
                     .max(number + 1);
                 self.request_absent_blocks(file, number + 1..end);
                 self.send_fetch(file, number..end, Priority::Demand);
+            }
+            if !std::mem::replace(&mut has_waited, true) {
+                self.cache.get_header().misses.count_waiting_read();
             }
             let timeout = on_wait(is_new).unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL);
             self.wait_for_host(&slot.sequence, sequence, timeout, is_cancelled)?;

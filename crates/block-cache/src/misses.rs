@@ -18,6 +18,7 @@ pub(crate) struct MissTable {
     is_host_notified: AtomicU32,
     /// Indexed by `Wait`.
     wait_microseconds: [AtomicU64; 2],
+    waiting_read_count: AtomicU64,
 }
 
 /// What a process waits for.
@@ -42,6 +43,10 @@ impl MissTable {
         self.wait_microseconds[wait as usize].fetch_add(start.elapsed().as_micros() as u64, SeqCst);
     }
 
+    pub fn count_waiting_read(&self) {
+        self.waiting_read_count.fetch_add(1, SeqCst);
+    }
+
     fn take_keys(&self) -> Vec<BlockKey> {
         let cells = self.cells.iter().filter(|cell| cell.load(SeqCst) != 0);
         cells.map(|cell| BlockKey(cell.swap(0, SeqCst))).collect()
@@ -52,6 +57,11 @@ impl BlockCache {
     /// Returns how long all processes have waited since the previous call.
     pub fn take_wait_microseconds(&self, wait: Wait) -> u64 {
         self.get_header().misses.wait_microseconds[wait as usize].swap(0, SeqCst)
+    }
+
+    /// Returns how many reads have waited for their page since the previous call.
+    pub fn take_waiting_read_count(&self) -> u64 {
+        self.get_header().misses.waiting_read_count.swap(0, SeqCst)
     }
 
     /// After `ToHost::Misses`, the host must call this until it returns no key.

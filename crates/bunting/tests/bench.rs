@@ -51,12 +51,16 @@ async fn main_job_reports_bunting_and_the_peer() {
 #[tokio::test]
 async fn dense_scenario_checks_every_plan() {
     let options = "--size=10MB --clients=8 --rate=200 --duration=2s --warm-up=2s --restores=1";
-    let report = run_bench(&format!("dense {options} --open-duration=100ms")).await;
+    let report = run_bench(&format!(
+        "dense {options} --open-duration=100ms --peer --read-disk"
+    ))
+    .await;
     let names = [
         "tps",
         "restore_p99_ms",
         "index_forward.source_ms",
         "nested_loop.warm_ms",
+        "child_join.warm_ms",
         "toast.cold_pages",
         "first_scan.cold_ms",
         "promotion.mean_percent",
@@ -65,6 +69,7 @@ async fn dense_scenario_checks_every_plan() {
         "diff.full_ms",
     ];
     assert_positive(&report["bunting"], &names);
+    assert_positive(&report["standbys"], &["tps"]);
 }
 
 /// Returns the number of findings. A damaged index is an error.

@@ -12,6 +12,7 @@ const SHARED_REQUEST_MISS_COUNT_MAX: usize = 8;
 
 pub async fn serve_misses(compute: Arc<ComputeFiles>) {
     let miss_counter = metrics::counter!("bunting_compute_page_misses_total");
+    let waiting_read_counter = metrics::counter!("bunting_compute_page_waits_total");
     let wait_counters = [
         (Wait::Page, "bunting_compute_page_wait_microseconds_total"),
         (
@@ -36,6 +37,7 @@ pub async fn serve_misses(compute: Arc<ComputeFiles>) {
         }
         miss_counter.increment(keys.len() as u64);
         compute.miss_credits.add_permits(keys.len());
+        waiting_read_counter.increment(compute.cache.take_waiting_read_count());
         for (wait, counter) in &wait_counters {
             counter.increment(compute.cache.take_wait_microseconds(*wait));
         }

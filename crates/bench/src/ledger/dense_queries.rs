@@ -11,12 +11,15 @@ use tokio_postgres::error::SqlState;
 use uuid::Uuid;
 
 use super::dense::{DOCUMENT_BYTES, Field, SELECTED_ROW_COUNT};
+use super::dense_rows::format_email;
 use super::{INITIAL_WRITER, Ledger};
 
 /// A leaf of a UUID index that grew in random order holds about this many keys.
 const KEYS_PER_LEAF: i64 = 190;
 /// A document's heap page, its leaf of the TOAST index, and its TOAST pages.
 const PAGES_PER_DOCUMENT: i64 = 4;
+/// A customer's heap page, its leaf of the invoices' index, and its four invoices' pages.
+const PAGES_PER_CUSTOMER: i64 = 6;
 /// One of the random bytes of a document's last field.
 const CHECKED_BYTE_INDEX: usize = DOCUMENT_BYTES - 64;
 
@@ -31,6 +34,7 @@ pub(crate) enum Plan {
     IndexOnly,
     Bitmap,
     NestedLoop,
+    ChildJoin,
     Toast,
     Gin,
     ForeignKey,
@@ -72,6 +76,7 @@ impl Plan {
             Self::IndexOnly => ("indexscan", "Index Only Scan"),
             Self::Bitmap => ("bitmapscan", "Bitmap Index Scan on invoices_pkey"),
             Self::NestedLoop => ("indexscan", "Nested Loop"),
+            Self::ChildJoin => ("indexscan", "Index Scan using invoices_customer_id_idx"),
             Self::Toast => ("indexscan", "Index Scan using documents_pkey"),
             Self::Gin => ("bitmapscan", "invoices_tags_idx"),
             Self::ForeignKey => ("indexscan", "Insert on reminders"),
@@ -92,6 +97,13 @@ impl Ledger {
                 SELECTED_ROW_COUNT / PAGES_PER_DOCUMENT,
                 self.count_documents(),
             ),
+            Plan::ChildJoin => {
+                let customer_count = SELECTED_ROW_COUNT / PAGES_PER_CUSTOMER;
+                let ids = choose_id_range(customer_count, self.count_customers());
+                // An email address contains only the upper half of an ID.
+                let [start, end] = [ids.start(), ids.end()].map(|id| id.as_u64_pair().0);
+                Uuid::from_u64_pair(start, 0)..=Uuid::from_u64_pair(end, u64::MAX)
+            }
             _ => choose_id_range(SELECTED_ROW_COUNT, self.count_invoices()),
         };
         let filter = format!("id BETWEEN '{}' AND '{}'", ids.start(), ids.end());
@@ -124,6 +136,16 @@ impl Ledger {
                 );
                 let find_invoice = |number| self.generate_reference(Field::Invoice, number);
                 sum_invoices(source, (start..end).map(find_invoice).collect())
+            }
+            Plan::ChildJoin => {
+                let [first, last] = [ids.start(), ids.end()].map(|id| format_email(*id));
+                let source = format!(
+                    "(SELECT i.* FROM customers c LEFT JOIN invoices i ON i.customer_id = c.id
+                      WHERE email BETWEEN '{first}' AND '{last}') selected"
+                );
+                let customers = self.iter_rows_in_range(Field::Email, &ids);
+                let iter_invoices = |customer| self.iter_referring_rows(Field::Customer, customer);
+                sum_invoices(source, customers.flat_map(iter_invoices).collect())
             }
             Plan::Gin => {
                 let tag = rand::random_range(0..self.count_tags());

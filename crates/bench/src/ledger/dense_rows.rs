@@ -53,6 +53,10 @@ impl Table {
     }
 }
 
+pub(super) fn format_email(id: Uuid) -> String {
+    format!("{:016x}@example.com", id.as_u64_pair().0)
+}
+
 impl Ledger {
     pub(crate) fn count_rows(&self, table: Table) -> i64 {
         match table {
@@ -66,8 +70,7 @@ impl Ledger {
     }
 
     pub(crate) fn generate_email(&self, customer: i64) -> Value {
-        let (bits, _) = self.generate_id(Field::Email, customer).as_u64_pair();
-        Value::Bytes(format!("{bits:016x}@example.com").into())
+        Value::Bytes(format_email(self.generate_id(Field::Email, customer)).into())
     }
 
     pub(crate) fn generate_due_time(&self, invoice: i64) -> Value {

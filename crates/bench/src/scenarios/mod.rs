@@ -22,10 +22,10 @@ use jiff::Timestamp;
 use tokio_postgres::Client;
 
 use crate::ledger::{DenseLoader, Depth, Ledger, LoadOptions, choose_instant};
-use crate::systems::{Database, System};
+use crate::systems::{CheckpointProfile, Database, System};
 
-/// The ratio of the dense database's size to its compute's cache.
-const DENSE_CACHE_RATIO: u64 = 20;
+/// The size of the dense tenant's cache, in percent of its data.
+const DENSE_CACHE_PERCENT: f64 = 5.0;
 const CACHE_BYTES_MIN: u64 = 32 << 20;
 /// How far the clocks of separate machines may differ.
 const REMOTE_CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
@@ -42,6 +42,9 @@ pub(crate) struct LedgerOptions {
     /// The compute's cache once that schema is loaded [default: a twentieth of --size]
     #[arg(long = "compute-cache", value_name = "SIZE")]
     compute_cache_size: Option<ByteSize>,
+    /// That cache in percent of --size, such as 0.8
+    #[arg(long, value_name = "P", conflicts_with = "compute_cache_size")]
+    cache_percent: Option<f64>,
     /// How long the load runs before it is measured
     #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
@@ -79,33 +82,48 @@ impl LedgerOptions {
         Ok((database, ledger))
     }
 
-    /// Loads the tenant unless an earlier run has, and then shrinks its compute's cache.
+    /// Returns the compute's cache that the options name, if they name one.
+    fn get_requested_cache_bytes(&self, size_bytes: u64) -> Option<u64> {
+        let from_percent = self
+            .cache_percent
+            .map(|percent| compute_cache_bytes(size_bytes, percent));
+        from_percent.or(self.compute_cache_size.map(|size| size.as_u64()))
+    }
+
+    /// Loads the tenant unless an earlier run has, and then shrinks its compute's cache. A peer gets
+    /// the bytes of that cache and of its shared buffers, all as shared buffers.
     async fn create_dense_ledger(
         &self,
         system: &System,
         size_bytes: u64,
     ) -> anyhow::Result<(Database, Ledger)> {
-        let database = system.create_database("dense").await?;
+        let requested_bytes = self.get_requested_cache_bytes(size_bytes);
+        let cache_bytes =
+            requested_bytes.unwrap_or(compute_cache_bytes(size_bytes, DENSE_CACHE_PERCENT));
+        let buffer_bytes = (cache_bytes / 4).clamp(16 << 20, 4 << 30);
+        let peer_profile = CheckpointProfile {
+            shared_buffers_bytes: cache_bytes + buffer_bytes,
+            interval: self.duration,
+        };
+        let database = system
+            .create_checkpointing_database("dense", peer_profile)
+            .await?;
         let loader = DenseLoader::open(&database.url, size_bytes, self.client_count.into()).await?;
         if !loader.is_finished() {
             loader.load_database().await?;
-            if !system.is_peer() {
-                let default_bytes = (size_bytes / DENSE_CACHE_RATIO).max(CACHE_BYTES_MIN);
-                let cache_bytes = self
-                    .compute_cache_size
-                    .map_or(default_bytes, |size| size.as_u64());
-                let settings = serde_json::json!({
-                    "disk_budget_bytes": cache_bytes,
-                    "shared_buffers_bytes": (cache_bytes / 4).clamp(16 << 20, 4 << 30),
-                });
-                system
-                    .call_api(Method::PATCH, &["tenants", "dense", "settings"], &settings)
-                    .await?;
-                let path = ["tenants", "dense", "branches", "main", "compute", "restart"];
-                system
-                    .call_api(Method::POST, &path, &serde_json::json!({}))
-                    .await?;
-            }
+        }
+        if !system.is_peer() && (!loader.is_finished() || requested_bytes.is_some()) {
+            let settings = serde_json::json!({
+                "disk_budget_bytes": cache_bytes,
+                "shared_buffers_bytes": buffer_bytes,
+            });
+            system
+                .call_api(Method::PATCH, &["tenants", "dense", "settings"], &settings)
+                .await?;
+            let path = ["tenants", "dense", "branches", "main", "compute", "restart"];
+            system
+                .call_api(Method::POST, &path, &serde_json::json!({}))
+                .await?;
         }
         let mut ledger = loader.ledger;
         if system.is_remote() {
@@ -113,6 +131,10 @@ impl LedgerOptions {
         }
         Ok((database, ledger))
     }
+}
+
+fn compute_cache_bytes(size_bytes: u64, percent: f64) -> u64 {
+    ((size_bytes as f64 * percent / 100.0) as u64).max(CACHE_BYTES_MIN)
 }
 
 /// Returns a random instant in the first `percent` of `history`.

@@ -2,6 +2,7 @@
 
 mod bunting;
 mod delay;
+mod kernel_cache;
 mod nodes;
 mod postgres;
 mod service;
@@ -16,8 +17,8 @@ use local_cluster::{ProcessId, TemporaryDirectory};
 
 use crate::Setup;
 pub(crate) use bunting::Bunting;
-pub(crate) use postgres::Peer;
-use postgres::Postgres;
+pub(crate) use postgres::Postgres;
+pub(crate) use postgres::{CheckpointProfile, Peer};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";
@@ -145,7 +146,19 @@ impl System {
         match &self.kind {
             Kind::Bunting(bunting) => service::open_tenant(&bunting.service, name, version).await,
             Kind::Remote(service, _) => service::open_tenant(service, name, version).await,
-            Kind::Postgres(postgres) => postgres.create_primary(name).await,
+            Kind::Postgres(postgres) => postgres.create_primary(name, None).await,
+        }
+    }
+
+    /// Like [`Self::create_database`]. Only a peer uses `profile`.
+    pub async fn create_checkpointing_database(
+        &self,
+        name: &str,
+        profile: CheckpointProfile,
+    ) -> anyhow::Result<Database> {
+        match &self.kind {
+            Kind::Postgres(postgres) => postgres.create_primary(name, Some(profile)).await,
+            _ => self.create_database(name).await,
         }
     }
 

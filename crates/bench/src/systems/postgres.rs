@@ -1,7 +1,7 @@
 //! The peer: stock PostgreSQL, restored from a base backup and WAL.
 //!
 //! The peer gets its best case. Its backup and WAL are local files, not objects; it takes no
-//! checkpoint during a run unless a setting asks for one; and a copy counts as open as soon as
+//! checkpoint during a run without a [`CheckpointProfile`]; and a copy counts as open as soon as
 //! replay pauses at the target, without the promotion that would make it writable.
 
 use std::collections::HashMap;
@@ -34,6 +34,39 @@ const SETTINGS: &str = "
     update_process_title = off
     dynamic_shared_memory_type = mmap";
 
+/// PostgreSQL's lower limit of `checkpoint_timeout`.
+const CHECKPOINT_INTERVAL_MIN: Duration = Duration::from_secs(30);
+const CHECKPOINT_INTERVAL_MAX: Duration = Duration::from_secs(1800);
+
+/// For a load whose log consists mostly of full-page images (journal/dense-peer.md).
+const CHECKPOINT_SETTINGS: &str = "
+    wal_compression = lz4
+    wal_buffers = 64MB
+    min_wal_size = 8GB
+    bgwriter_delay = 10ms
+    bgwriter_lru_maxpages = 1000
+    maintenance_io_concurrency = 128";
+
+/// The configuration of a peer whose data exceeds its memory, and which takes checkpoints under load.
+#[derive(Clone, Copy)]
+pub(crate) struct CheckpointProfile {
+    pub shared_buffers_bytes: u64,
+    pub interval: Duration,
+}
+
+impl CheckpointProfile {
+    fn format_settings(self) -> String {
+        let interval = self
+            .interval
+            .clamp(CHECKPOINT_INTERVAL_MIN, CHECKPOINT_INTERVAL_MAX);
+        format!(
+            "{CHECKPOINT_SETTINGS}\nshared_buffers = {}kB\ncheckpoint_timeout = {}s",
+            self.shared_buffers_bytes / 1024,
+            interval.as_secs()
+        )
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Peer {
     /// Two synchronous standbys, of which one must confirm: the same durability as Bunting
@@ -59,6 +92,8 @@ pub(crate) struct Postgres {
     directory: PathBuf,
     program_directory: PathBuf,
     settings: String,
+    /// Those of the command line, which override all others.
+    requested_settings: String,
     password: String,
     user_id: Option<u32>,
     round_trip: Option<Duration>,
@@ -97,17 +132,19 @@ impl Postgres {
                 "ssl = on\nssl_cert_file = '../{CERTIFICATE_FILE}'\nssl_key_file = '../{KEY_FILE}'\n"
             );
         }
-        for setting in &setup.postgres_settings {
+        let mut requested_settings = String::new();
+        for setting in setup.postgres_settings.iter().chain(&setup.peer_settings) {
             let (name, value) = setting
                 .split_once('=')
                 .context("a setting must be NAME=VALUE")?;
-            settings += &format!("{name} = {}\n", quote_setting(value.trim()));
+            requested_settings += &format!("{name} = {}\n", quote_setting(value.trim()));
         }
         Ok(Self {
             peer,
             directory: directory.to_owned(),
             program_directory: program_directory.to_owned(),
             settings,
+            requested_settings,
             password: format!("{:032x}", rand::random::<u128>()),
             user_id,
             round_trip: setup.round_trip,
@@ -130,7 +167,7 @@ impl Postgres {
         command
     }
 
-    fn get_data_directory(&self, name: &str) -> PathBuf {
+    pub(super) fn get_data_directory(&self, name: &str) -> PathBuf {
         self.directory.join(format!("postgres-{name}"))
     }
 
@@ -152,7 +189,11 @@ impl Postgres {
         Ok(state.port_blocks[index / PORTS_PER_BLOCK].base_port + (index % PORTS_PER_BLOCK) as u16)
     }
 
-    pub async fn create_primary(&self, name: &str) -> anyhow::Result<Database> {
+    pub async fn create_primary(
+        &self,
+        name: &str,
+        profile: Option<CheckpointProfile>,
+    ) -> anyhow::Result<Database> {
         let mut password_file = tempfile::NamedTempFile::new_in(&self.directory)?;
         password_file.write_all(self.password.as_bytes())?;
         std::os::unix::fs::chown(&password_file, self.user_id, self.user_id)?;
@@ -166,6 +207,10 @@ impl Postgres {
         initdb.arg("--pwfile").arg(password_file.path());
         run_program(initdb.arg(self.get_data_directory(name))).await?;
         self.append_settings(name, &self.settings)?;
+        if let Some(profile) = profile {
+            self.append_settings(name, &profile.format_settings())?;
+        }
+        self.append_settings(name, &self.requested_settings)?;
         let primary = self
             .start_server(name, name, "postgres", "SELECT true")
             .await?;
@@ -199,6 +244,17 @@ impl Postgres {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Starts a checkpoint interval, once the standbys have replayed the whole log.
+    pub async fn start_checkpoint_interval(primary: &Database) -> anyhow::Result<()> {
+        let client = connect_client(&primary.url).await?;
+        let sql = "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn < flush_lsn)";
+        while client.query_one(sql, &[]).await?.get::<_, bool>(0) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        // The interval counts from a checkpoint's start, and the second has nothing to write.
+        Ok(client.batch_execute("CHECKPOINT; CHECKPOINT").await?)
     }
 
     /// Replication is in cleartext, as between Bunting's nodes on loopback.

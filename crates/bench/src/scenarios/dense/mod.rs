@@ -13,12 +13,13 @@ use clap::ValueEnum;
 use super::main_job;
 use crate::ledger::{Ledger, Plan};
 use crate::report::Figures;
-use crate::systems::{Database, System};
+use crate::systems::{Database, Postgres, System};
 
 #[derive(clap::Args)]
 #[group(skip)]
 #[command(mut_arg("dense_size", |argument| argument.default_value("20GB").help("The size of the database")))]
 #[command(mut_arg("warm_up", |argument| argument.default_value("20s")))]
+#[command(mut_arg("peer_restore_count", |argument| argument.default_value("0")))]
 pub(crate) struct Options {
     #[command(flatten)]
     main_job: main_job::Options,
@@ -37,6 +38,10 @@ pub(crate) struct Options {
     /// How long the mistake's transaction stays open in the phase long-undo
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     open_duration: Duration,
+    /// Keep evicting the page nodes' files, or a peer's tables, from the kernel's cache, so that
+    /// they are read from the disk
+    #[arg(long = "read-disk")]
+    reads_disk: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -85,6 +90,13 @@ fn list_selected<T: ValueEnum>(selection: &[T]) -> &[T] {
 pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
     let (source, ledger) = options.main_job.ledger.create_ledger(system).await?;
     options.main_job.finish_loading(system, &source).await?;
+    if system.is_peer() {
+        Postgres::start_checkpoint_interval(&source).await?;
+    }
+    let _eviction = options
+        .reads_disk
+        .then(|| system.start_cache_eviction(&source))
+        .transpose()?;
     let mut figures = Figures::default();
     let client = crate::connect_client(&source.url).await?;
     let size = client.query_one("SELECT pg_database_size(current_database())", &[]);
@@ -97,7 +109,9 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
     };
     for phase in list_selected(&options.phases) {
         let empties_nodes = matches!(phase, Phase::ColdPages | Phase::ColdReads | Phase::ColdUndo);
-        if empties_nodes && system.is_remote() && options.phases.is_empty() {
+        if empties_nodes && system.is_remote() && options.phases.is_empty()
+            || system.is_peer() && !matches!(phase, Phase::Commits)
+        {
             continue;
         }
         let phase_figures = match phase {
