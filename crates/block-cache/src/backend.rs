@@ -1,12 +1,12 @@
 //! The file operations of a PostgreSQL process.
 
 use crate::{
-    Barrier, BlockCache, BlockKey, FileDirectory, FileHandle, FileName, LockTimeout,
+    Barrier, BlockCache, BlockKey, Channels, FileDirectory, FileHandle, FileName, LockTimeout,
     MESSAGE_BYTES_MAX, Page, Pin, Priority, Readahead, ToHost, Wait, WriteKind, encode_message,
     lock::wait_for_change,
     memory::Slot,
     page::{can_hold_sequence, get_logged_version, get_lsn},
-    slots::{FAILED, HAS_WAITER, LockedBlock, VALID, WRITTEN, ZEROS},
+    slots::{FAILED, HAS_WAITER, LockedBlock, REFERENCED, UNATTENDED, VALID, WRITTEN, ZEROS},
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
@@ -14,6 +14,7 @@ use rustix::{
     net::SendFlags,
 };
 use std::{
+    mem::take,
     ops::Range,
     os::fd::OwnedFd,
     sync::atomic::{AtomicU32, Ordering::*},
@@ -30,6 +31,7 @@ const FIRST_FETCH_BLOCK_COUNT: u32 = 4;
 pub struct Backend {
     pub cache: BlockCache,
     pub socket: OwnedFd,
+    pub channels: Channels,
     /// Ends the process when the compute cannot continue. Its successor starts from the log.
     pub terminate: fn(reason: &str) -> !,
 }
@@ -50,7 +52,7 @@ impl Backend {
         }
     }
 
-    fn retry_on_timeout<T>(
+    pub(crate) fn retry_on_timeout<T>(
         &self,
         operation: impl Fn() -> std::result::Result<T, LockTimeout>,
     ) -> T {
@@ -221,9 +223,11 @@ impl Backend {
         mut on_wait: impl FnMut(bool) -> Option<Duration>,
     ) -> Result<()> {
         let (file, number) = (key.get_file(), key.get_block());
-        let (mut has_requested, mut has_waited) = (false, false);
+        let (mut has_requested, mut is_absent, mut may_use_channel) = (false, false, number > 0);
+        let mut has_waited = false;
         loop {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
+            is_absent |= is_new;
             if slot.has_flag(VALID) {
                 slot.record_reads(1);
                 self.load_page(&block, slot, page);
@@ -238,11 +242,28 @@ impl Backend {
                     continue;
                 }
             }
+            let needs_request = is_new || slot.has_flag(UNATTENDED);
+            if needs_request && take(&mut may_use_channel) {
+                slot.flags.fetch_or(UNATTENDED | REFERENCED, Relaxed);
+                let (claim, start) = (block.take_snapshot(key, slot), Instant::now());
+                drop(block);
+                if self.request_on_channel(claim) {
+                    self.request_reclaim_if_low();
+                    on_wait(take(&mut is_absent));
+                    if self.wait_on_channel(claim, page, start, is_new) {
+                        return Ok(());
+                    } else if is_cancelled() {
+                        return Err(Errno::CANCELED);
+                    }
+                }
+                continue;
+            }
+            slot.flags.fetch_and(!UNATTENDED, Relaxed);
             slot.flags.fetch_or(HAS_WAITER, Relaxed);
             let sequence = slot.sequence.load(SeqCst);
             drop(block);
             let start = Instant::now();
-            if is_new {
+            if needs_request {
                 has_requested = true;
                 let end = self
                     .cache
@@ -255,7 +276,8 @@ impl Backend {
             if !std::mem::replace(&mut has_waited, true) {
                 self.cache.get_header().misses.count_waiting_read();
             }
-            let timeout = on_wait(is_new).unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL);
+            let timeout = on_wait(take(&mut is_absent));
+            let timeout = timeout.unwrap_or(POLL_INTERVAL).min(POLL_INTERVAL);
             self.wait_for_host(&slot.sequence, sequence, timeout, is_cancelled)?;
             self.cache
                 .get_header()

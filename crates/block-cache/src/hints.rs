@@ -68,6 +68,12 @@ impl<'a> HintBatch<'a> {
         BlockStatus::Requested
     }
 
+    /// Like dropping the batch, but uses this process's page channels where it can. Their blocks stay
+    /// `Requested` until this process next waits on the channel, so no stream may wait for them.
+    pub fn send_directly(mut self) {
+        self.backend.prefetch_on_channels(&mut self.unsent);
+    }
+
     fn send_requests(&mut self) {
         self.unsent.sort_by_key(|key| key.get_file());
         for keys in self

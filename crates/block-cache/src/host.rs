@@ -4,14 +4,16 @@ use crate::{
     BlockCache, BlockKey, LockTimeout, Page, Pin,
     lock::wake_waiters,
     memory::Slot,
-    slots::{CLUSTER_BLOCK_COUNT, FAILED, FETCHING, LockedBlock, REQUESTED, VALID, WRITTEN},
+    slots::{
+        CLUSTER_BLOCK_COUNT, FAILED, FETCHING, LockedBlock, REQUESTED, UNATTENDED, VALID, WRITTEN,
+    },
 };
 use std::{io, sync::atomic::Ordering::*};
 use types::PAGE_BYTES;
 
 /// A slot at one moment. An operation on a snapshot does nothing if the slot has changed since,
 /// so a late response cannot replace a newer write, and an eviction cannot discard one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotSnapshot {
     pub key: BlockKey,
     index: u32,
@@ -73,6 +75,7 @@ impl BlockCache {
             slot => slot.filter(|slot| slot.has_flag(REQUESTED)),
         };
         Ok(slot.map(|slot| {
+            slot.flags.fetch_and(!UNATTENDED, Relaxed);
             slot.flags.fetch_xor(REQUESTED | FETCHING, Relaxed);
             block.take_snapshot(key, slot)
         }))
@@ -149,7 +152,7 @@ impl BlockCache {
             .min(self.get_slot_count())
     }
 
-    /// Returns `None` for a slot that is free or waits for its page.
+    /// Returns `None` for a slot that is free or waits for the host.
     pub fn inspect_slot(
         &self,
         index: u32,
@@ -157,7 +160,7 @@ impl BlockCache {
         let slot = self.get_slot(index);
         let key = BlockKey(slot.key.load(Relaxed));
         let block = self.lock_block(key)?;
-        if block.get_index() != index || !slot.has_flag(VALID | FAILED) {
+        if block.get_index() != index || !slot.has_flag(VALID | FAILED | UNATTENDED) {
             return Ok(None);
         }
         let status = if slot.has_flag(WRITTEN) {
@@ -168,13 +171,14 @@ impl BlockCache {
         Ok(Some((block.take_snapshot(key, slot), status)))
     }
 
-    /// Copies a written slot's page. Returns `None` if the slot has changed.
+    /// Copies a written slot's page. Returns `None` if the slot has changed, or has no page.
     pub fn copy_slot(
         &self,
         snapshot: SlotSnapshot,
         page: &mut Page,
     ) -> Result<Option<io::Result<()>>, LockTimeout> {
         let locked = self.lock_unchanged(snapshot)?;
+        let locked = locked.filter(|(_, slot)| slot.has_flag(VALID));
         Ok(locked.map(|(block, slot)| block.load_page(slot, page)))
     }
 

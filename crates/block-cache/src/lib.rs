@@ -11,6 +11,8 @@
 //! and never waits for a lock without a timeout.
 
 mod backend;
+mod channel_state;
+mod channels;
 mod files;
 mod hints;
 mod host;
@@ -29,13 +31,15 @@ mod slots;
 mod stripes;
 
 pub use backend::Backend;
+pub use channel_state::ChannelReport;
+pub use channels::Channels;
 pub use files::FileHandle;
 pub use hints::{BlockStatus, HintBatch, WindowShare};
 pub use host::{SlotSnapshot, SlotStatus};
 pub use lock::LockTimeout;
 pub use memory::{BlockCache, Geometry};
 pub use message::{
-    MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost, ToWorker,
+    ChannelOffer, MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost, ToWorker,
     create_socket_pair, encode_message,
 };
 pub use misses::Wait;

@@ -1,6 +1,6 @@
 //! The layout of the shared memory. Zeroed memory is an empty cache, so creating one touches nothing.
 
-use crate::{CacheFiles, lock::Lock, misses::MissTable};
+use crate::{CacheFiles, channel_state::ChannelState, lock::Lock, misses::MissTable};
 use rustix::{
     fs::{MemfdFlags, OFlags, SealFlags},
     mm::{MapFlags, ProtFlags},
@@ -19,7 +19,7 @@ const FILE_BUCKET_COUNT_MIN: usize = 1 << 14;
 const SLOT_COUNT_MAX: u32 = 1 << 30;
 const SLOT_LIMIT_MIN: u32 = 1024;
 const TEMPORARY_LIMIT_BYTES_MIN: u64 = 16 << 20;
-const HEADER_BYTES: usize = 4096;
+const ALIGNMENT_BYTES: usize = 4096;
 
 /// Lists link their elements by index. Index 0 is never allocated, and ends a list.
 pub(crate) const NO_INDEX: u32 = 0;
@@ -53,9 +53,8 @@ pub(crate) struct Header {
     pub window_share_count: AtomicU32,
     /// How often the host has halved the reserve since an allocation failed.
     pub reserve_halving_count: AtomicU32,
+    pub channels: ChannelState,
 }
-
-const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
 
 #[repr(C)]
 pub(crate) struct FileEntry {
@@ -116,14 +115,14 @@ impl Geometry {
     fn get_offsets(self) -> [usize; 5] {
         let mut end = 0;
         [
-            HEADER_BYTES,
+            size_of::<Header>(),
             self.file_bucket_count as usize * size_of::<AtomicU32>(),
             FILE_COUNT_MAX as usize * size_of::<FileEntry>(),
             self.slot_count as usize * size_of::<Bucket>(),
             (self.slot_count as usize + 1) * size_of::<Slot>(),
         ]
         .map(|length| {
-            end = (end + length).next_multiple_of(HEADER_BYTES);
+            end = (end + length).next_multiple_of(ALIGNMENT_BYTES);
             end
         })
     }

@@ -5,7 +5,7 @@
 
 use crate::{BlockCache, BlockKey, memory::hash_to_index};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const CELL_COUNT: usize = 256;
 const PROBE_COUNT_MAX: usize = 32;
@@ -39,8 +39,11 @@ impl MissTable {
         Some(self.is_host_notified.swap(1, SeqCst) == 0)
     }
 
-    pub fn record_wait(&self, wait: Wait, start: Instant) {
-        self.wait_microseconds[wait as usize].fetch_add(start.elapsed().as_micros() as u64, SeqCst);
+    /// Returns the time since `start`.
+    pub fn record_wait(&self, wait: Wait, start: Instant) -> Duration {
+        let duration = start.elapsed();
+        self.wait_microseconds[wait as usize].fetch_add(duration.as_micros() as u64, SeqCst);
+        duration
     }
 
     pub fn count_waiting_read(&self) {

@@ -8,7 +8,7 @@
 use crate::{
     BlockCache, BlockKey,
     memory::hash_to_index,
-    slots::{FAILED, PIN_PERMANENT, REFERENCED, VALID, WRITTEN},
+    slots::{FAILED, PIN_PERMANENT, REFERENCED, UNATTENDED, VALID, WRITTEN},
     stripes::STRIPE_SLOT_COUNT,
 };
 use std::sync::atomic::Ordering::Relaxed;
@@ -177,7 +177,10 @@ impl ReplacementPolicy {
     fn visit_slot(&mut self, cache: &BlockCache, index: u32) -> bool {
         let slot = cache.get_slot(index);
         if !slot.has_flag(VALID) {
-            return slot.has_flag(FAILED);
+            // A process may never receive the reply for an unattended slot.
+            return slot.has_flag(FAILED)
+                || slot.has_flag(UNATTENDED)
+                    && slot.flags.fetch_and(!REFERENCED, Relaxed) & REFERENCED == 0;
         }
         let key = BlockKey(slot.key.load(Relaxed));
         let mut idle_count = slot.idle_rotation_count.load(Relaxed).saturating_add(1);

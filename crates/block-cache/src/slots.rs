@@ -28,6 +28,8 @@ const PIN_VIRTUAL: u32 = 1 << 8;
 pub(crate) const PIN_PERMANENT: u32 = 1 << 9;
 /// The cache file refused a write of the shutdown checkpoint, so the page is in memory.
 const IN_MEMORY: u32 = 1 << 10;
+/// The host has not been told about this `REQUESTED` slot, which is requested on a page channel.
+pub(crate) const UNATTENDED: u32 = 1 << 15;
 
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
 pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;

@@ -9,13 +9,13 @@ use std::{
 };
 use types::PAGE_BYTES;
 
-struct Fixture {
-    host: BlockCache,
-    host_socket: OwnedFd,
-    backend: Backend,
+pub struct Fixture {
+    pub host: BlockCache,
+    pub host_socket: OwnedFd,
+    pub backend: Backend,
 }
 
-fn create_fixture(slot_count: u64) -> Fixture {
+pub fn create_fixture(slot_count: u64) -> Fixture {
     let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
     let geometry = Geometry::new(slot_count, 0);
     let (host, memory) = BlockCache::create(geometry, files.try_clone().unwrap()).unwrap();
@@ -23,6 +23,7 @@ fn create_fixture(slot_count: u64) -> Fixture {
     let backend = Backend {
         cache: BlockCache::attach(memory, files).unwrap(),
         socket,
+        channels: Channels::default(),
         terminate: |reason| panic!("{reason}"),
     };
     Fixture {
@@ -40,7 +41,7 @@ fn retry_until_locked<T>(mut operation: impl FnMut() -> Result<T, LockTimeout>) 
 }
 
 /// Returns a heap page with the given LSN, filled with `value`.
-fn build_page(lsn: u32, value: u8) -> Page {
+pub fn build_page(lsn: u32, value: u8) -> Page {
     let mut page = [value; PAGE_BYTES];
     page[..24].fill(0);
     page[4..8].copy_from_slice(&lsn.to_le_bytes());
@@ -53,13 +54,13 @@ fn create_file(backend: &Backend, file_number: u32) -> FileHandle {
     backend.create_file(name).unwrap()
 }
 
-fn write_page(backend: &Backend, key: BlockKey, page: &Page) {
+pub fn write_page(backend: &Backend, key: BlockKey, page: &Page) {
     backend
         .write_block(key, page, WriteKind::Page, || false)
         .unwrap();
 }
 
-fn read_page(backend: &Backend, key: BlockKey) -> Page {
+pub fn read_page(backend: &Backend, key: BlockKey) -> Page {
     let mut page = [1; PAGE_BYTES];
     backend
         .read_block(key, &mut page, || false, |_| None)

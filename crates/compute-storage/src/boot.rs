@@ -173,7 +173,7 @@ impl BootRequest {
             .await)
     }
 
-    fn create_overlay(&self) -> Overlay {
+    fn create_overlay(&self, cache: Arc<BlockCache>) -> Overlay {
         let (host, branch) = (&self.host, self.spec.branch.log.key);
         let file = SpillFile::new(
             host.cache_directory.clone(),
@@ -183,6 +183,7 @@ impl BootRequest {
         Overlay::new(
             PageObjects::new(branch, self.end_lsn, host.objects.clone()),
             file,
+            cache,
         )
     }
 
@@ -204,12 +205,13 @@ impl BootRequest {
         }
         let (host_socket, postgres_socket) = block_cache::create_socket_pair()?;
         rustix::io::ioctl_fionbio(&host_socket, true)?;
+        let cache = Arc::new(cache);
         let compute = ComputeFiles {
             host: self.host.clone(),
             data_directory: self.data_directory.clone(),
-            cache,
+            cache: cache.clone(),
             socket: UnixDatagram::from_std(host_socket.into())?,
-            overlay: self.create_overlay(),
+            overlay: self.create_overlay(cache),
             pages,
             barriers: Default::default(),
             replacement: ReplacementPolicy::new(options.continuous_eviction).into(),

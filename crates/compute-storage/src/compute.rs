@@ -1,14 +1,21 @@
 //! The state and the tasks that serve one compute.
 
-use crate::{HostState, barrier::Barriers, eviction, fetch::FetchQueue};
+use crate::{HostState, barrier::Barriers, channels::ChannelOpener, eviction, fetch::FetchQueue};
 use block_cache::{
     BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ReplacementPolicy, ToHost, ToWorker, encode_message,
 };
 use futures::FutureExt;
 use page_reader::PageReader;
 use parking_lot::Mutex;
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
+    io::Interest,
     net::UnixDatagram,
     sync::{Notify, Semaphore},
 };
@@ -20,7 +27,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 pub struct ComputeFiles {
     pub host: Arc<HostState>,
     pub data_directory: PathBuf,
-    pub cache: BlockCache,
+    pub cache: Arc<BlockCache>,
     pub socket: UnixDatagram,
     pub pages: PageReader,
     pub overlay: Overlay,
@@ -105,10 +112,10 @@ impl ComputeFiles {
     }
 
     async fn dispatch_messages(self: &Arc<Self>) -> io::Result<()> {
-        let mut queue = FetchQueue::new(self);
+        let (mut queue, opener) = (FetchQueue::new(self), ChannelOpener::start(self));
         loop {
             self.socket.readable().await?;
-            while let Some(message) = self.try_receive_message()? {
+            while let Some((message, attached_socket)) = self.try_receive_message()? {
                 match message {
                     ToHost::Fetch {
                         file,
@@ -118,6 +125,11 @@ impl ComputeFiles {
                     ToHost::Misses => self.miss_notice.notify_one(),
                     ToHost::Prefetch { file, blocks } => queue.add_hints(file, &blocks).await,
                     ToHost::Reclaim => self.reclaim_request.notify_one(),
+                    ToHost::OpenChannel { file, block } => {
+                        if let Some(control) = attached_socket {
+                            opener.open_channel((file, block), control);
+                        }
+                    }
                     ToHost::BarrierPassed {
                         barrier,
                         period,
@@ -140,13 +152,13 @@ impl ComputeFiles {
         self.socket.send(bytes).await.map(drop)
     }
 
-    fn try_receive_message(&self) -> io::Result<Option<ToHost>> {
-        let mut buffer = [0; MESSAGE_BYTES_MAX];
-        match self.socket.try_recv(&mut buffer) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
-            length => postcard::from_bytes(&buffer[..length?])
-                .map(Some)
-                .map_err(io::Error::other),
-        }
+    fn try_receive_message(&self) -> io::Result<Option<(ToHost, Option<OwnedFd>)>> {
+        let receive = || client_handoff::receive_message(self.socket.as_fd());
+        let (bytes, mut sockets) = match self.socket.try_io(Interest::READABLE, receive) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            result => result?,
+        };
+        let message = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        Ok(Some((message, sockets.pop())))
     }
 }

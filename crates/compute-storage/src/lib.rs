@@ -6,6 +6,7 @@
 
 mod barrier;
 mod boot;
+mod channels;
 mod compute;
 mod disk_space;
 mod eviction;
@@ -36,7 +37,7 @@ use std::{
 };
 use tokio::{
     runtime::{Handle, Runtime},
-    sync::watch,
+    sync::{Semaphore, watch},
 };
 use tokio_util::task::AbortOnDropHandle;
 use types::{BranchKey, ComputeSpec, Lsn, MajorVersion, NodeAddress};
@@ -88,6 +89,11 @@ pub struct StorageOptions {
     #[arg(long, env = "BUNTING_DISK_RESERVE", default_value = "1GiB")]
     pub disk_reserve: ByteSize,
 
+    /// The most connections on which PostgreSQL's processes read directly from page nodes, of which
+    /// one compute may have a quarter. Other processes read through this host, which is slower
+    #[arg(long, env = "BUNTING_PAGE_CHANNELS", default_value_t = 4096)]
+    pub page_channels: u16,
+
     /// Evict every page as soon as that is safe, and prefetch at every read. This only slows a compute
     /// down: it is for tests of the page service, prefetch and the eviction rule (journal/eviction.md)
     #[arg(long, env = "BUNTING_CONTINUOUS_EVICTION")]
@@ -104,6 +110,7 @@ struct HostState {
     options: StorageOptions,
     client: rpc::Client,
     clients: page_reader::Clients,
+    channel_permits: Arc<Semaphore>,
     objects: ObjectClient,
     conversion_source: ConversionSource,
     cache_directory: PathBuf,
@@ -171,6 +178,7 @@ impl StorageHost {
         );
         drop(runtime_guard);
         let shared = Arc::new(HostState {
+            channel_permits: Arc::new(Semaphore::new(options.page_channels.into())),
             options,
             clients: page_reader::Clients::new(&client),
             conversion_source: ConversionSource {

@@ -11,16 +11,6 @@ use std::sync::Arc;
 const SHARED_REQUEST_MISS_COUNT_MAX: usize = 8;
 
 pub async fn serve_misses(compute: Arc<ComputeFiles>) {
-    let miss_counter = metrics::counter!("bunting_compute_page_misses_total");
-    let waiting_read_counter = metrics::counter!("bunting_compute_page_waits_total");
-    let wait_counters = [
-        (Wait::Page, "bunting_compute_page_wait_microseconds_total"),
-        (
-            Wait::FreeSlot,
-            "bunting_compute_slot_wait_microseconds_total",
-        ),
-    ]
-    .map(|(wait, name)| (wait, metrics::counter!(name)));
     loop {
         let keys = compute.cache.take_misses();
         if keys.is_empty() {
@@ -35,12 +25,20 @@ pub async fn serve_misses(compute: Arc<ComputeFiles>) {
             }
             compute.start_shared_fetch(claims);
         }
-        miss_counter.increment(keys.len() as u64);
-        compute.miss_credits.add_permits(keys.len());
-        waiting_read_counter.increment(compute.cache.take_waiting_read_count());
-        for (wait, counter) in &wait_counters {
-            counter.increment(compute.cache.take_wait_microseconds(*wait));
-        }
+        compute.record_misses(keys.len());
         tokio::task::coop::consume_budget().await;
+    }
+}
+
+impl ComputeFiles {
+    pub fn record_misses(&self, miss_count: usize) {
+        metrics::counter!("bunting_compute_page_misses_total").increment(miss_count as u64);
+        self.miss_credits.add_permits(miss_count);
+        metrics::counter!("bunting_compute_page_waits_total")
+            .increment(self.cache.take_waiting_read_count());
+        metrics::counter!("bunting_compute_page_wait_microseconds_total")
+            .increment(self.cache.take_wait_microseconds(Wait::Page));
+        metrics::counter!("bunting_compute_slot_wait_microseconds_total")
+            .increment(self.cache.take_wait_microseconds(Wait::FreeSlot));
     }
 }

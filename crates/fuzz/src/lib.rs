@@ -4,6 +4,7 @@
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
 
 mod frames;
+mod page_channel;
 mod provenance;
 mod redo;
 mod wal;
@@ -35,7 +36,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 8] = [
+const TARGETS: [Target; 9] = [
     Target {
         name: "wal",
         check_properties: wal::check_stream,
@@ -77,6 +78,12 @@ const TARGETS: [Target; 8] = [
         check_properties: layers::fuzzing::parse_structures,
         fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
         build_seeds: layers::fuzzing::build_seeds,
+    },
+    Target {
+        name: "channel",
+        check_properties: page_channel::check_message,
+        fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
+        build_seeds: page_channel::build_seeds,
     },
     Target {
         name: "tls",

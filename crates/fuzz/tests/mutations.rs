@@ -60,6 +60,11 @@ fn applies_or_rejects_mutated_deltas() {
 }
 
 #[test]
+fn decodes_or_rejects_mutated_channel_messages() {
+    check_target("channel");
+}
+
+#[test]
 fn decodes_or_rejects_mutated_provenance() {
     check_target("provenance");
 }

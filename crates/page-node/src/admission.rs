@@ -92,6 +92,11 @@ impl Admission {
         }
     }
 
+    pub fn record_small_reader(&self, tenant: TenantId) {
+        let now = Instant::now().into_std();
+        self.small_readers.lock().record_request(tenant, now);
+    }
+
     pub fn list_small_readers(&self) -> Vec<TenantId> {
         Vec::from_iter(
             self.small_readers
@@ -159,9 +164,7 @@ impl Admission {
     /// [`ReadPermit::try_cached_read`]. Cancel-safe.
     pub async fn admit_read(&self, tenant: TenantId, page_count: u64) -> ReadPermit<'_> {
         let queues = if page_count <= SMALL_READ_PAGES_MAX {
-            self.small_readers
-                .lock()
-                .record_request(tenant, Instant::now().into_std());
+            self.record_small_reader(tenant);
             &self.small_reads
         } else {
             &self.bulk_reads

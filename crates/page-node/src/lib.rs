@@ -7,13 +7,13 @@ mod admission;
 mod backlog;
 mod branch;
 mod changes;
+mod channels;
 mod coverage;
 mod error;
 mod hint_bits;
 mod history;
 mod ingest;
 mod listing_queue;
-#[allow(dead_code)]
 mod local_read;
 mod memory;
 mod prefetch;
@@ -70,7 +70,9 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         node::watch_reachability(node.clone(), &[Role::LogNode]),
     );
     let router = service::build_router(&registry).limit_response_memory(plan.response_bytes);
-    node.serve_requests(router, None).await?;
+    let channels = channels::ChannelServer::create_handler(registry.clone(), plan.budget.as_u64());
+    node.serve_requests(router.route_streams(channels), None)
+        .await?;
     if tokio::time::timeout(SHUTDOWN_FLUSH_TIMEOUT, registry.flush_all())
         .await
         .is_err()

@@ -72,10 +72,14 @@ impl History {
         }
     }
 
+    fn get_hedge_delay(&self, kind: CallKind) -> Duration {
+        let LatencyEstimate { mean, deviation } = self.latencies[kind as usize];
+        kind.clamp_delay(2 * mean + 4 * deviation)
+    }
+
     /// Returns the replicas in the order in which to call them, and the delay between the calls.
     fn plan_call(&mut self, kind: CallKind) -> ([Replica; 2], Duration) {
-        let LatencyEstimate { mean, deviation } = self.latencies[kind as usize];
-        let delay = kind.clamp_delay(2 * mean + 4 * deviation);
+        let delay = self.get_hedge_delay(kind);
         let [preferred, fallback] = self.rank_replicas();
         if self.loss_count >= FALLBACK_LOSS_COUNT {
             if self
@@ -127,6 +131,14 @@ impl Hedger {
             prefers_standby,
             ..History::default()
         }))
+    }
+
+    /// Returns the preferred replica unless calls avoid it, and the delay before a hedge.
+    pub fn plan_small_reads(&self) -> (Option<Replica>, Duration) {
+        let history = self.0.lock();
+        let [preferred, _] = history.rank_replicas();
+        let replica = (history.loss_count < FALLBACK_LOSS_COUNT).then_some(preferred);
+        (replica, history.get_hedge_delay(CallKind::SmallRead))
     }
 
     /// Returns the first answer to `call`. If both replicas fail, returns the owner's error.

@@ -1,6 +1,7 @@
 //! Reads a branch's pages for one compute, at the LSN that its [`ReadPolicy`] selects. Calls are repeated
 //! through restarts, takeovers and shard splits.
 
+mod channels;
 mod hedging;
 mod ingest;
 mod locality;

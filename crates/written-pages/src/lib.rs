@@ -7,7 +7,7 @@ mod patches;
 mod spill_file;
 
 use anyhow::{Context, ensure};
-use block_cache::{BlockKey, Page, PagePatch, Pin};
+use block_cache::{BlockCache, BlockKey, Page, PagePatch, Pin};
 use bytes::Bytes;
 use objects::PageObject;
 use parking_lot::Mutex;
@@ -114,16 +114,19 @@ pub struct Overlay {
     pub objects: PageObjects,
     pub file: Arc<SpillFile>,
     pub patches: PatchTable,
+    /// Has a mark for each entry and each patch. A new one is marked before the old one is unmarked.
+    cache: Arc<BlockCache>,
     /// Locked before `patches`.
     blocks: Mutex<BTreeMap<BlockKey, OverlayBlock>>,
 }
 
 impl Overlay {
-    pub fn new(objects: PageObjects, file: Arc<SpillFile>) -> Self {
+    pub fn new(objects: PageObjects, file: Arc<SpillFile>, cache: Arc<BlockCache>) -> Self {
         Self {
             objects,
             file,
-            patches: PatchTable::default(),
+            patches: PatchTable::new(cache.clone()),
+            cache,
             blocks: Mutex::default(),
         }
     }
@@ -134,15 +137,28 @@ impl Overlay {
 
     pub fn insert_block(&self, key: BlockKey, block: OverlayBlock) {
         let mut blocks = self.blocks.lock();
-        blocks.insert(key, block);
+        if blocks.insert(key, block).is_none() {
+            self.cache.mark_block(key);
+        }
         self.patches.set_patch(key, None);
     }
 
     /// Records that the page service has the latest version of `key`, apart from `patch`.
     pub fn release_block(&self, key: BlockKey, patch: Option<PagePatch>) {
         let mut blocks = self.blocks.lock();
+        self.replace_with_patch(&mut blocks, key, patch);
+    }
+
+    fn replace_with_patch(
+        &self,
+        blocks: &mut BTreeMap<BlockKey, OverlayBlock>,
+        key: BlockKey,
+        patch: Option<PagePatch>,
+    ) {
         self.patches.set_patch(key, patch);
-        blocks.remove(&key);
+        if blocks.remove(&key).is_some() {
+            self.cache.unmark_blocks(key..key.get_successor());
+        }
     }
 
     /// Like `release_block`, unless `expected` is no longer the block's entry.
@@ -157,8 +173,7 @@ impl Overlay {
             .get(&key)
             .is_some_and(|block| block.location == expected.location)
         {
-            self.patches.set_patch(key, patch);
-            blocks.remove(&key);
+            self.replace_with_patch(&mut blocks, key, patch);
         }
     }
 

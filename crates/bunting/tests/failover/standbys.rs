@@ -45,6 +45,13 @@ impl Workload {
         .await;
     }
 
+    async fn wait_for_channel_reads(&self) {
+        let details = self.cluster.show_branch(&self.main).await;
+        let host = details["compute"]["host"].as_str().unwrap();
+        self.wait_for_increase(host, "bunting_compute_channel_pages_total", 100.0)
+            .await;
+    }
+
     /// Returns the owner and the standby.
     async fn wait_for_warm_standby(&self) -> [String; 2] {
         wait_until("the shard has a standby", async || {
@@ -80,6 +87,7 @@ async fn standby_serves_without_the_object_store_and_then_takes_over() {
             nodes.get_node(&owner).unwrap().zone,
             nodes.get_node(&standby).unwrap().zone
         );
+        workload.wait_for_channel_reads().await;
         cluster.inject_faults(&["--outage"]).await;
         if is_paused {
             cluster.pause_node(&owner)

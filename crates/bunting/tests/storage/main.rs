@@ -3,6 +3,7 @@
 mod barrier_worker;
 mod builds;
 mod cancellations;
+mod channels;
 mod conversion;
 mod cursors;
 mod database_copies;

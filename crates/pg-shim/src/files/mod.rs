@@ -44,6 +44,7 @@ pub fn initialize_storage() {
         BACKEND.get_or_init(|| Backend {
             cache: BlockCache::attach(memory, files).expect("the cache must map"),
             socket,
+            channels: Default::default(),
             terminate: terminate_process,
         });
     }
