@@ -1,13 +1,16 @@
 //! Times as users type them.
 
+mod zoned;
+
 use crate::{ApiError, ErrorCode};
-use jiff::{Span, civil, tz::TimeZone};
+use jiff::{Span, tz::TimeZone};
 use std::time::Duration;
 use types::{Timestamp, check_duration_units};
 
-const EXAMPLES: &str = "2027-01-06T13:05:09Z, \"2027-01-06 14:05:09.12+01\" or \"10 minutes ago\"";
+const EXAMPLES: &str = "2027-01-06T13:05:09Z, \"2027-01-06 14:05:09 Europe/Berlin\", \
+    \"Wed, 06 Jan 2027 13:05:09 GMT\" or \"10 minutes ago\"";
 
-/// Parses an instant with a UTC offset, `now`, or a duration that ends in `ago`.
+/// Parses an instant with a UTC offset or a zone, `now`, or a duration that ends in `ago`.
 pub fn parse_time(text: &str, now: Timestamp) -> Result<Timestamp, ApiError> {
     match parse_expression(text)? {
         Expression::Instant(time) => Ok(time),
@@ -63,11 +66,10 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
         let carry = Duration::from_secs(has_second_60(&instant).into());
         return Ok(Expression::Instant(truncate_to_microseconds(time) + carry));
     }
-    if instant.parse::<civil::DateTime>().is_ok() {
-        return Err(refuse_text(
-            text,
-            "it is ambiguous, because it has no UTC offset; append Z for UTC, or an offset like +01",
-        ));
+    if let Some(result) = zoned::parse_zoned_time(&words) {
+        let time = result.map_err(|reason| refuse_text(text, &reason))?;
+        let carry = Duration::from_secs(words.contains(":60").into());
+        return Ok(Expression::Instant(truncate_to_microseconds(time) + carry));
     }
     if words.contains(':') && words.bytes().all(|byte| b"0123456789:.".contains(&byte)) {
         return Err(refuse_text(text, "it is ambiguous, because it has no date"));
@@ -76,7 +78,9 @@ fn parse_expression(text: &str) -> Result<Expression, ApiError> {
     lowercase.parse().map(Expression::Offset).map_err(|_| {
         refuse_text(
             text,
-            &format!("expected a date and time with an offset, or a relative time: {EXAMPLES}"),
+            &format!(
+                "expected a date and time with an offset or a zone, or a relative time: {EXAMPLES}"
+            ),
         )
     })
 }
@@ -135,6 +139,46 @@ mod tests {
     }
 
     #[test]
+    fn accepts_times_as_programs_print_them() {
+        for text in [
+            "Wed, 06 Jan 2027 14:05:09 +0100",
+            "Wed, 6 Jan 2027 14:05:09 +0100 (CET)",
+            "Wed, 06 Jan 2027 13:05:09 GMT",
+            "Wed, 06 Jan 2027 07:05:09 CST",
+            "Wed, 06 Jan 2027 14:05:09 CET",
+            "6 Jan 2027 13:05:09 -0000",
+            "Wed Jan  6 13:05:09 UTC 2027",
+            "Wed Jan  6 14:05:09 CET 2027",
+            "Wed Jan  6 08:05:09 AM EST 2027",
+            "Wed Jan  6 10:05:09 -03 2027",
+            "Wed 06 Jan 2027 10:05:09 PM JST",
+            "Wed  6 Jan 13:05:09 GMT 2027",
+            "Wed Jan 6 14:05:09 2027 +0100",
+            "Wed Jan 06 2027 14:05:09 GMT+0100 (Central European Standard Time)",
+            "[06/Jan/2027:14:05:09 +0100]",
+            "2027-01-06 13:05:09 GMT",
+            "2027-01-06 14:05:09 europe/berlin",
+            "2027-01-06 14:05:09.000 CET",
+            "2027-01-06 10:05:09 America/Argentina/Buenos_Aires",
+            "2027-01-06 08:05:09 Etc/GMT+5",
+            "2027-01-06T14:05:09[Europe/Berlin]",
+            "2027-01-06T14:05:09+01:00[Europe/Berlin]",
+        ] {
+            let time = parse_time(text, NOW).unwrap();
+            assert_eq!(time.to_string(), "2027-01-06T13:05:09.000000Z", "{text}");
+        }
+        for (text, expected) in [
+            ("2026-07-01 12:00 Europe/Berlin", "2026-07-01T10:00:00"),
+            ("2026-10-25 02:30:00 CEST", "2026-10-25T00:30:00"),
+            ("2026-10-25 02:30:00 CET", "2026-10-25T01:30:00"),
+            ("2026-12-31 23:59:60 GMT", "2027-01-01T00:00:00"),
+        ] {
+            let actual = parse_time(text, NOW).unwrap().to_string();
+            assert_eq!(actual, format!("{expected}.000000Z"), "{text}");
+        }
+    }
+
+    #[test]
     fn reads_second_60_as_the_next_minute() {
         for (text, expected) in [
             ("2026-12-31T23:59:60Z", "2027-01-01T00:00:00.000000Z"),
@@ -151,6 +195,14 @@ mod tests {
         for (text, expected) in [
             ("2027-01-06 14:05:09", "no UTC offset"),
             ("2027-01-06", "no UTC offset"),
+            ("Wed Jan  6 13:05:09 2027", "no UTC offset"),
+            ("Wed Jan  6 13:05:09 IST 2027", "IST is +02 in"),
+            ("2027-01-06 13:05:09 CST", "and +08 in"),
+            ("2027-01-06 13:05:09 UTC+1", "opposite sign"),
+            ("2026-10-25 02:30 Europe/Berlin", "twice"),
+            ("2026-03-29 02:30 Europe/Berlin", "skipped"),
+            ("Wed, 06 Jan 2027 13:05:09 XYZ", "no time zone"),
+            ("Thu, 06 Jan 2027 13:05:09 GMT", "expected a date and time"),
             ("10 minutes", "\"10 minutes ago\""),
             ("2027-02-30T00:00:00Z", "expected a date and time"),
             ("06/01/2027 14:05", "expected a date and time"),
