@@ -48,6 +48,24 @@ pub struct BranchDetails {
     pub is_suspension_pending: bool,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct GetInstant {
+    /// A time as for a restore.
+    pub at: String,
+}
+
+/// A branch whose `url` opens a read-only session at a past instant.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchInstant {
+    #[serde(flatten)]
+    pub branch: Branch,
+    pub at: String,
+    /// The log position at which a restore to `at` starts.
+    pub at_lsn: String,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BranchList {
     pub branches: Vec<Branch>,
@@ -77,7 +95,7 @@ pub struct CreateBranch {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Restore {
-    /// RFC 3339, a timestamp with an offset as psql prints it, or `10 minutes ago`.
+    /// A date and a time with an offset or a zone, or `10 minutes ago`.
     pub at: String,
     /// Defaults to `main`.
     pub from: Option<String>,

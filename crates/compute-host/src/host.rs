@@ -167,19 +167,14 @@ impl Host {
         }
     }
 
-    /// Returns the running compute whose postmaster is the parent of process `backend_pid`.
-    pub fn find_by_backend(&self, backend_pid: u32) -> Option<ComputeGuard> {
-        let status = fs::read_to_string(format!("/proc/{backend_pid}/status")).ok()?;
-        let parent_pid = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
-        let parent_pid: u32 = parent_pid.trim().parse().ok()?;
-        let is_parent = |compute: &Arc<HostedCompute>| {
-            compute
-                .get_status()
-                .is_some_and(|status| status.pid == parent_pid)
+    /// Returns the running compute whose postmaster is process `pid`.
+    pub fn find_by_postmaster(&self, pid: u32) -> Option<ComputeGuard> {
+        let has_pid = |compute: &Arc<HostedCompute>| {
+            compute.get_status().is_some_and(|status| status.pid == pid)
         };
         self.list_computes()
             .into_iter()
-            .find(is_parent)?
+            .find(has_pid)?
             .try_acquire_guard()
     }
 

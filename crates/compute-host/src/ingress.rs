@@ -1,12 +1,12 @@
 //! The host's side of `rpc::ingress`: admits a proxy's client to a compute.
 
-use crate::{compute::ComputeGuard, host::Host};
+use crate::{compute::ComputeGuard, host::Host, snapshot::instants};
 use client_handoff::{Connection, SecretRecorder, TlsConnection, connect_postmaster};
 use rpc::{
     ErrorKind, IncomingStream, Stream,
     ingress::{self, Admission, CancelQuery, ConnectClient},
 };
-use std::{io, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::either::Either;
 
@@ -30,15 +30,36 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
         () = host.node.wait_for_unblocked_disk() => {}
         _ = stream.read_u8() => return Ok(()),
     }
+    if let Some(grant) = request.instant {
+        let guard = instants::admit_client(host, request.spec, grant).await;
+        let socket_path = guard.as_ref().map(|guard| &*guard.socket_path);
+        return hand_over_client(stream, secrets, socket_path, None).await;
+    }
     let guard = acquire_guard(host, request).await;
+    if let Ok(guard) = &guard {
+        guard.record_client();
+    }
+    let socket_path = guard.as_ref().map(|guard| guard.get_socket_path());
+    let session_socket_path = host.session_socket_path.as_deref();
+    hand_over_client(stream, secrets, socket_path, session_socket_path).await
+}
+
+/// Sends the admission or the refusal, and passes a relayed client to the postmaster at `socket_path`.
+async fn hand_over_client(
+    mut stream: Stream,
+    secrets: Arc<SecretRecorder>,
+    socket_path: Result<&Path, &rpc::Error>,
+    session_socket_path: Option<&Path>,
+) -> anyhow::Result<()> {
     let is_local = is_peer_local(&stream)?;
-    let admission = guard.as_ref().map(|guard| Admission {
-        socket_path: is_local.then(|| guard.get_socket_path().to_owned()),
-        session_socket_path: host.session_socket_path.clone(),
+    let admission = socket_path.map(|path| Admission {
+        socket_path: is_local.then(|| path.to_owned()),
+        session_socket_path: session_socket_path.map(Path::to_owned),
     });
     ingress::write_value(&mut stream, &admission).await?;
-    let Ok(guard) = guard else { return Ok(()) };
-    guard.record_client();
+    let Ok(socket_path) = socket_path else {
+        return Ok(());
+    };
     // A proxy that connects to the postmaster itself closes the stream instead.
     let Ok((client_address, startup)) = ingress::accept_relay(&mut stream).await else {
         return Ok(());
@@ -54,7 +75,7 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
             }
         },
     };
-    let postmaster = connect_postmaster(guard.get_socket_path()).await?;
+    let postmaster = connect_postmaster(socket_path).await?;
     let mut session = connection
         .pass_socket(&startup, client_address, postmaster)
         .await?;
@@ -75,13 +96,24 @@ fn is_peer_local(stream: &Stream) -> io::Result<bool> {
     Ok(peer_address.is_loopback() || peer_address == socket.local_addr()?.ip().to_canonical())
 }
 
+fn read_parent_pid(pid: u32) -> Option<u32> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let parent_pid = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+    parent_pid.trim().parse().ok()
+}
+
 /// Returns once the postmaster has handled the packet, as libpq expects.
 pub async fn cancel_query(host: &Host, request: CancelQuery) -> rpc::Result<()> {
-    let guard = host.find_by_backend(request.backend_pid).ok_or_else(|| {
-        ErrorKind::NotFound.with_message(format!("no backend has ID {}", request.backend_pid))
-    })?;
+    let refuse_backend =
+        || ErrorKind::NotFound.with_message(format!("no backend has ID {}", request.backend_pid));
+    let postmaster_pid = read_parent_pid(request.backend_pid).ok_or_else(refuse_backend)?;
+    let guard = host.find_by_postmaster(postmaster_pid);
+    let socket_path = guard.as_ref().map(|it| it.get_socket_path().to_owned());
+    let socket_path = socket_path
+        .or_else(|| host.snapshots.instants.find_socket_path(postmaster_pid))
+        .ok_or_else(refuse_backend)?;
     let forward = async {
-        let mut postmaster = connect_postmaster(guard.get_socket_path()).await?;
+        let mut postmaster = connect_postmaster(&socket_path).await?;
         postmaster.write_all(&request.packet).await?;
         postmaster.read(&mut [0]).await.map(drop)
     };

@@ -23,6 +23,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         .add_route(host.clone(), |host, request: CancelQuery| async move {
             ingress::cancel_query(&host, request).await
         })
+        .add_route(host.clone(), crate::snapshot::instants::prepare_compute)
         .add_route(host.clone(), |host, _: GetSessionSocket| async move {
             Ok(host.session_socket_path.clone())
         })

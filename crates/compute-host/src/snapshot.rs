@@ -1,7 +1,10 @@
 //! Snapshot computes: PostgreSQL on a branch's pages at one LSN, with no log and no catalog record.
 //!
-//! **Invariant:** a snapshot compute's WAL is discarded, only service sessions reach it, and it is
-//! killed when its last stream closes. So nothing remains of it after a controller's failure.
+//! **Invariant:** a writable snapshot compute's WAL is discarded, only service sessions reach it, and it is
+//! killed when its last stream closes. So nothing remains of it after a controller's failure. Clients
+//! reach only the read-only ones of [`instants`].
+
+pub mod instants;
 
 use crate::{
     host::Host,
@@ -13,6 +16,7 @@ use anyhow::Context;
 use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY};
 use compute_storage::{ComputeRole, ComputeStorage};
 use parking_lot::Mutex;
+use pg_boot::ControlFile;
 use rpc::{
     ErrorKind,
     controller::{BranchSelector, GetComputeSpec},
@@ -27,27 +31,41 @@ use std::{
     time::Duration,
 };
 use tokio::{io::unix::AsyncFd, sync::OnceCell};
-use types::{ComputeSpec, UnloggedTables};
+use types::{ComputeSpec, Lsn, UnloggedTables, names::OWNER_ROLE};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The snapshot computes of one host, by `SnapshotSpec::id`.
+/// The snapshot computes of one host.
 #[derive(Default)]
-pub struct Snapshots(Mutex<HashMap<u64, Weak<Snapshot>>>);
+pub struct Snapshots {
+    /// By `SnapshotSpec::id`.
+    writable: Mutex<HashMap<u64, Weak<Snapshot>>>,
+    pub instants: instants::Instants,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Writable,
+    /// A hot standby with no source of WAL, which admits only the owner. A writable server would
+    /// acknowledge a client's commit, and discard it.
+    ReadOnly,
+}
 
 #[derive(Default)]
 pub struct Snapshot(OnceCell<SnapshotServer>);
 
 /// Dropping it kills the processes.
 struct SnapshotServer {
-    _postmaster: Process,
+    postmaster: Process,
+    channel: Arc<HostEnd>,
+    output: Arc<ServerLog>,
     directory: Arc<DataDirectory>,
 }
 
 impl Snapshots {
     pub fn get_or_insert(&self, id: u64) -> Arc<Snapshot> {
-        let mut snapshots = self.0.lock();
+        let mut snapshots = self.writable.lock();
         snapshots.retain(|_, snapshot| snapshot.strong_count() > 0);
         let snapshot = snapshots.get(&id).and_then(Weak::upgrade);
         let snapshot = snapshot.unwrap_or_default();
@@ -64,15 +82,8 @@ impl Snapshot {
         spec: &ComputeSpec,
         snapshot: SnapshotSpec,
     ) -> rpc::Result<PathBuf> {
-        let server = self.0.get_or_try_init(|| async {
-            let start = SnapshotServer::start(host, spec, snapshot);
-            tokio::time::timeout(START_TIMEOUT, start).await?
-        });
-        let server = server.await.map_err(|error: anyhow::Error| {
-            let kind = error.downcast_ref::<rpc::Error>().map(|error| error.kind);
-            let error = error.context(format!("cannot start a compute at {}", snapshot.lsn));
-            kind.unwrap_or(ErrorKind::Unavailable).with_message(error)
-        })?;
+        let start = || SnapshotServer::start(host, spec, snapshot.lsn, Access::Writable);
+        let server = self.0.get_or_try_init(start).await?;
         Ok(server
             .directory
             .get_short_path()
@@ -81,11 +92,28 @@ impl Snapshot {
 }
 
 impl SnapshotServer {
-    #[tracing::instrument(name = "snapshot", skip_all, fields(branch = %spec.branch.log.key, lsn = %snapshot.lsn))]
     async fn start(
         host: &Arc<Host>,
         spec: &ComputeSpec,
-        snapshot: SnapshotSpec,
+        lsn: Lsn,
+        access: Access,
+    ) -> rpc::Result<Self> {
+        let launch =
+            tokio::time::timeout(START_TIMEOUT, Self::launch_server(host, spec, lsn, access));
+        let result = launch.await.unwrap_or_else(|error| Err(error.into()));
+        result.map_err(|error| {
+            let kind = error.downcast_ref::<rpc::Error>().map(|error| error.kind);
+            let error = error.context(format!("cannot start a compute at {lsn}"));
+            kind.unwrap_or(ErrorKind::Unavailable).with_message(error)
+        })
+    }
+
+    #[tracing::instrument(name = "snapshot", skip_all, fields(branch = %spec.branch.log.key, %lsn))]
+    async fn launch_server(
+        host: &Arc<Host>,
+        spec: &ComputeSpec,
+        lsn: Lsn,
+        access: Access,
     ) -> anyhow::Result<Self> {
         let start_time = std::time::Instant::now();
         let build = host
@@ -97,14 +125,14 @@ impl SnapshotServer {
         let prepared = host.storage.prepare_compute(
             spec,
             ComputeRole::Snapshot,
-            snapshot.lsn,
+            lsn,
             directory.get_path(),
             owner,
         );
         let prepared = prepared.await?;
 
-        let channel = HostEnd::create()?;
-        channel.set_start_lsn(snapshot.lsn.0 + prepared.checkpoint_wal.len() as u64);
+        let channel = Arc::new(HostEnd::create()?);
+        channel.set_start_lsn(lsn.0 + prepared.checkpoint_wal.len() as u64);
         channel.set_unlogged_ephemeral(spec.settings.unlogged_tables == UnloggedTables::Ephemeral);
         channel.set_lease(u64::MAX);
         channel.set_verified_time(u64::MAX);
@@ -112,6 +140,9 @@ impl SnapshotServer {
             create_command(host, spec, &directory, &channel, &prepared.descriptors)
                 .context("cannot configure PostgreSQL")?;
         directory.write_file("postgresql.auto.conf", "autovacuum = off\n")?;
+        if access == Access::ReadOnly {
+            configure_standby(&directory).context("cannot configure a standby")?;
+        }
         let control_groups = limit_resources(host, spec, &mut command);
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
         let (postmaster, pipe) = host.launcher.launch_process(command).await?;
@@ -120,31 +151,51 @@ impl SnapshotServer {
         // The directory, its user ID and the control groups must outlive every process.
         let (server_log, resources) =
             (output.clone(), (directory.clone(), control_groups, buffers));
+        let discard = discard_wal(channel.clone(), wakeup);
         tokio::spawn(async move {
             let active_count = metrics::gauge!("bunting_compute_snapshots_active");
             active_count.increment(1);
             tokio::select! {
                 () = server_log.wait_until_closed() => {}
-                () = discard_wal(channel, wakeup) => {}
+                () = discard => {}
                 never = serve_pages => match never {},
             }
             drop(resources);
             active_count.decrement(1);
         });
         output.wait_until_ready().await?;
-        if build.needs_self_test {
-            crate::postgres::run_self_test(&directory).await?;
+        match access {
+            _ if !build.needs_self_test => {}
+            Access::Writable => crate::postgres::run_self_test(&directory).await?,
+            Access::ReadOnly => crate::postgres::check_owner_authentication(&directory).await?,
         }
         tracing::info!(pid = postmaster.get_id(), total_time = ?start_time.elapsed(), "started");
         Ok(Self {
-            _postmaster: postmaster,
+            postmaster,
+            channel,
+            output,
             directory,
         })
     }
 }
 
+/// Old catalogs have dropped roles and old passwords, so only the owner may log in. The shim checks
+/// that role's password against a file.
+fn configure_standby(directory: &DataDirectory) -> anyhow::Result<()> {
+    let path = directory.get_path().join(ControlFile::PATH);
+    let mut control_file = ControlFile::decode(&std::fs::read(&path)?)?;
+    control_file.allow_hot_standby();
+    std::fs::write(path, control_file.encode())?;
+    directory.write_file("standby.signal", "")?;
+    let settings = "hot_standby = on\nprimary_conninfo = ''\nrestore_command = ''\n\
+        recovery_prefetch = off\nwal_retrieve_retry_interval = 1h\n";
+    directory.write_file("postgresql.auto.conf", settings)?;
+    let rules = format!("local all {OWNER_ROLE} trust\nhost all {OWNER_ROLE} all trust\n");
+    Ok(directory.write_file("pg_hba.conf", &rules)?)
+}
+
 /// Reports all WAL as durable as soon as PostgreSQL has written it.
-async fn discard_wal(channel: HostEnd, wakeup: AsyncFd<OwnedFd>) {
+async fn discard_wal(channel: Arc<HostEnd>, wakeup: AsyncFd<OwnedFd>) {
     loop {
         channel.arm_wakeup();
         channel.read_wal(usize::MAX, |_| {});

@@ -130,6 +130,39 @@ pub async fn fork_branch(
     }
 }
 
+/// Returns the cut at which a restore of `source` to `time` would start, and the branch whose own log
+/// holds it. Refuses the same times, and publishes nothing.
+pub async fn find_instant<'a>(
+    environment: &impl Environment,
+    tenant: &'a TenantRecord,
+    source: &'a BranchRecord,
+    time: Timestamp,
+    clock: RequestClock,
+) -> Result<(&'a BranchRecord, LogPoint)> {
+    let request = ForkRequest {
+        operation: OperationId(0),
+        source: source.name.clone(),
+        name: None,
+        target: Target::Time(time),
+        expires_at: None,
+        clock,
+        authority: Authority::Tenant,
+        expected: Preconditions::default(),
+    };
+    let deadline = environment.get_monotonic_time() + FORK_TIMEOUT;
+    let find = async {
+        let range = get_target_range(environment, tenant, source, &request).await?;
+        let cut = find_start(environment, tenant, &range, request.target, deadline).await?;
+        Ok((range.branch, cut))
+    };
+    find.await.map_err(|failure| match failure {
+        Failure::Transient(error)
+        | Failure::Refused(error)
+        | Failure::DeletedLog(error)
+        | Failure::Unconfirmed(error) => explain_failure(environment, tenant, &request, error),
+    })
+}
+
 /// Adds the nearest reachable instant to a refusal that cleanup caused.
 fn explain_failure(
     environment: &impl Environment,

@@ -18,6 +18,7 @@ mod format_version;
 mod health;
 mod history_leases;
 mod http;
+mod instants;
 mod journal_erasures;
 mod late_placement;
 mod maintenance;
@@ -160,6 +161,8 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let router = rpc::Router::new()
         .add_route(controller.clone(), routes::get_compute_spec)
         .add_route(controller.clone(), routes::reread_tenant)
+        .add_route(controller.clone(), instants::resolve_instant)
+        .add_route(controller.clone(), instants::renew_instant)
         .add_route(controller.clone(), dns::resolve_host_name)
         .add_route(controller.clone(), dns::find_tenant_name)
         .add_route(controller.clone(), routes::designate_successor)

@@ -182,6 +182,7 @@ async fn request_admission(
         spec: spec.clone(),
         may_start: true,
         service: Some(login),
+        instant: None,
     };
     let mut stream = client.open_stream(&spec.host.address).await?;
     ingress::write_value(&mut stream, &request).await?;

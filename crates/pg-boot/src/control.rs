@@ -8,6 +8,7 @@ use types::Lsn;
 
 const FILE_BYTES: usize = pg_abi::PG_CONTROL_FILE_SIZE as usize;
 const STATE_SHUT_DOWN: u32 = pg_abi::DB_SHUTDOWNED;
+const WAL_LEVEL_REPLICA: u32 = 1;
 
 const SYSTEM_IDENTIFIER_OFFSET: usize = pg_abi::offsets::CONTROL_SYSTEM_IDENTIFIER;
 const VERSION_OFFSET: usize = pg_abi::offsets::CONTROL_VERSION;
@@ -67,6 +68,17 @@ impl ControlFile {
     /// Makes the next start run crash recovery.
     pub fn set_in_production(&mut self) {
         self.write_field(STATE_OFFSET, &pg_abi::DB_IN_PRODUCTION.to_le_bytes());
+    }
+
+    /// Lets a hot standby start with any settings. They need to cover the writer's only to replay its log.
+    pub fn allow_hot_standby(&mut self) {
+        let (level_offset, limit_offsets) = with_version!(self.version, abi => (
+            offset_of!(abi::ControlFileData, wal_level),
+            offset_of!(abi::ControlFileData, MaxConnections)
+                ..offset_of!(abi::ControlFileData, track_commit_timestamp),
+        ));
+        self.write_field(level_offset, &WAL_LEVEL_REPLICA.to_le_bytes());
+        self.content[limit_offsets].fill(0);
     }
 
     fn read_field<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {

@@ -2,11 +2,12 @@
 //!
 //! The route is the suffix of the user name `ROLE.TENANT.BRANCH`, the value of the setting
 //! `bunting.route`, or that of the TLS server name. Tenant and branch names contain no dot,
-//! so a role's name may contain any.
+//! so a role's name may contain any. `BRANCH~TIME` names a past instant of the branch.
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
-use types::names::{OWNER_ROLE, ROUTE_PARAMETER};
+use types::Timestamp;
+use types::names::{INSTANT_SEPARATOR, OWNER_ROLE, ROUTE_PARAMETER, parse_instant_suffix};
 
 /// The length and the protocol version.
 const HEADER_BYTES: usize = 8;
@@ -21,14 +22,39 @@ type Parameter<'a> = [&'a [u8]; 2];
 pub struct Route {
     pub tenant: String,
     pub branch: String,
+    /// The instant of a read-only session.
+    pub time: Option<Timestamp>,
 }
 
 impl Route {
+    pub fn new(tenant: String, branch: String) -> Self {
+        Self {
+            tenant,
+            branch,
+            time: None,
+        }
+    }
+
     fn from_names(tenant: &str, branch: &str) -> Result<Self, Refusal> {
+        let (branch, suffix) = branch
+            .split_once(INSTANT_SEPARATOR)
+            .map_or((branch, None), |(branch, suffix)| (branch, Some(suffix)));
+        let parse_time = |suffix| {
+            parse_instant_suffix(suffix).ok_or_else(|| {
+                Refusal::new_rejection(format!(
+                    "invalid instant {suffix:?}: use the URL from `bunting branch url --at`"
+                ))
+            })
+        };
         Ok(Self {
+            time: suffix.map(parse_time).transpose()?,
             tenant: node::parse_name(tenant).map_err(Refusal::new_rejection)?,
             branch: node::parse_name(branch).map_err(Refusal::new_rejection)?,
         })
+    }
+
+    fn has_same_branch(&self, other: &Self) -> bool {
+        (&self.tenant, &self.branch) == (&other.tenant, &other.branch)
     }
 }
 
@@ -49,7 +75,7 @@ pub fn extract_route(packet: &[u8], host_route: Option<Route>) -> Result<(Route,
     let user = user.map(|[_, value]| *value).unwrap_or_default();
     let setting = find_route_setting(&parameters)?;
     if let (Some(setting), Some(host_route)) = (&setting, &host_route)
-        && setting != host_route
+        && !setting.has_same_branch(host_route)
     {
         return Err(describe_conflict(
             (setting, SETTING_SOURCE),
@@ -62,14 +88,24 @@ pub fn extract_route(packet: &[u8], host_route: Option<Route>) -> Result<(Route,
         HOST_SOURCE
     };
     let (role, route) = resolve_user(user, setting.or(host_route), source)?;
+    if route.time.is_some() && role != OWNER_ROLE.as_bytes() {
+        return Err(Refusal::new_rejection(format!(
+            "only {OWNER_ROLE} can open a past instant, because other roles' passwords and grants \
+             may have changed since; use the URL from `bunting branch url --at`"
+        )));
+    }
     parameters.retain(|[name, _]| *name != USER_PARAMETER);
     parameters.insert(0, [USER_PARAMETER, role]);
     Ok((route, encode_startup(header, &parameters)))
 }
 
 fn describe_conflict(first: (&Route, &str), second: (&Route, &str)) -> Refusal {
-    let [first, second] = [first, second]
-        .map(|(Route { tenant, branch }, source)| format!("{tenant}.{branch} in {source}"));
+    let [first, second] = [first, second].map(|(route, source)| {
+        let time = route
+            .time
+            .map_or(String::new(), |time| format!(" at {time}"));
+        format!("{}.{}{time} in {source}", route.tenant, route.branch)
+    });
     Refusal::new_rejection(format!(
         "the connection names two branches: {first}, and {second}"
     ))
@@ -83,7 +119,12 @@ fn resolve_user<'a>(
 ) -> Result<(&'a [u8], Route), Refusal> {
     match (split_user(user), setting) {
         (result, None) => result,
-        (Ok((role, route)), Some(setting)) if route == setting => Ok((role, route)),
+        // A host name carries no instant.
+        (Ok((role, route)), Some(setting))
+            if route == setting || setting.time.is_none() && route.has_same_branch(&setting) =>
+        {
+            Ok((role, route))
+        }
         (Ok((role, route)), Some(setting))
             if role == OWNER_ROLE.as_bytes() || route.tenant == setting.tenant =>
         {
@@ -195,6 +236,19 @@ mod tests {
     }
 
     #[test]
+    fn finds_the_instant_also_beside_a_host_name() {
+        let time = Timestamp(1_799_240_709_120_000);
+        let name = types::names::format_instant_name("main", time);
+        let packet = build_packet(format!("user\0owner.acme.{name}\0").as_bytes());
+        let live_route = Route::new("acme".into(), "main".into());
+        for host_route in [None, Some(live_route.clone())] {
+            let (route, _) = extract_route(&packet, host_route).unwrap();
+            assert!(route.has_same_branch(&live_route));
+            assert_eq!(route.time, Some(time));
+        }
+    }
+
+    #[test]
     fn forwards_the_last_user_name_in_its_own_encoding() {
         let packet = build_packet(b"user\0a.b.c\0user\0ren\xe9.acme.main\0");
         let (_, forwarded) = extract_route(&packet, None).unwrap();
@@ -211,6 +265,8 @@ mod tests {
             ("bunting.route\0a/../b.main\0", "invalid name"),
             ("user\0owner.a.b\0bunting.route\0c.d\0", "two branches"),
             ("user\0web.a.b\0bunting.route\0a.c\0", "two branches"),
+            ("user\0owner.a.b~noon\0", "invalid instant"),
+            ("user\0web.a.b~20270106T130509Z\0", "only owner"),
             ("user\0owner.a.b", "terminated list"),
             ("user\0owner.a.b\0\0x\0", "terminated list"),
         ] {

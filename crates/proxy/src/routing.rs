@@ -4,6 +4,8 @@
 //! Moving, renaming or deleting a branch increments that generation, so an outdated route fails
 //! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
 
+mod instants;
+
 use crate::{
     liveness::HostWatcher,
     refusal::Refusal,
@@ -108,7 +110,7 @@ impl Router {
                 host_name: server_name.to_owned(),
             };
             let (tenant, branch) = self.node.directory.call_controller(&request).await?;
-            Ok::<_, Refusal>(Route { tenant, branch })
+            Ok::<_, Refusal>(Route::new(tenant, branch))
         };
         let route = self
             .host_routes
@@ -118,6 +120,9 @@ impl Router {
     }
 
     pub async fn admit_client(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
+        if let Some(time) = route.time {
+            return Box::pin(self.admit_at_instant(route, time, peer)).await;
+        }
         let Some(spec) = self.specs.get(route) else {
             return self.admit_by_route(route, peer).await;
         };
@@ -188,6 +193,9 @@ impl Router {
     /// Returns once a session with the writer of `spec` can neither commit nor read, and its host
     /// may never close it.
     pub async fn wait_until_abandoned(&self, route: &Route, spec: &ComputeSpec) {
+        if route.time.is_some() {
+            return self.wait_for_long_silence(spec).await;
+        }
         tokio::select! {
             _ = self.takeovers.wait_for_successor(spec) => {}
             () = self.wait_for_failover(route, spec) => {}
@@ -358,10 +366,20 @@ impl Router {
         spec: &Arc<ComputeSpec>,
         may_start: bool,
     ) -> rpc::Result<Admitted> {
+        self.request_admission(spec, may_start, None).await
+    }
+
+    async fn request_admission(
+        &self,
+        spec: &Arc<ComputeSpec>,
+        may_start: bool,
+        instant: Option<rpc::instants::InstantGrant>,
+    ) -> rpc::Result<Admitted> {
         let connect = async {
             let mut stream = self.node.client.open_stream(&spec.host.address).await?;
             let request = ConnectClient {
                 service: None,
+                instant,
                 spec: ComputeSpec::clone(spec),
                 may_start,
             };

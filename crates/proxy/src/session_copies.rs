@@ -74,7 +74,7 @@ async fn watch_sessions(router: &Arc<Router>, socket_path: &Path) -> anyhow::Res
         let router = router.clone();
         metrics::counter!("bunting_proxy_adopted_sessions_total").increment(1);
         tokio::spawn(async move {
-            let route = Route { tenant, branch };
+            let route = Route::new(tenant, branch);
             tokio::select! {
                 () = session.wait_for_exit() => session.end_output(),
                 () = router.wait_for_long_pause(&route, &spec) => session.disconnect_client(),

@@ -79,10 +79,7 @@ mod tests {
     fn routes_of_a_long_chain_take_bounded_memory() {
         let cache = create_spec_cache();
         for depth in 0..5000 {
-            let route = Route {
-                tenant: "shop".into(),
-                branch: depth.to_string(),
-            };
+            let route = Route::new("shop".into(), depth.to_string());
             cache.insert(route.clone(), Arc::new(create_spec(depth)));
             assert!(cache.contains_key(&route));
         }

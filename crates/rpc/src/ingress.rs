@@ -32,6 +32,10 @@ pub struct ConnectClient {
     pub may_start: bool,
     /// Present if the client is a controller that logs in as the service role.
     pub service: Option<ServiceLogin>,
+    /// Present if the client reads a past instant. Needs format version 3, because a host of an earlier
+    /// release would admit the client to the branch itself.
+    #[serde(default)]
+    pub instant: Option<crate::instants::InstantGrant>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ pub mod encoding;
 mod error;
 mod handshake;
 pub mod ingress;
+pub mod instants;
 pub mod lineage;
 pub mod log;
 pub mod log_stream;

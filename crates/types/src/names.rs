@@ -15,6 +15,21 @@ pub const SERVICE_ROLE: &str = "pg_bunting_service";
 
 /// The startup parameter, passed through `options`, whose value is `tenant.branch`.
 pub const ROUTE_PARAMETER: &str = "bunting.route";
+/// In a route, separates the branch from the instant of a read-only session. No name contains it.
+pub const INSTANT_SEPARATOR: char = '~';
+
+/// Returns `main~20270106T130509_120000Z`, which needs no escaping in a URL and has no dot.
+pub fn format_instant_name(branch: &str, time: crate::Timestamp) -> String {
+    let time = time.to_string().replace(['-', ':'], "").replace('.', "_");
+    format!("{branch}{INSTANT_SEPARATOR}{time}")
+}
+
+/// Parses what follows [`INSTANT_SEPARATOR`].
+pub fn parse_instant_suffix(text: &str) -> Option<crate::Timestamp> {
+    let time: jiff::Timestamp = text.replace('_', ".").parse().ok()?;
+    Some(crate::Timestamp(time.as_microsecond()))
+}
+
 /// Ends the `options` of a service session, followed by a database's OID. The session is exempt from
 /// that database's connection restrictions, and must not alter the database or its privileges.
 pub const CLOSED_DATABASE_OPTION: &str = " -c bunting.closed_database=";

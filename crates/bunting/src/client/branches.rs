@@ -30,7 +30,7 @@ pub struct Origin {
 #[derive(clap::Args)]
 pub struct RestoreOptions {
     tenant: String,
-    /// RFC 3339, a timestamp with an offset as psql prints it, or a time such as "10 minutes ago"
+    /// A date and a time with an offset or a zone, or a time such as "10 minutes ago"
     #[arg(long, value_name = "TIME")]
     at: String,
     /// The new branch's name [default: restore-TIME]
@@ -54,6 +54,15 @@ pub enum BranchCommand {
     },
     /// Show a branch, its restorable instants and its nodes
     Show(BranchName),
+    /// Print a branch's URL, or that of a read-only session at a past instant
+    Url {
+        tenant: String,
+        #[arg(default_value = api::DEFAULT_BRANCH)]
+        branch: String,
+        /// Read the branch as of this time, with no restore
+        #[arg(long, value_name = "TIME")]
+        at: Option<String>,
+    },
     /// List a tenant's branches
     List {
         tenant: String,
@@ -201,6 +210,17 @@ pub async fn run_branch_command(
             &service.get_resource(&branch.build_path(&[])).await?,
             output,
         ),
+        BranchCommand::Url { tenant, branch, at } => {
+            let name = BranchName { tenant, branch };
+            let Some(at) = at else {
+                let branch: api::Branch = service.get_resource(&name.build_path(&["url"])).await?;
+                return output.print_result(&branch, || branch.url.clone());
+            };
+            let instant: api::BranchInstant = service
+                .query_resource(&name.build_path(&["instant"]), &api::GetInstant { at })
+                .await?;
+            output.print_result(&instant, || instant.branch.url.clone())
+        }
         BranchCommand::List { tenant, deleted } => {
             let list = service
                 .query_resource(

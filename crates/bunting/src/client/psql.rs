@@ -23,6 +23,9 @@ pub struct PsqlOptions {
     tenant: String,
     #[arg(default_value = api::DEFAULT_BRANCH, allow_hyphen_values = true)]
     branch: String,
+    /// Read the branch as of this time, with no restore
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
     /// Arguments for psql, such as -c SQL. They come after this command's own options
     #[arg(allow_hyphen_values = true)]
     arguments: Vec<OsString>,
@@ -43,15 +46,24 @@ pub async fn open_psql(
         let argument = std::mem::replace(&mut options.branch, api::DEFAULT_BRANCH.to_owned());
         options.arguments.insert(0, argument.into());
     }
-    let arguments = parse_arguments(options.arguments)?;
-    let path = [
-        "tenants",
-        &options.tenant,
-        "branches",
-        &options.branch,
-        "url",
-    ];
-    let branch: api::Branch = service.get_resource(&path).await?;
+    let mut arguments = parse_arguments(options.arguments)?;
+    let build_path = |name| {
+        [
+            "tenants",
+            &options.tenant,
+            "branches",
+            &options.branch,
+            name,
+        ]
+    };
+    let branch = match arguments.time.take().or(options.at) {
+        Some(at) => {
+            let (path, query) = (build_path("instant"), api::GetInstant { at });
+            let instant: api::BranchInstant = service.query_resource(&path, &query).await?;
+            instant.branch
+        }
+        None => service.get_resource(&build_path("url")).await?,
+    };
     let mut command = build_psql_command(&branch, arguments)?;
     Err(command.exec()).with_context(|| format!("cannot run {}", command.get_program().display()))
 }
@@ -61,7 +73,7 @@ pub async fn open_psql(
 fn build_psql_command(branch: &api::Branch, arguments: PsqlArguments) -> anyhow::Result<Command> {
     let url = Url::parse(&branch.url)?;
     let host = url.host_str().context("the branch's URL has no host")?;
-    let route = format!("{}.{}", branch.tenant, branch.branch);
+    let (_, route) = (url.username().split_once('.')).context("the branch's URL has no route")?;
     let role = arguments.user.as_deref().unwrap_or(OWNER_ROLE);
     let role = role.strip_suffix(&format!(".{route}")).unwrap_or(role);
     let mut command = Command::new(find_psql(branch.postgres_major_version.try_into().ok()));
@@ -83,7 +95,7 @@ fn build_psql_command(branch: &api::Branch, arguments: PsqlArguments) -> anyhow:
     }
     let connection_string = match arguments.database {
         Database::ConnectionString(text) => text,
-        Database::Name(name) => format_connection_string(&name, &route),
+        Database::Name(name) => format_connection_string(&name, route),
     };
     command.args(["--dbname", &connection_string]);
     command.args(arguments.forwarded);

@@ -38,6 +38,8 @@ pub enum Database {
 pub struct PsqlArguments {
     pub database: Database,
     pub user: Option<String>,
+    /// The value of `--at`, which is no option of psql.
+    pub time: Option<String>,
     pub forwarded: Vec<OsString>,
 }
 
@@ -49,13 +51,17 @@ struct ValueOption<'a> {
 }
 
 pub fn parse_arguments(arguments: Vec<OsString>) -> Result<PsqlArguments, ApiError> {
-    let (mut database, mut user) = (None, None);
+    let (mut database, mut user, mut time) = (None, None, None);
     let (mut operands, mut forwarded) = (Vec::new(), Vec::new());
     let mut arguments = arguments.into_iter();
     while let Some(argument) = arguments.next() {
         let Some(option) = find_value_option(argument.as_bytes()) else {
             match argument.as_bytes() {
                 b"--" => operands.extend(arguments.by_ref()),
+                b"--at" => time = Some(arguments.next().unwrap_or_default()),
+                [b'-', b'-', b'a', b't', b'=', value @ ..] => {
+                    time = Some(OsStr::from_bytes(value).into());
+                }
                 [b'-', _, ..] => forwarded.push(argument),
                 _ => operands.push(argument),
             }
@@ -93,6 +99,7 @@ pub fn parse_arguments(arguments: Vec<OsString>) -> Result<PsqlArguments, ApiErr
         )));
     }
     Ok(PsqlArguments {
+        time: time.map(|text| text.to_string_lossy().into_owned()),
         database: parse_database(database.unwrap_or_else(|| DEFAULT_DATABASE.to_owned()))?,
         user,
         forwarded,

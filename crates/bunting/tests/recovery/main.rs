@@ -10,6 +10,7 @@ mod import_access;
 mod import_faults;
 mod import_rollback;
 mod import_values;
+mod instants;
 mod promotion_limits;
 mod sequences;
 mod timing;

@@ -11,6 +11,7 @@ use tracing::Instrument;
 pub const LINE_PREFIX: &str = "%e [%p] ";
 
 const READY_MESSAGE: &str = "database system is ready to accept connections";
+const STANDBY_READY_MESSAGE: &str = "database system is ready to accept read-only connections";
 const LINE_BYTES_MAX: usize = 16 << 10;
 
 /// The SQLSTATE classes that concern the operator: resources, system, configuration and internal
@@ -75,7 +76,8 @@ async fn forward_lines(
         if !state.borrow().is_ready {
             tracing::debug!(%line, "postgres");
             state.send_modify(|state| {
-                state.is_ready = line.ends_with(READY_MESSAGE);
+                state.is_ready =
+                    line.ends_with(READY_MESSAGE) || line.ends_with(STANDBY_READY_MESSAGE);
                 state.startup_lines.push(line.into_owned());
             });
             continue;

@@ -41,6 +41,7 @@ const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
     "GET /v1/tenants/{tenant}/branches/{branch}",
     "DELETE /v1/tenants/{tenant}/branches/{branch}",
     "GET /v1/tenants/{tenant}/branches/{branch}/url",
+    "GET /v1/tenants/{tenant}/branches/{branch}/instant",
     "GET /v1/tenants/{tenant}/branches/{branch}/history",
     "GET /v1/tenants/{tenant}/branches/{branch}/activity",
     "GET /v1/tenants/{tenant}/branches/{branch}/compute/logs",

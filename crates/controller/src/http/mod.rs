@@ -8,6 +8,7 @@ mod diff;
 mod error;
 mod extract;
 mod history;
+mod instants;
 mod nodes;
 mod preconditions;
 mod reports;
@@ -94,6 +95,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(tenants::build_routes())
         .merge(branches::build_routes())
         .merge(history::build_routes())
+        .merge(instants::build_routes())
         .merge(diff::build_routes())
         .merge(undo::build_routes())
         .merge(nodes::build_routes())

@@ -1,0 +1,131 @@
+//! Grants read-only sessions at a past instant. Nothing is written, and no history is pinned.
+
+use crate::{Controller, format_version::require_format};
+use api::ErrorCode;
+use catalog::{Authority, TenantRecord};
+use control_protocol::{
+    ClusterView, Storage, assignments,
+    clock::RequestClock,
+    computes::START_TIMEOUT,
+    error::{Error, Result},
+    fork,
+    records::RECORD_AGE_MAX,
+};
+use rpc::instants::{InstantGrant, InstantSpec, PrepareInstant, RenewInstant, ResolveInstant};
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, FormatVersion, Timestamp};
+
+pub async fn resolve_instant(
+    controller: Arc<Controller>,
+    request: ResolveInstant,
+) -> rpc::Result<InstantSpec> {
+    let clock = controller.start_request_clock().await;
+    let grant = controller.grant_instant(&request, clock, Authority::Tenant);
+    match grant.await {
+        Ok((_, instant)) => Ok(instant),
+        Err(error)
+            if matches!(
+                error.0.code,
+                ErrorCode::TimeOutOfRange | ErrorCode::InvalidValue
+            ) =>
+        {
+            Err(rpc::ErrorKind::InvalidRequest.with_message(error))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+pub async fn renew_instant(
+    controller: Arc<Controller>,
+    request: RenewInstant,
+) -> rpc::Result<Duration> {
+    let RenewInstant { tenant_name, grant } = request;
+    let has_branch = |tenant: &TenantRecord| {
+        let branch = tenant.find_live_branch(&grant.branch_name);
+        branch.is_ok_and(|branch| tenant.get_key(branch) == grant.key)
+    };
+    let read = async {
+        match controller.get_tenant(&tenant_name, RECORD_AGE_MAX).await {
+            Ok(tenant) if has_branch(&tenant) => Ok(tenant),
+            // A cached record may predate the branch.
+            _ => controller.get_current_tenant(&tenant_name).await,
+        }
+    };
+    match read.await {
+        Ok(tenant) if has_branch(&tenant) => Ok(controller.get_grant_duration(&tenant, grant.time)),
+        Err(error) if error.0.code != ErrorCode::NotFound => Err(error.into()),
+        _ => Ok(Duration::ZERO),
+    }
+}
+
+impl Controller {
+    /// The spec has the password of a record that was read after the call. Its compute starts during that read.
+    pub async fn grant_instant(
+        &self,
+        request: &ResolveInstant,
+        clock: RequestClock,
+        authority: Authority,
+    ) -> Result<(Arc<TenantRecord>, InstantSpec)> {
+        require_format(self, FormatVersion::V3, "a session at a past instant")?;
+        if request.time <= clock.received_at {
+            self.wait_for_host_clocks(request.time).await;
+        }
+        let prepare = |tenant: Arc<TenantRecord>| async move {
+            let instant = self
+                .locate_instant(&tenant, request, clock, authority)
+                .await?;
+            let (client, request) = (self.node.client.clone(), PrepareInstant(instant.clone()));
+            tokio::spawn(async move {
+                let address = &request.0.spec.host.address;
+                client
+                    .call_with_timeout(address, &request, START_TIMEOUT)
+                    .await
+            });
+            Ok::<_, Error>((tenant, instant))
+        };
+        let name = &request.tenant_name;
+        let early = async { prepare(self.get_cached_tenant(name)?).await.ok() };
+        let (early, current) = tokio::join!(early, self.get_current_tenant(name));
+        let current = current?;
+        match early {
+            Some(early) if (early.0.id, early.0.version) == (current.id, current.version) => {
+                Ok(early)
+            }
+            _ => assignments::run_with_failover(self, current, None, prepare).await,
+        }
+    }
+
+    async fn locate_instant(
+        &self,
+        tenant: &TenantRecord,
+        request: &ResolveInstant,
+        clock: RequestClock,
+        authority: Authority,
+    ) -> Result<InstantSpec> {
+        let branch = tenant.find_managed_branch(&request.branch_name, authority)?;
+        let (segment, cut) = fork::find_instant(self, tenant, branch, request.time, clock).await?;
+        let mut spec = tenant.build_compute_spec(segment);
+        spec.owner_password = tenant.derive_password(branch);
+        // One host has all of a tenant's instants, so sessions share them and that host can count them.
+        let topology = self.get_topology();
+        let topology = topology.require_version(tenant.postgres_major_version)?;
+        let host = topology.choose_compute_host(BranchId(tenant.id.0))?;
+        spec.host = host.record.node.clone();
+        let grant = InstantGrant {
+            key: tenant.get_key(branch),
+            branch_name: branch.name.clone(),
+            lsn: cut.lsn,
+            time: request.time,
+            duration: self.get_grant_duration(tenant, request.time),
+        };
+        Ok(InstantSpec { spec, grant })
+    }
+
+    /// Cleanup stays one margin behind the window, so the grant ends before the horizon passes `time`.
+    fn get_grant_duration(&self, tenant: &TenantRecord, time: Timestamp) -> Duration {
+        if time < tenant.horizon_time {
+            return Duration::ZERO;
+        }
+        (time + self.get_retention().0).duration_since(Timestamp::now())
+    }
+}

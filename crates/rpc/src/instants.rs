@@ -1,0 +1,50 @@
+//! Read-only sessions at a past instant: what a proxy and a compute host ask a controller.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use types::{BranchKey, ComputeSpec, Lsn, Timestamp};
+
+crate::define_requests! {
+    ResolveInstant => InstantSpec,
+    RenewInstant => Duration,
+    PrepareInstant => (),
+}
+
+/// Sent to a controller for each connection. Fails with `InvalidRequest` where a restore is refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveInstant {
+    pub tenant_name: String,
+    pub branch_name: String,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstantSpec {
+    /// That of the branch whose own log holds the instant, with the password of the named branch.
+    pub spec: ComputeSpec,
+    pub grant: InstantGrant,
+}
+
+/// A controller's permission to read the branch that the client has named, at `lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstantGrant {
+    pub key: BranchKey,
+    pub branch_name: String,
+    pub lsn: Lsn,
+    pub time: Timestamp,
+    /// Until `time` leaves the retention window.
+    pub duration: Duration,
+}
+
+/// Sent to a controller. Returns the grant's duration from now, which is zero if the branch is deleted
+/// or renamed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewInstant {
+    pub tenant_name: String,
+    pub grant: InstantGrant,
+}
+
+/// Sent to a compute host. Starts the compute for a client that is about to connect, unless the tenant is
+/// at its limit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareInstant(pub InstantSpec);
