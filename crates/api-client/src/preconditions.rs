@@ -19,7 +19,9 @@ pub fn find_target(method: &Method, path: &[&str], body: &Value) -> Option<Reque
     let get_branch = |field: &str| Some(body[field].as_str().unwrap_or(api::DEFAULT_BRANCH));
     let (kind, branch) = match *path {
         _ if method == Method::GET => return None,
-        ["tenants", _, "diff" | "verify"] => return None,
+        ["tenants", _, "diff" | "verify"] | ["tenants", _, "branches", _, "row-history"] => {
+            return None;
+        }
         ["tenants", _, "branches" | "restores"] => (RequestKind::Copy, get_branch("from")),
         ["tenants", _, "undo"] => (RequestKind::Other, get_branch("branch")),
         ["tenants", _, "branches", branch, ref action @ ..] => {

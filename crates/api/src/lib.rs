@@ -7,6 +7,7 @@ mod node;
 mod preconditions;
 mod reports;
 mod retention;
+mod row_history;
 mod tenant;
 pub mod time;
 
@@ -18,6 +19,7 @@ pub use outcomes::*;
 pub use preconditions::*;
 pub use reports::*;
 pub use retention::*;
+pub use row_history::*;
 pub use tenant::*;
 pub use types::names::DEFAULT_BRANCH;
 

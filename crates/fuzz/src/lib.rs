@@ -1,4 +1,4 @@
-//! Fuzz targets for the parsers of WAL, deltas, provenance, frames, TLS records and stored objects.
+//! Fuzz targets for the parsers of WAL, deltas, tuples, provenance, frames, TLS records and stored objects.
 //!
 //! `tests/mutations.rs` runs each target on seeded mutations, and `scripts/fuzz` runs it under
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
@@ -7,6 +7,7 @@ mod frames;
 mod page_channel;
 mod provenance;
 mod redo;
+mod tuples;
 mod wal;
 
 const ALLOCATION_BYTES_PER_INPUT_BYTE: usize = 64;
@@ -36,7 +37,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 9] = [
+const TARGETS: [Target; 10] = [
     Target {
         name: "wal",
         check_properties: wal::check_stream,
@@ -54,6 +55,12 @@ const TARGETS: [Target; 9] = [
         check_properties: redo::check_delta,
         fixed_allocation_bytes: PAGE_BUFFER_BYTES,
         build_seeds: redo::build_delta_seeds,
+    },
+    Target {
+        name: "tuples",
+        check_properties: tuples::check_page,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: tuples::build_seeds,
     },
     Target {
         name: "provenance",

@@ -65,6 +65,11 @@ fn decodes_or_rejects_mutated_channel_messages() {
 }
 
 #[test]
+fn reads_or_rejects_mutated_tuples() {
+    check_target("tuples");
+}
+
+#[test]
 fn decodes_or_rejects_mutated_provenance() {
     check_target("provenance");
 }

@@ -1,5 +1,7 @@
 //! The handlers of `ListEvents` and `GetActivity`.
 
+pub(crate) mod traces;
+
 use crate::branch::{Branch, BranchLease};
 use crate::changes::LineageLog;
 use crate::registry::BranchRegistry;

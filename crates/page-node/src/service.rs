@@ -23,7 +23,7 @@ const INGEST_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const INGEST_POLL_BATCHING_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
-    Router::new()
+    crate::history::traces::create_router(registry)
         .add_route(registry.clone(), open_branch)
         .add_route(registry.clone(), get_boot_state)
         .add_route(registry.clone(), get_logical_size)

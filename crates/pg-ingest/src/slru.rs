@@ -27,6 +27,8 @@ const WORD_FLAG: u16 = 0x8000;
 /// Members are stored in groups: four status bytes, then four transaction IDs.
 const MEMBERS_PER_GROUP: u32 = pg_abi::MULTIXACT_MEMBERS_PER_MEMBERGROUP;
 const MEMBER_GROUP_BYTES: u32 = pg_abi::MULTIXACT_MEMBERGROUP_SIZE;
+/// `MultiXactStatusForUpdate`.
+const STRONGEST_LOCK_STATUS: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionStatus {
@@ -138,7 +140,7 @@ impl SlruWriter<'_> {
 
     /// Like PostgreSQL 15.20, also stores where the next multixact starts. Offset 0 is never used.
     pub fn create_multixact(&mut self, creation: &MultixactCreation) {
-        let next_multixact = creation.multixact.wrapping_add(1).max(FIRST_MULTIXACT);
+        let next_multixact = get_next_multixact(creation.multixact);
         let offsets = [
             (creation.multixact, creation.member_offset),
             (next_multixact, creation.get_end_offset().max(1)),
@@ -153,10 +155,9 @@ impl SlruWriter<'_> {
             for (member_index, (xid, status)) in creation.iter_members().enumerate() {
                 let offset = creation.member_offset.wrapping_add(member_index as u32);
                 let (page_number, index) = Slru::MultixactMembers.locate_entry(offset);
-                let group_start = index / MEMBERS_PER_GROUP * MEMBER_GROUP_BYTES;
-                let slot = index % MEMBERS_PER_GROUP;
-                writer.push_patch(page_number, (group_start + slot) as u16, &[0xff, status]);
-                writer.set_word(page_number, group_start + 4 + slot * 4, xid);
+                let (status_offset, xid_offset) = locate_member(index);
+                writer.push_patch(page_number, status_offset as u16, &[0xff, status]);
+                writer.set_word(page_number, xid_offset, xid);
             }
         });
     }
@@ -182,6 +183,24 @@ impl SlruWriter<'_> {
             }
         }
     }
+}
+
+pub(crate) fn get_next_multixact(multixact: u32) -> u32 {
+    multixact.wrapping_add(1).max(FIRST_MULTIXACT)
+}
+
+/// Returns where a page has the status and the transaction ID of its member `index`.
+fn locate_member(index: u32) -> (u32, u32) {
+    let group_start = index / MEMBERS_PER_GROUP * MEMBER_GROUP_BYTES;
+    let slot = index % MEMBERS_PER_GROUP;
+    (group_start + slot, group_start + 4 + slot * 4)
+}
+
+/// Returns the transaction of member `index`, unless it has only locked its tuple.
+pub(crate) fn read_updating_member(page: &[u8], index: u32) -> Option<u32> {
+    let (status_offset, xid_offset) = locate_member(index);
+    let is_update = *page.get(status_offset as usize)? > STRONGEST_LOCK_STATUS;
+    page_trace::page::read_u32(page, xid_offset as usize).filter(|_| is_update)
 }
 
 /// PostgreSQL keeps the page of the multixact before the oldest.

@@ -24,6 +24,7 @@ mod response_memory;
 mod server;
 pub mod succession;
 mod tcp_options;
+pub mod traces;
 pub mod traffic;
 mod wire;
 

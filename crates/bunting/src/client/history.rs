@@ -1,6 +1,7 @@
 //! `bunting history`.
 
 use super::Service;
+use super::row_history::{RowOptions, list_versions};
 use crate::output::{Output, escape_controls, format_table};
 
 /// A longer undo is printed once, with its action.
@@ -32,9 +33,11 @@ pub struct HistoryOptions {
     /// List every commit that deleted or updated rows, however few, and no other event
     #[arg(long)]
     all_commits: bool,
-    /// The number of events, newest first [default: 100]
+    /// The number of events or versions, newest first [default: 100]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
+    #[command(flatten)]
+    row: RowOptions,
 }
 
 pub async fn list_history(
@@ -53,7 +56,19 @@ pub async fn list_history(
         application,
         all_commits,
         limit,
+        row,
     } = options;
+    if !row.key.is_empty() {
+        let request = api::GetRowHistory {
+            table: table.unwrap_or_default(),
+            since,
+            until,
+            limit,
+            ..api::GetRowHistory::default()
+        };
+        let path = ["tenants", &tenant, "branches", &branch, "row-history"];
+        return list_versions(service, &path, request, row, output).await;
+    }
     let path = ["tenants", &tenant, "branches", &branch, "history"];
     let history = service
         .query_resource(
@@ -153,7 +168,7 @@ fn needs_details(action: &api::HistoryAction) -> bool {
     action.commits.len() != 1 || action.adjacent_change_count > 0
 }
 
-fn format_session(role: Option<&str>, application_name: Option<&str>) -> String {
+pub fn format_session(role: Option<&str>, application_name: Option<&str>) -> String {
     let names = [role, application_name].into_iter().flatten();
     escape_controls(&Vec::from_iter(names.filter(|name| !name.is_empty())).join("/"))
 }

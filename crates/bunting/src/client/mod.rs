@@ -9,6 +9,7 @@ mod psql;
 mod psql_arguments;
 mod reports;
 mod retention;
+mod row_history;
 mod tenants;
 mod undo;
 
@@ -41,7 +42,7 @@ pub enum Command {
     Branch(Call<Group<branches::BranchCommand>>),
     /// Open a past instant as a new branch
     Restore(Call<branches::RestoreOptions>),
-    /// List schema changes, truncations, and large deletes and updates, each with the instant before it
+    /// List schema changes, truncations, and large deletes and updates, each with the instant before it, or the versions of one row
     History(Call<history::HistoryOptions>),
     /// Reverse some commits, and keep all others
     Undo(Call<undo::UndoOptions>),

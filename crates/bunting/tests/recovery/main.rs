@@ -12,6 +12,7 @@ mod import_rollback;
 mod import_values;
 mod instants;
 mod promotion_limits;
+mod row_history;
 mod sequences;
 mod timing;
 mod undo_rows;

@@ -43,6 +43,7 @@ const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
     "GET /v1/tenants/{tenant}/branches/{branch}/url",
     "GET /v1/tenants/{tenant}/branches/{branch}/instant",
     "GET /v1/tenants/{tenant}/branches/{branch}/history",
+    "POST /v1/tenants/{tenant}/branches/{branch}/row-history",
     "GET /v1/tenants/{tenant}/branches/{branch}/activity",
     "GET /v1/tenants/{tenant}/branches/{branch}/compute/logs",
     "PUT /v1/tenants/{tenant}/branches/{branch}/expiry",

@@ -30,7 +30,11 @@ pub const AUDIT_FORMAT: Format = Format {
 };
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(8);
 
-const READ_ONLY_ROUTES: [&str; 2] = ["/{tenant}/diff", "/{tenant}/verify"];
+const READ_ONLY_ROUTES: [&str; 3] = [
+    "/{tenant}/diff",
+    "/{tenant}/verify",
+    "/{tenant}/branches/{branch}/row-history",
+];
 /// These run beside the upload of their record. Their only change is a catalog update, which calls
 /// [`wait_for_audit_record`].
 const OVERLAPPED_ROUTES: [&str; 2] = ["/{tenant}/restores", "/{tenant}/branches"];

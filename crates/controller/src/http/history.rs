@@ -80,7 +80,7 @@ impl Controller {
     }
 }
 
-fn check_range<T: PartialOrd + std::fmt::Debug>(
+pub fn check_range<T: PartialOrd + std::fmt::Debug>(
     name: &str,
     value: T,
     range: RangeInclusive<T>,

@@ -13,6 +13,7 @@ mod nodes;
 mod preconditions;
 mod reports;
 mod retention;
+mod row_history;
 mod tenants;
 mod undo;
 
@@ -96,6 +97,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(branches::build_routes())
         .merge(history::build_routes())
         .merge(instants::build_routes())
+        .merge(row_history::build_routes())
         .merge(diff::build_routes())
         .merge(undo::build_routes())
         .merge(nodes::build_routes())

@@ -9,6 +9,7 @@
 mod blocks;
 mod collector;
 mod format;
+mod outcomes;
 mod provenance;
 mod resolve;
 mod runs;

@@ -24,6 +24,7 @@ mod sessions;
 mod summary;
 mod thresholds;
 mod toast_bursts;
+mod traces;
 mod transaction;
 mod version_2;
 

@@ -1,0 +1,405 @@
+//! Searches window after window, from the newest, and opens another snapshot at each change of the definition.
+
+use crate::key::{KeyColumn, find_named_column};
+use crate::search::{Definition, SearchResult, Tuple};
+use crate::table::{SESSION_SETTINGS, Table};
+use crate::timeline::{DuplicateKey, Timeline};
+use crate::values::{format_tuples, measure_tuple};
+use crate::windows::Windows;
+use crate::{History, Pages, Query, Result, Services, Truncation, Value, Version};
+use outcomes::{ErrorCode, OperationError};
+use page_trace::TracedCommit;
+use pg_diff::Session;
+use std::collections::HashMap;
+use types::{Lsn, Timestamp, changes::Position};
+
+/// Bounds the values of one response.
+const RESULT_BYTES_MAX: usize = 32 << 20;
+
+#[derive(Clone)]
+struct Row {
+    table_oid: u32,
+    location: (u32, Position),
+    values: Vec<Value>,
+}
+
+/// Returns whether a commit that changed the definition has also changed the row. A rewrite copies every row.
+fn has_changed(old: Option<&Row>, new: Option<&Row>) -> bool {
+    let (Some(old), Some(new)) = (old, new) else {
+        return old.is_some() != new.is_some();
+    };
+    if old.location.0 == new.location.0 {
+        return old.location != new.location;
+    }
+    list_changed_values(old, new)
+        .iter()
+        .any(|(_, is_new_column)| !is_new_column)
+}
+
+/// Returns the values of `new` that `old` lacks, each with whether it lacks the whole column.
+fn list_changed_values<'a>(old: &Row, new: &'a Row) -> Vec<(&'a Value, bool)> {
+    let get_identity = |value: &Value| {
+        if old.table_oid == new.table_oid {
+            (value.column_number, String::new())
+        } else {
+            (0, value.column_name.clone())
+        }
+    };
+    let old_texts: HashMap<_, _> = old
+        .values
+        .iter()
+        .map(|it| (get_identity(it), &it.text))
+        .collect();
+    let values = new.values.iter().filter_map(|value| {
+        let old_text = old_texts.get(&get_identity(value));
+        (old_text != Some(&&value.text)).then_some((value, old_text.is_none()))
+    });
+    values.collect()
+}
+
+struct Listing<'a, S> {
+    pages: &'a Pages<'a, S>,
+    query: &'a Query,
+    history: History,
+    /// The commits after this position are listed, apart from `definition_change`.
+    lsn: Lsn,
+    /// The row at `lsn`, or after `definition_change`. The outer `None` means that nothing is searched yet.
+    row: Option<Option<Row>>,
+    /// The commit that starts at `lsn`, until the row before it is known.
+    definition_change: Option<TracedCommit>,
+    result_bytes: usize,
+}
+
+pub async fn read_history(pages: &Pages<'_, impl Services>, query: &Query) -> Result<History> {
+    let end = pages.find_stable_range(0, Vec::new(), query.end_lsn..query.end_lsn, query.floor);
+    let end = end.await?.start;
+    let session = open_session(pages, end.lsn).await?;
+    let table = Table::find_by_name(&session, &query.table).await?;
+    let table = table.ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!(
+            "there is no table {:?}; for a dropped one, add --until with a time before its drop",
+            query.table
+        ))
+    })?;
+    let names = query
+        .key
+        .iter()
+        .map(|(name, _)| find_named_column(table.get_root(), name));
+    let column_indexes = names.collect::<Result<_>>()?;
+    let definition = define_key(session, table, column_indexes, query).await?;
+    let root = definition.table.get_root();
+    let conditions = (definition.key.iter()).map(|key| {
+        format!(
+            "{} = {}",
+            root.columns[key.column_index].quoted_name, key.literal
+        )
+    });
+    let mut listing = Listing {
+        pages,
+        query,
+        history: History {
+            table: root.name.clone(),
+            condition: Vec::from_iter(conditions).join(" AND "),
+            versions: Vec::new(),
+            last_row: None,
+            since: end.max_commit_time.max(query.floor.max_commit_time),
+            truncation: None,
+        },
+        lsn: end.lsn,
+        row: None,
+        definition_change: None,
+        result_bytes: 0,
+    };
+    listing.history.truncation = listing.list_versions(definition).await?;
+    if listing.history.truncation.is_none() {
+        listing.history.since = query.floor.max_commit_time;
+    }
+    Ok(listing.history)
+}
+
+async fn open_session(pages: &Pages<'_, impl Services>, lsn: Lsn) -> Result<Session> {
+    let session = pages.services.open_snapshot(lsn).await?;
+    session.run_statements(SESSION_SETTINGS).await?;
+    Ok(session)
+}
+
+async fn define_key(
+    session: Session,
+    table: Table,
+    column_indexes: Vec<usize>,
+    query: &Query,
+) -> Result<Definition> {
+    let mut key = Vec::new();
+    for (index, (_, text)) in column_indexes.into_iter().zip(&query.key) {
+        key.push(KeyColumn::parse(&session, table.get_root(), index, text).await?);
+    }
+    let definition = Definition {
+        session,
+        table,
+        key,
+    };
+    definition.check_scan_size()?;
+    Ok(definition)
+}
+
+impl<S: Services> Listing<'_, S> {
+    async fn list_versions(&mut self, mut definition: Definition) -> Result<Option<Truncation>> {
+        let (mut windows, floor) = (Windows::new(self.query.floor.lsn), self.query.floor);
+        let mut last_tuple = None;
+        loop {
+            let (table, end_lsn) = (&definition.table, self.lsn);
+            let start_lsn = windows.choose_start(end_lsn, definition.needs_scan());
+            let (database, oids) = (table.get_root().database, table.list_oids());
+            let range = self
+                .pages
+                .find_stable_range(database, oids, start_lsn..end_lsn, floor)
+                .await?;
+            let byte_count = end_lsn.bytes_since(start_lsn.max(range.start.lsn));
+            let (lsns, limits) = (range.start.lsn..end_lsn, windows.get_limits(byte_count));
+            let search = definition.search_window(self.pages, lsns, last_tuple.as_ref(), limits);
+            let (timeline, cost) = match search.await? {
+                SearchResult::Found(timeline, cost) => (timeline, cost),
+                SearchResult::Duplicate(duplicate) => return Err(self.refuse_duplicate(duplicate)),
+                SearchResult::OverLimit => {
+                    windows.abandon_window(start_lsn.max(range.start.lsn));
+                    continue;
+                }
+            };
+            if !self.add_versions(&definition, &timeline).await? {
+                return Ok(Some(self.truncate_list(None)));
+            }
+            self.advance_to(range.start.lsn, range.start.max_commit_time);
+            last_tuple = timeline.get_first_tuple().cloned();
+            let follows_insert = self
+                .history
+                .versions
+                .last()
+                .is_some_and(|it| it.old_row.is_none());
+            windows.record_window(byte_count, cost, follows_insert);
+            if self.lsn <= floor.lsn {
+                return Ok(None);
+            }
+            if self.is_full() {
+                return Ok(Some(self.truncate_list(None)));
+            }
+            if windows.is_exhausted() {
+                let reason = "before that, the key lay in a part of the index that changed too often for one request";
+                return Ok(Some(self.truncate_list(Some(reason.into()))));
+            }
+            let Some(commit) = range.change else { continue };
+            (self.lsn, last_tuple) = (commit.before, None);
+            self.definition_change = Some(commit);
+            definition = match self.open_earlier_definition(definition).await {
+                Ok(Some(definition)) => definition,
+                Ok(None) => {
+                    self.finish_definition_change(None);
+                    return Ok(None);
+                }
+                Err(error) if is_refusal(&error) => {
+                    return Ok(Some(Truncation {
+                        next_end_lsn: None,
+                        reason: Some(format!("before that, {error}")),
+                    }));
+                }
+                Err(error) => return Err(error),
+            };
+        }
+    }
+
+    /// Returns `None` if the table did not exist, nor another of its name.
+    async fn open_earlier_definition(&self, later: Definition) -> Result<Option<Definition>> {
+        let Definition {
+            session,
+            table: later_table,
+            key,
+        } = later;
+        drop(session);
+        let (session, later_root) = (
+            open_session(self.pages, self.lsn).await?,
+            later_table.get_root(),
+        );
+        let mut table = Table::find_by_oid(&session, later_root.oid).await?;
+        if table.is_none() {
+            table = Table::find_by_name(&session, &later_root.name).await?;
+            table = table.filter(|it| it.get_root().name == later_root.name);
+        }
+        let Some(table) = table else { return Ok(None) };
+        let root = table.get_root();
+        let find_column = |key: &KeyColumn| {
+            let later = &later_root.columns[key.column_index];
+            let mut columns = root.iter_live_columns();
+            let same_column =
+                columns.find(|it| root.oid == later_root.oid && it.number == later.number);
+            find_named_column(root, &same_column.unwrap_or(later).name)
+        };
+        let column_indexes = key.iter().map(find_column).collect::<Result<_>>()?;
+        define_key(session, table, column_indexes, self.query)
+            .await
+            .map(Some)
+    }
+
+    /// Returns false if the list is full before all commits of `timeline` are in it.
+    async fn add_versions(
+        &mut self,
+        definition: &Definition,
+        timeline: &Timeline<Tuple>,
+    ) -> Result<bool> {
+        let mut tuples = Vec::new();
+        let needs_last_row = self.row.is_none() || self.definition_change.is_some();
+        tuples.extend(needs_last_row.then_some((&timeline.last_tuple, self.lsn)));
+        let mut commits = Vec::new();
+        let remaining_count = self.query.version_count_max - self.history.versions.len();
+        for (commit, tuple) in timeline.commits.iter().take(remaining_count) {
+            if self.result_bytes > RESULT_BYTES_MAX {
+                break;
+            }
+            if let Some(tuple) = tuple {
+                self.result_bytes +=
+                    measure_tuple(definition.get_heap(tuple.heap_index), &tuple.bytes)?;
+            }
+            tuples.push((tuple, commit.before));
+            commits.push(commit);
+        }
+        let mut rows = self.format_rows(definition, &tuples).await?.into_iter();
+        if needs_last_row {
+            self.finish_definition_change(rows.next().flatten());
+        }
+        for (commit, row) in commits.iter().zip(rows) {
+            if self.history.versions.len() == self.query.version_count_max {
+                return Ok(false);
+            }
+            self.push_version((*commit).clone(), row);
+        }
+        Ok(commits.len() == timeline.commits.len())
+    }
+
+    async fn format_rows(
+        &self,
+        definition: &Definition,
+        tuples: &[(&Option<Tuple>, Lsn)],
+    ) -> Result<Vec<Option<Row>>> {
+        let mut rows = vec![None; tuples.len()];
+        for (heap_index, heap) in definition.table.iter_heaps().enumerate() {
+            let (mut targets, mut inputs) = (Vec::new(), Vec::new());
+            for (row, (tuple, lsn)) in rows.iter_mut().zip(tuples) {
+                if let Some(tuple) = tuple.as_ref().filter(|it| it.heap_index == heap_index) {
+                    measure_tuple(heap, &tuple.bytes)?;
+                    targets.push((row, tuple.position));
+                    inputs.push((&tuple.bytes[..], *lsn));
+                }
+            }
+            if inputs.is_empty() {
+                continue;
+            }
+            let texts = format_tuples(
+                self.pages,
+                &definition.session,
+                (&definition.table, heap),
+                &inputs,
+            );
+            for ((row, position), values) in targets.into_iter().zip(texts.await?) {
+                *row = Some(Row {
+                    table_oid: definition.table.get_root().oid,
+                    location: (heap.file_number, position),
+                    values,
+                });
+            }
+        }
+        Ok(rows)
+    }
+
+    /// `row` is the one at `self.lsn`, as the first window of a definition has found it.
+    fn finish_definition_change(&mut self, row: Option<Row>) {
+        match (self.definition_change.take(), &self.row) {
+            (Some(commit), Some(new)) if has_changed(row.as_ref(), new.as_ref()) => {
+                return self.push_version(commit, row);
+            }
+            (Some(_), _) => {}
+            (None, _) => self.history.last_row = row.as_ref().map(|it| it.values.clone()),
+        }
+        self.row = Some(row);
+    }
+
+    fn push_version(&mut self, commit: TracedCommit, old_row: Option<Row>) {
+        self.advance_to(
+            commit.before,
+            commit.time - std::time::Duration::from_micros(1),
+        );
+        let new_row = self.row.replace(old_row.clone()).flatten();
+        let rows = old_row.iter().zip(&new_row);
+        let changed_values = rows.flat_map(|(old, new)| list_changed_values(old, new));
+        self.history.versions.push(Version {
+            commit,
+            changed_columns: changed_values
+                .map(|(it, _)| it.column_name.clone())
+                .collect(),
+            old_row: old_row.map(|it| it.values),
+            new_row: new_row.map(|it| it.values),
+        });
+    }
+
+    fn advance_to(&mut self, lsn: Lsn, time: Timestamp) {
+        self.lsn = lsn;
+        self.history.since = time.max(self.query.floor.max_commit_time);
+    }
+
+    fn is_full(&self) -> bool {
+        self.history.versions.len() >= self.query.version_count_max
+            || self.result_bytes > RESULT_BYTES_MAX
+    }
+
+    fn truncate_list(&self, reason: Option<String>) -> Truncation {
+        let next_end_lsn = Some(self.lsn);
+        Truncation {
+            next_end_lsn,
+            reason,
+        }
+    }
+
+    fn refuse_duplicate(&self, DuplicateKey(commit): DuplicateKey) -> OperationError {
+        let time = commit.map_or(String::new(), |commit| format!(" at {}", commit.time));
+        ErrorCode::InvalidValue.with_message(format!(
+            "several rows of {} had {}{time}; add columns to the key, or choose a period with --since and --until",
+            self.history.table, self.history.condition
+        ))
+    }
+}
+
+fn is_refusal(error: &OperationError) -> bool {
+    matches!(
+        error.code,
+        ErrorCode::InvalidValue | ErrorCode::NotFound | ErrorCode::LimitExceeded
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_row(file_number: u32, item: u16, texts: &[&str]) -> Row {
+        let values = (1..).zip(texts).map(|(column_number, text)| Value {
+            column_number,
+            column_name: String::new(),
+            text: Some((*text).into()),
+        });
+        Row {
+            table_oid: 1,
+            location: (file_number, Position { block: 0, item }),
+            values: values.collect(),
+        }
+    }
+
+    #[test]
+    fn a_rewrite_is_a_change_only_if_it_converts_a_value() {
+        let old = build_row(1, 1, &["a"]);
+        for (new, expected) in [
+            (Some(build_row(1, 1, &["a", "default"])), false),
+            (Some(build_row(1, 2, &["a"])), true),
+            (Some(build_row(2, 2, &["a", "default"])), false),
+            (Some(build_row(2, 1, &["A"])), true),
+            (None, true),
+        ] {
+            assert_eq!(has_changed(Some(&old), new.as_ref()), expected);
+        }
+    }
+}
