@@ -48,6 +48,8 @@ enum Scenario {
     Generate(Box<GenerateOptions>),
     /// Restore, scan and point reads with empty page node and compute caches
     Cold(WithSetup<scenarios::cold::Options>),
+    /// Restores, reads, starts and cleanup of a tenant that has the objects of seven busy days
+    Week(WithSetup<scenarios::week::Options>),
     /// Wake of a suspended branch, to the first query result
     Wake(WithSetup<scenarios::wake::Options>),
     /// Commit latency and recovery times when a node of each role fails under load
@@ -220,6 +222,13 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
         }
         Some(Scenario::Migrations(options)) => {
             measure_systems(options, scenarios::migrations::run_scenario).await
+        }
+        Some(Scenario::Week(options)) => {
+            options
+                .scenario
+                .configure_cluster(&mut options.setup.cluster);
+            options.setup.has_fixed_shards = true;
+            measure_systems(options, scenarios::week::run_scenario).await
         }
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run_scenario).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run_scenario).await,

@@ -72,6 +72,16 @@ async fn dense_scenario_checks_every_plan() {
     assert_positive(&report["standbys"], &["tps"]);
 }
 
+#[tokio::test]
+async fn week_scenario_restores_and_verifies_a_generated_history() {
+    let options = "--size=10MB --clients=4 --rate=200 --duration=1s --restores=1 --verify";
+    let counts = "--days=1 --layers-per-day=288 --archive-objects-per-layer=3";
+    let report = run_bench(&format!("week {options} {counts}")).await;
+    let names = ["old_restore_without_quorum_p50_ms", "verify_requests"];
+    assert_positive(&report["bunting"], &names);
+    assert!(report["bunting"]["manifests_objects"].as_f64() > Some(1.0));
+}
+
 /// Returns the number of findings. A damaged index is an error.
 const CHECK_RELATIONS: &str = "
     WITH relations AS (SELECT oid, relkind FROM pg_class WHERE oid >= 16384)

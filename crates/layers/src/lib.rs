@@ -27,7 +27,6 @@ mod manifest;
 mod materializer;
 mod memtable;
 mod options;
-mod padding;
 mod point_read;
 mod readahead;
 mod run;
@@ -48,7 +47,6 @@ pub use horizon::HorizonStep;
 pub use manifest::Checkpoint;
 pub use materializer::{Delta, Materializer};
 pub use options::{Geometry, StoreOptions};
-pub use padding::pad_layer_map;
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing;
 pub use run::{RemoteCache, RunId};

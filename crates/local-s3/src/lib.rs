@@ -5,6 +5,7 @@
 
 mod admin;
 mod bandwidth;
+mod directory_index;
 mod error;
 mod faults;
 mod listing;

@@ -5,6 +5,7 @@ use std::io;
 
 use percent_encoding::percent_decode_str;
 
+use crate::directory_index::{INDEXED_KEYS_MIN, iter_keys};
 use crate::storage::{FILE_SUFFIX, Storage, get_directory_path, ignore_absence};
 
 #[derive(Clone, Debug)]
@@ -69,7 +70,32 @@ fn walk_directory(
 }
 
 /// Returns the sorted keys and subdirectories (with a trailing `/`) that can hold a match.
-fn read_children(storage: &Storage, query: &ListQuery, directory: &str) -> io::Result<Vec<String>> {
+fn read_children<'a>(
+    storage: &Storage,
+    query: &'a ListQuery,
+    directory: &str,
+) -> io::Result<Box<dyn Iterator<Item = String> + 'a>> {
+    let first_key = (&query.prefix).max(&query.start_after);
+    let is_match = |key: &String| {
+        let contains_start = key.ends_with('/') && query.start_after.starts_with(key);
+        key.starts_with(&query.prefix) && (*key > query.start_after || contains_start)
+    };
+    let indexes = &storage.directory_indexes;
+    if let Some(index) = indexes.get_index(directory) {
+        let keys = iter_keys(index, first_key.clone());
+        let keys = keys.take_while(|key| key.starts_with(&query.prefix));
+        return Ok(Box::new(keys.filter(is_match)));
+    }
+    let mut children = list_directory(storage, directory)?;
+    if children.len() >= INDEXED_KEYS_MIN {
+        indexes.create_index(directory, || list_directory(storage, directory))?;
+    }
+    children.retain(is_match);
+    children.sort_unstable();
+    Ok(Box::new(children.into_iter()))
+}
+
+fn list_directory(storage: &Storage, directory: &str) -> io::Result<Vec<String>> {
     let path = get_directory_path(&storage.data_directory, directory);
     let mut children = Vec::new();
     for entry in ignore_absence(fs::read_dir(path))?.into_iter().flatten() {
@@ -83,17 +109,8 @@ fn read_children(storage: &Storage, query: &ListQuery, directory: &str) -> io::R
             None if entry.file_type()?.is_dir() => (&*name, "/"),
             None => continue,
         };
-        let key = [
-            directory,
-            &percent_decode_str(name).decode_utf8_lossy(),
-            separator,
-        ]
-        .concat();
-        let contains_start = key.ends_with('/') && query.start_after.starts_with(&key);
-        if key.starts_with(&query.prefix) && (key > query.start_after || contains_start) {
-            children.push(key);
-        }
+        let name = percent_decode_str(name).decode_utf8_lossy();
+        children.push([directory, &name, separator].concat());
     }
-    children.sort_unstable();
     Ok(children)
 }

@@ -1,4 +1,4 @@
-//! Objects as files. The directory tree is the only index, so a restart reads nothing.
+//! Objects as files. The directory tree is the only stored index, so a restart reads nothing.
 //!
 //! A write is staged in a temporary file, flushed, and renamed into place under its key's lock.
 //! The lock is held until the rename is durable, so no reader sees an object that could vanish.
@@ -16,6 +16,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
+use crate::directory_index::DirectoryIndexes;
 use crate::error::S3Error;
 use crate::writeback::write_with_writeback;
 
@@ -52,6 +53,7 @@ pub(crate) enum Precondition {
 
 pub(crate) struct Storage {
     pub data_directory: PathBuf,
+    pub directory_indexes: DirectoryIndexes,
     object_directory: PathBuf,
     staging_directory: PathBuf,
     staged_count: AtomicU64,
@@ -100,6 +102,7 @@ impl Storage {
         }
         Ok(Self {
             data_directory,
+            directory_indexes: DirectoryIndexes::default(),
             object_directory,
             staging_directory,
             staged_count: AtomicU64::new(0),
@@ -167,6 +170,7 @@ impl Storage {
             fs::rename(&staged.path, &path)?;
             unsynced
         };
+        self.directory_indexes.insert_key(key);
         sync_directory(directory);
         for created in unsynced {
             sync_directory(get_parent(created));
@@ -195,6 +199,7 @@ impl Storage {
             let path = get_object_path(&self.data_directory, key);
             let _guard = self.key_locks[Self::get_stripe_index(key)].write();
             if ignore_absence(fs::remove_file(&path))?.is_some() {
+                self.directory_indexes.remove_key(key);
                 directories.insert(get_parent(&path).to_owned());
             }
         }

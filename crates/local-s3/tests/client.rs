@@ -349,3 +349,31 @@ async fn store_that_ignores_preconditions_fails_the_check() {
     );
     assert_eq!(store.client.list_objects("").await.unwrap(), []);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_of_a_large_directory_follows_later_writes() {
+    let store = Store::start(1);
+    store.inject_fault(|rule| rule.latency_ms = Some(0)).await;
+    let mut keys = Vec::from_iter((0..2100).map(|index| format!("p/{index:04}")));
+    let directory = store.directory.path().join("0");
+    store
+        .client
+        .put_object(&keys[0], Bytes::new())
+        .await
+        .unwrap();
+    for key in &keys {
+        std::fs::write(local_s3::get_object_path(&directory, key), "").unwrap();
+    }
+    assert_eq!(store.list_keys("p", None).await, keys);
+    store
+        .client
+        .delete_object(&keys.remove(1500))
+        .await
+        .unwrap();
+    for key in ["p/1500a", "p/1500b/c"] {
+        store.client.put_object(key, Bytes::new()).await.unwrap();
+        keys.push(key.to_owned());
+        keys.sort();
+        assert_eq!(store.list_keys("p", Some("p/0999")).await, keys[1000..]);
+    }
+}

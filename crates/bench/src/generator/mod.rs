@@ -7,7 +7,9 @@
 mod btree;
 mod files;
 mod heap;
+pub(crate) mod history;
 mod page;
+pub(crate) mod timeline;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -121,6 +123,30 @@ async fn prepare_tenant(system: &System, size: ByteSize, shard_count: u8) -> any
     Ok(())
 }
 
+async fn load_template(objects: &ObjectClient, id: TemplateId) -> anyhow::Result<TemplateState> {
+    let object = objects.get_object(&id.get_object_key()).await?;
+    let bytes = zstd::decode_all(&*object.context("the template is missing")?.bytes)?;
+    TemplateState::new(TEMPLATE_FORMAT.decode(&bytes)?)
+}
+
+/// Any page node that opens the shard later takes it over.
+fn open_root_branch(
+    store: &layers::Store,
+    (key, shard): (BranchKey, ShardId),
+    start_lsn: Lsn,
+    template: Arc<TemplateState>,
+) -> layers::Branch {
+    store.open_branch(layers::BranchOptions {
+        key,
+        shard,
+        start_lsn,
+        parent: None,
+        assignment_generation: 0,
+        is_standby: false,
+        materializer: Arc::new(PostgresMaterializer { template, shard }),
+    })
+}
+
 fn format_marker_key(shard_index: u8) -> String {
     format!("{OBJECT_PREFIX}/shard-{shard_index}")
 }
@@ -136,12 +162,6 @@ impl Plan {
     fn list_files(&self) -> anyhow::Result<Vec<GeneratedFile>> {
         self.catalog
             .list_files(&Ledger::new_dense(self.seed, self.invoice_count))
-    }
-
-    async fn load_template(&self, objects: &ObjectClient) -> anyhow::Result<TemplateState> {
-        let object = objects.get_object(&self.template.get_object_key()).await?;
-        let bytes = zstd::decode_all(&*object.context("the template is missing")?.bytes)?;
-        TemplateState::new(TEMPLATE_FORMAT.decode(&bytes)?)
     }
 
     async fn write_shard(&self, system: &System, index: u8) -> anyhow::Result<Figures> {
@@ -177,18 +197,8 @@ impl Plan {
             .with_bulk_timeout(UPLOAD_TIMEOUT);
         let store =
             layers::Store::new(objects.clone(), system.get_directory(), Default::default())?;
-        let branch = store.open_branch(layers::BranchOptions {
-            key: self.branch,
-            shard,
-            start_lsn: lsn,
-            parent: None,
-            assignment_generation: 0,
-            is_standby: false,
-            materializer: Arc::new(PostgresMaterializer {
-                template: self.load_template(&objects).await?.into(),
-                shard,
-            }),
-        });
+        let template = load_template(&objects, self.template).await?.into();
+        let branch = open_root_branch(&store, (self.branch, shard), lsn, template);
         branch.add_base_summary(batch_count, generate_batch).await?;
         objects
             .put_object(&format_marker_key(index), Default::default())

@@ -14,7 +14,7 @@ use crate::report::Figures;
 use crate::shape::Shape;
 use crate::systems::System;
 
-const CACHING_ROLES: [Role; 2] = [Role::ComputeHost, Role::PageNode];
+pub(super) const CACHING_ROLES: [Role; 2] = [Role::ComputeHost, Role::PageNode];
 const POINT_READ_COUNT: i64 = 2000;
 
 #[derive(clap::Args)]
@@ -24,9 +24,6 @@ pub(crate) struct Options {
     ledger: LedgerOptions,
     #[command(flatten)]
     shape: Shape,
-    /// Pad the layer map to this many runs. Seven days at 40 MB/s leave about 100,000
-    #[arg(long = "layer-map-runs", value_name = "N")]
-    layer_map_run_count: Option<usize>,
     /// Restores with warm caches, and as many that each follow the emptying of the caches
     #[arg(long = "restores", value_name = "N", default_value_t = 10)]
     restore_count: u32,
@@ -54,17 +51,9 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
     load.stop_writers().await?;
     let end = Timestamp::now();
     tokio::time::sleep(options.idle_time).await;
-    let key = bunting.get_spec(&source).await?.branch.log.key;
     bunting.suspend_compute(&source).await?;
     let mut figures = Figures::default();
     let empty_caches = || bunting.empty_caches(&CACHING_ROLES, Signal::TERM);
-    if let Some(run_count) = options.layer_map_run_count {
-        bunting.wipe_nodes(&CACHING_ROLES, Signal::TERM).await?;
-        let objects = bunting.connect_object_store()?;
-        let root_bytes = layers::pad_layer_map(&objects, key, run_count).await?;
-        figures.add_figure("manifest_root_kb", root_bytes as f64 / 1e3);
-        bunting.start_nodes(&CACHING_ROLES).await?;
-    }
     system.finish_loading().await?;
     let choose_time = || {
         choose_early_instant(

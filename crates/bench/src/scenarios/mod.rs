@@ -10,6 +10,7 @@ pub(crate) mod migrations;
 pub(crate) mod pgbench;
 pub(crate) mod shards;
 pub(crate) mod wake;
+pub(crate) mod week;
 mod wraparound_vacuum;
 
 use std::ops::Range;
@@ -162,8 +163,18 @@ impl OpenCopy {
         ledger: &Ledger,
         time: Timestamp,
     ) -> anyhow::Result<Self> {
+        Self::restore_shifted(system, source, ledger, [time; 2]).await
+    }
+
+    /// For a log whose commit times were changed: `restored_time` is `time` in the record of `ledger`.
+    async fn restore_shifted(
+        system: &System,
+        source: &Database,
+        ledger: &Ledger,
+        [restored_time, time]: [Timestamp; 2],
+    ) -> anyhow::Result<Self> {
         let started_at = Instant::now();
-        let database = system.restore_database(source, time).await?;
+        let database = system.restore_database(source, restored_time).await?;
         let response_time = started_at.elapsed();
         let client = crate::connect_client(&database.url).await?;
         let connection_time = started_at.elapsed();

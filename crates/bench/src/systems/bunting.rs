@@ -147,8 +147,8 @@ impl Bunting {
         roles.iter().copied().flat_map(find_nodes).collect()
     }
 
-    /// Ends every node of `roles` with `signal`, in that order, and deletes its disk.
-    pub async fn wipe_nodes(&self, roles: &[Role], signal: Signal) -> anyhow::Result<()> {
+    /// Ends every node of `roles` with `signal`, in that order.
+    pub async fn stop_nodes(&self, roles: &[Role], signal: Signal) -> anyhow::Result<()> {
         for node in self.list_nodes(roles) {
             if let Some(process) = self.cluster.find_process(&node.name) {
                 process.send_signal(signal)?;
@@ -157,6 +157,14 @@ impl Bunting {
                 let name = &node.name;
                 anyhow::ensure!(has_exited, "{name} did not stop within {STOP_TIMEOUT:?}");
             }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::stop_nodes`], and deletes their disks.
+    pub async fn wipe_nodes(&self, roles: &[Role], signal: Signal) -> anyhow::Result<()> {
+        self.stop_nodes(roles, signal).await?;
+        for node in self.list_nodes(roles) {
             tokio::fs::remove_dir_all(self.cluster.get_node_status(node).data_dir).await?;
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Gives a shard initial values that no log holds, for benchmarks of sizes that take hours to load.
+//! Summaries that no planner has chosen, for benchmarks of sizes and histories that take days to write.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use types::{Key, Lsn};
 
 use super::{Branch, BranchCore};
 use crate::chain::{LsnRange, Version};
-use crate::compaction::{map_batches, plan::Job};
+use crate::compaction::{map_batches, plan::build_summary_job};
 use crate::run::{BatchEncoder, Run, RunWriter};
 use crate::{Error, Result, VersionKind};
 
@@ -33,7 +33,9 @@ impl Branch {
             if core.get_manifest().current.summaries.iter().any(is_base) {
                 return Ok(());
             }
-            core.summarize_history().await?;
+            // A view at the branch's start has none of its runs, so a merge of the first epoch's
+            // history would not find its bases in the base summary.
+            core.summarize_history(usize::MAX).await?;
             let run = core.write_base_run(batch_count, Arc::new(generate_batch));
             let run = Arc::new(run.await?);
             let publish = core.publish_edit(|manifest| {
@@ -44,30 +46,33 @@ impl Branch {
         };
         self.core.run_detached(add_summary).await
     }
+
+    /// Starts an epoch at the durable LSN, with a summary that absorbs all but the oldest
+    /// `kept_summary_count`. The geometry must be one for which the planner starts no job.
+    pub async fn seal_epoch(&self, kept_summary_count: usize) -> Result<()> {
+        self.wait_for_compaction().await?;
+        let core = self.core.clone();
+        let seal = async move { core.summarize_history(kept_summary_count).await };
+        self.core.run_detached(seal).await
+    }
 }
 
 type BatchGenerator = dyn Fn(usize) -> Vec<(Key, Vec<u8>)> + Send + Sync;
 
 impl BranchCore {
-    /// Starts a new epoch. A view at the branch's start has none of its runs, so a merge of the first
-    /// epoch's history would not find its bases in the base summary.
-    async fn summarize_history(self: &Arc<Self>) -> Result<()> {
+    async fn summarize_history(self: &Arc<Self>, kept_summary_count: usize) -> Result<()> {
         let manifest = self.get_manifest();
-        let (floor, lsn) = (manifest.current.start_lsn, manifest.durable.lsn);
+        let (epoch, lsn) = (&manifest.current, manifest.durable.lsn);
         if lsn == self.start_lsn {
             return Err(Error::Invalid(
-                "a base summary needs a branch that has flushed".into(),
+                "a summary needs a branch that has flushed".into(),
             ));
         }
-        if floor == lsn {
+        if epoch.start_lsn == lsn {
             return Ok(());
         }
-        let job = Job::Summarize {
-            inputs: manifest.current.history.clone(),
-            epoch_start_lsn: floor,
-            floor,
-            lsn,
-        };
+        let kept_count = kept_summary_count.min(epoch.summaries.len());
+        let job = build_summary_job(epoch, kept_count, &epoch.history, lsn);
         self.clone().run_job(job, manifest).await
     }
 

@@ -194,7 +194,12 @@ fn choose_summaries(
         .skip_while(must_absorb)
 }
 
-fn build_summary_job(epoch: &Epoch, kept_count: usize, history: &[Arc<Run>], lsn: Lsn) -> Job {
+pub(crate) fn build_summary_job(
+    epoch: &Epoch,
+    kept_count: usize,
+    history: &[Arc<Run>],
+    lsn: Lsn,
+) -> Job {
     let absorbed = &epoch.summaries[kept_count..];
     Job::Summarize {
         inputs: [absorbed, history].concat(),
