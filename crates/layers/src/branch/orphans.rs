@@ -4,23 +4,27 @@
 //! garbage unless the manifest names it, as a run or in a checkpoint.
 //! The objects of a shard that was split are garbage once every shard that descends from it has
 //! released them: its manifest does not name them, and no read uses a manifest that did.
+//!
+//! A busy week leaves a million objects. A sweep therefore skips the keys of other shards, of its own
+//! generation, and of the generations that a long sweep has examined within the retention window.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use types::{ShardId, envelope::Format};
+use types::{Lsn, ShardId, envelope::Format};
 
 use super::BranchCore;
 use super::cleanup::wait_for_readers;
 use super::publish::list_parent_shards;
 use crate::Result;
 use crate::manifest::Manifest;
-use crate::run::RunId;
+use crate::run::{Generation, RunId};
 
-/// A sweep lists all objects of the branch, so it runs once per handle and then once per this many
+/// A sweep runs once per handle and then once per this many
 /// grace periods.
 const GRACE_PERIODS_PER_SWEEP: u32 = 30;
 
@@ -31,7 +35,126 @@ const RELEASE_FORMAT: Format = Format {
     version: 1,
 };
 
+const KEYS_PER_PAGE: usize = 1000;
+
+const SWEEP_FORMAT: Format = Format {
+    name: "record of a sweep for orphans",
+    magic: *b"BLSW",
+    version: 1,
+};
+
+/// A sweep that has examined over a page of keys and found no orphan. It only saves work, so any version will do.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct CleanSweep {
+    /// It has examined every lower generation.
+    generation: Generation,
+    /// Once the horizon passes it, they are examined again, for the late uploads of a paused owner.
+    durable_lsn: Lsn,
+}
+
+/// The objects that a sweep examines.
+struct Scope {
+    shard: ShardId,
+    generations: std::ops::Range<Generation>,
+}
+
+impl Scope {
+    fn contains_id(&self, id: RunId) -> bool {
+        list_parent_shards(self.shard).any(|shard| shard == id.shard)
+            || id.shard == self.shard && self.generations.contains(&id.generation)
+    }
+
+    /// Returns the key after which the listing continues, when a page has ended with `key`.
+    fn skip_keys(&self, key: &str) -> String {
+        let outside = RunId::parse_object_key(key).filter(|id| !self.contains_id(*id));
+        match outside.zip(key.rsplit_once('/')) {
+            Some((id, (directory, _))) if id.shard != self.shard => {
+                format!("{directory}/{}-~", id.shard)
+            }
+            Some((id, (directory, _))) => {
+                let Generation {
+                    assignment,
+                    takeover_count,
+                } = id.generation;
+                format!("{directory}/{}-{assignment}-{takeover_count}-~", id.shard)
+            }
+            None => key.to_owned(),
+        }
+    }
+}
+
+/// What a sweep has found so far.
+#[derive(Default)]
+struct Listing {
+    /// Those in the scope that the manifest did not name.
+    candidates: Vec<(RunId, String)>,
+    /// The runs and segments that it named. Only those of the scope's generations are complete.
+    live_ids: Option<HashSet<RunId>>,
+    examined_count: usize,
+}
+
 impl BranchCore {
+    fn get_sweep_key(&self) -> String {
+        format!("manifests/{}/{}-swept", self.key, self.shard)
+    }
+
+    async fn read_clean_sweep(&self, manifest: &Manifest) -> Result<CleanSweep> {
+        let object = self
+            .store
+            .cache
+            .objects
+            .get_object(&self.get_sweep_key())
+            .await?;
+        let sweep = object.and_then(|it| SWEEP_FORMAT.decode::<CleanSweep>(&it.bytes).ok());
+        Ok(sweep
+            .filter(|it| it.durable_lsn > manifest.horizon)
+            .unwrap_or_default())
+    }
+
+    async fn list_candidates(&self, scope: &Scope, manifest: &Manifest) -> Result<Listing> {
+        let (objects, mut listing) = (&self.store.cache.objects, Listing::default());
+        for prefix in ["layers", "manifests"].map(|kind| format!("{kind}/{}", self.key)) {
+            let mut last_key = None;
+            loop {
+                let page = objects
+                    .list_page(&prefix, last_key.as_deref(), KEYS_PER_PAGE)
+                    .await?;
+                last_key = page
+                    .get(KEYS_PER_PAGE - 1)
+                    .map(|it| scope.skip_keys(&it.key));
+                for object in page {
+                    let id = RunId::parse_object_key(&object.key);
+                    let Some(id) = id.filter(|id| scope.contains_id(*id)) else {
+                        continue;
+                    };
+                    let live_ids = match &listing.live_ids {
+                        Some(ids) => ids,
+                        None => listing
+                            .live_ids
+                            .insert(self.list_scope_ids(scope, manifest).await?),
+                    };
+                    listing.examined_count += 1;
+                    if !live_ids.contains(&id) {
+                        listing.candidates.push((id, object.key));
+                    }
+                }
+                if last_key.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(listing)
+    }
+
+    /// A segment names no run of a later generation than its own. The result only selects candidates.
+    async fn list_scope_ids(&self, scope: &Scope, manifest: &Manifest) -> Result<HashSet<RunId>> {
+        let mut manifest = manifest.clone();
+        manifest
+            .segments
+            .retain(|it| self.shard.count > 1 || it.id.generation >= scope.generations.start);
+        self.list_live_ids(&manifest).await
+    }
+
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let interval: Duration = self.store.options.layer_deletion_grace * GRACE_PERIODS_PER_SWEEP;
         if self
@@ -43,25 +166,39 @@ impl BranchCore {
             return Ok(());
         }
         let generation = self.load_manifest_once().await?;
-        let objects = &self.store.cache.objects;
-        let prefixes = [
-            format!("layers/{}", self.key),
-            format!("manifests/{}", self.key),
-        ];
-        let (layers, segments) = futures::try_join!(
-            objects.list_objects(&prefixes[0]),
-            objects.list_objects(&prefixes[1])
-        )?;
-        let parent_shards: Vec<ShardId> = list_parent_shards(self.shard).collect();
-        let mut candidates = Vec::new();
-        for object in layers.into_iter().chain(segments) {
-            if let Some(id) = RunId::parse_object_key(&object.key)
-                && (parent_shards.contains(&id.shard)
-                    || id.shard == self.shard && id.generation < generation)
-            {
-                candidates.push((id, object.key));
-            }
+        let manifest = self.get_manifest();
+        let previous = self.read_clean_sweep(&manifest).await?;
+        let scope = Scope {
+            shard: self.shard,
+            generations: previous.generation..generation,
+        };
+        let Listing {
+            mut candidates,
+            examined_count,
+            ..
+        } = self.list_candidates(&scope, &manifest).await?;
+        let is_long = examined_count >= KEYS_PER_PAGE;
+        let is_clean = candidates.iter().all(|(id, _)| id.shard != self.shard);
+        if is_long && is_clean && manifest.writer_id == self.writer_id {
+            let is_first = previous.generation == Generation::default();
+            let durable_lsn = if is_first {
+                manifest.durable.lsn
+            } else {
+                previous.durable_lsn
+            };
+            let bytes = SWEEP_FORMAT
+                .encode(&CleanSweep {
+                    generation,
+                    durable_lsn,
+                })
+                .into();
+            self.store
+                .cache
+                .objects
+                .put_object(&self.get_sweep_key(), bytes)
+                .await?;
         }
+        drop(manifest);
         self.remove_live(&mut candidates, &self.get_manifest())
             .await?;
         if !candidates.is_empty() && self.get_manifest().writer_id != self.writer_id {

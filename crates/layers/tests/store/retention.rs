@@ -294,3 +294,49 @@ async fn fence_replaces_an_outdated_local_manifest() {
     result.and(outdated.flush_memtables().await).unwrap_err();
     assert_eq!(open_local_copy().await.1, log.get_end_lsn());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sweep_examines_a_long_history_once_per_window() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    while bucket.list_objects("layers").await.len() < 2500 {
+        write_updates(&[&branch], &mut log, 5000).await;
+    }
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    let live_key = bucket.list_objects("layers").await.remove(0).key;
+    // A run's key ends with its nonce and the object's index.
+    let orphan_key = format!(
+        "{}-{:016x}-0",
+        live_key.rsplitn(3, '-').last().unwrap(),
+        u64::MAX
+    );
+    let objects = bucket.create_client();
+    let add_orphan = async || objects.put_object(&orphan_key, "x".into()).await.unwrap();
+    let sweep = async |assignment, horizon| {
+        let node = bucket.start_node(assignment, create_small_options());
+        let branch = node.open_root();
+        branch.get_checkpoint().await.unwrap();
+        branch.flush_memtables().await.unwrap();
+        branch.collect_garbage(horizon, &[]).await.unwrap();
+        let statistics = node.connection.statistics.lock().clone();
+        (branch, statistics.read_starts.len())
+    };
+
+    add_orphan().await;
+    let (branch, _) = sweep(2, START_LSN).await;
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    let (_, full_read_count) = sweep(3, START_LSN).await;
+    add_orphan().await;
+    let (_, read_count) = sweep(4, START_LSN).await;
+    assert!(
+        read_count < 10 && full_read_count > 20,
+        "{read_count} and {full_read_count}"
+    );
+
+    let (branch, _) = sweep(5, log.get_end_lsn()).await;
+    branch.wait_for_compaction().await.unwrap();
+    wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+    log.check_read(&branch, 0..KEY_COUNT, log.get_end_lsn())
+        .await;
+}
