@@ -4,7 +4,9 @@
 //! cached record; the compare-and-swap that publishes checks what they assumed about it.
 
 use crate::{
-    Environment, assignments,
+    Environment,
+    archived_positions::find_archived_bound,
+    assignments,
     calls::{call_replicas, call_while_up},
     clock::{RequestClock, run_until_timeout},
     deleted_logs::is_log_deleted,
@@ -325,13 +327,9 @@ async fn get_target_range<'a>(
     let segment = tenant.find_segment(source, time);
     let through_lsn = match segment.end {
         Some(end) => end,
-        None => match logs::get_archived_end(environment, tenant, source).await {
-            // Only an archived commit after `time` proves that the archive holds the cut.
-            Ok((_, latest)) if latest == logs::get_initial_instant(tenant, source) => {
-                return get_head_range().await;
-            }
-            Ok((archived_lsn, latest)) if time <= latest => archived_lsn,
-            _ => return get_head_range().await,
+        None => match find_archived_bound(environment, tenant, source, time).await {
+            Some(archived_lsn) => archived_lsn,
+            None => return get_head_range().await,
         },
     };
     Ok(SearchRange {

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a procedure is safe to drop at any `await`, and safe beside another controller's.
 
+pub mod archived_positions;
 pub mod assignments;
 pub mod balancing;
 pub mod calls;

@@ -1,7 +1,9 @@
 //! The controller's operations on a branch's log, each with a timeout.
 
 use crate::{
-    Environment, assignments,
+    Environment,
+    archived_positions::read_stored_position,
+    assignments,
     clock::run_until_timeout,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
@@ -155,9 +157,29 @@ async fn read_archive_end(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<ArchiveEnd> {
-    let lsn = environment
-        .find_archive_end(tenant.get_key(branch), branch.horizon.cut.lsn)
-        .await?;
+    let find_end = |start_lsn| environment.find_archive_end(tenant.get_key(branch), start_lsn);
+    let horizon = branch.horizon.cut.lsn;
+    let stored = read_stored_position(environment, tenant, branch).await;
+    let lsn = find_end(stored.map_or(horizon, |head| head.lsn)).await?;
+    let result = read_last_commit(environment, tenant, branch, lsn).await;
+    // Objects below the stored position may have been lost since.
+    if result.is_err()
+        && stored.is_some()
+        && let gap = find_end(horizon).await?
+        && gap < lsn
+    {
+        return read_last_commit(environment, tenant, branch, gap).await;
+    }
+    result
+}
+
+/// `lsn` must be archived.
+pub(crate) async fn read_last_commit(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    lsn: Lsn,
+) -> Result<ArchiveEnd> {
     // The fault that took the log nodes may have taken the page node too.
     let tenant = assignments::fail_over(environment, Arc::new(tenant.clone()), None).await?;
     let last_commit = fork::find_cut(

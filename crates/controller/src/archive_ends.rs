@@ -1,5 +1,5 @@
-//! Finds the end of an archive whose log nodes cannot report it. That lists every object, because a
-//! gap ends the restorable range.
+//! Finds the end of an archive whose log nodes cannot report it. That lists every object above a
+//! known position, because a gap ends the restorable range.
 
 use control_protocol::error::{Error, Result};
 use log_archive::Archive;

@@ -5,6 +5,7 @@
 //! Restores, fences, moves, membership changes and horizons are decided in `control_protocol`.
 
 mod archive_ends;
+mod archived_positions;
 mod balancing;
 mod branches;
 #[allow(dead_code)]

@@ -1,6 +1,9 @@
 //! Runs each tenant's background work when the catalog's schedule says that it is due.
 
-use crate::{Controller, maintenance_job, purge::record_purge_failure, tenant_deletion};
+use crate::{
+    Controller, archived_positions::PositionSchedule, maintenance_job, purge::record_purge_failure,
+    tenant_deletion,
+};
 use api::ErrorCode;
 use boot_clock::BootInstant;
 use catalog::{MaintenanceJob, Refusal};
@@ -82,18 +85,18 @@ pub async fn run_maintenance(controller: Arc<Controller>) {
 
 /// A running compute can write at any time, so its tenant always has a maintenance job scheduled.
 async fn schedule_active_tenants(controller: Arc<Controller>) {
+    let positions = Arc::new(PositionSchedule::default());
     loop {
         let interval = controller.get_retention().get_cleanup_interval();
         tokio::time::sleep(interval.min(ACTIVITY_POLL_INTERVAL_MAX)).await;
         let topology = controller.get_topology();
-        let computes = computes::list_running_computes(controller.as_ref()).await;
-        let names: BTreeSet<String> = computes
-            .into_iter()
-            .map(|compute| compute.tenant_name)
-            .filter(|name| {
-                topology.is_responsible(&controller.node.address.name, compute_hash(0, name))
-            })
-            .collect();
+        let mut computes = computes::list_running_computes(controller.as_ref()).await;
+        computes.retain(|compute| {
+            let hash = compute_hash(0, &compute.tenant_name);
+            topology.is_responsible(&controller.node.address.name, hash)
+        });
+        let names = BTreeSet::from_iter(computes.iter().map(|it| it.tenant_name.clone()));
+        tokio::spawn(positions.clone().store_due(controller.clone(), computes));
         let schedule = async |name: String| schedule_cleanup(&controller, &name).await;
         futures::stream::iter(names)
             .for_each_concurrent(CONCURRENT_JOBS_MAX, schedule)

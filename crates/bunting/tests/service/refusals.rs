@@ -167,6 +167,38 @@ async fn without_a_log_quorum_only_archived_times_are_restored() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn old_instant_needs_neither_a_log_quorum_nor_a_listing_of_the_archive() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--retention", "1m"])
+        .start()
+        .await;
+    let main = create_source(&cluster).await;
+    let loaded = get_current_time();
+    let client = main.connect_client().await;
+    client.batch_execute("DELETE FROM items").await.unwrap();
+    cluster.show_branch(&main).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant(&main.tenant).await.unwrap();
+    let key = tenant.get_key(tenant.find_live_branch("main").unwrap());
+    wait_until("the archived position is stored", async || {
+        let head = catalog.get_archived_head(key).await;
+        head.is_some_and(|head| head.time.0 > loaded.as_microsecond())
+    })
+    .await;
+    let nodes = ["log-1", "log-2"];
+    nodes.iter().for_each(|node| cluster.pause_node(node));
+    cluster
+        .inject_faults(&["--outage", "--method=LIST", "--prefix=log/"])
+        .await;
+    let copy = cluster.restore_branch(&main, loaded).await;
+    nodes.iter().for_each(|node| cluster.resume_node(node));
+    assert_eq!(
+        query_i64(&copy.wait_for_connection().await, COUNT).await,
+        10
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn archived_time_is_restored_although_the_first_read_of_the_archive_fails() {
     let cluster = TestCluster::start().await;
     let main = create_source(&cluster).await;
