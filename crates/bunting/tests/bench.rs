@@ -64,6 +64,7 @@ async fn dense_scenario_checks_every_plan() {
         "toast.cold_pages",
         "first_scan.cold_ms",
         "promotion.mean_percent",
+        "recent_promotion.mean_percent",
         "undo.scattered_ms",
         "undo.bulk_update_rows_per_second",
         "diff.full_ms",

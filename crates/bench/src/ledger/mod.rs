@@ -216,7 +216,7 @@ impl Ledger {
     }
 
     /// New for each transaction, and compresses about 2:1: of each 64 bytes, 30 are random.
-    fn generate_bytes(&self, writer: i32, sequence: i64, length: usize) -> Vec<u8> {
+    pub(crate) fn generate_bytes(&self, writer: i32, sequence: i64, length: usize) -> Vec<u8> {
         const FIELD: &[u8; 64] =
             br#"______________________________","status":"settled","reference":""#;
         let mut generator = self.create_generator(writer, sequence);

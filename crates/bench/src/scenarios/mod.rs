@@ -91,6 +91,12 @@ impl LedgerOptions {
         from_percent.or(self.compute_cache_size.map(|size| size.as_u64()))
     }
 
+    fn get_compute_cache_bytes(&self) -> u64 {
+        let size_bytes = self.dense_size.unwrap_or_default().as_u64();
+        let requested_bytes = self.get_requested_cache_bytes(size_bytes);
+        requested_bytes.unwrap_or(compute_cache_bytes(size_bytes, DENSE_CACHE_PERCENT))
+    }
+
     /// Loads the tenant unless an earlier run has, and then shrinks its compute's cache. A peer gets
     /// the bytes of that cache and of its shared buffers, all as shared buffers.
     async fn create_dense_ledger(
@@ -99,8 +105,7 @@ impl LedgerOptions {
         size_bytes: u64,
     ) -> anyhow::Result<(Database, Ledger)> {
         let requested_bytes = self.get_requested_cache_bytes(size_bytes);
-        let cache_bytes =
-            requested_bytes.unwrap_or(compute_cache_bytes(size_bytes, DENSE_CACHE_PERCENT));
+        let cache_bytes = self.get_compute_cache_bytes();
         let buffer_bytes = (cache_bytes / 4).clamp(16 << 20, 4 << 30);
         let peer_profile = CheckpointProfile {
             shared_buffers_bytes: cache_bytes + buffer_bytes,

@@ -4,6 +4,7 @@
 mod pages;
 mod promotion;
 mod reads;
+mod recent_rows;
 mod undo;
 
 use std::time::Duration;
@@ -62,6 +63,8 @@ enum Phase {
     Diff,
     /// The commit rate in the first seconds of a promoted copy
     Promotion,
+    /// The same for an application that appends rows, and mostly reads the newest
+    RecentPromotion,
     /// 10,000 random pages in batches, from an empty page node whose disk cache is 1.5% of the data
     ColdPages,
     /// Each query on a new copy, with such a page node
@@ -128,6 +131,7 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
             Phase::ColdUndo => tenant.measure_cold_undo().await?,
             Phase::Diff => tenant.measure_diff().await?,
             Phase::Promotion => tenant.measure_promotion().await?,
+            Phase::RecentPromotion => tenant.measure_recent_promotion().await?,
             Phase::ColdReads => tenant.measure_cold_reads().await?,
         };
         // A later phase can fail, and a run takes minutes.
