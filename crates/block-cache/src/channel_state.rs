@@ -34,6 +34,7 @@ pub(crate) struct ChannelState {
 pub(crate) struct ChannelCounters {
     pub page_count: AtomicU32,
     pub fallback_count: AtomicU32,
+    pub batched_miss_count: AtomicU32,
     /// For each class, a count in the lower half and the sum of the microseconds in the upper half.
     miss_latencies: [AtomicU64; LATENCY_CLASS_COUNT],
 }
@@ -43,6 +44,8 @@ pub struct ChannelReport {
     pub page_count: u32,
     /// The misses that were requested on a channel, and that the host then had to serve.
     pub fallback_count: u32,
+    /// The misses that shared the request of another, and so have no latency of their own.
+    pub batched_miss_count: u32,
     /// The number of served misses and their mean latency, for each class of latencies.
     pub miss_latencies: Vec<(u32, Duration)>,
 }
@@ -114,6 +117,7 @@ impl BlockCache {
         };
         ChannelReport {
             page_count: counters.page_count.swap(0, SeqCst),
+            batched_miss_count: counters.batched_miss_count.swap(0, SeqCst),
             fallback_count: counters.fallback_count.swap(0, SeqCst),
             miss_latencies: Vec::from_iter(counters.miss_latencies.iter().filter_map(take_class)),
         }

@@ -53,6 +53,8 @@ struct ChannelSet {
     /// When `miss_count` started, which is in the future after a refusal.
     count_start: Option<Instant>,
     request: Request,
+    /// The miss of the last batch, until its read waits.
+    batched_miss: Option<BlockKey>,
 }
 
 /// Private to one process, whose only thread never holds the lock across a call into PostgreSQL.
@@ -266,6 +268,7 @@ impl Backend {
     ) -> bool {
         let (set, mut is_served) = (&mut *self.lock_channels(), false);
         let is_awaiting = |channel: &Channel| channel.is_awaiting(claim);
+        let is_miss = set.batched_miss.take() == Some(claim.key) || is_miss;
         // The reply to a prefetch may have arrived, and the read then does not count as waiting.
         let mut may_wait = is_miss;
         while let Some(index) = set.channels.iter().position(is_awaiting) {
@@ -298,7 +301,7 @@ impl Backend {
 
     /// Requests `keys`, whose slots this process has reserved and not yet told the host about, with
     /// one request for each page node. Leaves those in `keys` that the host must fetch.
-    pub(crate) fn prefetch_on_channels(&self, keys: &mut Vec<BlockKey>) {
+    pub(crate) fn prefetch_on_channels(&self, keys: &mut Vec<BlockKey>, miss: BlockKey) {
         let (set, mut routed) = (&mut *self.lock_channels(), Vec::new());
         keys.retain(|&key| {
             let route = || {
@@ -317,6 +320,12 @@ impl Backend {
             let entry = (routed.len() < BLOCK_COUNT_MAX).then(route).flatten();
             entry.map(|entry| routed.push(entry)).is_none()
         });
+        set.batched_miss = Some(miss);
+        let others = routed.iter().filter(|(_, (claim, _))| claim.key != miss);
+        let counters = &self.cache.get_header().channels.counters;
+        counters
+            .batched_miss_count
+            .fetch_add(others.count() as u32, Relaxed);
         // Descending, because a failed channel is removed.
         routed.sort_by_key(|(index, _)| std::cmp::Reverse(*index));
         for group in routed.chunk_by(|left, right| left.0 == right.0) {

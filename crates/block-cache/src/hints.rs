@@ -1,7 +1,7 @@
 //! Requests for scattered blocks that a query is expected to read.
 
 use crate::{
-    Backend, BlockCache, BlockKey, Page, ToHost,
+    Backend, BlockCache, BlockKey, Page, Priority, ToHost,
     slots::{FAILED, VALID},
 };
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -68,10 +68,20 @@ impl<'a> HintBatch<'a> {
         BlockStatus::Requested
     }
 
-    /// Like dropping the batch, but uses this process's page channels where it can. Their blocks stay
-    /// `Requested` until this process next waits on the channel, so no stream may wait for them.
-    pub fn send_directly(mut self) {
-        self.backend.prefetch_on_channels(&mut self.unsent);
+    pub fn is_empty(&self) -> bool {
+        self.unsent.is_empty()
+    }
+
+    /// Sends the batch as misses, with one for `key`, which this process must read next. Blocks on a
+    /// page channel stay `Requested` until it waits there, so no stream may wait for them.
+    pub fn send_with_miss(mut self, key: BlockKey) {
+        self.request_block(key, None);
+        self.backend.prefetch_on_channels(&mut self.unsent, key);
+        for key in self.unsent.drain(..) {
+            let blocks = key.get_block()..key.get_block() + 1;
+            self.backend
+                .send_fetch(key.get_file(), blocks, Priority::Demand);
+        }
     }
 
     fn send_requests(&mut self) {
@@ -93,6 +103,13 @@ impl<'a> HintBatch<'a> {
 impl Drop for HintBatch<'_> {
     fn drop(&mut self) {
         self.send_requests();
+    }
+}
+
+impl Backend {
+    /// Whether the block is neither cached nor requested.
+    pub fn is_block_absent(&self, key: BlockKey) -> bool {
+        self.lock_block(key).get_slot().is_none()
     }
 }
 

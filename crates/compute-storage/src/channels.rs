@@ -109,7 +109,8 @@ impl ComputeFiles {
     }
 
     fn report_channel_use(&self) {
-        let (report, mut miss_count) = (self.cache.take_channel_report(), 0);
+        let report = self.cache.take_channel_report();
+        let mut miss_count = report.batched_miss_count.min(REPORTED_MISS_COUNT_MAX) as usize;
         for (count, latency) in report.miss_latencies {
             let count = count.min(REPORTED_MISS_COUNT_MAX) as usize;
             metrics::histogram!("bunting_compute_page_miss_seconds").record_many(latency, count);

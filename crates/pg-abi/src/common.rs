@@ -1068,6 +1068,7 @@ pub use crate::v15::{
     TRIGGER_TYPE_DELETE,
     TRIGGER_TYPE_INSERT,
     TTS_FLAG_EMPTY,
+    TTS_FLAG_SHOULDFREE,
     TYPTYPE_DOMAIN,
     T_Invalid,
     TableSpaceRelationId,

@@ -61,7 +61,7 @@ impl Scene {
         for block in blocks {
             batch.request_block(BlockKey::new(self.file, *block), None);
         }
-        batch.send_directly();
+        batch.send_with_miss(BlockKey::new(self.file, blocks[0]));
         self.server.receive_request().unwrap()
     }
 }

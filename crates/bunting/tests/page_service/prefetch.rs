@@ -1,5 +1,6 @@
 //! How many of a plan's scattered reads are predicted, and how many pages are fetched in vain.
 
+use std::ops::Range;
 use test_cluster::{Branch, TestCluster, query_i64, query_text};
 
 /// Each large relation exceeds a quarter of the disk budget, so none is fetched whole.
@@ -237,5 +238,71 @@ async fn freed_keys_of_a_stopped_scan_are_not_read() {
             .batch_execute(&select_scan_type("indexscan", &sql))
             .await;
         result.expect(condition);
+    }
+}
+
+/// Each statement first fails at its first read, and then runs again without an error. The second
+/// execution misses nothing only if the first has requested the pages that it did not reach.
+#[tokio::test]
+async fn pages_with_known_keys_are_requested_with_the_first_miss() {
+    const STATEMENT_COUNT: i32 = 40;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let schema = "
+        CREATE TABLE accounts WITH (fillfactor = 50) AS
+        SELECT md5(n::text) AS id, 1 AS balance FROM generate_series(1, 60000) n;
+        CREATE TABLE transfers AS SELECT md5(id) AS id, id AS account_id FROM accounts;
+        CREATE UNIQUE INDEX ON accounts (id);
+        CREATE UNIQUE INDEX ON transfers (id);
+        CREATE INDEX ON transfers (account_id);
+        ANALYZE";
+    let source = main.connect_client().await;
+    source.batch_execute(schema).await.unwrap();
+    // `$1` is an account, `$2` a new key, and `$3` a divisor.
+    let through_returning = "
+        WITH account AS (UPDATE accounts SET balance = balance / $3 WHERE id = $1 RETURNING id)
+        INSERT INTO transfers SELECT $2, id FROM account";
+    let later_scan = "SELECT (SELECT balance / $3 FROM accounts WHERE id = $1),
+        (SELECT id FROM transfers WHERE account_id = $1 LIMIT 1), $2::text";
+    // The first execution violates the unique index, and the second uses the same leaf of it.
+    let computed_keys = "INSERT INTO transfers VALUES (md5($1) || repeat('x', $3), lower($2))";
+    let cases = [
+        (through_returning, "force_generic_plan"),
+        (through_returning, "force_custom_plan"),
+        (later_scan, "force_generic_plan"),
+        (computed_keys, "force_generic_plan"),
+    ];
+    for (index, (sql, mode)) in cases.into_iter().enumerate() {
+        let copy = cluster.create_branch(&main, &format!("copy-{index}")).await;
+        let client = copy.connect_client().await;
+        let settings = format!("SET plan_cache_mode = {mode}");
+        client.batch_execute(&settings).await.unwrap();
+        let statement = client.prepare(sql).await.unwrap();
+        let count_misses = async |numbers: Range<i32>, divisor: i32| {
+            let read_count = || cluster.read_metric("page-1", "bunting_page_reads_total");
+            let earlier_count = read_count().await;
+            for number in numbers {
+                let keys = "SELECT md5($1::int::text), md5((-$1::int)::text)";
+                let row = client.query_one(keys, &[&number]).await.unwrap();
+                let [account_id, new_key]: [String; 2] = [row.get(0), row.get(1)];
+                let result = client
+                    .execute(&statement, &[&account_id, &new_key, &divisor])
+                    .await;
+                assert_eq!(result.is_ok(), divisor != 0, "{result:?}: {sql}");
+            }
+            read_count().await - earlier_count
+        };
+        // These read the inner pages, and show the process which indexes miss.
+        count_misses(1..30, 1).await;
+        let numbers = 100..100 + STATEMENT_COUNT;
+        let first_count = count_misses(numbers.clone(), 0).await;
+        let second_count = count_misses(numbers, 1).await;
+        assert!(
+            first_count > f64::from(STATEMENT_COUNT) && second_count < first_count / 8.0,
+            "{first_count} and {second_count} misses with {mode}: {sql}"
+        );
     }
 }

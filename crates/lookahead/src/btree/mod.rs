@@ -111,6 +111,28 @@ impl Lookup {
         }
     }
 
+    /// Searches for the tuples whose leading columns equal the constant `operands`, if there is one.
+    pub fn start_prefix_search(
+        scan: Rc<IndexScan>,
+        operands: impl Iterator<Item = Operand>,
+    ) -> Option<Task> {
+        Self::from_prefix(scan, operands)?.start_search(&[])
+    }
+
+    /// Compares the leading columns with `operands` for equality. Returns `None` without an operand.
+    pub fn from_prefix(
+        scan: Rc<IndexScan>,
+        operands: impl Iterator<Item = Operand>,
+    ) -> Option<Self> {
+        let conditions =
+            Vec::from_iter(operands.enumerate().map(|(key_index, operand)| Condition {
+                key_index,
+                ordering: Ordering::Equal,
+                operand,
+            }));
+        (!conditions.is_empty()).then_some(Self { scan, conditions })
+    }
+
     pub fn start_searches(lookups: &[Self], row: &[Field]) -> impl Iterator<Item = Task> {
         lookups.iter().filter_map(|lookup| lookup.start_search(row))
     }

@@ -22,11 +22,15 @@ pub fn read_root_block(metapage: &Page) -> Option<u32> {
         .filter(|block| *block != P_NONE)
 }
 
+pub fn has_right_sibling(page: &Page) -> Option<bool> {
+    Some(read_u32(page, special_offset_of!(BTPageOpaqueData, btpo_next))? != P_NONE)
+}
+
 /// Returns a live page's level, and the numbers of its items without the high key.
 pub fn read_node(page: &Page) -> Option<(u32, Range<u16>)> {
     let flags = read_u16(page, special_offset_of!(BTPageOpaqueData, btpo_flags))?;
     let level = read_u32(page, special_offset_of!(BTPageOpaqueData, btpo_level))?;
-    let has_high_key = read_u32(page, special_offset_of!(BTPageOpaqueData, btpo_next))? != P_NONE;
+    let has_high_key = has_right_sibling(page)?;
     let items = 1 + u16::from(has_high_key)..count_items(page)? + 1;
     (u32::from(flags) & (BTP_DELETED | BTP_HALF_DEAD | BTP_META) == 0).then_some((level, items))
 }

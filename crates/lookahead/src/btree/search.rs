@@ -3,7 +3,7 @@
 
 use super::{
     IndexScan, KeyColumn, Lookup, Output,
-    page::{IndexTuple, METAPAGE_BLOCK, read_node, read_root_block},
+    page::{IndexTuple, METAPAGE_BLOCK, has_right_sibling, read_node, read_root_block},
 };
 use crate::{
     Field, Page, Pages, Task, Tid,
@@ -148,6 +148,10 @@ impl Search {
             tasks.push(self.create_task(scan.start_block.get(), parent_level));
             return Some(());
         }
+        if parent_level == u32::MAX && has_right_sibling(page)? {
+            // The root has split, so later searches must find the new one.
+            scan.start_block.set(METAPAGE_BLOCK);
+        }
         // Decreasing levels rule out a cycle through recycled pages.
         let (level, items) = read_node(page).filter(|(level, _)| *level < parent_level)?;
         // A downlink's key is the lower bound of its child, and the first downlink has no key.
@@ -176,7 +180,9 @@ impl Search {
         };
         for number in self.order_matches((start - offset..end).filter(may_match)) {
             let tuple = IndexTuple::read(page, number)?;
-            if level > 0 {
+            if level == 1 && matches!(scan.output, Output::Nothing) {
+                tasks.push(Task::read_page(scan.file.locate_page(tuple.pointer.block)));
+            } else if level > 0 {
                 tasks.push(self.create_task(tuple.pointer.block, level));
             } else if !tuple.is_dead {
                 self.expand_tuple(tuple, pages, tasks);

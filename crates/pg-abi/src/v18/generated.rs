@@ -800,6 +800,7 @@ pub const XACT_XINFO_HAS_GID: u32 = 128;
 pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
+pub const TTS_FLAG_SHOULDFREE: u32 = 4;
 pub const RelationRelationId: u32 = 1259;
 pub const Natts_pg_class: u32 = 34;
 pub const RELKIND_RELATION: u8 = 114u8;
@@ -5620,6 +5621,35 @@ pub struct Plan {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct ModifyTable {
+    pub plan: Plan,
+    pub operation: CmdType,
+    pub canSetTag: bool,
+    pub nominalRelation: Index,
+    pub rootRelation: Index,
+    pub partColsUpdated: bool,
+    pub resultRelations: *mut List,
+    pub updateColnosLists: *mut List,
+    pub withCheckOptionLists: *mut List,
+    pub returningOldAlias: *mut ffi::c_char,
+    pub returningNewAlias: *mut ffi::c_char,
+    pub returningLists: *mut List,
+    pub fdwPrivLists: *mut List,
+    pub fdwDirectModifyPlans: *mut Bitmapset,
+    pub rowMarks: *mut List,
+    pub epqParam: ffi::c_int,
+    pub onConflictAction: OnConflictAction,
+    pub arbiterIndexes: *mut List,
+    pub onConflictSet: *mut List,
+    pub onConflictCols: *mut List,
+    pub onConflictWhere: *mut Node,
+    pub exclRelRTI: Index,
+    pub exclRelTlist: *mut List,
+    pub mergeActionLists: *mut List,
+    pub mergeJoinConditions: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct Scan {
     pub plan: Plan,
     pub scanrelid: Index,
@@ -6414,6 +6444,17 @@ pub struct ValuesScanState {
     pub exprstatelists: *mut *mut List,
     pub array_len: ffi::c_int,
     pub curr_idx: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CteScanState {
+    pub ss: ScanState,
+    pub eflags: ffi::c_int,
+    pub readptr: ffi::c_int,
+    pub cteplanstate: *mut PlanState,
+    pub leader: *mut CteScanState,
+    pub cte_table: *mut Tuplestorestate,
+    pub eof_cte: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]

@@ -80,6 +80,9 @@ pub unsafe fn read_segment(
         for (block, page) in (first_block..end_block).zip(pages) {
             let key = BlockKey::new(segment.file, block);
             let mut read = prefetch::Read::begin(segment.name, block);
+            if block_count == 1 {
+                read.request_known_pages(key);
+            }
             backend.read_ahead(key, &mut segment.readahead, read.is_hinted());
             backend.read_block(key, page, is_cancelled, |is_absent| {
                 if is_absent {

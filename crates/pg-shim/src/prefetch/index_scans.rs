@@ -2,9 +2,11 @@
 
 use super::{
     pages::CachedPages,
+    parameters::read_constant,
     plan::{borrow_array, cast_expression},
     relations::{
         borrow_datum, convert_tid, describe_file, describe_index, describe_table, is_btree,
+        list_key_columns,
     },
 };
 use crate::abi::*;
@@ -226,6 +228,52 @@ impl BtreeScan<'_> {
             scan.skips_leaves = unsafe { (*state).skipScan };
         }
         Some(scan)
+    }
+
+    /// Returns the parameter or constant that `key` requires its column to equal.
+    fn find_key_value(&self, key: &ScanKeyData) -> Option<Datum> {
+        let is_equality = u32::from(key.sk_strategy) == BTEqualStrategyNumber;
+        if !is_equality || key.sk_flags != 0 || !self.has_column_type(key) {
+            return None;
+        }
+        match self.find_runtime_key(key) {
+            // SAFETY: see `find`. A runtime key has a compiled expression.
+            Some(key) => unsafe { read_constant((*self.node).state, (*key.key_expr).expr) },
+            None => Some(key.sk_argument),
+        }
+    }
+
+    /// Returns the value that all of the scan's rows have in the `column` of its input.
+    pub fn find_column_value(&self, column: AttrNumber) -> Option<Datum> {
+        // SAFETY: see `find`.
+        let (tag, columns) = unsafe { ((*self.node).type_, list_key_columns(self.index)) };
+        let get_column = |key: &ScanKeyData| match tag {
+            T_IndexOnlyScanState => key.sk_attno,
+            _ => columns[key.sk_attno as usize - 1],
+        };
+        let mut keys = self.keys.iter().filter(|key| get_column(key) == column);
+        keys.find_map(|key| self.find_key_value(key))
+    }
+
+    /// Returns the search for the first row, if the scan has not begun and all of its keys are known.
+    pub fn predict_first_match(&self) -> Option<Task> {
+        if !self.descriptor.is_null() {
+            return None;
+        }
+        let copy_value = |(number, key): (AttrNumber, &ScanKeyData)| {
+            let value = self
+                .find_key_value(key)
+                .filter(|_| key.sk_attno == number)?;
+            // SAFETY: see `find_key_value`.
+            unsafe { self.copy_argument(key, &value) }
+        };
+        let values: Vec<_> = (1..)
+            .zip(self.keys)
+            .map(copy_value)
+            .collect::<Option<_>>()?;
+        let mut scan = self.describe_scan(self.describe_output(Vec::new()))?;
+        scan.stops_at_first_match = true;
+        Lookup::start_prefix_search(Rc::new(scan), values.into_iter())
     }
 
     /// Returns the remaining reads of a scan that is in progress.

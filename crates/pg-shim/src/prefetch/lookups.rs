@@ -29,13 +29,7 @@ pub unsafe fn create_key_lookup(
     // SAFETY: as for this function.
     let (scan, columns) = unsafe { (describe_index(index, output)?, list_key_columns(index)) };
     let fields = columns.iter().map_while(|column| find_field(*column));
-    let conditions = Vec::from_iter(fields.enumerate().map(|(key_index, field)| Condition {
-        key_index,
-        ordering: Ordering::Equal,
-        operand: Operand::Field(field),
-    }));
-    let scan = Rc::new(scan);
-    (!conditions.is_empty()).then_some(Lookup { scan, conditions })
+    Lookup::from_prefix(Rc::new(scan), fields.map(Operand::Field))
 }
 
 impl Plan {

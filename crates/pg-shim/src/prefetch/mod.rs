@@ -13,8 +13,10 @@
 mod foreign_keys;
 mod hooks;
 mod index_scans;
+mod known_keys;
 mod lookups;
 mod pages;
+mod parameters;
 mod plan;
 mod random_keys;
 mod relations;
@@ -33,7 +35,7 @@ pub use {
 };
 
 use crate::files::get_backend;
-use block_cache::{FileHandle, FileName};
+use block_cache::{BlockKey, FileHandle, FileName};
 use lookahead::{File, PageId};
 use state::{has_state, update_state};
 use std::{
@@ -52,6 +54,8 @@ pub struct Read {
     /// `None` if the read is of no use for prefetch.
     page: Option<PageId>,
     is_hinted: bool,
+    /// The page was absent, and was requested before `Backend::read_block`.
+    was_absent: bool,
     wait_start: Option<Instant>,
 }
 
@@ -76,7 +80,22 @@ impl Read {
         Self {
             page,
             is_hinted: has_state() && page.is_some_and(is_requested),
+            was_absent: false,
             wait_start: None,
+        }
+    }
+
+    /// If the read's block `key` is absent, requests it together with the pages that the statement is
+    /// known to read later.
+    pub fn request_known_pages(&mut self, key: BlockKey) {
+        // A miss on block 0 fetches the following blocks too.
+        if let Some(page) = self.page
+            && page.file.relation.file_number >= crate::abi::FirstNormalObjectId
+            && page.block > 0
+            && !self.is_hinted
+            && get_backend().is_block_absent(key)
+        {
+            self.was_absent = known_keys::request_known_pages(page, key);
         }
     }
 
@@ -94,7 +113,7 @@ impl Read {
             update_state(|state| state.refill_waiting_streams());
         } else {
             update_state(|state| state.flush_advice());
-            if is_absent {
+            if is_absent || self.was_absent {
                 update_state(|state| state.record_absence(page));
             }
             if !self.is_hinted {

@@ -51,6 +51,16 @@ impl CachedPages {
         )
     }
 
+    /// If this has requested any page, sends the requests together with one for the absent `key`, as
+    /// misses. Returns whether it did.
+    pub fn send_with_miss(self, key: BlockKey) -> bool {
+        let has_requests = !self.batch.is_empty();
+        if has_requests {
+            self.batch.send_with_miss(key);
+        }
+        has_requests
+    }
+
     fn find_page(&mut self, page: PageId, mut content: Option<&mut Page>) -> BlockStatus {
         let PageId { file, block } = page;
         let (database, file_number) = (file.relation.database, file.relation.file_number);

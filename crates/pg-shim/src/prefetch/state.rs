@@ -1,6 +1,6 @@
 //! What one transaction knows about its misses, and its streams.
 
-use super::{is_forced, pages::CachedPages, random_keys::RandomKeys};
+use super::{is_forced, known_keys::Progress, pages::CachedPages, random_keys::RandomKeys};
 use crate::abi::FirstNormalObjectId;
 use crate::files::get_backend;
 use block_cache::{BlockKey, FileHandle, HintBatch, WindowShare};
@@ -53,6 +53,8 @@ struct FileMisses {
 pub struct State {
     /// The most recently started source is last.
     sources: Vec<Source>,
+    /// By the address of a query that has missed.
+    progress: BTreeMap<usize, Progress>,
     files: BTreeMap<File, FileMisses>,
     first_block_miss_count: u32,
     advice: Vec<BlockKey>,
@@ -61,19 +63,30 @@ pub struct State {
     pub deleted_rows: Vec<(u32, Tid)>,
 }
 
-struct ProcessState(RefCell<Option<Box<State>>>);
+/// A variable of this process.
+pub struct ProcessCell<T>(RefCell<T>);
 
 // SAFETY: a PostgreSQL process has one thread, and its signal handlers read no relation.
-unsafe impl Sync for ProcessState {}
+unsafe impl<T> Sync for ProcessCell<T> {}
 
-static STATE: ProcessState = ProcessState(RefCell::new(None));
+impl<T> ProcessCell<T> {
+    pub const fn new(value: T) -> Self {
+        Self(RefCell::new(value))
+    }
+
+    pub fn update<R>(&self, update: impl FnOnce(&mut T) -> R) -> R {
+        update(&mut self.0.borrow_mut())
+    }
+}
+
+static STATE: ProcessCell<Option<Box<State>>> = ProcessCell::new(None);
 
 pub fn has_state() -> bool {
     STATE.0.borrow().is_some()
 }
 
 pub fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
-    update(STATE.0.borrow_mut().get_or_insert_default())
+    STATE.update(|state| update(state.get_or_insert_default()))
 }
 
 pub fn reset_state() {
@@ -163,6 +176,11 @@ impl State {
 
     pub fn remove_query(&mut self, query: usize) {
         self.sources.retain(|source| source.id.query != query);
+        self.progress.remove(&query);
+    }
+
+    pub fn get_progress(&mut self, query: usize) -> &mut Progress {
+        self.progress.entry(query).or_default()
     }
 
     /// Records a read of a page that was neither cached nor being fetched.
