@@ -19,6 +19,7 @@ const MISSES: Counter = ("compute", "compute_page_misses_total", "");
 const WAITS: Counter = ("compute", "compute_page_waits_total", "");
 const WAIT_TIME: Counter = ("compute", "compute_page_wait_microseconds_total", "");
 const PAGE_READS: Counter = ("page", "page_reads_total", "");
+const TABLE_HITS: Counter = ("page", "page_materialized_hits_total", "");
 const MISS_REQUESTS: Counter = ("compute", "compute_page_miss_seconds_count", "");
 
 /// A figure's name, counter, divisor (by default the transactions) and factor.
@@ -33,6 +34,11 @@ const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
     ("per_txn.slot_wait_us", ("compute", "compute_slot_wait_microseconds_total", ""), None, 1.0),
     ("per_1000_txn.page_node_gets", ("page", "object_store_requests_total", "\"get\""), None, 1e3),
     ("per_page.materialized_writes", ("page", "page_materialized_writes_total", ""), Some(PAGE_READS), 1.0),
+    ("per_page.materialized_bytes", ("page", "page_materialized_written_bytes_total", ""), Some(PAGE_READS), 1.0),
+    ("per_page.table_hits", TABLE_HITS, Some(PAGE_READS), 1.0),
+    ("per_table_hit.records", ("page", "page_materialized_records_total", ""), Some(TABLE_HITS), 1.0),
+    ("per_page.disk_waits", ("page", "page_disk_waits_total", ""), Some(PAGE_READS), 1.0),
+    ("per_txn.layer_bytes", ("page", "page_layer_written_bytes_total", ""), None, 1.0),
     ("per_page.blocks", ("page", "page_read_blocks_total", ""), Some(PAGE_READS), 1.0),
     ("per_page.index_nodes", ("page", "page_read_index_nodes_total", ""), Some(PAGE_READS), 1.0),
     ("miss_us.backend", WAIT_TIME, Some(WAITS), 1.0),

@@ -4,6 +4,7 @@
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
 
 mod frames;
+mod page;
 mod page_channel;
 mod provenance;
 mod redo;
@@ -37,7 +38,13 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 10] = [
+const TARGETS: [Target; 11] = [
+    Target {
+        name: "page",
+        check_properties: page::check_page,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: page::build_seeds,
+    },
     Target {
         name: "wal",
         check_properties: wal::check_stream,

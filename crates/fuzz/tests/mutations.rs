@@ -93,3 +93,8 @@ fn decodes_or_rejects_mutated_layers() {
 fn decrypts_or_rejects_mutated_tls_records() {
     check_target("tls");
 }
+
+#[test]
+fn decodes_or_rejects_mutated_page_encodings() {
+    check_target("page");
+}

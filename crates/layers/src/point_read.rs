@@ -10,7 +10,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use types::{Key, Lsn};
 
-use crate::cache::{CachedValue, HotItem, Miss, ReadMode, ValueScope};
+use crate::branch::BranchCore;
+use crate::cache::{HotItem, Miss, ReadMode};
 use crate::chain::{Chain, LsnRange, Version, decode_chain};
 use crate::key_ranges::KeySet;
 use crate::run::{Access, ChainLocation, RunReader};
@@ -18,8 +19,9 @@ use crate::tombstones::TombstoneSet;
 use crate::view::{Layer, Source, View, materialize_versions};
 use crate::{Result, VersionKind};
 
-/// A value is cached if its read costs as much as this many blocks. Its write costs about one.
-const CACHED_BLOCK_COUNT_MIN: usize = 3;
+/// A value whose read costs this many blocks enters the branch's table, at about the cost of two.
+/// A cheaper one enters with a probability that falls with the cube of its cost, so only if it is read often.
+const STORED_BLOCK_COUNT_MIN: u32 = 3;
 /// Applying this many deltas takes about as long as reading and decompressing one block.
 const DELTAS_PER_BLOCK: usize = 48;
 const BUFFER_BYTES_MAX: usize = 8 << 20;
@@ -35,7 +37,8 @@ type Outcome = Result<Option<Bytes>, Miss>;
 #[derive(Clone)]
 pub(crate) struct PointReader {
     pub view: View,
-    pub scope: ValueScope,
+    pub branch: Arc<BranchCore>,
+    pub lsn: Lsn,
 }
 
 enum ChainSource<'a> {
@@ -46,7 +49,6 @@ enum ChainSource<'a> {
 /// What the sources that were searched so far hold for one key.
 struct KeySearch<'a> {
     key: Key,
-    cached: Option<CachedValue>,
     /// Newest first, each with the LSNs of the versions that the read needs.
     chains: SmallVec<[(ChainSource<'a>, LsnRange); 4]>,
     /// `None` while the search needs older sources.
@@ -54,15 +56,24 @@ struct KeySearch<'a> {
 }
 
 /// What precedes a key's oldest needed version.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 enum Origin {
     /// The version is a base, or follows a tombstone.
     Empty,
-    CachedValue,
+    /// The value at the branch point, from the parent's table.
+    Parent(Bytes),
     Template,
 }
 
 impl<'a> KeySearch<'a> {
+    fn new(key: Key) -> Self {
+        Self {
+            key,
+            chains: SmallVec::new(),
+            origin: None,
+        }
+    }
+
     /// Yields the chains that are in runs, oldest first.
     fn iter_blocks(&self) -> impl Iterator<Item = (&RunReader, &ChainLocation)> + Clone {
         self.chains
@@ -87,13 +98,8 @@ impl<'a> KeySearch<'a> {
         }
         if let Some(chain) = chain {
             let (first_lsn, kind) = chain.get_start();
-            if visible.contains_lsn(first_lsn) {
-                let cached_lsn = self.cached.as_ref().map(|it| it.validity.last_lsn);
-                if let Some(lsn) = cached_lsn.filter(|lsn| first_lsn <= *lsn) {
-                    (self.origin, visible.floor) = (Some(Ok(Origin::CachedValue)), lsn);
-                } else if kind.is_base() {
-                    self.origin = Some(Ok(Origin::Empty));
-                }
+            if visible.contains_lsn(first_lsn) && kind.is_base() {
+                self.origin = Some(Ok(Origin::Empty));
             }
             if !visible.is_empty() {
                 self.chains.push((chain, visible));
@@ -152,6 +158,15 @@ fn search_source<'a>(
     Ok(())
 }
 
+/// Returns false only if `source` has no version and no tombstone of `key` above `lsn`.
+pub(crate) fn may_have_changed(source: &Source, key: Key, lsn: Lsn) -> bool {
+    let mut source = source.clone();
+    source.lsns.floor = source.lsns.floor.max(lsn);
+    let (keys, mut searches) = (KeySet::from_iter([key]), [KeySearch::new(key)]);
+    let result = search_source(&source, &keys, &mut searches, ReadMode::NonBlocking);
+    result.is_err() || searches[0].origin.is_some() || !searches[0].chains.is_empty()
+}
+
 /// Returns the indexes that `is_selected` accepts, and their keys.
 fn select_keys(keys: &[Key], is_selected: impl Fn(usize) -> bool) -> (Vec<usize>, Vec<Key>) {
     let pairs = keys.iter().copied().enumerate();
@@ -187,7 +202,7 @@ impl PointReader {
         if !selected.is_empty() {
             let reader = self.clone();
             let read = move || reader.read_local_values(&selected, ReadMode::Blocking);
-            let values = self.scope.cache.pool.spawn_task(read).await?;
+            let values = self.branch.store.cache.pool.spawn_task(read).await?;
             store_outcomes(&mut outcomes, indexes, values);
         }
         let (indexes, selected) = select_keys(keys, |index| outcomes[index].is_err());
@@ -201,27 +216,55 @@ impl PointReader {
         Ok(outcomes.into_iter().map(get_value).collect())
     }
 
-    pub fn read_local_values(&self, keys: &[Key], mode: ReadMode) -> Vec<Outcome> {
-        let start_search = |&key| KeySearch {
-            key,
-            cached: self.scope.find_value(key),
-            chains: SmallVec::new(),
-            origin: None,
-        };
-        let mut searches = Vec::from_iter(keys.iter().map(start_search));
+    fn read_local_values(&self, keys: &[Key], mode: ReadMode) -> Vec<Outcome> {
+        let read_table = |&key| Ok(self.branch.read_table(key, self.lsn, mode)?.value);
+        let mut outcomes = Vec::from_iter(keys.iter().map(read_table));
+        let (indexes, selected) =
+            select_keys(keys, |index| outcomes[index] == Err(Miss::Unavailable));
+        if !selected.is_empty() {
+            store_outcomes(&mut outcomes, indexes, self.read_layers(&selected, mode));
+        }
+        outcomes
+    }
+
+    /// Ends each unfinished search whose key has a value in the table of `parent` at `lsn`.
+    fn search_parent_table(
+        parent: &BranchCore,
+        lsn: Lsn,
+        searches: &mut [KeySearch<'_>],
+        mode: ReadMode,
+    ) {
+        for search in searches.iter_mut().filter(|it| it.origin.is_none()) {
+            search.origin = match parent.read_table(search.key, lsn, mode) {
+                Ok(local) => local.value.map(|value| Ok(Origin::Parent(value))),
+                Err(Miss::WouldBlock) => Some(Err(Miss::WouldBlock)),
+                Err(Miss::Unavailable) => None,
+            };
+        }
+    }
+
+    pub fn read_layers(&self, keys: &[Key], mode: ReadMode) -> Vec<Outcome> {
+        let mut searches = Vec::from_iter(keys.iter().copied().map(KeySearch::new));
         let (key_set, mut layer_count) = (keys.iter().copied().collect(), 0);
-        let mut last_origin = Ok(Origin::Template);
+        let (mut last_origin, mut parent) =
+            (Ok(Origin::Template), self.branch.find_parent(self.lsn));
         for source in &self.view.sources {
+            if let Some((parent, lsn)) = parent.take_if(|(_, lsn)| source.lsns.ceiling <= *lsn) {
+                Self::search_parent_table(parent, lsn, &mut searches, mode);
+            }
+            if searches.iter().all(|it| it.origin.is_some()) {
+                break;
+            }
             layer_count += 1;
-            last_origin = search_source(source, &key_set, &mut searches, mode).and(last_origin);
-            if last_origin.is_err() || searches.iter().all(|it| it.origin.is_some()) {
+            if let Err(miss) = search_source(source, &key_set, &mut searches, mode) {
+                last_origin = Err(miss);
                 break;
             }
         }
         let mut cost = ReadCost::default();
         let outcomes = BUFFER.with_borrow_mut(|buffer| {
             let read_key = |search: &KeySearch<'_>| {
-                let origin = search.origin.unwrap_or(last_origin)?;
+                let origin = search.origin.as_ref().unwrap_or(&last_origin).clone()?;
                 self.read_key(search, origin, buffer, mode, &mut cost)
             };
             let outcomes = searches.iter().map(read_key).collect();
@@ -234,6 +277,9 @@ impl PointReader {
         metrics.layer_counts.record(layer_count);
         metrics.version_counts.record(cost.version_count_max as f64);
         metrics.block_count.increment(cost.block_count as u64);
+        if mode == ReadMode::Blocking {
+            metrics.disk_wait_count.increment(keys.len() as u64);
+        }
         outcomes
     }
 
@@ -246,90 +292,81 @@ impl PointReader {
         cost: &mut ReadCost,
     ) -> Outcome {
         let (key, materializer) = (search.key, &*self.view.materializer);
-        let cached = search
-            .cached
-            .as_ref()
-            .filter(|_| origin == Origin::CachedValue);
-        let versions = self.load_versions(search, cached, buffer, mode)?;
-        let template = (origin == Origin::Template).then(|| materializer.read_template(key));
-        let Some(last) = versions.last() else {
-            return Ok(template.flatten());
+        let versions = load_versions(search, buffer, mode)?;
+        let base = match origin {
+            Origin::Empty => None,
+            Origin::Parent(value) => Some(value),
+            Origin::Template => materializer.read_template(key),
         };
-        let value =
-            materialize_versions(materializer, key, template.flatten().as_deref(), &versions);
+        let Some(last) = versions.last() else {
+            return Ok(base);
+        };
+        let value = materialize_versions(materializer, key, base.as_deref(), &versions);
         let value = value.map_err(|_| Miss::Unavailable)?;
         let block_count = search.iter_blocks().count();
-        if block_count + versions.len() / DELTAS_PER_BLOCK >= CACHED_BLOCK_COUNT_MIN {
-            self.scope.insert_value(key, last.lsn, &value);
+        let weight = (block_count + versions.len() / DELTAS_PER_BLOCK) as u32;
+        if rand::random_ratio(
+            weight.min(STORED_BLOCK_COUNT_MIN).pow(3),
+            STORED_BLOCK_COUNT_MIN.pow(3),
+        ) {
+            self.branch.insert_value(key, last.lsn, self.lsn, &value);
         }
         cost.block_count += block_count;
         cost.version_count_max = cost.version_count_max.max(versions.len());
         Ok(Some(value))
     }
+}
 
-    /// Returns `cached` and the versions of the search's chains, oldest first.
-    fn load_versions<'a>(
-        &self,
-        search: &'a KeySearch<'_>,
-        cached: Option<&CachedValue>,
-        buffer: &'a mut Vec<u8>,
-        mode: ReadMode,
-    ) -> Result<Vec<Version<'a>>, Miss> {
-        let extents = search.iter_blocks().map(|(_, location)| location.block);
-        let stored_length: usize = extents.clone().map(|it| it.length as usize).sum();
-        let content_length: usize = extents.map(|it| it.uncompressed_length as usize).sum();
-        let cached_length = cached.map_or(0, CachedValue::get_length);
-        let length = cached_length + stored_length + content_length;
-        if length > BUFFER_BYTES_MAX {
-            return Err(Miss::Unavailable);
-        }
-        buffer.resize(length.max(buffer.len()), 0);
-        let (cached_bytes, rest) = buffer.split_at_mut(cached_length);
-        let (mut stored_blocks, mut contents) = rest.split_at_mut(stored_length);
+/// Returns the versions of the search's chains, oldest first.
+fn load_versions<'a>(
+    search: &'a KeySearch<'_>,
+    buffer: &'a mut Vec<u8>,
+    mode: ReadMode,
+) -> Result<Vec<Version<'a>>, Miss> {
+    let extents = search.iter_blocks().map(|(_, location)| location.block);
+    let stored_length: usize = extents.clone().map(|it| it.length as usize).sum();
+    let content_length: usize = extents.map(|it| it.uncompressed_length as usize).sum();
+    let length = stored_length + content_length;
+    if length > BUFFER_BYTES_MAX {
+        return Err(Miss::Unavailable);
+    }
+    buffer.resize(length.max(buffer.len()), 0);
+    let (mut stored_blocks, mut contents) = buffer.split_at_mut(stored_length);
 
-        // Every read is tried, so that the disk serves those that would block in parallel.
-        let mut miss = cached.and_then(|it| self.scope.read_value(it, cached_bytes, mode).err());
-        let mut unread = &mut *stored_blocks;
-        for (reader, location) in search.iter_blocks() {
-            let stored = take_prefix(&mut unread, location.block.length);
-            miss = miss.max(
-                reader
-                    .read_local_extent(&location.block, stored, mode)
-                    .err(),
-            );
-        }
-        miss.map_or(Ok(()), Err)?;
+    // Every read is tried, so that the disk serves those that would block in parallel.
+    let mut miss = None;
+    let mut unread = &mut *stored_blocks;
+    for (reader, location) in search.iter_blocks() {
+        let stored = take_prefix(&mut unread, location.block.length);
+        miss = miss.max(
+            reader
+                .read_local_extent(&location.block, stored, mode)
+                .err(),
+        );
+    }
+    miss.map_or(Ok(()), Err)?;
 
-        let mut versions = Vec::with_capacity(TYPICAL_VERSION_COUNT);
-        versions.extend(cached.map(|cached| Version {
-            lsn: cached.validity.first_lsn,
-            kind: VersionKind::Image,
-            value: cached_bytes,
-        }));
-        // A run's chain that starts below its floor, after a standby's join or an expiry, cannot end
-        // the search, although the cached value may include some of its visible versions.
-        let cached_lsn = cached.map(|cached| cached.validity.last_lsn);
-        for (chain, lsns) in search.chains.iter().rev() {
-            let bytes = match chain {
-                ChainSource::Memtable(chain) => &chain.bytes[..],
-                ChainSource::Run(_, ChainLocation { block, range, .. }) => {
-                    let stored = take_prefix(&mut stored_blocks, block.length);
-                    let content = take_prefix(&mut contents, block.uncompressed_length);
-                    block
-                        .decompress_into(stored, content)
-                        .map_err(|_| Miss::Unavailable)?;
-                    &content[range.start as usize..range.end as usize]
-                }
-            };
-            for version in decode_chain(bytes, chain.get_start()) {
-                let version = version.map_err(|_| Miss::Unavailable)?;
-                if lsns.contains_lsn(version.lsn) && Some(version.lsn) > cached_lsn {
-                    versions.push(version);
-                }
+    let mut versions = Vec::with_capacity(TYPICAL_VERSION_COUNT);
+    for (chain, lsns) in search.chains.iter().rev() {
+        let bytes = match chain {
+            ChainSource::Memtable(chain) => &chain.bytes[..],
+            ChainSource::Run(_, ChainLocation { block, range, .. }) => {
+                let stored = take_prefix(&mut stored_blocks, block.length);
+                let content = take_prefix(&mut contents, block.uncompressed_length);
+                block
+                    .decompress_into(stored, content)
+                    .map_err(|_| Miss::Unavailable)?;
+                &content[range.start as usize..range.end as usize]
+            }
+        };
+        for version in decode_chain(bytes, chain.get_start()) {
+            let version = version.map_err(|_| Miss::Unavailable)?;
+            if lsns.contains_lsn(version.lsn) {
+                versions.push(version);
             }
         }
-        Ok(versions)
     }
+    Ok(versions)
 }
 
 #[derive(Default)]

@@ -20,6 +20,7 @@ use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX, RunCheck};
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::coverage::CurrentRun;
+use crate::value_table::ValueBudget;
 use crate::view::ReadMetrics;
 use crate::workers::Workers;
 use crate::{Branch, BranchOptions, RunId, StoreOptions, WarmingOutcome};
@@ -60,6 +61,7 @@ pub(crate) struct StoreCore {
     pub directory: PathBuf,
     pub runtime: Handle,
     pub cache: Arc<Cache>,
+    pub value_budget: Arc<ValueBudget>,
     pub read_metrics: Arc<ReadMetrics>,
     /// `StoreOptions::write_buffer_size`, less its part of a memory deficit.
     write_buffer_bytes: AtomicU64,
@@ -127,10 +129,12 @@ impl Store {
         metrics::gauge!("bunting_page_read_deltas_per_layer_bound")
             .set(geometry.chain_deltas_max as f64);
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let cache = Arc::new(Cache::new(objects, directory, &options)?);
         let shared = Arc::new(StoreCore {
             directory: directory.to_owned(),
             runtime: Handle::current(),
-            cache: Arc::new(Cache::new(objects, directory, &options)?),
+            value_budget: Arc::new(ValueBudget::new(&options, cache.pool)),
+            cache,
             options,
             read_metrics: Arc::default(),
             write_buffer_bytes: AtomicU64::new(write_bytes),
@@ -189,10 +193,11 @@ impl Store {
         self.shared
             .write_buffer_bytes
             .store(write_bytes, Ordering::Relaxed);
-        let cache = &self.shared.cache;
-        cache
+        let table_bytes = self.shared.value_budget.get_memory_bytes();
+        self.shared
+            .cache
             .memory
-            .set_capacity(cache_bytes, cache.values.get_memory_bytes());
+            .set_capacity(cache_bytes, table_bytes);
     }
 
     /// Removes the items of tenants without an open branch from the memory cache, and the
@@ -261,10 +266,13 @@ impl StoreCore {
 
     /// Erases the materialized values of closed and of deleted branches. Blocks on the disk.
     fn erase_values(&self, is_deleted: impl Fn(BranchKey) -> bool) {
-        let branches = self.list_branches().into_iter();
-        let kept = branches.filter(|branch| !branch.is_closed() && !is_deleted(branch.key));
-        let writer_ids = kept.map(|branch| branch.writer_id).collect();
-        self.cache.values.retain_writers(&writer_ids);
+        for branch in self.list_branches() {
+            if let Some(table) = branch.values.get()
+                && (branch.is_closed() || is_deleted(branch.key))
+            {
+                table.erase_values();
+            }
+        }
     }
 
     pub fn list_branches(&self) -> Vec<Arc<BranchCore>> {

@@ -48,6 +48,7 @@ pub(crate) struct ReadMetrics {
     pub layer_counts: metrics::Histogram,
     pub version_counts: metrics::Histogram,
     pub block_count: metrics::Counter,
+    pub disk_wait_count: metrics::Counter,
 }
 
 impl Default for ReadMetrics {
@@ -57,6 +58,7 @@ impl Default for ReadMetrics {
             layer_counts: metrics::histogram!("bunting_page_read_layers"),
             version_counts: metrics::histogram!("bunting_page_read_versions"),
             block_count: metrics::counter!("bunting_page_read_blocks_total"),
+            disk_wait_count: metrics::counter!("bunting_page_disk_waits_total"),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::branch::Branch;
 use crate::hint_bits::add_cached_hints;
-use page_encoding::{PageEncoding, compress_page};
+use page_encoding::{PageEncoding, compress_page, patch_image};
 use rpc::page::HintRequest;
 use std::sync::{Arc, LazyLock};
 use types::{FileId, Lsn, PAGE_BYTES};
@@ -29,18 +29,25 @@ impl Branch {
         if self.closed.is_cancelled() {
             return None;
         }
-        let mut page = [0; PAGE_BYTES];
-        self.reader
-            .read_local_page(read.file, read.block, read.lsn, &mut page)?;
+        let local = self
+            .reader
+            .read_local_page(read.file, read.block, read.lsn)?;
         self.layers.record_request(1);
         READ_COUNT.increment(1);
+        let mut page = match &local.value {
+            Some(value) => *value.as_array()?,
+            None => [0; PAGE_BYTES],
+        };
         if let Some(request) = read.hints {
             add_cached_hints(self, read.lsn, request, read.file, &mut page);
         }
-        if read.should_compress {
-            return Some(compress_page(&page, output));
+        if !read.should_compress {
+            output.extend_from_slice(&page);
+            return Some(PageEncoding::Plain);
         }
-        output.extend_from_slice(&page);
-        Some(PageEncoding::Plain)
+        let stored = local.stored_image.as_ref();
+        let patched =
+            stored.and_then(|(image, block)| patch_image(image.as_array()?, block, &page, output));
+        Some(patched.unwrap_or_else(|| compress_page(&page, output)))
     }
 }

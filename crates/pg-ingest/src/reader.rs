@@ -5,7 +5,7 @@ use crate::directory::{self, BUCKET_COUNT, ForkId};
 use crate::record_index::ChunkReader;
 use crate::{Error, Result, TemplateState, key};
 use bytes::Bytes;
-use layers::{Branch, MissPolicy};
+use layers::{Branch, LocalValue, MissPolicy};
 use std::sync::Arc;
 use types::{
     BlockRange, ClusterFormat, FileId, Fork, Key, LogPoint, Lsn, PAGE_BYTES, RelationId, ShardId,
@@ -67,24 +67,20 @@ impl BranchReader {
         })
     }
 
-    /// Fills `page`, which must be zeros, on this thread. Returns `None` if only [`Self::read_pages`]
-    /// can return the page, or the reason why there is none.
-    pub fn read_local_page(
-        &self,
-        file: FileId,
-        block: u32,
-        lsn: Lsn,
-        page: &mut [u8; PAGE_BYTES],
-    ) -> Option<()> {
+    /// Reads on this thread. The value is a whole page, or `None` for zeros. Returns `None` if only
+    /// [`Self::read_pages`] can return the page, or the reason why there is none.
+    pub fn read_local_page(&self, file: FileId, block: u32, lsn: Lsn) -> Option<LocalValue> {
         if ShardId::for_block(file, block, self.shard.count) != self.shard {
             return None;
         }
-        let key = key::build_page_key(file, block);
-        let value = self.layers.read_local_value(key, lsn)?;
-        if let Some(value) = value.filter(|value| !value.is_empty()) {
-            *page = *value.as_array()?;
+        let local = self
+            .layers
+            .read_local_value(key::build_page_key(file, block), lsn)?;
+        match local.value.as_ref().map_or(0, Bytes::len) {
+            0 => Some(LocalValue::default()),
+            PAGE_BYTES => Some(local),
+            _ => None,
         }
-        Some(())
     }
 
     /// Returns, for each block of `ranges`, whether it has no version and no tombstone above `after`

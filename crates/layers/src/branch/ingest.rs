@@ -54,6 +54,9 @@ impl Branch {
                 };
             }
         });
+        if let Some(table) = core.values.get() {
+            table.apply_batch(batch, end_lsn);
+        }
         if batch.copy.is_some() {
             core.freeze_memtable_locked();
         }

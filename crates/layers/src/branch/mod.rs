@@ -12,6 +12,7 @@ mod compact;
 mod flush;
 mod ingest;
 mod local_manifest;
+mod local_values;
 mod orphans;
 mod past_values;
 mod publish;
@@ -23,7 +24,7 @@ mod verify;
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -40,6 +41,7 @@ use crate::memtable::Memtable;
 use crate::readahead::ReadaheadDetector;
 use crate::run::{Generation, Run, RunId, RunReader, StagedObjects};
 use crate::store::StoreCore;
+use crate::value_table::ValueTable;
 use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 
 pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
@@ -106,6 +108,8 @@ pub(crate) struct BranchCore {
     /// Shared by garbage collections and resumed expiries, and held exclusively by a [`Rebuild`].
     horizon_lock: Arc<tokio::sync::RwLock<()>>,
     verifications: verify::Verifications,
+    /// Exists from the first read that is worth storing.
+    pub values: OnceLock<Arc<ValueTable>>,
     readahead: Mutex<ReadaheadDetector>,
     activity: Mutex<Option<Box<activity::Activity>>>,
     cancellation: CancellationToken,
@@ -225,6 +229,7 @@ impl Branch {
             sealed_lock: tokio::sync::Mutex::default(),
             horizon_lock: Arc::default(),
             verifications: Default::default(),
+            values: OnceLock::new(),
             readahead: Mutex::default(),
             activity: Mutex::default(),
             cancellation: CancellationToken::new(),
@@ -304,7 +309,7 @@ impl BranchCore {
         &self.store.options.geometry
     }
 
-    fn get_manifest(&self) -> Arc<Manifest> {
+    pub fn get_manifest(&self) -> Arc<Manifest> {
         self.state.lock().manifest.clone()
     }
 
@@ -400,6 +405,10 @@ impl BranchCore {
 impl Drop for BranchCore {
     fn drop(&mut self) {
         self.store.branches.lock().remove(&self.writer_id);
+        if let Some(table) = self.values.take() {
+            // Closing a large file blocks on the disk.
+            self.store.value_budget.spawn_task(move || drop(table));
+        }
         // A recursive drop of a long lineage would overflow the stack.
         let mut parent = self.parent.take();
         while let Some(mut core) = parent.and_then(|branch| Arc::into_inner(branch.core)) {

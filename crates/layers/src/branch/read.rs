@@ -4,12 +4,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 use types::{Key, Lsn};
 
 use super::{Branch, BranchCore, State};
-use crate::cache::{ReadMode, ValueScope};
 use crate::chain::LsnRange;
 use crate::compaction::plan::LINEAGE_BRANCHES_MIN;
 use crate::key_ranges::KeySet;
@@ -54,14 +53,7 @@ impl Branch {
             MissPolicy::Download => Access::Foreground,
             MissPolicy::Fail => Access::CacheOnly,
         };
-        let mut view = self.core.create_view();
-        self.core.extend_view(&mut view, lsn, true, access).await?;
-        view.metrics
-            .branch_counts
-            .record(view.branch_floors.len() as f64);
-        if view.branch_floors.len() > LINEAGE_BRANCHES_MIN && lsn >= self.core.start_lsn {
-            self.core.start_inheritance();
-        }
+        let view = self.core.build_read_view(lsn, access).await?;
         self.core.start_readahead(&view, keys);
         let is_consecutive = |run: &[Key]| {
             run[SCAN_KEYS_MIN - 1].0.wrapping_sub(run[0].0) == SCAN_KEYS_MIN as u128 - 1
@@ -69,8 +61,8 @@ impl Branch {
         if policy == MissPolicy::Download && keys.windows(SCAN_KEYS_MIN).any(is_consecutive) {
             access = Access::Scan;
         }
-        let scope = self.core.create_value_scope(lsn);
-        let reader = PointReader { view, scope };
+        let branch = self.core.clone();
+        let reader = PointReader { view, branch, lsn };
         if keys.len() <= KEYS_PER_TASK {
             return reader.read_values(keys, access).await;
         }
@@ -85,23 +77,6 @@ impl Branch {
             .map(spawn_read)
             .buffered(TASKS_PER_READ_MAX);
         results.map(|result| result?).boxed().try_concat().await
-    }
-
-    /// Returns the value of `key` at `lsn` from the local caches, and may block on the disk. Returns
-    /// `None` if only [`Self::read_values`] can return the value, or the reason why there is none.
-    pub fn read_local_value(&self, key: Key, lsn: Lsn) -> Option<Option<Bytes>> {
-        let _runtime_guard = self.core.store.runtime.enter();
-        let mut view = self.core.create_view();
-        let extend = self
-            .core
-            .extend_view(&mut view, lsn, true, Access::CacheOnly);
-        extend.now_or_never()?.ok()?;
-        if view.branch_floors.len() > LINEAGE_BRANCHES_MIN && lsn >= self.core.start_lsn {
-            self.core.start_inheritance();
-        }
-        let scope = self.core.create_value_scope(lsn);
-        let outcomes = PointReader { view, scope }.read_local_values(&[key], ReadMode::Blocking);
-        outcomes.into_iter().next()?.ok()
     }
 
     /// Downloads what a read of `ranges` at `lsn` needs. Errors are left to that read.
@@ -141,13 +116,20 @@ impl BranchCore {
         Ok(view)
     }
 
-    fn create_value_scope(&self, lsn: Lsn) -> ValueScope {
-        let parent = self.parent.as_ref();
-        ValueScope {
-            cache: self.store.cache.clone(),
-            branch: (self.writer_id, lsn),
-            parent: parent.map(|parent| (parent.core.writer_id, lsn.min(self.start_lsn))),
+    /// Returns the view for a client's read at `lsn`.
+    pub(super) async fn build_read_view(
+        self: &Arc<Self>,
+        lsn: Lsn,
+        access: Access,
+    ) -> Result<View> {
+        let mut view = self.create_view();
+        self.extend_view(&mut view, lsn, true, access).await?;
+        let branch_count = view.branch_floors.len();
+        view.metrics.branch_counts.record(branch_count as f64);
+        if branch_count > LINEAGE_BRANCHES_MIN && lsn >= self.start_lsn {
+            self.start_inheritance();
         }
+        Ok(view)
     }
 
     pub(super) fn create_view(&self) -> View {
@@ -212,7 +194,7 @@ impl BranchCore {
                     ingested_lsn,
                 });
             }
-            self.add_unpublished_sources(view, &state, lsn);
+            self.add_unpublished_sources(view, &state, Lsn::ZERO, lsn);
             state.manifest.clone()
         };
         if checks_horizon {
@@ -238,8 +220,15 @@ impl BranchCore {
         Ok(())
     }
 
-    fn add_unpublished_sources(&self, view: &mut View, state: &State, lsn: Lsn) {
-        let unpublished = LsnRange::new(state.manifest.durable.lsn, lsn);
+    /// Adds the parts of the memtables and staged runs above `floor` and up to `lsn`.
+    pub(super) fn add_unpublished_sources(
+        &self,
+        view: &mut View,
+        state: &State,
+        floor: Lsn,
+        lsn: Lsn,
+    ) {
+        let unpublished = LsnRange::new(state.manifest.durable.lsn.max(floor), lsn);
         let mut add_source = |lsns: LsnRange, create_layer: &dyn Fn() -> Layer| {
             let lsns = lsns.intersect_range(unpublished);
             if !lsns.is_empty() {

@@ -179,7 +179,7 @@ impl BranchCore {
     /// Views hide the versions of memtables and staged runs up to the new durable LSN.
     fn join_manifest(&self, manifest: Manifest) -> JoinOutcome {
         let _append_guard = self.append_lock.lock();
-        let durable = manifest.durable.clone();
+        let (durable, durable_lsn) = (manifest.durable.clone(), manifest.durable.lsn);
         let (outcome, _published_memtable) = self.update_state(|state| {
             state.manifest = Arc::new(manifest);
             if durable.lsn <= state.ingested.lsn {
@@ -189,6 +189,11 @@ impl BranchCore {
             state.ingested = durable;
             (JoinOutcome::Overtaken, state.active.take())
         });
+        if let Some(table) = self.values.get()
+            && outcome == JoinOutcome::Overtaken
+        {
+            table.skip_versions(durable_lsn);
+        }
         outcome
     }
 

@@ -22,7 +22,7 @@ pub(crate) enum Miss {
     Unavailable,
 }
 
-pub(super) fn read_file(
+pub(crate) fn read_file(
     file: &File,
     offset: u64,
     buffer: &mut [u8],

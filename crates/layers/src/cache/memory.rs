@@ -21,7 +21,7 @@ const SHARD_COUNT: usize = 16;
 const CPU_TABLE_COUNT: usize = 64;
 const CPU_TABLE_ITEMS_MAX: usize = 1024;
 const ITEM_OVERHEAD_BYTES: usize = 128;
-/// Blocks and the index of materialized values get at least one in this many bytes.
+/// Blocks and the tables of values get at least one in this many bytes.
 const BLOCK_CAPACITY_DIVISOR: u64 = 4;
 
 /// A tenant, a run's nonce, and an extent's offset and checksum.
@@ -160,11 +160,13 @@ impl MemoryCache {
         self.select_cache::<T>().insert(key, value.into_item());
     }
 
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity_bytes.load(Ordering::Relaxed)
+    }
+
     /// Evicts the items that exceed `byte_count`.
     pub fn set_capacity(&self, byte_count: u64, reserved_bytes: u64) {
         self.capacity_bytes.store(byte_count, Ordering::Relaxed);
-        self.indexes
-            .set_capacity(byte_count - byte_count / BLOCK_CAPACITY_DIVISOR);
         self.rebalance_capacity(reserved_bytes);
     }
 
@@ -173,7 +175,10 @@ impl MemoryCache {
         for table in &self.cpu_tables {
             table.0.lock().clear();
         }
-        let byte_count = self.capacity_bytes.load(Ordering::Relaxed);
+        let byte_count = self.get_capacity();
+        let other_bytes = reserved_bytes.max(byte_count / BLOCK_CAPACITY_DIVISOR);
+        self.indexes
+            .set_capacity(byte_count.saturating_sub(other_bytes));
         self.blocks
             .set_capacity(byte_count.saturating_sub(self.indexes.weight() + reserved_bytes));
     }

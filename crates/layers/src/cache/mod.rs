@@ -1,5 +1,4 @@
-//! The caches that all branches share: decoded items in memory, and stored bytes of runs and
-//! materialized values on disk.
+//! The caches that all branches share: decoded items in memory, and stored bytes of runs on disk.
 
 mod budget;
 mod disk;
@@ -9,10 +8,8 @@ mod memory;
 mod replacement;
 mod run_file;
 mod sectors;
-mod slot_file;
 #[cfg(test)]
 mod tests;
-mod values;
 
 use std::io;
 use std::ops::Range;
@@ -30,19 +27,16 @@ use crate::{Result, StoreOptions};
 use disk::DiskCache;
 use download::Downloads;
 use memory::MemoryCache;
-use values::ValueCache;
 
 pub(crate) use budget::Purpose;
-pub(crate) use local_read::{Miss, ReadMode};
+pub(crate) use local_read::{Miss, ReadMode, read_file};
 pub(crate) use memory::{CacheItem, HotItem, ItemKey};
 pub(crate) use replacement::Protection;
-pub(crate) use values::{CachedValue, ValueScope};
 
 pub(crate) struct Cache {
     pub objects: ObjectClient,
     pub memory: MemoryCache,
     pub disk: DiskCache,
-    pub values: ValueCache,
     pub pool: BlockingPool,
     pub filter_permits: Arc<Semaphore>,
     /// About as many searches of an inner node as cost one build of its filter.
@@ -64,20 +58,11 @@ impl Cache {
             objects,
             memory: MemoryCache::new(options.memory_cache_size.as_u64())?,
             disk: DiskCache::open(directory.join("cache"), disk_bytes, pool)?,
-            values: ValueCache::create(directory, options)?,
             pool,
             filter_permits: Arc::new(Semaphore::new(1)),
             searches_per_filter_build: 2 * options.geometry.node_entries_max as u32,
             downloads: Downloads::new(options.prefetch_buffer_size.as_u64()),
         })
-    }
-
-    /// Divides the disk and the memory between the caches. Blocks on the disk.
-    pub fn update_capacities(&self) {
-        self.values.set_capacity(self.disk.compute_value_capacity());
-        self.disk.update_capacity(self.values.get_disk_bytes());
-        self.memory
-            .rebalance_capacity(self.values.get_memory_bytes());
     }
 
     /// Reads ranges of a run from the disk cache or the object store, without verifying them.

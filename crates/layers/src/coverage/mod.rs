@@ -81,7 +81,7 @@ impl StoreCore {
     /// leaves between the others. Blocks on the disk.
     pub fn update_coverage(&self) -> CacheUsage {
         let disk = &self.cache.disk;
-        self.cache.update_capacities();
+        self.update_capacities();
         let mut tenants = BTreeMap::<TenantId, Vec<BranchDemand>>::new();
         for branch in self.list_branches() {
             if let Some(demand) = branch.take_demand() {

@@ -56,7 +56,11 @@ pub struct HashMaterializer {
     shard: ShardId,
     /// The most deltas of any call.
     delta_count_max: Arc<AtomicUsize>,
+    key_hook: KeyHook,
 }
+
+/// Runs once, when the store next asks whether that key is cacheable.
+pub type KeyHook = Arc<parking_lot::Mutex<Option<(Key, Box<dyn FnOnce() + Send>)>>>;
 
 impl Materializer for HashMaterializer {
     fn materialize(
@@ -81,6 +85,12 @@ impl Materializer for HashMaterializer {
 
     fn overlaps_template(&self, keys: RangeInclusive<Key>) -> bool {
         keys.start().0 < TEMPLATE_KEYS.end
+    }
+
+    fn is_cacheable(&self, key: Key) -> bool {
+        let hook = self.key_hook.lock().take_if(|hook| hook.0 == key);
+        hook.into_iter().for_each(|(_, run_hook)| run_hook());
+        true
     }
 
     fn retains_key(&self, key: Key) -> bool {
@@ -178,6 +188,15 @@ impl Log {
 
     /// Appends the records from the branch's checkpoint on, `record_count` at a time.
     pub async fn ingest_records(&self, branch: &Branch, record_count: usize) -> layers::Result<()> {
+        self.ingest_until(branch, record_count, Lsn::MAX).await
+    }
+
+    pub async fn ingest_until(
+        &self,
+        branch: &Branch,
+        record_count: usize,
+        last_lsn: Lsn,
+    ) -> layers::Result<()> {
         let checkpoint = branch.get_checkpoint().await?;
         if let Some(state) = checkpoint.state {
             assert_eq!(
@@ -189,7 +208,10 @@ impl Log {
         let start = self
             .records
             .partition_point(|record| record.lsn <= checkpoint.lsn);
-        for records in self.records[start..].chunks(record_count) {
+        let end = self
+            .records
+            .partition_point(|record| record.lsn <= last_lsn);
+        for records in self.records[start..end].chunks(record_count) {
             let mut batch = Batch::default();
             for record in records {
                 for (key, kind, value) in &record.versions {
@@ -216,6 +238,29 @@ impl Log {
         let keys: Vec<Key> = keys.into_iter().map(Key).collect();
         let values = branch.read_values(&keys, lsn).await.unwrap();
         self.check_values(&keys, lsn, values);
+    }
+
+    /// Checks those of `keys` that the local caches hold, and returns how many the table supplied.
+    pub fn check_local_read(
+        &self,
+        branch: &Branch,
+        keys: impl IntoIterator<Item = u128>,
+        lsn: Lsn,
+    ) -> usize {
+        let mut hit_count = 0;
+        for key in keys.into_iter().map(Key) {
+            if let Some(local) = branch.read_local_value(key, lsn) {
+                self.check_values(&[key], lsn, vec![local.value]);
+                if let Some((image, block)) = local.stored_image {
+                    assert_eq!(
+                        lz4_flex::block::decompress(&block, image.len()).unwrap(),
+                        image
+                    );
+                    hit_count += 1;
+                }
+            }
+        }
+        hit_count
     }
 
     pub fn check_values(&self, keys: &[Key], lsn: Lsn, values: Vec<Option<Bytes>>) {
@@ -313,6 +358,7 @@ impl Bucket {
             assignment_generation,
             is_standby: false,
             delta_count_max: Arc::default(),
+            key_hook: KeyHook::default(),
             directory,
         }
     }
@@ -324,6 +370,7 @@ pub struct Node {
     pub assignment_generation: u32,
     pub is_standby: bool,
     pub delta_count_max: Arc<AtomicUsize>,
+    pub key_hook: KeyHook,
     directory: TempDir,
 }
 
@@ -390,6 +437,7 @@ impl Node {
             materializer: Arc::new(HashMaterializer {
                 shard,
                 delta_count_max,
+                key_hook: self.key_hook.clone(),
             }),
         })
     }

@@ -217,6 +217,7 @@ impl Model {
             lsn,
             handle.read_values(&sparse_keys, lsn).await?,
         );
+        log.check_local_read(handle, keys.clone(), lsn);
         let after = Lsn(lsn.0 - (lsn.0 - START_LSN.0) / (1 + lsn.0 % 16));
         let changed = handle.list_changed_keys(Key(0)..=Key(1000), after, lsn);
         let changed = changed.await?;
@@ -243,6 +244,20 @@ impl Model {
             assert!(is_listed || is_equal, "{key:?} from {after} to {lsn}");
         }
         Ok(())
+    }
+
+    /// Reads the busiest keys as a compute does, at or just below the end of the log, so that they
+    /// enter the table and then get later changes.
+    fn check_tables(&self, index: usize) {
+        let ModelBranch { log, horizon, .. } = &self.branches[index];
+        for (shard_index, handle) in (0..).zip(&self.owner.handles[index]) {
+            let keys = (shard_index..self.key_count.min(24)).step_by(self.shard_count.into());
+            for distance in [20, 0] {
+                let lsn = Lsn(log.get_end_lsn().0 - distance).max(*horizon);
+                log.check_local_read(handle, keys.clone(), lsn);
+                self.owner.node.store.update_coverage();
+            }
+        }
     }
 
     /// Cleanup may lag, so a read below the horizon is either refused or right.
@@ -364,6 +379,7 @@ impl Model {
                     self.branches[index].log.push_record(record);
                 }
                 self.ingest_branch(index, false).await;
+                self.check_tables(index);
             }
             40..70 => {
                 let (first, lsn) = (self.choose_key(), self.choose_retained_lsn(index));

@@ -1,4 +1,4 @@
-//! Materialized values on disk: what they spare a read, and when they must not be used.
+//! The table of values: what it spares a read, and when it must not be used.
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering;
@@ -23,11 +23,13 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        Self::with_standby_memtable(create_small_options().memtable_size)
+        Self::with_sizes(create_small_options().memtable_size, ByteSize::kib(512))
     }
 
-    fn with_standby_memtable(memtable_size: ByteSize) -> Self {
+    /// `memtable_size` is the standby's.
+    fn with_sizes(memtable_size: ByteSize, memory_cache_size: ByteSize) -> Self {
         let options = StoreOptions {
+            memory_cache_size,
             disk_cache_size: Some(DISK_CACHE_SIZE),
             geometry: Geometry {
                 merge_fanout: 12,
@@ -70,33 +72,203 @@ impl Fixture {
         self.node.store.update_coverage();
         self.node.delta_count_max.load(Ordering::Relaxed)
     }
+
+    /// Gives each of `keys` three more chains, and reads it once, which stores it.
+    async fn store_values(&mut self, keys: impl Iterator<Item = u128> + Clone) -> Lsn {
+        for _ in 0..3 {
+            self.add_run(keys.clone()).await;
+        }
+        for key in keys {
+            self.log
+                .check_read(&self.branch, [key], self.log.get_end_lsn())
+                .await;
+            self.node.store.update_coverage();
+        }
+        self.log.get_end_lsn()
+    }
+
+    fn push_deletion(&mut self, key: u128) {
+        self.log.push_record(Record {
+            lsn: self.log.get_end_lsn() + 8,
+            deletion: Some(Key(key)..=Key(key)),
+            versions: Vec::new(),
+        });
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cached_value_spares_older_deltas_and_does_not_outlive_a_deletion() {
-    let (mut fixture, mut lsns) = (Fixture::new(), Vec::new());
-    let branch = fixture.branch.clone();
-    for expected_count in [1, 2, 3].repeat(3) {
+async fn stored_value_spares_older_deltas_and_does_not_outlive_a_deletion() {
+    let mut fixture = Fixture::new();
+    let (branch, mut lsns) = (
+        fixture.branch.clone(),
+        vec![fixture.store_values(100..101).await],
+    );
+    // Three deltas are as large as the image, which a read then replaces.
+    for expected_count in [1, 2, 3].repeat(2) {
         let lsn = fixture.add_run([100]).await;
         assert_eq!(fixture.count_applied(&branch, lsn).await, expected_count);
         lsns.push(lsn);
     }
-    assert_eq!(fixture.count_applied(&branch, lsns[4]).await, 5);
-    for (id, lsn, expected_count) in [(1, lsns[7], 8), (2, lsns[8], 0)] {
+    assert_eq!(fixture.count_applied(&branch, lsns[1]).await, 4);
+    for (id, lsn, expected_count) in [(1, lsns[5], 8), (2, lsns[6], 0)] {
         let copy = fixture.node.open_child(id, lsn, &branch);
         assert_eq!(fixture.count_applied(&copy, lsn).await, expected_count);
     }
 
     // The summary keeps neither the key's versions nor its tombstone.
-    fixture.log.push_record(Record {
-        lsn: lsns[8] + 8,
-        deletion: Some(Key(100)..=Key(100)),
-        versions: Vec::new(),
-    });
+    fixture.push_deletion(100);
     while branch.get_statistics().summary_bytes == 0 {
         let lsn = fixture.add_run([200; 50]).await;
         assert_eq!(fixture.count_applied(&branch, lsn).await, 0);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_before_a_summarized_deletion_stores_no_value() {
+    let mut fixture = Fixture::new();
+    let mut lsn = Lsn::ZERO;
+    for _ in 0..3 {
+        lsn = fixture.add_run([100]).await;
+    }
+    fixture.push_deletion(100);
+    while fixture.branch.get_statistics().summary_bytes == 0 {
+        fixture.add_run([200; 50]).await;
+    }
+    for lsn in [lsn, fixture.log.get_end_lsn()] {
+        // A value in one block is stored by one read in 27.
+        for _ in 0..500 {
+            fixture.count_applied(&fixture.branch, lsn).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_during_an_append_stores_no_value_that_the_append_changes() {
+    let mut fixture = Fixture::new();
+    for _ in 0..3 {
+        fixture.add_run([102]).await;
+    }
+    let lsn = fixture.store_values(100..101).await;
+    fixture.log.check_read(&fixture.branch, 101..104, lsn).await;
+    let (log, branch) = (fixture.log.clone(), fixture.branch.clone());
+    let read = move || _ = log.check_local_read(&branch, [102; 500], lsn);
+    // The table has then passed the version of key 102.
+    *fixture.node.key_hook.lock() = Some((Key(999), Box::new(read)));
+    let lsn = fixture.add_run([102, 999]).await;
+    assert!(fixture.node.key_hook.lock().is_none());
+    fixture.node.store.update_coverage();
+    fixture.log.check_read(&fixture.branch, [102], lsn).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_among_more_tombstones_than_the_table_keeps_is_not_forgotten() {
+    let mut fixture = Fixture::new();
+    fixture.store_values(100..101).await;
+    for key in [100].into_iter().chain(1000..10_000) {
+        fixture.push_deletion(key);
+    }
+    fixture
+        .log
+        .ingest_records(&fixture.branch, 3000)
+        .await
+        .unwrap();
+    let lsn = fixture.log.get_end_lsn();
+    assert_eq!(fixture.log.check_local_read(&fixture.branch, [100], lsn), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deltas_beyond_the_memory_limit_are_read_from_the_disk() {
+    // The memory has room for 25 entries, and for fewer than 100 deltas.
+    let mut fixture = Fixture::with_sizes(ByteSize::kib(16), ByteSize::kib(16));
+    let keys = (100..140).step_by(2);
+    fixture.store_values(keys.clone()).await;
+    let file = fixture.node.open_value_file();
+    let image_bytes = file.metadata().unwrap().size();
+    for _ in 0..3 {
+        fixture.add_run(keys.clone().cycle().take(100)).await;
+        fixture.node.store.update_coverage();
+    }
+    let lsn = fixture.log.get_end_lsn();
+    assert!(file.metadata().unwrap().size() > image_bytes + 200 * 24);
+    assert_eq!(fixture.log.check_local_read(&fixture.branch, keys, lsn), 20);
+}
+
+/// The reads run at the ingested LSN and just below it, while keys enter and leave the table.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn reads_beside_ingest_match_the_oracle() {
+    let mut fixture = Fixture::with_sizes(ByteSize::kib(16), ByteSize::kib(64));
+    for _ in 0..6000 {
+        let (key, choice) = (
+            fixture.random.random_range(0..16) * 2,
+            fixture.random.random_range(0..40),
+        );
+        match choice {
+            0 => fixture.push_deletion(key),
+            1 => fixture.log.push_record(Record {
+                lsn: fixture.log.get_end_lsn() + 8,
+                deletion: None,
+                versions: vec![(Key(key), VersionKind::Image, vec![1])],
+            }),
+            _ => fixture
+                .log
+                .push_deltas(&mut fixture.random, [key, key ^ 2, key ^ 4]),
+        }
+    }
+    let Fixture {
+        node, branch, log, ..
+    } = &fixture;
+    let read_until_end = |distance: u64| {
+        let mut hit_count = 0;
+        while branch.get_ingested_lsn() < log.get_end_lsn() {
+            for key in (0..32).step_by(2) {
+                let lsn = Lsn(branch.get_ingested_lsn().0 - distance).max(START_LSN);
+                hit_count += log.check_local_read(branch, [key], lsn);
+            }
+        }
+        hit_count
+    };
+    let runtime = tokio::runtime::Handle::current();
+    let ingest = || {
+        let _runtime_guard = runtime.enter();
+        for end_lsn in (START_LSN.0..log.get_end_lsn().0 + 80).step_by(80) {
+            runtime
+                .block_on(log.ingest_until(branch, 2, Lsn(end_lsn)))
+                .unwrap();
+            node.store.update_coverage();
+        }
+    };
+    std::thread::scope(|scope| {
+        let readers = [0, 0, 16].map(|distance| scope.spawn(move || read_until_end(distance)));
+        scope.spawn(ingest);
+        assert!(
+            readers
+                .map(|reader| reader.join().unwrap())
+                .iter()
+                .sum::<usize>()
+                > 0
+        );
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_that_is_overtaken_forgets_its_values() {
+    let mut fixture = Fixture::new();
+    let (standby, lsn) = (
+        fixture.standby_node.open_root(),
+        fixture.store_values(100..101).await,
+    );
+    standby.follow_manifest().await.unwrap();
+    wait_until("the table has the value", async || {
+        fixture.standby_node.store.update_coverage();
+        fixture.log.check_read(&standby, [100], lsn).await;
+        fixture.log.check_local_read(&standby, [100], lsn) == 1
+    })
+    .await;
+    fixture.add_run([100]).await;
+    assert_eq!(standby.follow_manifest().await, Ok(JoinOutcome::Overtaken));
+    let lsn = fixture.add_run([200]).await;
+    fixture.log.ingest_records(&standby, 1).await.unwrap();
+    fixture.log.check_read(&standby, [100], lsn).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -130,18 +302,12 @@ async fn standby_applies_no_delta_of_a_chain_across_its_join_twice() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_write_of_a_cached_value_is_a_miss() {
-    let (mut fixture, mut lsn) = (Fixture::new(), Lsn::ZERO);
-    let (file, mut earlier_value) = (fixture.node.open_value_file(), [0; VALUE_BYTES]);
-    for run_count in 1..=9 {
-        lsn = fixture.add_run([100]).await;
-        fixture.count_applied(&fixture.branch, lsn).await;
-        if run_count == 3 {
-            file.read_exact_at(&mut earlier_value, 0).unwrap();
-        }
-    }
-    // The third value has reused the slot of the first.
-    file.write_all_at(&earlier_value, 0).unwrap();
-    for expected_count in [9, 9, 0] {
+    let mut fixture = Fixture::new();
+    let lsn = fixture.store_values(100..101).await;
+    let file = fixture.node.open_value_file();
+    file.write_all_at(&[0; VALUE_BYTES / 2], VALUE_BYTES as u64 / 2)
+        .unwrap();
+    for expected_count in [3, 0] {
         let delta_count = fixture.count_applied(&fixture.branch, lsn).await;
         assert_eq!(delta_count, expected_count);
     }
@@ -149,16 +315,10 @@ async fn lost_write_of_a_cached_value_is_a_miss() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_values_stay_within_their_share_and_are_erased_with_their_tenant() {
-    let (mut fixture, keys) = (Fixture::new(), (100..1100).step_by(2));
-    for _ in 0..6 {
-        let lsn = fixture.add_run(keys.clone()).await;
-        for key in keys.clone() {
-            fixture.log.check_read(&fixture.branch, [key], lsn).await;
-            fixture.node.store.update_coverage();
-        }
-    }
+    let mut fixture = Fixture::with_sizes(ByteSize::kib(16), ByteSize::mib(4));
+    fixture.store_values((100..5100).step_by(2)).await;
     let file = fixture.node.open_value_file();
-    let percent = file.metadata().unwrap().size() * 100 / DISK_CACHE_SIZE.as_u64();
+    let percent = file.metadata().unwrap().blocks() * 512 * 100 / DISK_CACHE_SIZE.as_u64();
     assert!((10..=15).contains(&percent), "{percent}% of the disk cache");
     fixture
         .node
@@ -179,7 +339,10 @@ async fn check_random_history(seed: u64) {
         branch,
         mut log,
         ..
-    } = Fixture::with_standby_memtable(ByteSize(1 + seed % 4 * 700));
+    } = Fixture::with_sizes(
+        ByteSize(1 + seed % 4 * 700),
+        ByteSize::kib(if seed < 4 { 512 } else { 3 }),
+    );
     let (standby, mut random) = (standby_node.open_root(), StdRng::seed_from_u64(seed));
     let mut horizon = START_LSN;
     for step in 1..60 {

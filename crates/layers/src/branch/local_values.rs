@@ -1,0 +1,110 @@
+//! Reads of single keys from the local caches, and the branch's [`ValueTable`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use types::{Key, Lsn};
+
+use super::{Branch, BranchCore};
+use crate::cache::{Miss, ReadMode};
+use crate::point_read::{PointReader, may_have_changed};
+use crate::run::Access;
+use crate::value_table::{LocalValue, ValueTable};
+
+impl Branch {
+    /// Returns the value of `key` at `lsn` from the local caches, and may block on the disk. Returns
+    /// `None` if only [`Self::read_values`] can return the value, or the reason why there is none.
+    pub fn read_local_value(&self, key: Key, lsn: Lsn) -> Option<LocalValue> {
+        let core = &self.core;
+        if let Ok(value) = core.read_table(key, lsn, ReadMode::Blocking) {
+            return Some(value);
+        }
+        let _runtime_guard = core.store.runtime.enter();
+        let view = core
+            .build_read_view(lsn, Access::CacheOnly)
+            .now_or_never()?
+            .ok()?;
+        let branch = core.clone();
+        let reader = PointReader { view, branch, lsn };
+        // The first attempt starts all reads from the disk at once.
+        let value = match reader.read_layers(&[key], ReadMode::NonBlocking).remove(0) {
+            Err(Miss::WouldBlock) => reader.read_layers(&[key], ReadMode::Blocking).remove(0),
+            outcome => outcome,
+        };
+        Some(LocalValue {
+            value: value.ok()?,
+            stored_image: None,
+        })
+    }
+}
+
+impl BranchCore {
+    pub fn read_table(&self, key: Key, lsn: Lsn, mode: ReadMode) -> Result<LocalValue, Miss> {
+        let table = self.values.get().filter(|_| lsn >= self.start_lsn);
+        table.ok_or(Miss::Unavailable)?.read_value(key, lsn, mode)
+    }
+
+    /// Returns the parent, and the LSN at which a read at `lsn` sees it.
+    pub fn find_parent(&self, lsn: Lsn) -> Option<(&Self, Lsn)> {
+        Some((&self.parent.as_ref()?.core, lsn.min(self.start_lsn)))
+    }
+
+    /// `value` is that of `key` from its version at `version_lsn` up to `read_lsn`.
+    pub fn insert_value(
+        self: &Arc<Self>,
+        key: Key,
+        version_lsn: Lsn,
+        read_lsn: Lsn,
+        value: &Bytes,
+    ) {
+        if read_lsn >= self.start_lsn
+            && self.store.value_budget.is_enabled()
+            && self.materializer.is_cacheable(key)
+            && !self.is_closed()
+            && let Some(table) = self.get_or_create_table()
+        {
+            let is_current = || self.is_unchanged_since(key, read_lsn);
+            table.insert_value((key, version_lsn), value, is_current);
+        }
+    }
+
+    /// Returns `None` until the manifest, which moves the ingested LSN without an append, is loaded.
+    fn get_or_create_table(&self) -> Option<&Arc<ValueTable>> {
+        if self.values.get().is_none() && self.generation.initialized() {
+            let (_append_guard, store) = (self.append_lock.try_lock()?, &self.store);
+            let (ingested_lsn, budget) =
+                (self.state.lock().ingested.lsn, store.value_budget.clone());
+            let table = ValueTable::new(
+                &store.directory,
+                ingested_lsn,
+                budget,
+                self.materializer.clone(),
+            );
+            let _ = self.values.set(Arc::new(table));
+        }
+        self.values.get()
+    }
+
+    /// Returns true only if the ingested log has no version and no tombstone of `key` above `lsn`.
+    fn is_unchanged_since(&self, key: Key, lsn: Lsn) -> bool {
+        let mut view = self.create_view();
+        let manifest = {
+            let state = self.state.lock();
+            self.add_unpublished_sources(&mut view, &state, lsn, state.ingested.lsn);
+            state.manifest.clone()
+        };
+        let history = manifest.current.history.iter();
+        self.add_runs(
+            &mut view,
+            history.filter(|run| run.lsns.ceiling > lsn),
+            Lsn::MAX,
+        );
+        // A summary omits a key that was deleted within it.
+        lsn >= manifest.current.start_lsn
+            && !view
+                .sources
+                .iter()
+                .any(|source| may_have_changed(source, key, lsn))
+    }
+}

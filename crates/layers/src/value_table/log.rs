@@ -1,0 +1,121 @@
+//! An unnamed file to which records are appended, and from which the oldest are erased.
+//!
+//! A record's reference holds its checksum, so an erased record or a lost write is a miss, and a
+//! read takes no lock.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
+
+use crate::cache::{Miss, ReadMode, read_file};
+use crate::run::split_range;
+
+/// Positions wrap around at this offset, which is below every file system's limit.
+pub(super) const FILE_SPAN_BYTES: u64 = 1 << 40;
+/// Reads from the disk wait while a hole is punched in their file.
+const HOLE_BYTES_MAX: u64 = 8 << 20;
+
+pub(super) struct ValueLog {
+    directory: PathBuf,
+    /// Created by the first write.
+    file: OnceLock<File>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Record {
+    pub position: u64,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+/// Records that one system call writes.
+pub(super) struct RecordBuffer {
+    start: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl RecordBuffer {
+    pub fn new(start: u64) -> Self {
+        let bytes = Vec::new();
+        Self { start, bytes }
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    pub fn add_record(&mut self, bytes: &[u8]) -> Record {
+        let position = self.get_end();
+        self.bytes.extend_from_slice(bytes);
+        Record {
+            position,
+            length: bytes.len() as u32,
+            checksum: crc_fast::crc32_iscsi(bytes),
+        }
+    }
+}
+
+impl ValueLog {
+    pub fn new(directory: &Path) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            file: OnceLock::new(),
+        }
+    }
+
+    fn get_or_create_file(&self) -> io::Result<&File> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        let file = tempfile::tempfile_in(&self.directory)?;
+        fcntl_setfl(&file, OFlags::NOATIME)?;
+        fadvise(&file, 0, None, Advice::Random)?;
+        Ok(self.file.get_or_init(|| file))
+    }
+
+    /// Blocks on the disk. A record that spans the wraparound is unreadable, and so a miss.
+    pub fn write_records(&self, buffer: &RecordBuffer) -> io::Result<()> {
+        let mut rest = &buffer.bytes[..];
+        for (_, range) in split_range(buffer.start..buffer.get_end(), FILE_SPAN_BYTES) {
+            let bytes;
+            (bytes, rest) = rest.split_at((range.end - range.start) as usize);
+            self.get_or_create_file()?
+                .write_all_at(bytes, range.start)?;
+        }
+        Ok(())
+    }
+
+    /// `buffer` has the length of `record`.
+    pub fn read_record(
+        &self,
+        record: Record,
+        buffer: &mut [u8],
+        mode: ReadMode,
+    ) -> Result<(), Miss> {
+        let file = self.file.get().ok_or(Miss::Unavailable)?;
+        read_file(file, record.position % FILE_SPAN_BYTES, buffer, mode)?;
+        let is_valid = crc_fast::crc32_iscsi(buffer) == record.checksum;
+        is_valid.then_some(()).ok_or(Miss::Unavailable)
+    }
+
+    /// Blocks on the disk.
+    pub fn erase_positions(&self, positions: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        for (index, range) in split_range(positions, HOLE_BYTES_MAX) {
+            // From the unit's start, so that no partly erased block stays allocated.
+            let offset = index * HOLE_BYTES_MAX % FILE_SPAN_BYTES;
+            fallocate(self.get_or_create_file()?, flags, offset, range.end)?;
+        }
+        Ok(())
+    }
+
+    /// Blocks on the disk.
+    pub fn erase_all(&self) -> io::Result<()> {
+        self.file.get().map_or(Ok(()), |file| file.set_len(0))
+    }
+}
