@@ -70,6 +70,8 @@ pub(crate) struct Chain {
     /// The kind of the first version.
     pub kind: VersionKind,
     pub bytes: Bytes,
+    /// The compressed form of `bytes`, if they are a whole block that a background job has read.
+    pub stored_block: Option<Bytes>,
 }
 
 /// A 64-bit and a 32-bit varint.
@@ -144,7 +146,7 @@ impl Chain {
             self.first_lsn = first_lsn;
         }
         if end - start < self.bytes.len() {
-            self.bytes = self.bytes.slice(start..end);
+            (self.bytes, self.stored_block) = (self.bytes.slice(start..end), None);
         }
         Ok(Some(self))
     }

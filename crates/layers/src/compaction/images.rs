@@ -187,7 +187,7 @@ impl<'a> ImagePlan<'a> {
         &self,
         bases: Vec<PreviousValue>,
         materializer: &dyn Materializer,
-        encoder: &mut BatchEncoder,
+        encoder: &mut BatchEncoder<'_>,
     ) {
         let mut bases = self.missing_bases.iter().zip(bases).peekable();
         let mut start = 0;
@@ -205,7 +205,7 @@ impl<'a> ImagePlan<'a> {
         indexes: std::ops::Range<usize>,
         mut previous: PreviousValue,
         materializer: &dyn Materializer,
-        encoder: &mut BatchEncoder,
+        encoder: &mut BatchEncoder<'_>,
     ) {
         let (mut chain_start, mut unwritten_start) = (indexes.start, indexes.start);
         for index in indexes {

@@ -17,13 +17,18 @@ use crate::branch::BranchCore;
 use crate::chain::{Chain, LsnRange, Position};
 use crate::key_ranges::KeyRange;
 use crate::memtable::Memtable;
-use crate::run::{Access, BatchEncoder, EncodedBatch, Run, RunId, RunReader, RunWriter};
+use crate::run::{
+    Access, BatchEncoder, Compression, EncodedBatch, Run, RunId, RunReader, RunWriter,
+};
 use crate::tombstones::{Tombstone, TombstoneSet};
 use crate::view::View;
 use crate::{Error, Result};
 
 /// A flush leaves an image to a later rewrite if its base takes longer than this to read.
 const FLUSH_BASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A history run with less than one in this many bytes of its epoch is young: a merge will replace
+/// it, and it adds little to the stored size if the epoch is sealed first.
+const YOUNG_RUN_DIVISOR: u64 = 16;
 
 /// Why a run is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,15 +159,36 @@ pub(crate) struct RewriteJob {
     /// The tombstones that the input's chains do not reflect yet.
     tombstones: TombstoneSet,
     lacks_images: AtomicBool,
+    delta_compression: Compression,
 }
 
 impl Rewrite {
+    fn choose_compression(&self, branch: &BranchCore) -> Compression {
+        let byte_count = match (&self.input, self.kind) {
+            (Input::Memtable { memtable, .. }, _) => memtable.get_byte_count(),
+            (input, RunKind::Merge) => input.count_chain_bytes(),
+            _ => return Compression::Dense,
+        };
+        let manifest = branch.get_manifest();
+        let epoch_bytes: u64 = manifest
+            .current
+            .iter_runs()
+            .map(|run| run.layout.chain_bytes)
+            .sum();
+        if byte_count < epoch_bytes / YOUNG_RUN_DIVISOR {
+            Compression::Fast
+        } else {
+            Compression::Dense
+        }
+    }
+
     pub fn into_job(self, branch: &Arc<BranchCore>) -> Arc<RewriteJob> {
         let tombstones = match &self.input {
             Input::Memtable { .. } | Input::History { .. } => self.tombstones.clone(),
             Input::FinalState { .. } => Vec::new(),
         };
         Arc::new(RewriteJob {
+            delta_compression: self.choose_compression(branch),
             branch: branch.clone(),
             rewrite: self,
             tombstones: TombstoneSet::new(tombstones),
@@ -197,6 +223,7 @@ impl RunOutput {
         let Some((batch, digests)) = self.batches.try_next().await? else {
             return self.finish_run();
         };
+        metrics::counter!("bunting_page_layer_copied_bytes_total").increment(batch.copied_bytes);
         let progress = &mut self.progress;
         progress.writer.append_batch(batch);
         progress.batch_count += 1;
@@ -279,6 +306,7 @@ impl RewriteJob {
             geometry.object_bytes,
             geometry.node_entries_max,
             geometry.batch_bytes,
+            self.delta_compression,
         );
         let description = (inputs, batch_starts, rewrite.lsns, retained_lsns, sizes);
         crc_fast::crc32_iscsi(
@@ -292,7 +320,7 @@ impl RewriteJob {
         chains.retain(|chain| materializer.retains_key(chain.key));
         let plan = ImagePlan::new(&chains, &self.tombstones, &self.rewrite.retention, geometry);
         let bases = self.resolve_bases(&plan.missing_bases).await?;
-        let mut encoder = BatchEncoder::new(*geometry);
+        let mut encoder = BatchEncoder::for_rewrite(*geometry, self.delta_compression, &chains);
         plan.encode_chains(bases, materializer, &mut encoder);
         Ok((encoder.finish_batch(), digests))
     }

@@ -58,6 +58,7 @@ impl DeferredCopy {
                         first_lsn: self.lsn,
                         kind: VersionKind::Image,
                         bytes: bytes.into(),
+                        stored_block: None,
                     });
                 }
             }

@@ -212,7 +212,7 @@ mod tests {
                 let mut bytes = Vec::new();
                 concatenate_fragments(fragments, &mut bytes);
                 let (first_lsn, kind) = (first.first_lsn, first.kind);
-                Chain { key: types::Key(0), first_lsn, kind, bytes: bytes.into() }.clip_versions(lsns).unwrap()
+                Chain { key: types::Key(0), first_lsn, kind, bytes: bytes.into(), stored_block: None }.clip_versions(lsns).unwrap()
             });
             prop_assert_eq!(Vec::from_iter(chain.iter().flat_map(Chain::iter_versions)), expected);
         }

@@ -255,5 +255,6 @@ fn build_chain(key: Key, first: &Fragment, bytes: Bytes) -> Chain {
         first_lsn: first.first_lsn,
         kind: first.kind,
         bytes,
+        stored_block: None,
     }
 }

@@ -1,11 +1,15 @@
 //! Turns sorted versions into blocks and leaves. Batches are encoded in parallel, so offsets are
 //! relative to the batch until `RunWriter` places it.
+//!
+//! A chain whose base fills a block gets that block to itself, so a later rewrite that leaves the
+//! chain unchanged copies the block without compressing it.
 
+use foldhash::HashMap;
 use types::{Key, Lsn};
 
 use super::index::StoredLeaf;
-use super::{Extent, KeySample, NodeReference};
-use crate::chain::{Position, Version, compute_digest, decode_version, encode_version};
+use super::{Compression, Extent, KeySample, NodeReference};
+use crate::chain::{Chain, Position, Version, compute_digest, decode_version, encode_version};
 use crate::{Geometry, VersionKind};
 
 #[derive(Default)]
@@ -17,6 +21,8 @@ pub(crate) struct EncodedBatch {
     pub(super) starts_with_delta: bool,
     pub(super) digest: u64,
     pub(super) sample: KeySample,
+    /// The part of `blocks` that was not compressed again.
+    pub copied_bytes: u64,
 }
 
 struct ChainHeader {
@@ -26,8 +32,12 @@ struct ChainHeader {
     first_value_length: u32,
 }
 
-pub(crate) struct BatchEncoder {
+pub(crate) struct BatchEncoder<'a> {
     geometry: Geometry,
+    /// For the blocks that do not consist of one base and its deltas.
+    delta_compression: Compression,
+    /// The input's chains that have a `stored_block`.
+    stored_chains: HashMap<Position, &'a Chain>,
     output: EncodedBatch,
     block: Vec<u8>,
     /// The chains and the finished blocks of the open leaf.
@@ -37,10 +47,23 @@ pub(crate) struct BatchEncoder {
     last_lsn: Lsn,
 }
 
-impl BatchEncoder {
+impl<'a> BatchEncoder<'a> {
     pub fn new(geometry: Geometry) -> Self {
+        Self::for_rewrite(geometry, Compression::Dense, &[])
+    }
+
+    pub fn for_rewrite(
+        geometry: Geometry,
+        delta_compression: Compression,
+        input: &'a [Chain],
+    ) -> Self {
+        let stored_chains = input.iter().filter(|chain| chain.stored_block.is_some());
         Self {
             geometry,
+            delta_compression,
+            stored_chains: stored_chains
+                .map(|it| ((it.key, it.first_lsn), it))
+                .collect(),
             output: EncodedBatch::default(),
             block: Vec::new(),
             chains: Vec::new(),
@@ -52,6 +75,11 @@ impl BatchEncoder {
 
     /// Versions must ascend by key and LSN, and a base must be the first at its LSN.
     pub fn push_version(&mut self, key: Key, version: Version<'_>) {
+        self.push_with_rest(key, version, &[]);
+    }
+
+    /// `rest` is the encoding of further versions.
+    fn push_with_rest(&mut self, key: Key, version: Version<'_>, rest: &[u8]) {
         let last_position = self
             .chains
             .last()
@@ -61,12 +89,13 @@ impl BatchEncoder {
                 last_position < Some((key, version.lsn)),
                 "chains must ascend"
             );
-            self.start_chain(key, version);
+            self.start_chain(key, version, version.value.len() + rest.len());
         }
         let increment = version.lsn.0.checked_sub(self.last_lsn.0);
         let start = self.block.len();
         let increment = increment.expect("the LSNs of a chain must ascend");
         encode_version(&mut self.block, increment, version.value);
+        self.block.extend_from_slice(rest);
         let chain = self.chains.last_mut().expect("a chain must be open");
         chain.length += (self.block.len() - start) as u32;
         self.last_lsn = version.lsn;
@@ -76,9 +105,7 @@ impl BatchEncoder {
     pub fn push_chain(&mut self, key: Key, chain: Version<'_>) {
         let mut rest = chain.value;
         let (_, value) = decode_version(&mut rest).expect("a chain must be validated");
-        self.push_version(key, Version { value, ..chain });
-        self.block.extend_from_slice(rest);
-        self.chains.last_mut().expect("a chain must be open").length += rest.len() as u32;
+        self.push_with_rest(key, Version { value, ..chain }, rest);
     }
 
     pub fn finish_batch(mut self) -> EncodedBatch {
@@ -88,12 +115,15 @@ impl BatchEncoder {
         self.output
     }
 
-    fn start_chain(&mut self, key: Key, version: Version<'_>) {
+    fn start_chain(&mut self, key: Key, version: Version<'_>, known_length: usize) {
+        let fills_block = version.kind.is_base() && known_length >= self.geometry.block_bytes;
         if self.chains.len() >= self.geometry.node_entries_max
             || self.leaf_chain_bytes > self.geometry.batch_bytes / 2
         {
             self.finish_leaf(Some(key));
-        } else if self.block.len() >= self.geometry.block_bytes {
+        } else if self.block.len() >= self.geometry.block_bytes
+            || fills_block && !self.block.is_empty()
+        {
             self.finish_block();
         }
         if self.chains.is_empty() && self.output.references.is_empty() {
@@ -119,8 +149,24 @@ impl BatchEncoder {
             let digest = compute_digest(chain.position, chain.kind, bytes);
             self.output.digest = self.output.digest.wrapping_add(digest);
         }
-        self.blocks.push(Extent::compress_content(
-            &self.block,
+        let (last, block) = (&self.chains[self.chains.len() - 1], &self.block[..]);
+        let input = self
+            .stored_chains
+            .get(&last.position)
+            .filter(|it| it.bytes == block);
+        let stored = match input.and_then(|chain| chain.stored_block.as_deref()) {
+            Some(stored) => {
+                self.output.copied_bytes += stored.len() as u64;
+                stored
+            }
+            None if last.kind.is_base() && last.length as usize == block.len() => {
+                &Compression::Dense.compress_content(block)
+            }
+            None => &self.delta_compression.compress_content(block),
+        };
+        self.blocks.push(Extent::append_frame(
+            stored,
+            block.len(),
             &mut self.output.blocks,
         ));
         self.leaf_chain_bytes += self.block.len() as u64;

@@ -18,7 +18,7 @@ impl RunReader {
         extents: &[Extent],
         access: Access,
         is_retained: bool,
-        decode: impl Fn(usize, &[u8]) -> Result<T, FormatError>,
+        mut decode: impl FnMut(usize, &Bytes) -> Result<T, FormatError>,
     ) -> Result<Vec<T>> {
         let is_cached = access != Access::Uncached;
         let get_cached = |extent| is_cached.then(|| self.get_cached_item(extent)).flatten();

@@ -34,6 +34,7 @@ pub fn parse_structures(content: &[u8]) {
         first_lsn: Lsn(1),
         kind: VersionKind::Image,
         bytes: content.to_vec().into(),
+        stored_block: None,
     };
     let lsns = LsnRange::new(Lsn(2), Lsn(1 << 40));
     if let Ok(Some(chain)) = chain.clip_versions(lsns) {

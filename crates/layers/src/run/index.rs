@@ -16,7 +16,6 @@ use crate::chain::Position;
 use crate::error::FormatError;
 use crate::key_ranges::{KeyRange, KeySet};
 
-const COMPRESSION_LEVEL: i32 = 1;
 const SEARCH_FANOUT: usize = 8;
 /// Among 512 uniformly random keys, most are this close to their interpolated index.
 const INTERPOLATION_ERROR_MAX: usize = 16;
@@ -24,9 +23,31 @@ const INTERPOLATION_ERROR_MAX: usize = 16;
 const UNCOMPRESSED_BYTES_MAX: u32 = 1 << 30;
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("zstd must allocate a context"));
+    static COMPRESSORS: RefCell<[Option<Compressor<'static>>; 2]> = RefCell::default();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// `journal/copied-blocks.md` compares the levels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub(crate) enum Compression {
+    /// Without entropy coding of literals, for a block that will soon be written again.
+    Fast,
+    Dense,
+}
+
+impl Compression {
+    pub fn compress_content(self, content: &[u8]) -> Vec<u8> {
+        let level = match self {
+            Self::Fast => -1,
+            Self::Dense => 1,
+        };
+        let create_compressor = || Compressor::new(level).expect("zstd must allocate a context");
+        let stored = COMPRESSORS.with_borrow_mut(|compressors| {
+            let compressor = compressors[self as usize].get_or_insert_with(create_compressor);
+            compressor.compress(content)
+        });
+        stored.expect("zstd must compress into a buffer of its own bound")
+    }
 }
 
 /// One zstd frame in a run.
@@ -43,14 +64,21 @@ pub(crate) struct Extent {
 impl Extent {
     /// Appends `content`, compressed, to `output`, to which the offset is relative.
     pub fn compress_content(content: &[u8], output: &mut Vec<u8>) -> Self {
-        let stored = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
-        let stored = stored.expect("zstd must compress into a buffer of its own bound");
-        output.extend_from_slice(&stored);
+        Self::append_frame(
+            &Compression::Dense.compress_content(content),
+            content.len(),
+            output,
+        )
+    }
+
+    /// Like [`Self::compress_content`], for content that is compressed already.
+    pub fn append_frame(stored: &[u8], content_length: usize, output: &mut Vec<u8>) -> Self {
+        output.extend_from_slice(stored);
         Self {
             offset: (output.len() - stored.len()) as u64,
             length: stored.len() as u32,
-            uncompressed_length: content.len() as u32,
-            checksum: crc_fast::crc32_iscsi(&stored),
+            uncompressed_length: content_length as u32,
+            checksum: crc_fast::crc32_iscsi(stored),
         }
     }
 

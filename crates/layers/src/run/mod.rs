@@ -28,7 +28,7 @@ use crate::chain::LsnRange;
 
 pub(crate) use encoder::{BatchEncoder, EncodedBatch};
 pub(crate) use filter::KeyFilter;
-pub(crate) use index::{ChainLocation, Extent, Node, NodeReference};
+pub(crate) use index::{ChainLocation, Compression, Extent, Node, NodeReference};
 pub(crate) use reader::{Access, RunReader, Selection, group_by_block};
 pub use recovery::RemoteCache;
 pub(crate) use sample::{KeySample, estimate_summary_bytes};

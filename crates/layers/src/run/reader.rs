@@ -62,6 +62,7 @@ impl ChainLocation {
             first_lsn: self.first_lsn,
             kind: self.kind,
             bytes: block.slice(self.range.start as usize..self.range.end as usize),
+            stored_block: None,
         }
     }
 }
@@ -232,7 +233,7 @@ impl RunReader {
         let Some(extent) = self.run.layout.tombstones else {
             return Ok(None);
         };
-        let decode = |_, stored: &[u8]| {
+        let decode = |_, stored: &Bytes| {
             Ok(Arc::new(TombstoneSet::new(
                 extent.deserialize_value(stored)?,
             )))
@@ -251,7 +252,9 @@ impl RunReader {
     ) -> Result<Vec<Chain>> {
         let groups = || group_by_block(locations);
         let extents: Vec<Extent> = groups().map(|group| group[0].block).collect();
-        let decode = |index: usize, stored: &[u8]| {
+        let mut stored_blocks = vec![None; extents.len()];
+        let decode = |index: usize, stored: &Bytes| {
+            stored_blocks[index] = (access == Access::Background).then(|| stored.clone());
             extents[index].decompress_content(stored).map(Bytes::from)
         };
         let is_retained = access == Access::Foreground;
@@ -259,8 +262,11 @@ impl RunReader {
             .load_extents(&extents, access, is_retained, decode)
             .await?;
         let mut chains = Vec::with_capacity(locations.len());
-        for (group, block) in groups().zip(blocks) {
+        for ((group, block), stored) in groups().zip(blocks).zip(stored_blocks) {
             chains.extend(group.iter().map(|location| location.slice_chain(&block)));
+            if let Some(chain) = chains.last_mut().filter(|it| it.bytes.len() == block.len()) {
+                chain.stored_block = stored;
+            }
         }
         Ok(chains)
     }
@@ -302,7 +308,7 @@ impl RunReader {
         is_retained: bool,
     ) -> Result<Vec<Arc<Node>>> {
         let extents: Vec<Extent> = references.iter().map(|node| node.extent).collect();
-        let decode = |index: usize, stored: &[u8]| {
+        let decode = |index: usize, stored: &Bytes| {
             Node::decode(&references[index], is_leaf, stored).map(Arc::new)
         };
         self.load_extents(&extents, access, is_retained, decode)

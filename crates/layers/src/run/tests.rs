@@ -39,6 +39,59 @@ fn encode_leaf(positions: impl IntoIterator<Item = (u128, u64)>) -> (NodeReferen
     )
 }
 
+#[test]
+fn rewrite_copies_only_the_blocks_that_it_leaves_unchanged() {
+    let images = [[1; 300], [2; 300], [3; 300]];
+    let build_image = |value| Version {
+        lsn: Lsn(5),
+        kind: VersionKind::Image,
+        value,
+    };
+    let input = Vec::from_iter((0..).zip(&images).map(|(index, image)| {
+        let mut bytes = Vec::new();
+        crate::chain::encode_version(&mut bytes, 0, image);
+        // No compressor of the encoder gives this frame.
+        let stored = [
+            zstd::bulk::compress(&bytes[..9], 1).unwrap(),
+            zstd::bulk::compress(&bytes[9..], 1).unwrap(),
+        ];
+        let (first_lsn, kind) = (Lsn(5), VersionKind::Image);
+        Chain {
+            key: Key(2 * index + 1),
+            first_lsn,
+            kind,
+            bytes: bytes.into(),
+            stored_block: Some(stored.concat().into()),
+        }
+    }));
+    let delta = Version {
+        lsn: Lsn(6),
+        kind: VersionKind::Delta,
+        value: b"delta",
+    };
+    let mut encoder = BatchEncoder::for_rewrite(Geometry::SMALL, super::Compression::Fast, &input);
+    for (key, version) in [
+        (0, delta),
+        (1, build_image(&images[0])),
+        (3, build_image(&images[1])),
+        (3, delta),
+        (5, build_image(&images[0])),
+    ] {
+        encoder.push_version(Key(key), version);
+    }
+    let (batch, expected) = (
+        encoder.finish_batch(),
+        input[0].stored_block.clone().unwrap(),
+    );
+    assert_eq!(batch.copied_bytes, expected.len() as u64);
+    assert!(
+        batch
+            .blocks
+            .windows(expected.len())
+            .any(|it| it == expected)
+    );
+}
+
 /// Decodes `content` as if its checksum were right.
 fn decode_node(reference: NodeReference, is_leaf: bool, content: &[u8]) -> Option<Node> {
     let mut stored = Vec::new();
@@ -122,7 +175,7 @@ proptest! {
         floor in 0..9u64,
         ceiling in prop_oneof![0..20u64, Just(u64::MAX)],
     ) {
-        let chain = Chain { key: Key(0), first_lsn: Lsn(first_lsn), kind: VersionKind::Image, bytes: bytes.into() };
+        let chain = Chain { key: Key(0), first_lsn: Lsn(first_lsn), kind: VersionKind::Image, bytes: bytes.into(), stored_block: None };
         let lsns = LsnRange::new(Lsn(floor), Lsn(ceiling));
         if let Ok(Some(chain)) = chain.clip_versions(lsns) {
             prop_assert!(chain.iter_versions().all(|version| lsns.contains_lsn(version.lsn)));
