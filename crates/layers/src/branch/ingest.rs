@@ -64,7 +64,11 @@ impl Branch {
         metrics::counter!("bunting_page_layer_log_bytes_total")
             .increment(end_lsn.bytes_since(floor));
         match memtable {
-            Some(memtable) if core.is_full(&memtable) => core.freeze_memtable(),
+            Some(memtable) if core.is_full(&memtable) => {
+                let key_count = memtable.get_key_count();
+                core.state.lock().expected_key_count = key_count;
+                core.freeze_memtable()
+            }
             Some(memtable) if memtable.has_image_requests() => core.start_imaging(),
             _ => {}
         }
@@ -109,15 +113,13 @@ impl BranchCore {
     }
 
     fn get_active_memtable(&self) -> Arc<Memtable> {
+        let state = &mut *self.state.lock();
         let create_memtable = || {
             let reservation = self.store.memtable_usage.create_reservation();
-            Arc::new(Memtable::new(reservation, *self.get_geometry()))
+            let key_count = std::mem::take(&mut state.expected_key_count);
+            Arc::new(Memtable::new(reservation, &self.store.options, key_count))
         };
-        self.state
-            .lock()
-            .active
-            .get_or_insert_with(create_memtable)
-            .clone()
+        state.active.get_or_insert_with(create_memtable).clone()
     }
 
     /// Returns the ingested LSN.

@@ -124,6 +124,8 @@ struct State {
     /// The floor of the active memtable.
     active_floor: Lsn,
     active: Option<Arc<Memtable>>,
+    /// For the next memtable, if the last one became full.
+    expected_key_count: usize,
     /// Oldest first.
     frozen: VecDeque<FrozenMemtable>,
     staged: VecDeque<StagedRun>,
@@ -171,6 +173,7 @@ impl State {
             active_floor: start.lsn,
             ingested: start,
             active: None,
+            expected_key_count: 0,
             frozen: VecDeque::new(),
             staged: VecDeque::new(),
             is_imaging: false,

@@ -14,13 +14,17 @@ use crate::chain::{Chain, LsnRange, Position, Version};
 use crate::key_ranges::{KeyRange, KeySet};
 use crate::store::Reservation;
 use crate::tombstones::TombstoneSet;
-use crate::{Batch, Geometry, VersionKind};
+use crate::{Batch, Geometry, StoreOptions, VersionKind};
 use fragments::{Fragment, FragmentList, concatenate_fragments, estimate_chain_bytes};
 
 pub(crate) use copy::{DeferredCopy, KeyMapping};
 
 /// A writer yields the lock to readers after this many versions.
 const VERSIONS_PER_LOCK: usize = 32;
+/// Freeing this many keys takes about a millisecond.
+const INLINE_FREED_KEYS_MAX: usize = 10_000;
+/// A new memtable's empty hash table takes at most about one in this many bytes of its size limit.
+const RESERVED_SIZE_DIVISOR: usize = 4;
 
 pub(crate) struct Memtable {
     contents: RwLock<Contents>,
@@ -46,9 +50,12 @@ struct KeyVersions {
 }
 
 impl Memtable {
-    pub fn new(reservation: Reservation, geometry: Geometry) -> Self {
+    /// Has room for `key_count` keys, because reads wait while the hash table grows.
+    pub fn new(reservation: Reservation, options: &StoreOptions, key_count: usize) -> Self {
+        let reserved_bytes = options.memtable_size.as_u64() as usize / RESERVED_SIZE_DIVISOR;
+        let capacity = key_count.min(reserved_bytes / (2 * size_of::<(Key, KeyVersions)>()));
         let contents = RwLock::new(Contents {
-            keys: HashMap::default(),
+            keys: HashMap::with_capacity_and_hasher(capacity, Default::default()),
             tombstones: TombstoneSet::default(),
             fragment_bytes: 0,
             image_requests: Vec::new(),
@@ -56,13 +63,17 @@ impl Memtable {
         });
         Self {
             contents,
-            geometry,
+            geometry: options.geometry,
             copy: OnceLock::new(),
         }
     }
 
     pub fn get_byte_count(&self) -> u64 {
         self.contents.read().reservation.get_byte_count()
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.contents.read().keys.len()
     }
 
     pub fn insert_batch(&self, batch: &Batch) {
@@ -208,6 +219,18 @@ impl Memtable {
 
     pub fn get_tombstones(&self) -> TombstoneSet {
         self.contents.read().tombstones.clone()
+    }
+}
+
+impl Drop for Memtable {
+    /// The last reference is often that of a read, which must not wait for every key to be freed.
+    fn drop(&mut self) {
+        let keys = std::mem::take(&mut self.contents.get_mut().keys);
+        if keys.len() > INLINE_FREED_KEYS_MAX {
+            let builder = std::thread::Builder::new().name("flush".into());
+            // A failure frees the keys on this thread.
+            let _ = builder.spawn(move || drop(keys));
+        }
     }
 }
 
