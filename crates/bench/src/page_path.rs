@@ -8,7 +8,9 @@ use tokio_postgres::Client;
 use crate::report::Figures;
 use crate::systems::System;
 
-const WAIT_SAMPLE_INTERVAL: Duration = Duration::from_millis(97);
+const WAIT_SAMPLE_INTERVAL: Duration = Duration::from_millis(23);
+/// Under an offered rate, this share of the sessions is busy only while the load is behind schedule.
+const BACKLOG_BUSY_PERCENT_MIN: i64 = 90;
 const REPORTED_WAIT_PERCENT_MIN: f64 = 0.5;
 
 /// A prefix of node names, a metric, and a text that the labels of the summed series contain.
@@ -39,6 +41,7 @@ const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
     ("per_table_hit.records", ("page", "page_materialized_records_total", ""), Some(TABLE_HITS), 1.0),
     ("per_page.disk_waits", ("page", "page_disk_waits_total", ""), Some(PAGE_READS), 1.0),
     ("per_txn.layer_bytes", ("page", "page_layer_written_bytes_total", ""), None, 1.0),
+    ("per_txn.copied_layer_bytes", ("page", "page_layer_copied_bytes_total", ""), None, 1.0),
     ("per_page.blocks", ("page", "page_read_blocks_total", ""), Some(PAGE_READS), 1.0),
     ("per_page.index_nodes", ("page", "page_read_index_nodes_total", ""), Some(PAGE_READS), 1.0),
     ("miss_us.backend", WAIT_TIME, Some(WAITS), 1.0),
@@ -92,26 +95,61 @@ impl PagePath {
     }
 }
 
-/// Returns after `duration`, with the share of the other sessions' time in each wait event.
+/// Returns after `duration`, with the share of the other sessions' time in each wait event. Unless
+/// nearly all samples have a backlog, also returns the share that has one, and the waits in the first
+/// sample of each backlog, which show its cause.
 pub(crate) async fn sample_wait_events(
     client: &Client,
     duration: Duration,
 ) -> anyhow::Result<Figures> {
     let sql = "SELECT coalesce(wait_event, 'none'), count(*) FROM pg_stat_get_activity(NULL)
         WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() GROUP BY 1";
-    let (start, mut counts) = (Instant::now(), BTreeMap::<String, i64>::new());
+    let (start, mut samples) = (Instant::now(), Vec::<WaitCounts>::new());
     while start.elapsed() + WAIT_SAMPLE_INTERVAL < duration {
-        for row in client.query_typed(sql, &[]).await? {
-            *counts.entry(row.get(0)).or_default() += row.get::<_, i64>(1);
-        }
+        let rows = client.query_typed(sql, &[]).await?;
+        samples.push(rows.iter().map(|row| (row.get(0), row.get(1))).collect());
         tokio::time::sleep(WAIT_SAMPLE_INTERVAL).await;
     }
-    let (total, mut figures) = (counts.values().sum::<i64>() as f64, Figures::default());
+    let mut figures = Figures::default();
+    add_wait_shares(&mut figures, "wait_percent", samples.iter());
+    let periods = samples.chunk_by(|left, right| has_backlog(left) == has_backlog(right));
+    let backlogs = Vec::from_iter(periods.filter(|period| has_backlog(&period[0])));
+    let percent =
+        backlogs.iter().map(|it| it.len()).sum::<usize>() as f64 * 100.0 / samples.len() as f64;
+    if !backlogs.is_empty() && percent < BACKLOG_BUSY_PERCENT_MIN as f64 {
+        figures.add_figure("backlog.count", backlogs.len() as f64);
+        figures.add_figure("backlog.time_percent", percent);
+        add_wait_shares(
+            &mut figures,
+            "backlog.first_wait_percent",
+            backlogs.iter().map(|it| &it[0]),
+        );
+    }
+    Ok(figures)
+}
+
+/// The sessions in each wait event.
+type WaitCounts = BTreeMap<String, i64>;
+
+fn has_backlog(counts: &WaitCounts) -> bool {
+    let total: i64 = counts.values().sum();
+    (total - counts.get("ClientRead").unwrap_or(&0)) * 100 >= total * BACKLOG_BUSY_PERCENT_MIN
+}
+
+fn add_wait_shares<'a>(
+    figures: &mut Figures,
+    prefix: &str,
+    samples: impl Iterator<Item = &'a WaitCounts>,
+) {
+    let mut counts = WaitCounts::new();
+    for (event, count) in samples.flatten() {
+        *counts.entry(event.clone()).or_default() += count;
+    }
+    let total = counts.values().sum::<i64>() as f64;
     for (event, count) in counts {
         let percent = count as f64 / total * 100.0;
         if percent >= REPORTED_WAIT_PERCENT_MIN {
-            figures.add_figure(format!("wait_percent.{event}"), percent);
+            figures.add_figure(format!("{prefix}.{event}"), percent);
         }
     }
-    Ok(figures)
 }
