@@ -2,7 +2,6 @@
 
 use crate::{
     compute::{ComputeGuard, HostedCompute},
-    copy_starts::CopyStarts,
     lifecycle,
     load::LoadReporter,
     log::{LogThreads, start_log_threads},
@@ -13,6 +12,7 @@ use crate::{
     shared_buffers::BufferBudget,
     sharing::{Sample, UsageTable},
     snapshot::Snapshots,
+    start_limits::StartLimit,
     succession::Succession,
     verifiers::VerifierStore,
 };
@@ -44,7 +44,8 @@ pub struct Host {
     installations: BTreeMap<MajorVersion, Installation>,
     pub accounts: Accounts,
     pub launcher: Launcher,
-    pub copy_starts: CopyStarts,
+    pub copy_starts: StartLimit,
+    pub wakes: StartLimit,
     pub snapshots: Snapshots,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
@@ -99,7 +100,8 @@ impl Host {
             installations,
             accounts: Accounts::detect(options.first_user_id, &computes_directory)?,
             launcher: Launcher::start()?,
-            copy_starts: CopyStarts::new(options.concurrent_copy_starts),
+            copy_starts: StartLimit::for_copies(options.concurrent_copy_starts),
+            wakes: StartLimit::for_wakes(),
             snapshots: Snapshots::default(),
             log_threads: start_log_threads(
                 &node.client,

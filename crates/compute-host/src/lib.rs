@@ -5,7 +5,6 @@
 //! - [`log`] is the commit path.
 
 mod compute;
-mod copy_starts;
 mod earlier_hosts;
 mod host;
 mod ingress;
@@ -26,6 +25,7 @@ mod service_sessions;
 mod shared_buffers;
 mod sharing;
 mod snapshot;
+mod start_limits;
 mod stops;
 mod succession;
 mod template;
@@ -35,6 +35,7 @@ pub use options::{ComputeOptions, Options};
 
 use host::Host;
 use node::{Node, Role};
+use types::PageShard;
 
 /// An outage of the object store must not keep the host from exiting.
 const USAGE_UPLOAD_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
@@ -47,9 +48,28 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     }
     let host = Host::start(node.clone(), options.compute, options.storage)?;
     let router = service::create_router(&host);
+    let shared_host = host.clone();
+    let list_used_nodes = move || {
+        let computes = shared_host.list_computes();
+        let specs = Vec::from_iter(computes.iter().map(|compute| compute.get_spec()));
+        let nodes = specs.iter().flat_map(|spec| {
+            let members = spec.branch.log.configuration.iter_members();
+            let page_nodes = spec
+                .branch
+                .page_shards
+                .iter()
+                .flat_map(PageShard::iter_nodes);
+            members.map(|member| &member.node).chain(page_nodes)
+        });
+        nodes.map(|node| node.name.clone()).collect()
+    };
     tasks::spawn_critical_loop(
         "the reachability monitor",
-        node::watch_reachability(node.clone(), &[Role::LogNode, Role::PageNode]),
+        node::watch_reachability(
+            node.clone(),
+            &[Role::LogNode, Role::PageNode],
+            list_used_nodes,
+        ),
     );
     tasks::spawn_critical_task(
         "the report of staged states",

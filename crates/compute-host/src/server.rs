@@ -16,7 +16,6 @@ use commit_channel::{
     PROCESS_MEMORY_VARIABLE, WAKEUP_VARIABLE,
 };
 use compute_storage::{ComputeRole, ComputeStorage, Terms};
-use futures::future::OptionFuture;
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
 use std::{
@@ -73,8 +72,12 @@ impl Server {
         let (spec, term) = (compute.get_spec(), start.term);
         let is_new_copy =
             start.end.lsn == spec.branch.log.start.lsn && !spec.branch.ancestors.is_empty();
-        let _permit =
-            OptionFuture::from(is_new_copy.then(|| host.copy_starts.acquire_permit())).await;
+        let limit = if is_new_copy {
+            &host.copy_starts
+        } else {
+            &host.wakes
+        };
+        let _permit = limit.acquire_permit().await;
         let owner = directory.get_owner_id().map(|id| (id, id));
         let terms = Terms {
             previous: start.end.term,

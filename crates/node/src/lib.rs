@@ -8,6 +8,7 @@ mod identity_object;
 mod memory;
 mod options;
 mod pending_uploads;
+mod probe_targets;
 mod reachability;
 mod recent_tenants;
 mod record;
@@ -117,8 +118,10 @@ impl Node {
         };
         let client = rpc::Client::new(credentials.clone());
         let store_location = store_identity::format_location(&options.object_store);
+        let objects = ObjectClient::new(&options.object_store)?;
         let prober = store_probe::StoreProber {
-            objects: ObjectClient::new(&options.object_store)?,
+            directory: NodeDirectory::new(objects.clone(), client.clone()),
+            objects,
             location: store_location.clone(),
             client: client.clone(),
             own_address: address.clone(),
@@ -133,6 +136,7 @@ impl Node {
             machine: options.machine.unwrap_or_else(|| host.to_owned()),
             ..Condition::default()
         };
+        let directory = NodeDirectory::new(objects.clone(), client.clone());
         let node = Self {
             role,
             address: NodeAddress {
@@ -141,7 +145,10 @@ impl Node {
             },
             zone: options.zone,
             data_directory,
-            directory: NodeDirectory::new(objects.clone(), client.clone()),
+            directory: match role {
+                Role::Controller => directory.with_exact_listings(),
+                _ => directory,
+            },
             client,
             credentials,
             format,

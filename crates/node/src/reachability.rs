@@ -1,8 +1,10 @@
-//! Pings the storage nodes, so that a controller which reaches both sides of a partition can tell.
+//! Pings storage nodes, so that a controller which reaches both sides of a partition can tell.
 
+use crate::probe_targets::{RecentPeers, assign_targets};
 use crate::{Node, NodeRecord, Ping, PingPeer, Role};
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
+use types::FormatVersion;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,23 +18,51 @@ pub(crate) async fn ping_peer(node: Node, PingPeer { peer }: PingPeer) -> rpc::R
     Ok(ping.await.is_ok_and(|status| status.record.node == peer))
 }
 
-/// Keeps `Condition::unreachable_nodes` current for the nodes of `roles`.
-pub async fn watch_reachability(node: Node, roles: &[Role]) {
+/// Keeps `Condition::unreachable_nodes` current for the nodes of `roles` that `list_used_nodes` names,
+/// and for a share of the others.
+pub async fn watch_reachability(
+    node: Node,
+    roles: &[Role],
+    list_used_nodes: impl Fn() -> Vec<String>,
+) {
     let discover = async {
         loop {
             node.directory.refresh_records().await;
             tokio::time::sleep(DISCOVERY_INTERVAL).await;
         }
     };
-    tokio::join!(discover, ping_storage_nodes(&node, roles));
+    tokio::join!(discover, ping_storage_nodes(&node, roles, list_used_nodes));
 }
 
-async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
-    let mut failure_counts = HashMap::<String, u32>::new();
+async fn ping_storage_nodes(
+    node: &Node,
+    roles: &[Role],
+    list_used_nodes: impl Fn() -> Vec<String>,
+) {
+    let (mut failure_counts, mut recent_peers) =
+        (HashMap::<String, u32>::new(), RecentPeers::default());
+    let (mut known_nodes, mut assigned_names) = Default::default();
     loop {
         let next_round_at = Instant::now() + PING_INTERVAL;
-        let mut targets = node.directory.get_known_nodes();
-        targets.retain(|target| roles.contains(&target.role));
+        let current_nodes = node.directory.share_known_nodes();
+        if !Arc::ptr_eq(&known_nodes, &current_nodes) {
+            assigned_names = assign_targets(&current_nodes, &node.address.name, roles);
+            known_nodes = current_nodes;
+        }
+        let names = list_used_nodes()
+            .into_iter()
+            .chain(failure_counts.keys().cloned());
+        recent_peers.record_peers(names, Instant::now().into_std());
+        // A controller of format version 2 counts a node without a report as reachable.
+        let pings_all = !node.format.supports(FormatVersion::V3);
+        let is_target = |name: &String| {
+            pings_all || assigned_names.contains(name) || recent_peers.contains_peer(name)
+        };
+        let targets = known_nodes
+            .iter()
+            .filter(|it| roles.contains(&it.role) && is_target(&it.node.name));
+        let targets = Vec::from_iter(targets.cloned());
+        let probed_nodes = Vec::from_iter(targets.iter().map(|it| it.node.name.clone()));
         let reachable_disks = parking_lot::Mutex::new(Vec::new());
         let ping = async |NodeRecord { node: target, .. }| {
             let response = node
@@ -56,7 +86,11 @@ async fn ping_storage_nodes(node: &Node, roles: &[Role]) {
             .iter()
             .filter(|(_, count)| **count >= FAILED_PINGS_UNTIL_UNREACHABLE)
             .map(|(name, _)| name.clone());
+        node.peer_tenants
+            .lock()
+            .retain(|name, _| probed_nodes.contains(name));
         node.update_condition(|condition| {
+            condition.probed_nodes = Some(probed_nodes);
             condition.unreachable_nodes = unreachable.collect();
             condition.reachable_disks = reachable_disks.into_inner();
         });

@@ -66,7 +66,10 @@ pub struct Condition {
     /// How many have succeeded instead.
     #[serde(default)]
     pub successful_store_check_count: u32,
-    /// The names of the storage nodes that do not answer this compute host or page node.
+    /// The names of the storage nodes that this compute host or page node pings. `None` means all.
+    #[serde(default)]
+    pub probed_nodes: Option<Vec<String>>,
+    /// Those of them that do not answer.
     pub unreachable_nodes: Vec<String>,
     /// The log disks that answered the last ping of this compute host, page node or controller, without a fault.
     #[serde(default)]

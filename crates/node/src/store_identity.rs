@@ -316,7 +316,7 @@ impl Verification {
         &self,
         open_gate: impl FnOnce(StoreId),
     ) -> anyhow::Result<(StoreId, FormatVersion)> {
-        let mut warned_at = Instant::now();
+        let (started_at, mut warned_at) = (Instant::now(), Instant::now());
         let (
             Identity {
                 id, format_version, ..
@@ -341,7 +341,8 @@ impl Verification {
                 warned_at = Instant::now();
                 tracing::warn!("waiting for {}: {reason}", self.prober.location);
             }
-            sleep(RETRY_DELAY).await;
+            // A whole fleet may be waiting.
+            sleep((started_at.elapsed() / 10).clamp(RETRY_DELAY, BACKGROUND_RETRY_DELAY)).await;
         };
         self.format.raise_version(format_version);
         // A restart repeats the comparison for a new location that no peer has confirmed.

@@ -3,12 +3,14 @@
 //! A peer with other flags writes an object with a new name, which no copy can hold.
 
 use crate::{Node, NodeDirectory, NodeRecord, Role};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream};
 use object_client::ObjectClient;
+use rand::seq::SliceRandom;
 use rpc::ErrorKind;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+const CONCURRENT_CALL_COUNT: usize = 16;
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// A paused peer delays the first upload of a restarted log node by this much.
@@ -74,6 +76,8 @@ pub enum Evidence {
 
 pub struct StoreProber {
     pub objects: ObjectClient,
+    /// Reads through `objects`, which no gate holds.
+    pub directory: NodeDirectory,
     pub location: String,
     pub client: rpc::Client,
     pub own_address: String,
@@ -82,13 +86,15 @@ pub struct StoreProber {
 impl StoreProber {
     /// Asks the nodes that are registered in the store, until one gives a definite answer.
     pub async fn compare_with_peers(&self) -> Evidence {
-        let Some(peers) = self.list_peers().await else {
+        let Some(mut peers) = self.list_peers().await else {
             return Evidence::StoreFailure;
         };
-        let mut locations = FuturesUnordered::new();
-        for peer in &peers {
-            locations.push(async move { (peer, self.get_location(peer, CALL_TIMEOUT).await) });
-        }
+        peers.shuffle(&mut rand::rng());
+        let calls = peers
+            .iter()
+            .map(|peer| async move { (peer, self.get_location(peer, CALL_TIMEOUT).await) });
+        let mut locations =
+            stream::iter(Vec::from_iter(calls)).buffer_unordered(CONCURRENT_CALL_COUNT);
         let mut strongest = Evidence::NoPeer;
         while strongest < Evidence::SameStore
             && let Some((peer, location)) = locations.next().await
@@ -116,14 +122,7 @@ impl StoreProber {
     }
 
     async fn list_peers(&self) -> Option<Vec<NodeRecord>> {
-        let directory = NodeDirectory::new(self.objects.clone(), self.client.clone());
-        let objects = self.objects.with_timeout(STORE_TIMEOUT);
-        let (listing, ()) =
-            tokio::join!(objects.list_objects("nodes"), directory.refresh_records());
-        let mut records = directory.get_known_nodes();
-        listing
-            .ok()
-            .filter(|listing| listing.is_empty() || !records.is_empty())?;
+        let mut records = self.directory.list_some_nodes().await?;
         records.retain(|record| record.node.address != self.own_address);
         Some(records)
     }
@@ -133,7 +132,9 @@ impl StoreProber {
         peer: &NodeRecord,
         timeout: Duration,
     ) -> rpc::Result<Option<String>> {
+        // Every peer is asked, so the connection must not stay open.
         self.client
+            .create_separate_pool(None)
             .call_with_timeout(&peer.node.address, &GetStoreLocation, timeout)
             .await
     }

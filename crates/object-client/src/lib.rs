@@ -12,6 +12,7 @@ mod listing_check;
 mod options;
 mod read;
 mod request;
+mod retry_budget;
 mod write;
 mod write_durations;
 
@@ -68,6 +69,7 @@ pub struct ObjectClient {
     is_extensible: bool,
     accepts_slow_writes: bool,
     is_hedged: bool,
+    is_background: bool,
     gate: Option<watch::Receiver<bool>>,
     write_gate: Option<watch::Receiver<bool>>,
 }
@@ -82,6 +84,7 @@ struct Shared {
     read_permits: Semaphore,
     write_permits: Semaphore,
     hedge_permits: Semaphore,
+    retry_budgets: retry_budget::RetryBudgets,
     /// Of reads, and of writes.
     successful_call_counts: [std::sync::atomic::AtomicU64; 2],
     write_durations: write_durations::WriteDurations,
@@ -123,6 +126,7 @@ impl ObjectClient {
             read_permits: Semaphore::new(READ_REQUESTS_MAX),
             write_permits: Semaphore::new(WRITE_REQUESTS_MAX),
             hedge_permits: Semaphore::new(HEDGED_REQUESTS_MAX),
+            retry_budgets: Default::default(),
             successful_call_counts: Default::default(),
             write_durations: Default::default(),
         };
@@ -133,6 +137,7 @@ impl ObjectClient {
             is_extensible: false,
             accepts_slow_writes: false,
             is_hedged: true,
+            is_background: false,
             gate: None,
             write_gate: None,
         }
@@ -197,6 +202,16 @@ impl ObjectClient {
         Self {
             is_hedged,
             ..self.clone()
+        }
+    }
+
+    /// A clone for calls that no client waits for. They are not hedged, and while the store fails,
+    /// even their first attempts wait for the retry budget.
+    #[must_use]
+    pub fn with_background_priority(&self) -> Self {
+        Self {
+            is_background: true,
+            ..self.with_hedging(false)
         }
     }
 

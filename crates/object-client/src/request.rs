@@ -7,6 +7,7 @@ use futures::future::{Either, select};
 use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::retry_budget::RequestClass;
 use crate::{Error, ObjectClient, Result};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
@@ -163,11 +164,20 @@ impl Request<'_> {
         if is_adaptive {
             attempt_timeout = attempt_timeout.max(durations.get_duration(self.byte_count) * 3);
         }
+        let budget = self.client.shared.retry_budgets.get_budget(RequestClass {
+            prefix: self.get_prefix().to_owned(),
+            partition_index: self.client.get_partition_index(self.path),
+            is_write: matches!(self.method, Method::Put | Method::Delete),
+            is_background: self.client.is_background,
+        });
         loop {
+            let admission = budget.admit_attempt(backoff > BACKOFF_MIN).await;
             self.wait_for_gates(last_error).await?;
             let permit = permits.acquire().await;
             let started_at = Instant::now();
-            *last_error = match timeout(attempt_timeout, self.hedge_attempt(attempt)).await {
+            let result = timeout(attempt_timeout, self.hedge_attempt(attempt)).await;
+            admission.record_outcome(matches!(result, Ok(Ok(_))));
+            *last_error = match result {
                 Ok(Ok(value)) => {
                     if self.method == Method::Put {
                         durations.record_duration(self.byte_count, started_at.elapsed());

@@ -197,6 +197,15 @@ impl Branch {
         self.demand.borrow().configuration.is_some()
     }
 
+    pub fn list_log_nodes(&self) -> Vec<String> {
+        let demand = self.demand.borrow();
+        let members = demand
+            .configuration
+            .iter()
+            .flat_map(LogConfiguration::iter_members);
+        members.map(|member| member.node.name.clone()).collect()
+    }
+
     pub fn set_configuration(&self, configuration: &LogConfiguration) {
         self.demand.send_if_modified(|demand| {
             let known_generation = demand.configuration.as_ref().map(|known| known.generation);

@@ -65,9 +65,17 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     }
     let node = Node::start(Role::PageNode, options.node).await?;
     let registry = start_background_tasks(&node, options.branches, &plan)?;
+    let shared_registry = registry.clone();
+    let list_used_nodes = move || {
+        let branches = shared_registry.list_branches();
+        branches
+            .iter()
+            .flat_map(|branch| branch.list_log_nodes())
+            .collect()
+    };
     tasks::spawn_critical_loop(
         "the reachability monitor",
-        node::watch_reachability(node.clone(), &[Role::LogNode]),
+        node::watch_reachability(node.clone(), &[Role::LogNode], list_used_nodes),
     );
     let router = service::build_router(&registry).limit_response_memory(plan.response_bytes);
     let channels = channels::ChannelServer::create_handler(registry.clone(), plan.budget.as_u64());

@@ -41,8 +41,10 @@ pub async fn adopt_sessions(node: Node, router: Arc<Router>) {
             return;
         }
         let ask_host = async |host: NodeRecord| {
+            // Every host is asked, so the connection must not stay open.
             match node
                 .client
+                .create_separate_pool(None)
                 .call_with_timeout(&host.node.address, &GetSessionSocket, RETRY_DELAY)
                 .await
             {

@@ -26,6 +26,8 @@ use tokio::{
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Several connections keep a small response from waiting behind a large one.
 pub(crate) const CONNECTIONS_PER_ADDRESS: usize = 4;
+/// Without it, every node would in time have connections to every other.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Cheap to clone. A connection's task runs on the runtime of the call that opened it.
 #[derive(Clone)]
@@ -70,8 +72,8 @@ struct Calls {
     response_count: u64,
     /// Why the connection ended. Once set, `pending` stays empty.
     failure: Option<String>,
-    /// Set when a call timed out with no response on the connection, which then gets no new calls.
-    is_unresponsive: bool,
+    /// Set when the connection is idle, or a call timed out with no response on it. It gets no new calls.
+    is_retired: bool,
 }
 
 /// Removes a call from `Calls::pending` when its future completes or is dropped.
@@ -201,7 +203,7 @@ impl Connection {
 
     fn is_usable(&self) -> bool {
         let calls = self.calls.lock();
-        calls.failure.is_none() && !calls.is_unresponsive && !self.queue.is_closed()
+        calls.failure.is_none() && !calls.is_retired && !self.queue.is_closed()
     }
 
     async fn exchange_messages(
@@ -235,7 +237,7 @@ impl Connection {
                 .unwrap_or("connection closed".into())),
             Err(_) => {
                 let mut calls = calls.lock();
-                calls.is_unresponsive |= calls.response_count == response_count;
+                calls.is_retired |= calls.response_count == response_count;
                 Err(format!("no response within {timeout:?}"))
             }
         }
@@ -273,5 +275,20 @@ async fn run_connection(
     tokio::select! {
         result = read_responses => result,
         result = wire::write_messages(output, queue, zone) => result,
+        () = wait_until_idle(calls) => Err(io::Error::other("the connection was idle")),
+    }
+}
+
+/// Returns an interval after it has retired the connection, because a call may have just chosen it.
+async fn wait_until_idle(calls: &Mutex<Calls>) {
+    let mut response_count = 0;
+    loop {
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        let mut calls = calls.lock();
+        let is_idle = calls.pending.is_empty() && calls.response_count == response_count;
+        if is_idle && std::mem::replace(&mut calls.is_retired, true) {
+            return;
+        }
+        response_count = calls.response_count;
     }
 }

@@ -35,7 +35,7 @@ pub enum Fault {
     CrashLoop,
     /// A node lacks the object store, while another of its role has it.
     NoObjectStore,
-    /// A node cannot reach the storage nodes that it needs, or most compute hosts cannot reach it.
+    /// A node cannot reach the storage nodes that it needs, or most compute hosts that ping it fail.
     Partition,
 }
 
@@ -239,18 +239,31 @@ impl Observations {
         let far_count = others
             .filter(|(lower, upper)| is_far(*lower) && is_far(*upper))
             .count();
+        if far_count < 2 {
+            return false;
+        }
         let votes = self.list_clock_votes();
         matches!(node.record.role, Role::ComputeHost | Role::LogNode)
-            && far_count >= 2
             && votes.iter().filter(|vote| is_far(**vote)).count() * 2 > votes.len()
     }
 
     fn is_unreachable_for_most_hosts(&self, node: &Observation) -> bool {
         let name = &node.record.node.name;
-        let hosts = || self.iter_responsive(Role::ComputeHost);
-        let reports = hosts().filter(|(_, host)| host.condition.unreachable_nodes.contains(name));
+        let conditions = || {
+            self.iter_responsive(Role::ComputeHost)
+                .map(|(_, host)| &host.condition)
+        };
+        let report_count = conditions()
+            .filter(|it| it.unreachable_nodes.contains(name))
+            .count();
+        let probers = conditions().filter(|it| {
+            it.probed_nodes
+                .as_ref()
+                .is_none_or(|names| names.contains(name))
+        });
         node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE
-            && reports.count() * 2 > hosts().count()
+            && report_count > 0
+            && report_count * 2 > probers.count()
     }
 
     fn has_stalled_disk(&self, status: &NodeStatus) -> bool {
@@ -482,6 +495,16 @@ mod tests {
                 "{reports:?}"
             );
         }
+    }
+
+    #[test]
+    fn host_that_does_not_ping_a_node_has_no_vote_on_it() {
+        let mut nodes = observe_cluster();
+        report_unreachable(&mut nodes, "compute-1", "page-1");
+        assert_eq!(list_faulty(&nodes, Fault::Partition), "compute-1");
+        let status = nodes.0.get_mut("compute-2").unwrap().status.as_mut();
+        status.unwrap().condition.probed_nodes = Some(vec!["page-2".into()]);
+        assert_eq!(list_faulty(&nodes, Fault::Partition), "page-1");
     }
 
     #[test]

@@ -162,6 +162,10 @@ impl ClusterView for Controller {
 
 /// Keeps one ping task running for each registered node.
 pub async fn watch_nodes(controller: Arc<Controller>) {
+    tasks::spawn_critical_loop(
+        "the node summary",
+        publish_node_summaries(controller.clone()),
+    );
     loop {
         controller.node.directory.refresh_records().await;
         update_observations(&controller);
@@ -175,6 +179,16 @@ pub async fn watch_nodes(controller: Arc<Controller>) {
         });
         let metrics = controller.get_topology().format_metrics();
         controller.node.set_transient_metrics(metrics);
+        tokio::time::sleep(DISCOVERY_INTERVAL).await;
+    }
+}
+
+/// Keeps the summary of the node records current, without delaying `watch_nodes`.
+async fn publish_node_summaries(controller: Arc<Controller>) {
+    loop {
+        if let Err(error) = controller.node.directory.publish_summary().await {
+            tracing::debug!(%error, "cannot store the summary of the nodes");
+        }
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
     }
 }

@@ -94,7 +94,11 @@ async fn upload_frames(
     let frames = read_frames(shared, key, range.clone(), Visibility::Committed).await?;
     let object_range = ObjectRange::from_frames(&range, &frames)
         .with_context(|| format!("this node no longer has all frames of {range:?}"))?;
-    let archive = Archive::new(shared.objects.with_extensible_timeout(ATTEMPT_TIMEOUT), key);
+    let objects = match upload.priority {
+        Priority::Background => &shared.objects.with_background_priority(),
+        Priority::Requested => &shared.objects,
+    };
+    let archive = Archive::new(objects.with_extensible_timeout(ATTEMPT_TIMEOUT), key);
     let encoded = archive.encode_frames(frames).await?;
     let retained_bytes = encoded.get_length().max(UPLOAD_BYTES_MIN);
     drop(permit.split(permit.num_permits().saturating_sub(retained_bytes)));

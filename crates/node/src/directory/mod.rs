@@ -1,15 +1,18 @@
 //! Discovery of other nodes through their records under `nodes/` in the object store.
 
+mod listing;
+
 use crate::{NodeRecord, Role};
-use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
+use listing::{Completeness, Records};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rpc::{ErrorKind, Request};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 use types::envelope::Format;
 
@@ -34,6 +37,8 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct NodeDirectory {
     objects: ObjectClient,
     client: rpc::Client,
+    /// That of [`Self::refresh_records`].
+    completeness: Completeness,
     state: Arc<Mutex<State>>,
     /// Held during a refresh; the value is when the last one ended.
     refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
@@ -41,13 +46,28 @@ pub struct NodeDirectory {
 
 #[derive(Default)]
 struct State {
-    /// By object key, with the object's modification time.
-    records: BTreeMap<String, (SystemTime, NodeRecord)>,
+    records: Records,
+    /// The values of `records`.
+    nodes: Arc<[NodeRecord]>,
+    /// The summary that this process has stored last.
+    published: Records,
+    /// When the summary was first found absent.
+    summary_missed_at: Option<Instant>,
     /// The keys of the objects that the last complete listing could not decode.
     damaged_keys: BTreeSet<String>,
+    /// These two describe the last exact listing.
     listing_started_at: Option<Instant>,
     has_listing_failed: bool,
     preferred_controller: Option<String>,
+}
+
+impl State {
+    fn set_records(&mut self, records: Records) {
+        if self.records != records {
+            self.nodes = records.values().map(|(_, record)| record.clone()).collect();
+            self.records = records;
+        }
+    }
 }
 
 impl NodeDirectory {
@@ -55,19 +75,28 @@ impl NodeDirectory {
         Self {
             objects: objects.with_timeout(STORE_TIMEOUT),
             client,
+            completeness: Completeness::Eventual,
             state: Arc::default(),
             refreshed_at: Arc::default(),
         }
     }
 
+    /// For a controller, which writes the summary and therefore must not read it.
+    pub(crate) fn with_exact_listings(self) -> Self {
+        Self {
+            completeness: Completeness::Exact,
+            ..self
+        }
+    }
+
     /// Returns the nodes of the last listing, sorted by name.
     pub fn get_known_nodes(&self) -> Vec<NodeRecord> {
-        let state = self.state.lock();
-        state
-            .records
-            .values()
-            .map(|(_, record)| record.clone())
-            .collect()
+        self.share_known_nodes().to_vec()
+    }
+
+    /// The result is the same allocation for as long as no record changes.
+    pub(crate) fn share_known_nodes(&self) -> Arc<[NodeRecord]> {
+        self.state.lock().nodes.clone()
     }
 
     /// Returns the nodes of `role`, from a listing at most a second old if the store answers.
@@ -82,7 +111,7 @@ impl NodeDirectory {
         if refreshed_at.is_some_and(|time| time.elapsed() < LISTING_AGE_MAX) {
             return;
         }
-        self.run_listing(&mut refreshed_at).await;
+        self.run_listing(&mut refreshed_at, self.completeness).await;
     }
 
     /// After it succeeds, the known nodes include the record that `name` had during the call, if any.
@@ -91,7 +120,8 @@ impl NodeDirectory {
         let mut refreshed_at = self.refreshed_at.lock().await;
         // Concurrent calls share one listing.
         if self.state.lock().listing_started_at < Some(called_at) {
-            self.run_listing(&mut refreshed_at).await;
+            self.run_listing(&mut refreshed_at, Completeness::Exact)
+                .await;
         }
         let (state, key) = (self.state.lock(), format!("{PREFIX}{name}"));
         anyhow::ensure!(!state.has_listing_failed, "cannot list the nodes");
@@ -102,21 +132,32 @@ impl NodeDirectory {
     /// Returns every node that was registered during the call.
     pub(crate) async fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeRecord>> {
         let _guard = self.refreshed_at.lock().await;
-        self.read_records().await?;
+        self.read_records(Completeness::Exact).await?;
         if let Some(key) = self.state.lock().damaged_keys.first() {
             anyhow::bail!("{key} is damaged");
         }
         Ok(self.get_known_nodes())
     }
 
-    async fn run_listing(&self, refreshed_at: &mut Option<Instant>) {
+    /// Returns `None` if the nodes cannot be listed, or if some exist and none is readable.
+    pub(crate) async fn list_some_nodes(&self) -> Option<Vec<NodeRecord>> {
+        let _guard = self.refreshed_at.lock().await;
+        self.read_records(Completeness::Eventual).await.ok()?;
+        let state = self.state.lock();
+        (state.damaged_keys.is_empty() || !state.nodes.is_empty()).then(|| state.nodes.to_vec())
+    }
+
+    async fn run_listing(&self, refreshed_at: &mut Option<Instant>, completeness: Completeness) {
         let started_at = Instant::now();
-        let result = self.read_records().await;
+        let result = self.read_records(completeness).await;
         if let Err(error) = &result {
             tracing::debug!("cannot list the nodes: {error:#}");
         }
-        let mut state = self.state.lock();
-        (state.listing_started_at, state.has_listing_failed) = (Some(started_at), result.is_err());
+        if completeness == Completeness::Exact {
+            let mut state = self.state.lock();
+            (state.listing_started_at, state.has_listing_failed) =
+                (Some(started_at), result.is_err());
+        }
         *refreshed_at = Some(Instant::now());
     }
 
@@ -136,7 +177,10 @@ impl NodeDirectory {
     pub async fn remove_record(&self, name: &str) -> object_client::Result<()> {
         let key = format!("{PREFIX}{name}");
         self.objects.delete_object(&key).await?;
-        self.state.lock().records.remove(&key);
+        let mut state = self.state.lock();
+        let mut records = state.records.clone();
+        records.remove(&key);
+        state.set_records(records);
         Ok(())
     }
 
@@ -206,48 +250,8 @@ impl NodeDirectory {
     }
 
     fn get_known_nodes_of(&self, role: Role) -> Vec<NodeRecord> {
-        let mut records = self.get_known_nodes();
-        records.retain(|record| record.role == role);
-        records
-    }
-
-    async fn read_records(&self) -> anyhow::Result<()> {
-        let known = self.state.lock().records.clone();
-        let reads = self
-            .objects
-            .list_objects(PREFIX)
-            .await?
-            .into_iter()
-            .map(async |info| {
-                let record = match known.get(&info.key) {
-                    Some((modified_at, record)) if *modified_at == info.modified_at => {
-                        Ok(record.clone())
-                    }
-                    _ => match self.objects.get_object(&info.key).await? {
-                        Some(object) => FORMAT.decode(&object.bytes),
-                        None => return anyhow::Ok(None),
-                    },
-                };
-                Ok(Some((info, record)))
-            });
-        let results: Vec<_> = reads.collect::<FuturesUnordered<_>>().try_collect().await?;
-        let mut state = self.state.lock();
-        let reported_keys = std::mem::take(&mut state.damaged_keys);
-        state.records.clear();
-        for (info, result) in results.into_iter().flatten() {
-            let entry = match result {
-                Ok(record) => Some((info.modified_at, record)),
-                Err(error) => {
-                    if !reported_keys.contains(&info.key) {
-                        tracing::warn!(key = info.key, %error, "a node record is damaged; restart that node, or delete the object if the node is gone");
-                    }
-                    state.damaged_keys.insert(info.key.clone());
-                    known.get(&info.key).cloned()
-                }
-            };
-            state.records.extend(entry.map(|entry| (info.key, entry)));
-        }
-        Ok(())
+        let nodes = self.share_known_nodes();
+        nodes.iter().filter(|it| it.role == role).cloned().collect()
     }
 
     async fn call_any_controller<R: Request>(
