@@ -38,6 +38,9 @@ pub struct BranchDetails {
     pub log_nodes: Vec<String>,
     /// How many of the log's three members answer with an intact disk. Commits need two.
     pub available_log_node_count: usize,
+    /// Whether the whole log is in the object store, and has no log nodes until the next connection.
+    #[serde(default)]
+    pub is_parked: bool,
     pub page_nodes: Vec<String>,
     /// The standby of each shard that has one. A small or idle tenant has none.
     #[serde(default)]

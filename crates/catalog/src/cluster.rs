@@ -34,6 +34,9 @@ pub struct ClusterRecord {
     /// When each log node that has been down for longer than the repair delay was last up.
     pub lost_log_nodes: BTreeMap<String, Timestamp>,
     pub retention: RetentionRecord,
+    /// Whether the index of active tenants covers those that an earlier release has written.
+    #[serde(default)]
+    pub is_activity_indexed: bool,
 }
 
 /// The last pass over all tenants that has begun.

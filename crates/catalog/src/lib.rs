@@ -2,6 +2,7 @@
 //! schedule of maintenance work. No lock or object is shared by all tenants.
 
 mod access;
+mod activity;
 mod archived_head;
 mod changes;
 mod cluster;
@@ -10,6 +11,7 @@ mod encoding;
 mod final_operations;
 mod missed_fences;
 mod newest_versions;
+mod parking;
 mod purged_creations;
 mod record;
 mod requests;
@@ -23,6 +25,7 @@ mod version_1;
 mod version_2;
 
 pub use access::{Authority, PasswordSeed, TokenHash, TokenScope};
+pub use activity::Activation;
 pub use archived_head::ArchivedHead;
 pub use changes::{NewBranch, Refusal};
 pub use cluster::{ClusterRecord, PassState, RepairPass};

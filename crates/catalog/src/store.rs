@@ -79,7 +79,7 @@ impl Snapshot {
         self.get_record().ok_or_else(|| refuse_unknown_tenant(name))
     }
 
-    fn get_record(&self) -> Option<&Arc<TenantRecord>> {
+    pub(crate) fn get_record(&self) -> Option<&Arc<TenantRecord>> {
         match &self.stored {
             Some((Entry::Tenant(record), _)) => Some(record),
             _ => None,
@@ -91,7 +91,7 @@ impl Snapshot {
             .is_some_and(|record| version.is_newer_than(TenantVersion::from_record(record)))
     }
 
-    fn get_version(&self) -> u64 {
+    pub(crate) fn get_version(&self) -> u64 {
         self.stored
             .as_ref()
             .map_or(0, |(entry, _)| entry.get_version())
@@ -133,6 +133,8 @@ pub struct Catalog {
     pub(crate) observed_cluster: parking_lot::Mutex<ClusterRecord>,
     /// Set by `track_versions`.
     pub(crate) pending_versions: OnceLock<Arc<PendingVersions>>,
+    /// Set by `watch_activations`.
+    pub(crate) activations: OnceLock<tokio::sync::mpsc::UnboundedSender<crate::Activation>>,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
     /// Makes the version comparison and the insertion into `cache` atomic.
     cache_update_lock: parking_lot::Mutex<()>,
@@ -152,6 +154,7 @@ impl Catalog {
             suggested_heads: SuggestedHeads::default(),
             observed_cluster: Default::default(),
             pending_versions: OnceLock::new(),
+            activations: OnceLock::new(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })
@@ -474,6 +477,7 @@ impl Catalog {
     ) -> Result<CasOutcome, Error> {
         let key = stored::get_tenant_key(name);
         let bytes = entry.encode(rand::random(), self.format.get_version())?;
+        self.announce_activation(expected, &entry);
         let expected = expected.stored.as_ref().map(|(_, version)| version);
         let observed_at = BootInstant::now();
         let outcome = self

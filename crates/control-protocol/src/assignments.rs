@@ -96,6 +96,34 @@ fn plan_compute_move(
     })
 }
 
+/// Returns the host for the next compute of a parked branch, which no host runs.
+pub(crate) fn choose_wake_host(
+    topology: &Topology,
+    tenant: TenantId,
+    branch: &BranchRecord,
+) -> NodeAddress {
+    let host = &branch.compute_host;
+    let should_leave =
+        topology.is_down(host) || topology.is_draining(host) || topology.is_overloaded(host);
+    let planned = should_leave.then(|| plan_compute_move(topology, tenant, branch));
+    planned
+        .flatten()
+        .map_or_else(|| host.clone(), |it| it.target)
+}
+
+/// Returns a draining node that has a page shard of `tenant`, or the compute of a log that is not parked.
+pub fn find_draining_node<'a>(
+    topology: &Topology,
+    tenant: &'a TenantRecord,
+) -> Option<&'a NodeAddress> {
+    let branches = tenant
+        .iter_branches()
+        .filter(|it| !it.log_configuration.is_parked());
+    let page_nodes = tenant.page_shards.iter().flat_map(PageShard::iter_nodes);
+    let mut nodes = page_nodes.chain(branches.map(|branch| &branch.compute_host));
+    nodes.find(|node| topology.is_draining(node))
+}
+
 /// Moves the tenant's page shards, and the compute of `branch`, off nodes that are down.
 pub async fn fail_over(
     environment: &impl Environment,
@@ -234,12 +262,8 @@ pub async fn run_with_failover<T, F: Future<Output = Result<T>>>(
         result => return result,
     };
     let mut latest = tenant.clone();
-    if branch.is_some_and(|id| {
-        tenant
-            .get_branch(id)
-            .is_ok_and(|it| !it.successors.is_empty())
-    }) {
-        // A start resolves the successors, which can change the writer generation.
+    if branch.is_some() && !tenant.is_deleted {
+        // The resolution of successors at a start, and parking, change the writer generation.
         latest = get_available_tenant(environment, &tenant.name, Duration::ZERO).await?;
     }
     let deadline = environment.get_monotonic_time() + DETECTION_TIMEOUT;
@@ -260,6 +284,9 @@ pub async fn plan_assignment_moves(
     tenant: &TenantRecord,
     rebalances: bool,
 ) -> Option<HandOverPlan> {
+    if !rebalances && find_draining_node(topology, tenant).is_none() {
+        return None;
+    }
     let topology = &topology
         .clone()
         .restrict_to_version(tenant.postgres_major_version);
@@ -267,7 +294,9 @@ pub async fn plan_assignment_moves(
     let shards = shards::plan_moves(topology, tenant, rebalances);
     let mut computes = Vec::new();
     for branch in tenant.iter_branches() {
+        // A parked branch gets its host at its wake.
         if should_leave(&branch.compute_host)
+                && !branch.log_configuration.is_parked()
                 && let Some(planned) = plan_compute_move(topology, tenant.id, branch)
                 // Rebalancing alone never closes a client's connection.
                 && (topology.is_draining(&branch.compute_host)
@@ -319,29 +348,39 @@ pub async fn move_assignments(
 /// Its branches move only at an undelete.
 pub async fn release_draining_hosts(
     environment: &impl Environment,
+    topology: &Topology,
     tenant: &TenantRecord,
 ) -> Result<()> {
-    let topology = environment.get_topology();
     let mut branches = Vec::from_iter(tenant.iter_branches());
     branches
         .retain(|it| tenant.recoverable_since.is_some() && topology.is_draining(&it.compute_host));
-    try_for_each_branch(branches.into_iter(), async |branch| {
-        let request = HandOverCompute {
-            key: tenant.get_key(branch),
-            writer_generation: branch.writer_generation,
-            target: None,
-            may_end_sessions: false,
-            keeps_long_transactions: false,
-        };
-        match request_hand_over(environment, &branch.compute_host, &request).await? {
-            Some(HandOverOutcome::Declined) => Err(Error::new_unavailable(format!(
-                "the compute of branch {:?} has not stopped yet",
-                branch.name
-            ))),
-            _ => Ok(()),
-        }
+    try_for_each_branch(branches.into_iter(), |branch| {
+        release_suspended_compute(environment, tenant, branch)
     })
     .await
+}
+
+/// Fails if the host of `branch` has a compute of it. Otherwise that host has uploaded the saved state,
+/// and for some seconds starts no compute in this writer generation, or it is down.
+pub(crate) async fn release_suspended_compute(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<()> {
+    let request = HandOverCompute {
+        key: tenant.get_key(branch),
+        writer_generation: branch.writer_generation,
+        target: None,
+        may_end_sessions: false,
+        keeps_long_transactions: false,
+    };
+    match request_hand_over(environment, &branch.compute_host, &request).await? {
+        Some(HandOverOutcome::Declined) => Err(Error::new_unavailable(format!(
+            "the compute of branch {:?} has not stopped yet",
+            branch.name
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Returns `None` if `host` is down.

@@ -6,7 +6,7 @@ use crate::{
     clock::run_until_timeout,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
-    fences, logs,
+    fences, logs, parking,
     records::{self, try_for_each_branch},
     successors,
 };
@@ -171,6 +171,8 @@ pub(crate) async fn start_compute(
     tenant: &TenantRecord,
     id: BranchId,
 ) -> Result<outcomes::Compute> {
+    let woken = parking::wake_log(environment, tenant, id).await?;
+    let tenant = woken.as_deref().unwrap_or(tenant);
     let branch = tenant.get_live_branch(id)?;
     let request = StartCompute {
         spec: tenant.build_compute_spec(branch),
@@ -223,6 +225,7 @@ pub async fn distribute_password(
     let ids: Vec<BranchId> = tenant
         .iter_branches()
         .filter(|branch| branch.state == BranchState::Live || fences::needs_fence(branch))
+        .filter(|branch| !branch.log_configuration.is_parked())
         .map(|branch| branch.id)
         .collect();
     let update_branch = |id| {
@@ -261,6 +264,7 @@ pub async fn refresh_passwords(
     let mut by_host = BTreeMap::<_, BTreeMap<_, _>>::new();
     for branch in branches {
         if branch.state == BranchState::Live
+            && branch.has_active_log()
             && branch.log_configuration.get_credentials_version() > 0
         {
             let rotated = by_host.entry(&branch.compute_host).or_default();
@@ -297,7 +301,7 @@ pub async fn distribute_settings(
 ) -> Result<()> {
     let branches = tenant
         .iter_branches()
-        .filter(|branch| branch.state == BranchState::Live);
+        .filter(|branch| branch.state == BranchState::Live && branch.has_active_log());
     let results = records::map_branches(branches, |branch| {
         let id = branch.id;
         run_or_fence(environment, tenant.clone(), id, move |tenant| async move {
@@ -313,6 +317,10 @@ pub(crate) async fn store_rotation_mark(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
+    if branch.log_configuration.is_parked() {
+        // The configuration of the next wake inherits the mark.
+        return Ok(());
+    }
     if logs::is_quorum_destroyed(environment, branch) {
         // A fence carries the mark too, and is repeated if the disks return.
         return logs::fence_log(environment, tenant, branch).await;

@@ -116,6 +116,7 @@ pub trait LogNodes {
     async fn read_clock(&self, node: &NodeAddress) -> rpc::Result<Timestamp>;
     async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition>;
     async fn resolve_head(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError>;
+    async fn seal_log(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError>;
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition>;
     async fn fence_writers(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn fence_members(&self, log: &CatalogLog, members: &[LogMember]) -> rpc::Result<()>;

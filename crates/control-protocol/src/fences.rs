@@ -136,7 +136,8 @@ pub async fn fence_if_needed(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<()> {
-    if !needs_fence(branch) {
+    // A parked log has no writer, and its next members reject the record's generation.
+    if !needs_fence(branch) || branch.log_configuration.is_parked() {
         return Ok(());
     }
     // A clean stop keeps the exact values of sequences, and releases the lease. The fence does not

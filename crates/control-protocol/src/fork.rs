@@ -246,14 +246,19 @@ async fn get_target_range<'a>(
     source: &'a BranchRecord,
     request: &ForkRequest,
 ) -> std::result::Result<SearchRange<'a>, Failure> {
-    let resolve_head = async || {
+    let confirm_time = async || {
         // Without a quorum of disks, only the archive answers, and that needs no clock.
         if matches!(request.target, Target::Time(_))
             && !logs::is_quorum_destroyed(environment, source)
         {
             log_clocks::confirm_request_time(environment, source, request.clock).await?;
         }
-        logs::resolve_head(environment, tenant, source).await
+        Ok::<_, Error>(())
+    };
+    // The publication checks that the source still has this configuration.
+    let resolve_head = async || {
+        confirm_time().await?;
+        logs::resolve_recorded_head(environment, tenant, source).await
     };
     let get_head_range = async || match resolve_head().await {
         Ok(head) => Ok(SearchRange {
@@ -307,7 +312,8 @@ async fn get_target_range<'a>(
     }
     if time > request.clock.received_at {
         let archive = async {
-            let head = resolve_head().await?;
+            confirm_time().await?;
+            let head = logs::resolve_head(environment, tenant, source).await?;
             logs::archive_head(environment, &head).await?;
             // Keeps the suggested instant restorable if the log quorum or the uploads fail next.
             let archived = ArchivedHead {

@@ -15,13 +15,22 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Returns once `clock.received_at` is in the past for two log nodes of `branch` that agree with
-/// `clock`. Only then does a later head hold every commit that is acknowledged by that time.
+/// `clock`. Only then does a later head hold every commit that is acknowledged by that time. For a
+/// parked log, the nodes that a wake would choose answer.
 pub async fn confirm_request_time(
     environment: &impl Environment,
     branch: &BranchRecord,
     clock: RequestClock,
 ) -> Result<()> {
-    let members = branch.log_configuration.iter_members();
+    let substitute = (branch.log_configuration.is_parked())
+        .then(|| {
+            environment
+                .get_topology()
+                .choose_log_configuration(branch.id)
+        })
+        .transpose()?;
+    let configuration = substitute.as_ref().unwrap_or(&branch.log_configuration);
+    let members = configuration.iter_members();
     let nodes = BTreeSet::from_iter(members.map(|member| &member.node));
     let confirmations = FuturesUnordered::new();
     for node in nodes {

@@ -54,13 +54,19 @@ async fn run_with_timeout<T, E: Into<Error>>(
 
 /// Returns whether most members' disks are declared destroyed, or replaced on their nodes.
 pub fn is_quorum_destroyed(environment: &impl Environment, branch: &BranchRecord) -> bool {
-    let (topology, members) = (
-        environment.get_topology(),
-        &branch.log_configuration.members,
-    );
+    !branch.log_configuration.is_parked()
+        && has_lost_quorum(environment, &environment.get_topology(), branch)
+}
+
+pub(crate) fn has_lost_quorum(
+    environment: &impl Environment,
+    topology: &Topology,
+    branch: &BranchRecord,
+) -> bool {
+    let members = &branch.log_configuration.members;
     let destroyed = members
         .iter()
-        .filter(|member| lost_disks::is_member_lost(environment, &topology, member));
+        .filter(|member| lost_disks::is_member_lost(environment, topology, member));
     destroyed.count() * 2 > members.len()
 }
 
@@ -96,6 +102,22 @@ pub async fn resolve_head(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<Head> {
+    let head = resolve_recorded_head(environment, tenant, branch).await?;
+    if !head.is_sealed {
+        return Ok(head);
+    }
+    // The branch may have woken on other members. This update only reads, also a deleted tenant.
+    let current = environment.update_logs(tenant, |_| Ok(())).await?;
+    resolve_recorded_head(environment, &current, current.get_branch(branch.id)?).await
+}
+
+/// Like `resolve_head`, provided that the catalog still has the configuration of `branch` at some
+/// time after the call began, which the caller checks.
+pub(crate) async fn resolve_recorded_head(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<Head> {
     if is_quorum_destroyed(environment, branch) {
         return Err(Error::new_unavailable(format!(
             "most log disks of branch {:?} are lost; restore it to its latest restorable instant, and promote the copy",
@@ -104,6 +126,18 @@ pub async fn resolve_head(
     }
     let head = maintain_log(environment, tenant, branch, |log| async move {
         environment.resolve_head(&log).await
+    });
+    run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, head).await
+}
+
+/// Returns the final end of the sealed log of `branch`, once no earlier writer holds a lease.
+pub(crate) async fn seal_log(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<Head> {
+    let head = maintain_log(environment, tenant, branch, |log| async move {
+        environment.seal_log(&log).await
     });
     run_with_timeout(environment, QUORUM_TIMEOUT, NO_QUORUM, head).await
 }
@@ -265,15 +299,15 @@ pub async fn confirm_members(
     run_with_timeout(environment, QUORUM_TIMEOUT, failure, confirmation).await
 }
 
-/// Lets the members that `joint` removes discard their copies. Safety does not depend on it.
+/// Lets the members of `previous` that the log has left discard their copies. Safety does not depend on it.
 pub fn announce_configuration(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,
-    joint: &LogConfiguration,
+    previous: &LogConfiguration,
 ) {
     let spec = tenant.build_log_spec(branch);
-    let mut removed = joint.members.clone();
+    let mut removed = previous.members.clone();
     removed.retain(|member| !spec.configuration.members.contains(member));
     environment.retire_members(spec, removed);
 }

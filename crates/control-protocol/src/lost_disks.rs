@@ -111,14 +111,19 @@ pub async fn fence_returned_disks(
 }
 
 /// Records the disks of the members whose nodes were removed. The removal records only a node's last disk.
+/// Returns a later topology if `topology` lacks a member's node.
 pub async fn record_removed_members(
     environment: &impl Environment,
+    topology: &Topology,
     tenant: &TenantRecord,
-) -> Result<()> {
+) -> Result<Option<Topology>> {
     let mut visited_members = BTreeSet::new();
     for branch in tenant.iter_branches() {
         for member in branch.log_configuration.iter_members() {
-            if !visited_members.insert(member) || is_recorded(environment, member.disk) {
+            if topology.is_listed(&member.node)
+                || !visited_members.insert(member)
+                || is_recorded(environment, member.disk)
+            {
                 continue;
             }
             let topology = calls::get_topology_with(environment, &[&member.node]).await?;
@@ -134,5 +139,5 @@ pub async fn record_removed_members(
             }
         }
     }
-    Ok(())
+    Ok((!visited_members.is_empty()).then(|| environment.get_topology()))
 }

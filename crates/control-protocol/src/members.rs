@@ -6,9 +6,10 @@ use crate::{
     computes, confirmation,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
-    logs, lost_disks,
+    log_balance::LogTargets,
+    logs, lost_disks, parking,
     placement::Topology,
-    records::{is_purging, map_branches},
+    records::map_branches,
 };
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -27,11 +28,28 @@ pub struct RepairOutcome {
     pub is_degraded: bool,
 }
 
+/// What one repair of a tenant's logs acts on.
+#[derive(Clone, Copy)]
+pub struct Repair<'a> {
+    /// May be shared by many tenants.
+    pub topology: &'a Topology,
+    pub targets: &'a LogTargets,
+    /// Exempts the changes from the rate limit, and so puts them ahead of a pass.
+    pub is_urgent: bool,
+}
+
+/// Returns whether `repair_logs` would replace a member of the log of `branch`, or finish doing so.
+pub fn needs_new_members(topology: &Topology, branch: &BranchRecord) -> bool {
+    branch.has_active_log()
+        && (branch.log_configuration.next_members.is_some()
+            || choose_target(topology, branch, None).is_some())
+}
+
 /// Returns other members than those to which the log is changing or, without a change, than its own.
 fn choose_target(
     topology: &Topology,
     branch: &BranchRecord,
-    rebalances: bool,
+    planned: Option<&Vec<LogMember>>,
 ) -> Option<Vec<LogMember>> {
     let LogConfiguration {
         members,
@@ -40,7 +58,10 @@ fn choose_target(
     } = &branch.log_configuration;
     // A target that has become faulty itself is replaced or reverted, so a change cannot get stuck.
     let target = next_members.as_ref().unwrap_or(members);
-    let replacement = topology.choose_next_members(branch.id, target, rebalances);
+    let planned = planned.filter(|planned| *planned != target);
+    let replacement = topology
+        .choose_next_members(branch.id, planned.unwrap_or(target))
+        .or_else(|| planned.cloned());
     let cannot_join = |member: &LogMember| {
         let node = topology.find_node(&member.node.name);
         !members.contains(member)
@@ -52,7 +73,7 @@ fn choose_target(
         .iter()
         .any(cannot_join)
     {
-        let reverted = topology.choose_next_members(branch.id, members, false);
+        let reverted = topology.choose_next_members(branch.id, members);
         return reverted.or_else(|| Some(members.clone()));
     }
     replacement
@@ -61,11 +82,12 @@ fn choose_target(
 /// Deleting a branch whose log is beyond repair lets passes and drains complete again.
 fn is_abandoned(
     environment: &impl Environment,
+    topology: &Topology,
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> bool {
     (tenant.is_deleted || branch.state != BranchState::Live)
-        && logs::is_quorum_destroyed(environment, branch)
+        && logs::has_lost_quorum(environment, topology, branch)
 }
 
 fn refuse_repair<T>(branch: &BranchRecord, reason: &str) -> Result<T> {
@@ -79,11 +101,11 @@ fn refuse_repair<T>(branch: &BranchRecord, reason: &str) -> Result<T> {
 fn plan_joint_configuration(
     topology: &Topology,
     branch: &BranchRecord,
-    rebalances: bool,
+    planned: Option<&Vec<LogMember>>,
     format_version: FormatVersion,
 ) -> Result<Option<LogConfiguration>> {
     let mut joint = branch.log_configuration.clone();
-    if let Some(members) = choose_target(topology, branch, rebalances) {
+    if let Some(members) = choose_target(topology, branch, planned) {
         let is_added = |member: &&LogMember| joint.iter_members().all(|other| other != *member);
         let added = members.iter().filter(is_added);
         let incarnations: Vec<_> = added
@@ -118,10 +140,10 @@ fn plan_joint_configuration(
 pub async fn repair_logs(
     environment: &impl Environment,
     mut tenant: Arc<TenantRecord>,
-    rebalances: bool,
+    repair: Repair<'_>,
 ) -> Result<RepairOutcome> {
     for _ in 0..ROTATION_RETRY_COUNT {
-        let error = match attempt_log_repairs(environment, &tenant, rebalances).await {
+        let error = match attempt_log_repairs(environment, &tenant, repair).await {
             Ok(outcome) => return Ok(outcome),
             Err(error) => error,
         };
@@ -130,24 +152,26 @@ pub async fn repair_logs(
             _ => return Err(error),
         }
     }
-    attempt_log_repairs(environment, &tenant, rebalances).await
+    attempt_log_repairs(environment, &tenant, repair).await
 }
 
 async fn attempt_log_repairs(
     environment: &impl Environment,
     tenant: &TenantRecord,
-    rebalances: bool,
+    repair: Repair<'_>,
 ) -> Result<RepairOutcome> {
-    lost_disks::record_removed_members(environment, tenant).await?;
-    let topology = environment.get_topology();
-    let branches = tenant
-        .iter_branches()
-        .filter(|branch| !is_purging(branch) && !is_abandoned(environment, tenant, branch));
+    let discovered =
+        lost_disks::record_removed_members(environment, repair.topology, tenant).await?;
+    let topology = discovered.as_ref().unwrap_or(repair.topology);
+    let repair = Repair { topology, ..repair };
+    let branches = tenant.iter_branches().filter(|branch| {
+        branch.has_active_log() && !is_abandoned(environment, topology, tenant, branch)
+    });
     let mut branches = Vec::from_iter(branches);
-    sort_by_urgency(environment, &topology, &mut branches).await;
+    sort_by_urgency(environment, topology, &mut branches).await;
     let results = map_branches(branches.into_iter(), async |branch| {
-        let fence = lost_disks::fence_returned_disks(environment, &topology, tenant, branch).await;
-        let outcome = repair_log(environment, &topology, tenant, branch, rebalances).await;
+        let fence = lost_disks::fence_returned_disks(environment, topology, tenant, branch).await;
+        let outcome = repair_log(environment, tenant, branch, repair).await;
         fence.and(outcome)
     });
     let mut total = RepairOutcome::default();
@@ -167,7 +191,7 @@ async fn sort_by_urgency(
 ) {
     let change_count = branches
         .iter()
-        .filter_map(|branch| choose_target(topology, branch, false))
+        .filter_map(|branch| choose_target(topology, branch, None))
         .count();
     if change_count > UNORDERED_CHANGES_MAX {
         let listing = computes::list_running_computes(environment);
@@ -179,18 +203,23 @@ async fn sort_by_urgency(
 
 async fn repair_log(
     environment: &impl Environment,
-    topology: &Topology,
     tenant: &TenantRecord,
     branch: &BranchRecord,
-    rebalances: bool,
+    repair: Repair<'_>,
 ) -> Result<RepairOutcome> {
+    if branch.log_configuration.is_sealed {
+        parking::complete_parking(environment, tenant, branch).await?;
+        return Ok(RepairOutcome::default());
+    }
+    let (topology, planned) = (repair.topology, repair.targets.get(&branch.id));
     let confirmation = confirmation::confirm_log(environment, topology, tenant, branch).await;
     let format_version = environment.get_format_version();
-    let Some(joint) = plan_joint_configuration(topology, branch, rebalances, format_version)?
-    else {
+    let Some(joint) = plan_joint_configuration(topology, branch, planned, format_version)? else {
         return confirmation.and(check_members(topology, branch, false));
     };
-    environment.wait_for_repair_permit().await;
+    if !repair.is_urgent {
+        environment.wait_for_repair_permit().await;
+    }
     let tenant = change_members(environment, tenant, branch.id, joint).await?;
     let branch = tenant.get_branch(branch.id)?;
     confirmation::confirm_log(environment, topology, &tenant, branch).await?;

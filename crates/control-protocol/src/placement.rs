@@ -75,7 +75,12 @@ pub fn compute_hash(seed: u64, name: &str) -> u64 {
 
 impl Topology {
     pub fn find_node(&self, name: &str) -> Option<&NodeView> {
-        self.nodes.iter().find(|node| node.record.node.name == name)
+        let sorted_index = self
+            .nodes
+            .binary_search_by_key(&name, |node| &node.record.node.name);
+        // Callers take work from a node that is not found, so that must not rest on the order.
+        let find_unsorted = || self.nodes.iter().find(|node| node.record.node.name == name);
+        sorted_index.map_or_else(|_| find_unsorted(), |index| Some(&self.nodes[index]))
     }
 
     pub fn iter_role(&self, role: Role) -> impl Iterator<Item = &NodeView> {
@@ -91,7 +96,8 @@ impl Topology {
     }
 
     pub fn is_listed(&self, address: &NodeAddress) -> bool {
-        self.nodes.iter().any(|node| node.record.node == *address)
+        self.find_node(&address.name)
+            .is_some_and(|node| node.record.node == *address)
     }
 
     /// A node that is not listed counts as removed, unless no node is known yet. A caller that
@@ -118,6 +124,14 @@ impl Topology {
     /// Treats the compute hosts that missed their latest ping as not answering, if another accepts work.
     pub fn avoid_silent_hosts(mut self) -> Self {
         self.avoid_hosts(|host| host.has_missed_ping);
+        self
+    }
+
+    /// Treats the log nodes that missed their latest ping as not answering.
+    pub(crate) fn avoid_silent_log_nodes(mut self) -> Self {
+        for node in &mut self.nodes {
+            node.is_answering &= node.record.role != Role::LogNode || !node.has_missed_ping;
+        }
         self
     }
 
@@ -283,6 +297,8 @@ impl Topology {
             })?;
         Ok(LogConfiguration {
             credentials_version: None,
+            is_sealed: false,
+            base: None,
             generation: 1,
             // An unavailable member may return in its last incarnation, with no repair pass.
             initial_incarnations: members
@@ -296,25 +312,17 @@ impl Topology {
     }
 
     /// Returns better members than `current`, if some are faulty, are draining or share a zone, and
-    /// replacements exist. With `rebalances`, healthy members are replaced by preferred ones too.
+    /// replacements exist.
     pub fn choose_next_members(
         &self,
         branch: BranchId,
         current: &[LogMember],
-        rebalances: bool,
     ) -> Option<Vec<LogMember>> {
-        // A lost node's logs are spread over all others, instead of doubling its neighbour's load.
-        let mut candidates = if rebalances {
-            self.rank_log_nodes(branch)
-        } else {
-            self.rank_nodes(Role::LogNode, branch.0)
-        };
-        candidates.retain(|node| node.accepts_work());
         let (mut kept, mut fallback) = (Vec::new(), Vec::new());
         for member in current {
             match self.find_node(&member.node.name) {
                 Some(node) if node.is_answering && node.to_member().as_ref() != Some(member) => {}
-                Some(node) if node.is_lost || node.is_draining || rebalances => {
+                Some(node) if node.is_lost || node.is_draining => {
                     fallback.push(NodeView {
                         record: NodeRecord {
                             node: member.node.clone(),
@@ -328,6 +336,12 @@ impl Topology {
                 None => {}
             }
         }
+        if kept.len() == LOG_MEMBER_COUNT && !self.shares_zone(&kept) {
+            return None;
+        }
+        // A lost node's logs are spread over all others, instead of doubling its neighbour's load.
+        let mut candidates = self.rank_nodes(Role::LogNode, branch.0);
+        candidates.retain(|node| node.accepts_work());
         // Where replacements are too few, current members stay.
         candidates.extend(&fallback);
         let mut members = self.complete_members(kept, &candidates)?;
@@ -365,11 +379,16 @@ impl Topology {
 
     /// Changes whenever some tenant may need repair, or a repair may have become possible.
     pub fn compute_repair_hash(&self) -> u64 {
-        let is_relevant = |node: &&NodeView| {
-            let role = node.record.role;
-            role == Role::LogNode || self.iter_role(role).any(|other| other.is_draining)
-        };
-        let nodes = self.nodes.iter().filter(is_relevant);
+        let mut roles = vec![Role::LogNode];
+        for node in &self.nodes {
+            if node.is_draining && !roles.contains(&node.record.role) {
+                roles.push(node.record.role);
+            }
+        }
+        let nodes = self
+            .nodes
+            .iter()
+            .filter(|node| roles.contains(&node.record.role));
         nodes.fold(1, |hash, node| {
             let state = (
                 &node.record,
@@ -580,15 +599,13 @@ pub(crate) mod tests {
             let healthy = topology.clone();
             topology.nodes[4..].iter_mut().for_each(mark_lost);
             let members = topology.choose_log_configuration(branch).unwrap().members;
-            assert_eq!(topology.choose_next_members(branch, &members, false), None);
+            assert_eq!(topology.choose_next_members(branch, &members), None);
 
-            let next = healthy
-                .choose_next_members(branch, &members, false)
-                .unwrap();
+            let next = healthy.choose_next_members(branch, &members).unwrap();
             let zone_indexes: Vec<_> = get_disks(&next).iter().map(|disk| disk / 2).collect();
             assert_eq!(zone_indexes, [0, 1, 2]);
             assert_eq!(next.iter().filter(|it| members.contains(it)).count(), 2);
-            assert_eq!(healthy.choose_next_members(branch, &next, false), None);
+            assert_eq!(healthy.choose_next_members(branch, &next), None);
         }
     }
 
@@ -597,27 +614,23 @@ pub(crate) mod tests {
         let branch = BranchId(1);
         let mut topology = create_topology(&["a", "b", "c"]);
         let members = topology.choose_log_configuration(branch).unwrap().members;
-        assert_eq!(topology.choose_next_members(branch, &members, true), None);
+        assert_eq!(topology.choose_next_members(branch, &members), None);
 
         mark_lost(&mut topology.nodes[0]);
-        assert_eq!(topology.choose_next_members(branch, &members, false), None);
+        assert_eq!(topology.choose_next_members(branch, &members), None);
         assert_eq!(
             topology.choose_log_configuration(branch).unwrap().members,
             members
         );
 
         topology.nodes[1].record.disk = Some(DiskId(9));
-        let next = topology
-            .choose_next_members(branch, &members, false)
-            .unwrap();
+        let next = topology.choose_next_members(branch, &members).unwrap();
         assert_eq!(get_disks(&next), [0, 9, 2]);
 
         let mut topology = create_topology(&["a", "b", "c", "c", "a"]);
-        assert_eq!(topology.choose_next_members(branch, &members, false), None);
+        assert_eq!(topology.choose_next_members(branch, &members), None);
         mark_lost(&mut topology.nodes[0]);
-        let next = topology
-            .choose_next_members(branch, &members, false)
-            .unwrap();
+        let next = topology.choose_next_members(branch, &members).unwrap();
         assert_eq!(get_disks(&next), [1, 2, 4]);
     }
 }

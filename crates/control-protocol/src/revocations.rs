@@ -31,7 +31,10 @@ pub async fn store_revocation(environment: &impl Environment, tenant: &TenantRec
 pub async fn confirm_tokens(environment: &impl Environment, tenant: &TenantRecord) -> bool {
     let mut checks = FuturesUnordered::new();
     for branch in tenant.iter_branches() {
-        if branch.state == BranchState::Live && checks.len() < QUERIED_LOG_COUNT {
+        if branch.state == BranchState::Live
+            && !branch.log_configuration.is_sealed
+            && checks.len() < QUERIED_LOG_COUNT
+        {
             checks.push(check_log(environment, tenant, branch));
         }
     }

@@ -44,6 +44,13 @@ impl Topology {
             .count()
     }
 
+    pub(crate) fn shares_zone(&self, members: &[LogMember]) -> bool {
+        let mut nodes = members
+            .iter()
+            .filter_map(|it| self.find_node(&it.node.name));
+        nodes.any(|node| self.count_members_in_zone(members, node) > 1)
+    }
+
     /// Replaces `members` that share a zone by the first `candidates` of the zones that have none.
     pub(crate) fn spread_over_zones(
         &self,

@@ -136,6 +136,7 @@ pub async fn show_branch(
     let members = branch.log_configuration.iter_members();
     Ok(api::BranchDetails {
         is_suspension_pending,
+        is_parked: branch.log_configuration.is_parked(),
         branch: describe_branch(controller, &tenant, branch, authority)?,
         earliest_restorable: controller
             .get_retention()

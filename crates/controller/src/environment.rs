@@ -6,19 +6,43 @@ use control_protocol::{
     Clock, LogNodes, Network, RecordChange, Storage,
     error::{Error, Result},
 };
-use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use log_archive::Archive;
 use log_client::{CatalogLog, Head, LogPosition, MaintenanceError, MemberState};
-use std::{num::NonZeroU32, result::Result as StdResult, sync::Arc, time::Duration};
-use types::{BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, TenantId, Timestamp};
+use std::{
+    num::NonZeroU32,
+    result::Result as StdResult,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use types::{
+    BranchKey, DiskId, LogMember, LogSpec, Lsn, NodeAddress, RateSchedule, TenantId, Timestamp,
+};
 
-/// Spaces the starts of membership changes evenly.
-pub struct RepairRate(DefaultDirectRateLimiter);
+/// Lets the changes catch up with a timer that fires late.
+const REPAIR_BURST_DURATION: Duration = Duration::from_millis(10);
+
+/// Spaces the starts of membership changes evenly, in the order of their arrival.
+pub struct RepairRate {
+    changes_per_second: u64,
+    /// Only the change that holds the lock has a reservation, so a cancelled pass leaves none behind.
+    schedule: tokio::sync::Mutex<RateSchedule>,
+}
 
 impl RepairRate {
     pub fn new(changes_per_second: NonZeroU32) -> Self {
-        let quota = Quota::per_second(changes_per_second).allow_burst(NonZeroU32::MIN);
-        Self(RateLimiter::direct(quota))
+        Self {
+            changes_per_second: changes_per_second.get().into(),
+            schedule: RateSchedule::new(Instant::now()).into(),
+        }
+    }
+
+    async fn wait_for_turn(&self) {
+        let mut schedule = self.schedule.lock().await;
+        let now = Instant::now();
+        let start = schedule.reserve_units(1, self.changes_per_second, now - REPAIR_BURST_DURATION);
+        if start > now {
+            tokio::time::sleep_until(start.into()).await;
+        }
     }
 }
 
@@ -185,6 +209,10 @@ impl LogNodes for Controller {
         self.logs.resolve_head(log).await
     }
 
+    async fn seal_log(&self, log: &CatalogLog) -> StdResult<Head, MaintenanceError> {
+        self.logs.seal_log(log).await
+    }
+
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition> {
         self.logs.archive_head(head).await
     }
@@ -219,7 +247,7 @@ impl LogNodes for Controller {
     }
 
     async fn wait_for_repair_permit(&self) {
-        self.repair_rate.0.until_ready().await;
+        self.repair_rate.wait_for_turn().await;
     }
 }
 

@@ -1,11 +1,11 @@
 //! Moves the work that reaches a draining node after a repair pass may have found it empty: by a
 //! delayed catalog write, or by the undeletion of a tenant.
 
-use crate::{Controller, repair, repair_status};
+use crate::{Controller, repair, repair_pass, repair_status};
 use boot_clock::BootInstant;
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
-    ClusterView, Storage,
+    ClusterView, Storage, assignments,
     error::{Error, Result},
     placement::Topology,
 };
@@ -13,7 +13,6 @@ use std::{sync::Arc, time::Duration};
 use types::PageShard;
 
 const ATTEMPT_COUNT: u32 = 5;
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// When the draining nodes were last read before a request chose its nodes.
@@ -41,13 +40,15 @@ impl Placement {
         let needs_move = has_leaving_member(&topology, branch)
             || topology.is_draining(&branch.compute_host)
             || (branch.source.is_none() && has_draining_shard(&topology, tenant));
+        if !needs_move && has_draining_shard(&topology, tenant) {
+            // No pass has moved the shards of a tenant whose logs were all parked.
+            repair_pass::start_repair(controller, &tenant.name);
+        }
         let members = &branch.log_configuration.members;
         let needs_repair = !members
             .iter()
             .all(|member| topology.is_member_available(member))
-            || topology
-                .choose_next_members(branch.id, members, false)
-                .is_some();
+            || topology.choose_next_members(branch.id, members).is_some();
         // A quick request can be the repetition of a late one.
         let is_drained =
             || repair_status::is_pass_complete(controller, topology.compute_repair_hash());
@@ -81,10 +82,7 @@ pub async fn move_undeleted_tenant(
 ) -> Result<()> {
     repair_status::refresh_cluster_record(controller).await?;
     let topology = controller.get_topology();
-    let has_draining_host = tenant
-        .iter_branches()
-        .any(|branch| topology.is_draining(&branch.compute_host));
-    if has_draining_host || has_draining_shard(&topology, tenant) {
+    if assignments::find_draining_node(&topology, tenant).is_some() {
         repair_at_once(controller, tenant).await?;
     }
     Ok(())
@@ -99,7 +97,7 @@ fn has_leaving_member(topology: &Topology, branch: &BranchRecord) -> bool {
     })
 }
 
-fn has_draining_shard(topology: &Topology, tenant: &TenantRecord) -> bool {
+pub fn has_draining_shard(topology: &Topology, tenant: &TenantRecord) -> bool {
     let mut nodes = tenant.page_shards.iter().flat_map(PageShard::iter_nodes);
     nodes.any(|node| topology.is_draining(node))
 }
@@ -109,8 +107,7 @@ async fn repair_at_once(controller: &Arc<Controller>, tenant: &TenantRecord) -> 
     controller
         .update_cluster(repair_status::request_pass)
         .await?;
-    let attempt = Box::pin(repair::repair_tenant(controller, &tenant.name, false));
-    if let Ok(Err(error)) = tokio::time::timeout(ATTEMPT_TIMEOUT, attempt).await {
+    if let Err(error) = repair_pass::repair_urgently(controller, &tenant.name).await {
         tracing::info!(tenant = tenant.name, %error, "a tenant has not left a draining node yet");
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! any controller serves any request, and background work is safe when two of them run it.
 //! Restores, fences, moves, membership changes and horizons are decided in `control_protocol`.
 
+mod activity;
 mod archive_ends;
 mod archived_positions;
 mod balancing;
@@ -26,9 +27,12 @@ mod maintenance;
 mod maintenance_job;
 mod missed_purges;
 mod nodes;
+mod parking;
 mod promotion;
 mod purge;
+mod rebalancing;
 mod repair;
+mod repair_pass;
 mod repair_status;
 mod request_clock;
 mod routes;
@@ -95,11 +99,14 @@ pub struct Options {
     #[arg(long, env = "BUNTING_LOG_REPAIR_DELAY", default_value = "30s", value_parser = humantime::parse_duration)]
     pub log_repair_delay: Duration,
     /// How many logs per second are copied to other log nodes
-    #[arg(long, env = "BUNTING_LOG_REPAIR_RATE", default_value = "100")]
+    #[arg(long, env = "BUNTING_LOG_REPAIR_RATE", default_value = "1000")]
     pub log_repair_rate: std::num::NonZeroU32,
-    /// How many tenants are repaired or moved at once
+    /// How many tenants a repair reads or moves at once; eight times as many change their log nodes
     #[arg(long, env = "BUNTING_REPAIR_CONCURRENCY", default_value = "128")]
     pub repair_concurrency: std::num::NonZeroUsize,
+    /// How long a branch is suspended before its log is parked, and needs no log nodes until it wakes
+    #[arg(long, env = "BUNTING_PARK_AFTER", default_value = "1h", value_parser = humantime::parse_duration)]
+    pub park_after: Duration,
     #[command(flatten)]
     pub balancing: balancing::BalancingOptions,
 }
@@ -116,6 +123,8 @@ struct Controller {
     archive_ends: archive_ends::ArchiveEnds,
     tenant_index: dns::TenantIndex,
     repair_rate: environment::RepairRate,
+    /// The tenants that are being repaired ahead of a pass.
+    urgent_repairs: Mutex<std::collections::HashSet<String>>,
     rate_limits: http::RateLimits,
     /// The last cluster record that was read.
     cluster: Mutex<ClusterRecord>,
@@ -146,6 +155,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         health: Health::default(),
         archive_ends: Default::default(),
         tenant_index: Default::default(),
+        urgent_repairs: Mutex::default(),
         rate_limits: http::RateLimits::default(),
         cluster: Mutex::default(),
         scheduled_jobs: Cache::new(SCHEDULED_TENANTS_CACHED_MAX),
@@ -158,6 +168,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     tasks::spawn_critical_loop(
         "the copies of tenant versions",
         controller.catalog.clone().track_versions(),
+    );
+    tasks::spawn_critical_loop(
+        "the index of active tenants",
+        activity::store_activations(controller.clone(), controller.catalog.watch_activations()),
     );
     let router = rpc::Router::new()
         .add_route(controller.clone(), routes::get_compute_spec)
@@ -189,6 +203,11 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         );
         tasks::spawn_critical_loop("shedding", shedding::shed_computes(controller.clone()));
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
+        tasks::spawn_critical_loop("parking", parking::park_idle_logs(controller.clone()));
+        tasks::spawn_critical_loop(
+            "the scan of all tenants",
+            activity::scan_tenants_periodically(controller.clone()),
+        );
         tasks::spawn_critical_loop(
             "maintenance",
             maintenance::run_maintenance(controller.clone()),

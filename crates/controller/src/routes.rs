@@ -1,12 +1,12 @@
 //! Answers other nodes' requests for a branch's spec.
 
-use crate::{Controller, maintenance, promotion};
+use crate::{Controller, maintenance, promotion, repair_pass};
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{
     ClusterView, Storage, assignments,
     computes::START_TIMEOUT,
     error::{Error, Result},
-    fences,
+    fences, parking,
     records::{self, RECORD_AGE_MAX},
     successors,
 };
@@ -146,7 +146,13 @@ async fn resolve_spec(
     if let Some(tenant) = cached.as_ref().filter(|_| is_wake) {
         let branch = select_branch(tenant, &request.branch)?;
         let spec = tenant.build_compute_spec(branch);
-        if !branch.is_closed() && !controller.get_topology().is_overloaded(&spec.host) {
+        if branch.log_configuration.is_sealed {
+            // Its write replaces the read below. After a refusal, that read finds the cause.
+            match wake_branch(controller, tenant.clone(), branch.id).await {
+                Err(error) if error.0.code == api::ErrorCode::Unavailable => return Err(error),
+                _ => {}
+            }
+        } else if !branch.is_closed() && !controller.get_topology().is_overloaded(&spec.host) {
             start_in_background(controller, spec);
         }
     }
@@ -157,6 +163,9 @@ async fn resolve_spec(
         tenant = controller.get_current_tenant(name).await?;
     }
     let id = select_branch(&tenant, &request.branch)?.id;
+    if is_wake {
+        tenant = wake_branch(controller, tenant, id).await?;
+    }
     if request.failed_version >= Some(tenant.version)
         && controller
             .catalog
@@ -197,9 +206,23 @@ async fn resolve_spec(
         // Otherwise one URL would commit to two branches after an interrupted promotion.
         fences::fence_previous_holders(controller.as_ref(), &tenant, branch_name).await?;
     }
+    if is_wake {
+        let branch = select_branch(&tenant, &request.branch)?;
+        repair_pass::repair_if_needed(controller, &tenant, branch);
+    }
     // A move returns the current record, in which a promotion may have given the name to another
     // branch. No fence would stop that record's spec for `id`.
     Ok(tenant.build_compute_spec(select_branch(&tenant, &request.branch)?))
+}
+
+/// Returns a record in which the log of branch `id` admits a writer.
+async fn wake_branch(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    id: types::BranchId,
+) -> Result<Arc<TenantRecord>> {
+    let woken = parking::wake_log(controller, &tenant, id).await?;
+    Ok(woken.unwrap_or(tenant))
 }
 
 /// A successor or a standby takes over without the catalog, and the caller finds it through the

@@ -5,6 +5,7 @@ use catalog::{Authority, Refusal, TenantRecord};
 use control_protocol::{
     ClusterView, assignments,
     error::{Error, Result},
+    parking,
 };
 use node::wait_for_silence;
 use pg_diff::Session;
@@ -43,6 +44,10 @@ impl Controller {
         setup: &ServiceSetup,
     ) -> Result<ServiceDatabase> {
         let open = |tenant: Arc<TenantRecord>| async move {
+            authority.check_branch(tenant.get_live_branch(id)?)?;
+            let tenant = parking::wake_log(self, &tenant, id)
+                .await?
+                .unwrap_or(tenant);
             let branch = authority.check_branch(tenant.get_live_branch(id)?)?;
             let spec = tenant.build_compute_spec(branch);
             self.open_database(spec, None, branch.name.clone(), setup)

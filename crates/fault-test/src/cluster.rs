@@ -46,9 +46,18 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(binary: &Path, parent: &Path, retention: Duration) -> anyhow::Result<Self> {
+        Self::start_with_settings(binary, parent, retention, &[]).await
+    }
+
+    async fn start_with_settings(
+        binary: &Path,
+        parent: &Path,
+        retention: Duration,
+        extra_settings: &[(&str, &str)],
+    ) -> anyhow::Result<Self> {
         let directory = TemporaryDirectory::create(binary, parent)?;
         let ports = PortBlock::reserve()?;
-        let settings = NODE_SETTINGS.into_iter();
+        let settings = NODE_SETTINGS.iter().chain(extra_settings).copied();
         let service = Service {
             binary: binary.to_owned(),
             data_directory: Some(directory.get_cluster_path()),
@@ -72,10 +81,11 @@ impl Cluster {
         })
     }
 
-    /// Starts another cluster with the same settings.
-    pub async fn start_sibling(&self) -> anyhow::Result<Self> {
+    /// Starts another cluster with the same settings, and `extra_settings`.
+    pub async fn start_sibling(&self, extra_settings: &[(&str, &str)]) -> anyhow::Result<Self> {
+        let (binary, parent) = (&self.service.binary, std::env::temp_dir());
         let cluster =
-            Self::start(&self.service.binary, &std::env::temp_dir(), self.retention).await?;
+            Self::start_with_settings(binary, &parent, self.retention, extra_settings).await?;
         let path = cluster.directory.get_path().display();
         report_progress(&format!("  second cluster in {path}"));
         Ok(cluster)

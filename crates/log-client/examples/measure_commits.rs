@@ -102,6 +102,8 @@ async fn measure_commits(
             next_members: None,
             initial_incarnations: Vec::new(),
             credentials_version: None,
+            is_sealed: false,
+            base: None,
         },
     };
     // Four random bits per byte compress about 2:1.

@@ -31,6 +31,9 @@ pub struct Head {
     pub term: types::Term,
     /// That of the newest configuration which the quorum knows.
     pub configuration_generation: u32,
+    /// Whether that configuration is sealed. Other members may then have continued the log, unless
+    /// the catalog still had that configuration after the call began.
+    pub is_sealed: bool,
     pub position: LogPosition,
     /// The archived position at the time.
     pub archived: LogPosition,
@@ -118,6 +121,16 @@ impl LogClient {
         let goal = Goal::ReachHead {
             writer_generation: log.writer_generation,
         };
+        self.find_head(log, goal).await
+    }
+
+    /// Returns the final end of a log whose configuration is sealed.
+    pub async fn seal_log(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+        let writer_generation = log.writer_generation;
+        self.find_head(log, Goal::Seal { writer_generation }).await
+    }
+
+    async fn find_head(&self, log: &CatalogLog, goal: Goal) -> Result<Head, MaintenanceError> {
         let (completion, spec) = self
             .run_proposer(&log.spec, &log.destroyed_disks, goal)
             .await?;
@@ -126,6 +139,7 @@ impl LogClient {
         Ok(Head {
             term: completion.term,
             configuration_generation: spec.configuration.generation,
+            is_sealed: spec.configuration.is_sealed,
             position: completion.commit,
             archived: completion.archived,
             key: spec.key,

@@ -188,13 +188,15 @@ impl Acceptor {
         members.any(|member| member.disk == disk)
     }
 
-    /// A removed member keeps the configuration, so that it can redirect outdated writers.
+    /// A removed member keeps the configuration, so that it can redirect outdated writers. A member
+    /// that has missed the parking of its log may hold frames past the base, which never committed.
     fn install_spec(&mut self, spec: LogSpec, disk: DiskId) {
         self.confirmation.confirm_if_initial(&spec.configuration);
+        let has_new_base = spec.configuration.base != self.state.spec.configuration.base;
         self.state.spec = spec;
         self.lease.note_configuration_change();
         self.is_dirty = true;
-        if !self.is_member(disk) {
+        if has_new_base || !self.is_member(disk) {
             self.state.discard_log();
         }
     }
@@ -262,8 +264,10 @@ impl Acceptor {
                 term,
                 rank,
             } => {
+                // The members of a sealed configuration do not know what a later one has committed.
                 if incarnation == context.incarnation
                     && !is_outdated
+                    && !self.state.spec.configuration.is_sealed
                     && !self.confirmation.is_confirmed()
                 {
                     self.raise_term(term);

@@ -42,12 +42,23 @@ pub(crate) fn require_invariant(
     holds.then_some(()).ok_or(InvariantViolation(invariant))
 }
 
+/// Returns the position and the term with which a member that holds no frame begins.
+pub(crate) fn get_origin(spec: &LogSpec) -> (LogPosition, Term) {
+    match &spec.configuration.base {
+        Some(base) => (
+            LogPosition::from_base(base),
+            Term::new(base.writer_generation, 0),
+        ),
+        None => (LogPosition::from_start(&spec.start), Term::ZERO),
+    }
+}
+
 impl AcceptorState {
     pub fn new(spec: LogSpec) -> Self {
-        let start = LogPosition::from_start(&spec.start);
+        let (start, term) = get_origin(&spec);
         Self {
             spec,
-            term: Term::ZERO,
+            term,
             term_map: TermMap::new(start),
             first_lsn: start.lsn,
             commit: start,
@@ -139,7 +150,8 @@ impl AcceptorState {
     }
 
     pub(crate) fn discard_log(&mut self) {
-        let start = LogPosition::from_start(&self.spec.start);
+        let (start, term) = get_origin(&self.spec);
+        self.term = self.term.max(term);
         self.term_map = TermMap::new(start);
         self.skip_to(start);
     }

@@ -3,7 +3,7 @@
 use crate::state::{InvariantViolation, require_invariant};
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
-use types::{Frame, LogPoint, Lsn, Term, Timestamp};
+use types::{Frame, LogBase, LogPoint, Lsn, Term, Timestamp};
 
 /// A frame boundary. Two logs that contain the same position are identical up to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize_tuple, Deserialize_tuple)]
@@ -21,6 +21,23 @@ impl LogPosition {
             lsn: start.lsn,
             term: Term::ZERO,
             max_commit_time: start.max_commit_time,
+        }
+    }
+
+    pub fn from_base(base: &LogBase) -> Self {
+        Self {
+            lsn: base.lsn,
+            term: base.term,
+            max_commit_time: base.max_commit_time,
+        }
+    }
+
+    pub fn to_base(self, writer_generation: u32) -> LogBase {
+        LogBase {
+            lsn: self.lsn,
+            term: self.term,
+            max_commit_time: self.max_commit_time,
+            writer_generation,
         }
     }
 

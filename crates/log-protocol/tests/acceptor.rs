@@ -44,6 +44,8 @@ fn build_spec() -> LogSpec {
             next_members: None,
             initial_incarnations: Vec::new(),
             credentials_version: None,
+            is_sealed: false,
+            base: None,
         },
     }
 }

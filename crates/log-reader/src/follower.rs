@@ -61,10 +61,25 @@ impl Follower {
         loop {
             let demand = self.demand.borrow_and_update().clone();
             match demand.configuration {
+                Some(configuration) if configuration.is_parked() => {
+                    self.follow_parked_log(&configuration, demand.requested_lsn)
+                        .await;
+                }
                 Some(configuration) => self.follow_members(&configuration).await,
                 None => self.follow_archive(demand.requested_lsn).await,
             }
         }
+    }
+
+    /// A parked log does not grow, so the archive is read only for a caller.
+    async fn follow_parked_log(&mut self, configuration: &LogConfiguration, requested_lsn: Lsn) {
+        if self.lsn < requested_lsn {
+            return self.follow_archive(requested_lsn).await;
+        }
+        self.wait_for_demand(|demand| {
+            demand.requested_lsn > self.lsn || demand.configuration.as_ref() != Some(configuration)
+        })
+        .await;
     }
 
     async fn follow_archive(&mut self, requested_lsn: Lsn) {

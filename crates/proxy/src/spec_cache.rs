@@ -50,6 +50,8 @@ mod tests {
                 next_members: None,
                 initial_incarnations: Default::default(),
                 credentials_version: None,
+                is_sealed: false,
+                base: None,
             },
         };
         ComputeSpec {

@@ -46,6 +46,8 @@ pub fn build_configuration(
         next_members: next_disks.map(build_members),
         initial_incarnations: Vec::new(),
         credentials_version: None,
+        is_sealed: false,
+        base: None,
     }
 }
 

@@ -4,7 +4,7 @@
 use crate::{Violation, replica::Replica, require};
 use log_protocol::{LogPosition, Proposer, WriterStart};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
-use types::{DiskId, Frame, LogConfiguration, LogMember, LogPoint, Lsn, Term, Timestamp};
+use types::{DiskId, Frame, LogBase, LogConfiguration, LogMember, LogPoint, Lsn, Term, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct LogOracle {
@@ -147,6 +147,21 @@ impl LogOracle {
         self.record_commit(state.commit)
     }
 
+    /// The position at which a log was parked is committed, and only later writers continue it.
+    pub fn check_base(&self, base: &LogBase) -> Result<(), Violation> {
+        let frames = self.iter_frames(self.committed);
+        let next = frames
+            .take_while(|frame| frame.start_lsn >= base.lsn)
+            .last();
+        require!(
+            self.is_prefix(LogPosition::from_base(base), self.committed)
+                && next.is_none_or(|it| it.term.get_writer_generation() >= base.writer_generation),
+            "the log was parked at {base:?}, but is committed through {:?}",
+            self.committed
+        );
+        Ok(())
+    }
+
     /// Whichever quorum an election hears from, its best log must contain every commit.
     /// `get_replica` returns `None` for a disk that is lost, or rolled back and not confirmed.
     pub fn check_durability<'a>(
@@ -154,9 +169,15 @@ impl LogOracle {
         configuration: &LogConfiguration,
         get_replica: impl Fn(DiskId) -> Option<&'a Replica>,
     ) -> Result<(), Violation> {
+        let origin = configuration
+            .base
+            .as_ref()
+            .map_or(self.start, LogPosition::from_base);
         let get_rank = |member: &LogMember| {
-            let state = get_replica(member.disk)?.state.as_ref();
-            Some(state.map_or((Term::ZERO, self.start), |state| {
+            // A member's copy from before the last parking counts as none.
+            let state = (get_replica(member.disk)?.state.as_ref())
+                .filter(|state| state.spec.configuration.base >= configuration.base);
+            Some(state.map_or((origin.term, origin), |state| {
                 (state.term_map.get_term_at(state.end.lsn), state.end)
             }))
         };

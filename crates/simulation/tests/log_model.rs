@@ -372,3 +372,161 @@ fn fences_a_writer_and_its_designated_successor() {
         ..build_model(&actors, budget, &events)
     });
 }
+
+const SEAL: Goal = Goal::Seal {
+    writer_generation: 2,
+};
+
+/// Parks a log of three members, and wakes it on `next_members` in configuration 4.
+fn build_parking(next_members: &[u64]) -> Vec<LogConfiguration> {
+    let open = build_configuration(1, &[0, 1, 2], None);
+    let sealed = open.build_successor(true);
+    let mut parked = sealed.build_successor(true);
+    parked.members.clear();
+    vec![
+        open,
+        sealed,
+        parked,
+        build_configuration(4, next_members, None),
+    ]
+}
+
+fn build_woken_writer(frame_count: u8) -> Actor {
+    Actor {
+        generation: 4,
+        ..build_writer(3, frame_count)
+    }
+}
+
+/// The first writer is paused with a frame in flight. Node 2 can miss the seal, and then gets the log again.
+#[test]
+fn parks_and_wakes_beside_a_paused_writer() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(SEAL, 2),
+        build_woken_writer(1),
+    ];
+    let events = [
+        Event::Success { actor: 0 },
+        Event::Fenced { actor: 0 },
+        Event::Success { actor: 2 },
+    ];
+    run_model(LogModel {
+        configurations: build_parking(&[2, 3, 4]),
+        partitions: vec![(1, 2), (2, 4)],
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+/// The relay is that of a member which holds a frame that the seal has not seen.
+#[test]
+fn commits_no_tail_of_a_minority_after_the_seal() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(SEAL, 2),
+        build_controller(REACH_HEAD, 1),
+    ];
+    let events = [Event::Success { actor: 1 }, Event::Success { actor: 2 }];
+    run_model(LogModel {
+        configurations: build_parking(&[3])[..3].to_vec(),
+        outdated_actor: Some(2),
+        partitions: vec![(0, 0), (1, 2), (2, 0)],
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+/// A host starts from a cached spec at any time, and reaches both the previous and the next members.
+#[test]
+fn recreates_no_parked_log_from_a_cached_spec() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(SEAL, 2),
+        build_woken_writer(1),
+    ];
+    let events = [Event::Fenced { actor: 0 }, Event::Success { actor: 2 }];
+    run_model(LogModel {
+        configurations: build_parking(&[2, 3, 4]),
+        has_initial_writer: false,
+        outdated_actor: Some(0),
+        partitions: vec![(0, 0), (1, 2), (2, 4)],
+        undelayed_actor: Some(1),
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+#[test]
+fn marks_the_head_of_a_cached_spec_after_a_wake() {
+    let actors = [
+        build_controller(SEAL, 2),
+        build_woken_writer(1),
+        build_controller(REACH_HEAD, 1),
+    ];
+    let events = [Event::Success { actor: 1 }, Event::Success { actor: 2 }];
+    run_model(LogModel {
+        configurations: build_parking(&[3]),
+        has_initial_writer: false,
+        outdated_actor: Some(2),
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+#[test]
+fn wakes_a_log_during_its_seal() {
+    let mut configurations = build_parking(&[])[..2].to_vec();
+    configurations.push(configurations[1].build_successor(false));
+    let woken_writer = Actor {
+        generation: 3,
+        ..build_writer(3, 1)
+    };
+    let actors = [build_writer(1, 1), build_controller(SEAL, 2), woken_writer];
+    let events = [Event::Success { actor: 1 }, Event::Success { actor: 2 }];
+    run_model(LogModel {
+        configurations,
+        partitions: vec![(0, 0), (1, 2), (2, 1)],
+        ..build_model(&actors, Budget::default(), &events)
+    });
+}
+
+#[test]
+fn ends_the_lease_before_a_log_is_parked() {
+    let actors = [
+        build_writer(1, 0),
+        build_controller(SEAL, 2),
+        build_woken_writer(0),
+    ];
+    let budget = Budget {
+        tick_count: 2,
+        ..Budget::default()
+    };
+    run_model(LogModel {
+        configurations: build_parking(&[3]),
+        has_leases: true,
+        partitions: vec![(1, 2)],
+        ..build_model(&actors, budget, &[Event::Lease { actor: 2 }])
+    });
+}
+
+/// Node 1 is a member before and after. The controller with the cached spec reaches only the previous members.
+#[test]
+fn confirms_no_rolled_back_member_from_before_the_parking() {
+    let confirm = Goal::ConfirmMembers {
+        writer_generation: 1,
+    };
+    let actors = [
+        build_controller(SEAL, 2),
+        build_woken_writer(1),
+        build_controller(confirm, 4),
+    ];
+    let budget = Budget {
+        rollback_count: 1,
+        ..Budget::default()
+    };
+    run_model(LogModel {
+        configurations: build_parking(&[1, 3, 4]),
+        has_initial_writer: false,
+        outdated_actor: Some(2),
+        partitions: vec![(0, 2), (1, 4), (2, 3), (2, 4)],
+        undelayed_actor: Some(0),
+        ..build_model(&actors, budget, &[Event::Success { actor: 1 }])
+    });
+}

@@ -127,6 +127,27 @@ fn passes_seeds_with_the_decisions_of_hosts() {
 }
 
 #[test]
+fn passes_seeds_with_parked_logs() {
+    let events = run_seeds(130_000..130_250);
+    for event in [
+        "wake",
+        "wake of a sealed log",
+        "head after a wake",
+        "writer with a spec from before a parking",
+        "disk rollback",
+        "membership change",
+        "closed branch",
+    ] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn passes_seeds_with_parked_logs_and_the_decisions_of_hosts() {
+    assert!(run_seeds(135_000..135_100).contains("wake"));
+}
+
+#[test]
 fn passes_the_seed_with_a_future_creation_time() {
     assert!(run_seeds(48_770..48_771).contains("branch"));
 }

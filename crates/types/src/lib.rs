@@ -31,7 +31,7 @@ pub use frame::{
 };
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
 pub use latency::PeakLatency;
-pub use log::{LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
+pub use log::{LogBase, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use node::{NodeRecord, Role};
 pub use page::{
     BlockRange, FileId, Fork, Key, PAGE_BYTES, RelationId, STRIPE_BLOCK_COUNT, ShardId, Slru,

@@ -105,6 +105,25 @@ pub struct LogConfiguration {
     /// `None` if the last change precedes format version 3. See `get_credentials_version`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credentials_version: Option<u64>,
+    /// No writer may use this configuration, because the log is being parked or, without members,
+    /// is parked. It does not show whether a later configuration has admitted a writer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_sealed: bool,
+    /// `None` if the log was never parked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<LogBase>,
+}
+
+/// The position at which a log was last parked. The archive holds the log below it, and each
+/// member's copy begins there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogBase {
+    pub lsn: Lsn,
+    /// The term of the frame that ends at `lsn`.
+    pub term: Term,
+    pub max_commit_time: Timestamp,
+    /// The members reject every writer of a lower generation.
+    pub writer_generation: u32,
 }
 
 /// In format version 2, the generation holds the credentials version above this many bits.
@@ -143,6 +162,42 @@ impl LogConfiguration {
         }
     }
 
+    pub fn is_parked(&self) -> bool {
+        self.is_sealed && self.members.is_empty()
+    }
+
+    /// Returns the next configuration, which has the same members.
+    pub fn build_successor(&self, is_sealed: bool) -> Self {
+        let mut next = self.clone();
+        next.increment_generation(FormatVersion::V3);
+        next.is_sealed = is_sealed;
+        next
+    }
+
+    /// Returns the successor of a sealed configuration whose log ends, and is archived, at `base`.
+    pub fn build_parked(&self, base: LogBase) -> Self {
+        Self {
+            members: Vec::new(),
+            next_members: None,
+            initial_incarnations: Vec::new(),
+            base: Some(base),
+            ..self.build_successor(true)
+        }
+    }
+
+    /// Returns the successor of a parked configuration, with the members of `placement`.
+    pub fn build_unparked(&self, placement: &Self, writer_generation: u32) -> Self {
+        Self {
+            members: placement.members.clone(),
+            initial_incarnations: placement.initial_incarnations.clone(),
+            base: self.base.map(|base| LogBase {
+                writer_generation,
+                ..base
+            }),
+            ..self.build_successor(false)
+        }
+    }
+
     /// Iterates over the members of both lists, without duplicates.
     pub fn iter_members(&self) -> impl Iterator<Item = &LogMember> {
         let next_members = self.next_members.iter().flatten();
@@ -172,6 +227,8 @@ mod tests {
             next_members: None,
             initial_incarnations: Vec::new(),
             credentials_version: None,
+            is_sealed: false,
+            base: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::{BranchKey, Incarnation, LogConfiguration, LogMember, LogPoint, LogSpec};
 use serde::{Deserialize, Serialize};
 
-/// Lacks the credentials version, which each format stores elsewhere.
+/// Lacks the fields of format version 3, which each format stores elsewhere.
 #[derive(Serialize, Deserialize)]
 pub struct PositionalLogSpec {
     key: BranchKey,
@@ -15,7 +15,7 @@ pub struct PositionalLogSpec {
 }
 
 impl PositionalLogSpec {
-    /// Also returns the credentials version.
+    /// Also returns the credentials version. A configuration without one is unsealed and has no base.
     pub fn split_spec(spec: LogSpec) -> (Self, Option<u64>) {
         let LogSpec {
             key,
@@ -28,6 +28,8 @@ impl PositionalLogSpec {
             next_members,
             initial_incarnations,
             credentials_version,
+            is_sealed: _,
+            base: _,
         } = configuration;
         (
             Self {
@@ -52,6 +54,8 @@ impl PositionalLogSpec {
                 next_members: self.next_members,
                 initial_incarnations: self.initial_incarnations,
                 credentials_version,
+                is_sealed: false,
+                base: None,
             },
         }
     }

@@ -383,11 +383,15 @@ fn print_details(details: &api::BranchDetails, output: Output) -> anyhow::Result
         ("Latest restorable", Some(details.latest_restorable.clone())),
         (
             "Log nodes",
-            Some(format!(
-                "{} ({} available)",
-                details.log_nodes.join(", "),
-                details.available_log_node_count
-            )),
+            Some(if details.is_parked {
+                "none (parked until the next connection)".to_owned()
+            } else {
+                format!(
+                    "{} ({} available)",
+                    details.log_nodes.join(", "),
+                    details.available_log_node_count
+                )
+            }),
         ),
         ("Page nodes", Some(details.page_nodes.join(", "))),
         (

@@ -22,6 +22,7 @@ mod lost_log;
 mod maintenance;
 mod moving_sessions;
 mod outage_routes;
+mod parking;
 mod partial_failures;
 mod partitioned_controllers;
 mod provenance;

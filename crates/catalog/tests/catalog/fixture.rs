@@ -13,6 +13,7 @@ const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/
 
 fn build_cluster() -> ClusterRecord {
     ClusterRecord {
+        is_activity_indexed: false,
         version: 1,
         templates: [(
             types::MajorVersion::V15,

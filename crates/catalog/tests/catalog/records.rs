@@ -50,6 +50,8 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
             next_members: Some(build_members("log-2")),
             initial_incarnations: vec![Incarnation(20)],
             credentials_version: None,
+            is_sealed: false,
+            base: None,
         },
         compute_host: build_address("compute-1"),
         writer_generation: 21,

@@ -78,6 +78,7 @@ pub fn convert_stop_reason(reason: StopReason) -> rpc::Error {
     let kind = match reason {
         // The name of a deleted log may belong to another by now, which only a controller can tell.
         StopReason::Deleted
+        | StopReason::Sealed
         | StopReason::Fenced { .. }
         | StopReason::ConfigurationSuperseded { .. } => ErrorKind::Superseded,
         StopReason::ClockSkew | StopReason::ElectionAbandoned { .. } | StopReason::Closed => {

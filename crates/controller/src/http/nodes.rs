@@ -6,7 +6,7 @@ use super::{
     extract::{NodePath, Operator, Parameters},
     preconditions::PreconditionHeaders,
 };
-use crate::{format_version, nodes, repair, repair_status};
+use crate::{format_version, nodes, rebalancing, repair_status};
 use axum::Json;
 use types::FormatVersion;
 use utoipa_axum::routes;
@@ -89,7 +89,7 @@ async fn remove_node(
 /// Spread logs, page shards and suspended computes evenly over the nodes
 #[utoipa::path(post, path = "/v1/rebalance", responses((status = OK, body = api::Rebalancing)))]
 async fn rebalance_nodes(controller: State, _: Operator) -> HttpResult<Json<api::Rebalancing>> {
-    repair::rebalance_tenants(&controller)
+    rebalancing::rebalance_tenants(&controller)
         .await
         .map(Json)
         .map_err(HttpError)

@@ -20,7 +20,7 @@ const CONCURRENT_READS_MAX: usize = 64;
 pub struct RemainingQuorums(BTreeMap<(usize, BTreeSet<DiskId>), String>);
 
 impl RemainingQuorums {
-    /// Reads every tenant's record. Fails at the first log that has no quorum without node `name`.
+    /// Reads the record of every tenant with an active log. Fails at the first log that has no quorum without node `name`.
     pub async fn collect(controller: &Controller, name: &str) -> Result<Self> {
         let (catalog, mut quorums) = (&controller.catalog, Self::default());
         let topology = controller.get_topology();
@@ -28,9 +28,10 @@ impl RemainingQuorums {
         if topology.find_node(name).is_some_and(is_drained) {
             return Ok(quorums);
         }
-        let mut tenants = stream::iter(catalog.list_stored_tenants().await?)
-            .map(|tenant| async move { catalog.read_stored_tenant(&tenant).await })
-            .buffer_unordered(CONCURRENT_READS_MAX);
+        let mut tenants =
+            stream::iter(crate::repair_pass::list_tenants_by_urgency(controller).await?)
+                .map(|tenant| async move { catalog.read_stored_tenant(&tenant).await })
+                .buffer_unordered(CONCURRENT_READS_MAX);
         while let Some(result) = tenants.next().await {
             let tenant = match result {
                 Ok(tenant) => tenant,

@@ -31,7 +31,7 @@ impl Injector<'_> {
 
     /// Uses a second cluster, because this fault would also end every copy that is still to be read.
     pub(super) async fn lose_log_disk_in_repair(&mut self) -> anyhow::Result<()> {
-        let cluster = self.cluster.start_sibling().await?;
+        let cluster = self.cluster.start_sibling(&[]).await?;
         let result = self.erase_two_log_disks(&cluster).await;
         if result.is_err() {
             cluster.get_directory().keep_files()?;

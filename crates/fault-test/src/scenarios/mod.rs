@@ -7,6 +7,7 @@ mod log_nodes;
 mod moves;
 mod operations;
 mod overlap;
+mod parking;
 mod reboots;
 mod standbys;
 mod storage;
@@ -79,6 +80,8 @@ pub enum Scenario {
     DestroyLogNodeAfterReboot,
     /// Erase a second log disk during the repair of the first, then restore and promote each stopped branch
     LoseLogDiskInRepair,
+    /// Park and wake logs while nodes are killed and paused, then erase every log disk
+    ParkLogs,
     /// Drain and remove a compute host and a page node while controllers die, then rebalance
     RetireNodes,
     /// Overload a compute host, and let its computes move while a controller dies
@@ -203,6 +206,7 @@ impl<'a> Injector<'a> {
             RemoveLogNode => self.remove_log_node().await,
             DestroyLogNodeAfterReboot => self.destroy_log_node_after_reboot().await,
             LoseLogDiskInRepair => self.lose_log_disk_in_repair().await,
+            ParkLogs => self.park_logs().await,
             MoveComputes => self.move_computes().await,
             ShedComputes => self.shed_computes().await,
             SplitByLoad => self.split_by_load().await,

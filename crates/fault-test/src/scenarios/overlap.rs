@@ -20,13 +20,26 @@ enum ActiveFault {
 
 impl Injector<'_> {
     pub(super) async fn overlap_faults(&mut self, has_reboots: bool) -> anyhow::Result<()> {
+        self.inject_random_faults(DURATION, has_reboots).await?;
+        if has_reboots {
+            self.wait_for_three_log_copies().await
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) async fn inject_random_faults(
+        &mut self,
+        duration: Duration,
+        has_reboots: bool,
+    ) -> anyhow::Result<()> {
         let arguments = [
             "--error-rate=0.03",
             "--lost-response-rate=0.03",
             "--delayed-write-rate=0.03",
         ];
         self.cluster.change_store_faults(&arguments).await?;
-        let deadline = Instant::now() + DURATION;
+        let deadline = Instant::now() + duration;
         let mut faults = Vec::new();
         while Instant::now() < deadline {
             let index = self.rng.random_range(0..FAULT_COUNT_MAX);
@@ -40,12 +53,7 @@ impl Injector<'_> {
         for fault in faults {
             self.remove_fault(fault).await?;
         }
-        self.cluster.change_store_faults(&["--clear"]).await?;
-        if has_reboots {
-            self.wait_for_three_log_copies().await
-        } else {
-            Ok(())
-        }
+        self.cluster.change_store_faults(&["--clear"]).await
     }
 
     async fn add_fault(&mut self, has_reboots: bool) -> anyhow::Result<Option<ActiveFault>> {

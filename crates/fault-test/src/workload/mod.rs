@@ -3,6 +3,7 @@
 mod administrator;
 mod clients;
 mod copier;
+mod intermittent;
 mod ledger;
 mod listing;
 mod lost_log;
@@ -32,6 +33,7 @@ use crate::service::{CommandError, Service};
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 use administrator::Administrator;
 use copier::Copier;
+pub use intermittent::IntermittentTenant;
 pub use ledger::Ledger;
 pub use lost_log::{recover_tenant, start_recoverable_tenants};
 use passwords::Passwords;

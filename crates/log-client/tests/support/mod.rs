@@ -123,6 +123,8 @@ impl TestCluster {
                 next_members: next.map(list_members),
                 initial_incarnations: Vec::new(),
                 credentials_version: None,
+                is_sealed: false,
+                base: None,
             },
         }
     }

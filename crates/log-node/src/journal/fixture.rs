@@ -47,6 +47,8 @@ fn build_state() -> AcceptorState {
             next_members: None,
             initial_incarnations: Vec::new(),
             credentials_version: None,
+            is_sealed: false,
+            base: None,
         },
     };
     let context = Context {

@@ -185,6 +185,8 @@ impl LogCluster {
                 next_members: None,
                 initial_incarnations: Vec::new(),
                 credentials_version: None,
+                is_sealed: false,
+                base: None,
             },
         }
     }

@@ -8,6 +8,7 @@ use crate::{
     poll::Poll,
     quorum::has_all_added_members,
     replicator::{RETRY_DELAY, Replicator},
+    state::get_origin,
 };
 use std::time::Duration;
 use types::Term;
@@ -51,7 +52,7 @@ impl Proposer {
                 status.term >= Term::new(writer_generation, 0) && status.prior_term_lease.is_zero()
             }),
             Goal::GetArchived => unreachable!("a trusted quorum is a quorum"),
-            Goal::Write { .. } => unreachable!("a writer sends no query"),
+            Goal::Write { .. } | Goal::Seal { .. } => unreachable!("a candidate sends no query"),
         };
         if is_complete {
             self.enter_phase(Phase::Completed(completion));
@@ -60,6 +61,17 @@ impl Proposer {
         } else {
             self.decide_tail(&best, term_map, now);
         }
+    }
+
+    /// A parked log has no member to ask, and no writer to fence.
+    pub(super) fn complete_at_base(&mut self) {
+        let (position, term) = get_origin(&self.outbox.spec);
+        self.enter_phase(Phase::Completed(Completion {
+            term,
+            commit: position,
+            archived: position,
+            holders: Vec::new(),
+        }));
     }
 
     fn decide_tail(&mut self, best: &Status, term_map: TermMap, now: Now) {
@@ -98,6 +110,7 @@ impl Proposer {
             Goal::SynchronizeMembers { .. } => is_membership_synchronized(replicator, &self.outbox),
             // A member that becomes confirmed changes its status version, which repeats the query.
             Goal::ConfirmMembers { .. } => false,
+            Goal::Seal { .. } => replicator.is_established,
             _ => true,
         };
         if is_committed {

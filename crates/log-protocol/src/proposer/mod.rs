@@ -40,6 +40,9 @@ pub enum Goal {
     ConfirmMembers { writer_generation: u32 },
     /// Ensures that no writer of a lower generation commits or holds a lease any more.
     Fence { writer_generation: u32 },
+    /// Fixes the end of a log whose configuration is sealed, by winning a term that writes nothing.
+    /// That also fences the earlier writers, and outranks every tail that only a minority holds.
+    Seal { writer_generation: u32 },
 }
 
 impl Goal {
@@ -49,7 +52,8 @@ impl Goal {
             | Self::ReachHead { writer_generation }
             | Self::SynchronizeMembers { writer_generation }
             | Self::ConfirmMembers { writer_generation }
-            | Self::Fence { writer_generation } => Some(writer_generation),
+            | Self::Fence { writer_generation }
+            | Self::Seal { writer_generation } => Some(writer_generation),
             Self::GetArchived => None,
         }
     }
@@ -78,6 +82,8 @@ pub struct Completion {
 pub enum StopReason {
     #[error("the writer is fenced by term {term}")]
     Fenced { term: Term },
+    #[error("the branch's log is parked, and only a controller with the object store can wake it")]
+    Sealed,
     #[error("the log is deleted")]
     Deleted,
     #[error("the wall clock differs from the log nodes' clocks by more than {CLOCK_SKEW_MAX:?}")]
@@ -194,7 +200,9 @@ impl Proposer {
 
     fn handle_phase_timeout(&mut self, now: Now) {
         if let Phase::Replicating(replicator) = &self.phase {
-            if matches!(self.goal, Goal::Write { .. }) && replicator.is_tail_copied(&self.outbox) {
+            if matches!(self.goal, Goal::Write { .. } | Goal::Seal { .. })
+                && replicator.is_tail_copied(&self.outbox)
+            {
                 // Only an earlier writer's lease is left to wait for.
                 self.timer = Some(now.monotonic + self.transfer_timeout);
                 return;
@@ -241,7 +249,8 @@ impl Proposer {
         self.outbox.spec.configuration = configuration;
         self.inquiries = Inquiries::default();
         match self.goal {
-            Goal::SynchronizeMembers { .. } => {
+            Goal::Write { .. } if self.outbox.spec.configuration.is_sealed => self.restart_poll(),
+            Goal::SynchronizeMembers { .. } | Goal::Seal { .. } => {
                 self.enter_phase(Phase::Stopped(StopReason::ConfigurationSuperseded {
                     generation,
                 }));
@@ -364,13 +373,18 @@ impl Proposer {
     }
 
     fn restart_poll(&mut self) {
+        let configuration = &self.outbox.spec.configuration;
         match self.goal {
-            Goal::Write { writer_generation }
+            Goal::Write { .. } if configuration.is_sealed => {
+                self.enter_phase(Phase::Stopped(StopReason::Sealed));
+            }
+            _ if configuration.is_parked() => self.complete_at_base(),
+            Goal::Write { writer_generation } | Goal::Seal { writer_generation }
                 if self.highest_term.get_writer_generation() > writer_generation =>
             {
                 self.stop_as_fenced();
             }
-            Goal::Write { writer_generation } => {
+            Goal::Write { writer_generation } | Goal::Seal { writer_generation } => {
                 self.start_election(Term::new(writer_generation, 1));
             }
             Goal::Fence { writer_generation } => {

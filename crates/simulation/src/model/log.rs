@@ -37,7 +37,8 @@ pub struct Budget {
 #[derive(Clone, Debug, Default)]
 pub struct LogModel {
     /// What the catalog publishes, in order. A joint one is followed by its `next_members` only
-    /// after a `SynchronizeMembers` actor has completed.
+    /// after a `SynchronizeMembers` actor has completed, and a sealed one by a parked one only after a
+    /// `Seal` actor has. That actor's result replaces the bases.
     pub configurations: Vec<LogConfiguration>,
     pub actors: Vec<Actor>,
     pub budget: Budget,
@@ -47,6 +48,8 @@ pub struct LogModel {
     pub undelayed_actor: Option<usize>,
     /// A writer that the catalog lists as a successor, and that starts without a catalog write.
     pub designated_actor: Option<usize>,
+    /// An actor that has the first configuration from a cache, whenever it starts.
+    pub outdated_actor: Option<usize>,
     /// False drops all lease requests.
     pub has_leases: bool,
     /// False delivers a reply in the same step as its request.

@@ -16,7 +16,7 @@ use log_protocol::{
     Output, Proposer, Read, Record, Reply, Request, StopReason,
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use types::{DiskId, Frame, Incarnation, LogConfiguration, Lsn, Term, Timestamp};
+use types::{DiskId, Frame, Incarnation, LogBase, LogConfiguration, Lsn, Term, Timestamp};
 
 /// Two candidates of one generation can outbid each other for ever, so later votes are dropped.
 /// A model with a rollback has no such candidates, and needs an election for each round.
@@ -100,6 +100,7 @@ pub struct LogState {
     budget: Budget,
     time: Duration,
     configuration_index: usize,
+    configuration: Arc<LogConfiguration>,
     nodes: Vec<Arc<Node>>,
     processes: Vec<Option<Arc<Process>>>,
     oracle: Arc<LogOracle>,
@@ -116,6 +117,7 @@ impl LogState {
             budget: model.budget,
             time: Duration::ZERO,
             configuration_index: 0,
+            configuration: Arc::new(model.configurations[0].clone()),
             nodes: vec![Arc::default(); node_count.unwrap_or(0)],
             processes: vec![None; model.actors.len()],
             oracle: Arc::new(LogOracle::new(&LOG_START)),
@@ -173,7 +175,7 @@ impl LogState {
             }),
             Event::Fenced { actor } => check_process(actor, &|process| {
                 let reason = process.proposer.get_stop_reason();
-                matches!(reason, Some(StopReason::Fenced { .. }))
+                matches!(reason, Some(StopReason::Fenced { .. } | StopReason::Sealed))
             }),
             Event::Lease { actor } => check_process(actor, &|process| {
                 process.proposer.get_lease_expiry() > Some(self.time)
@@ -181,8 +183,8 @@ impl LogState {
         }
     }
 
-    fn get_configuration<'a>(&self, model: &'a LogModel) -> &'a LogConfiguration {
-        &model.configurations[self.configuration_index]
+    fn get_configuration(&self) -> &LogConfiguration {
+        &self.configuration
     }
 
     fn get_now(&self) -> Now {
@@ -206,7 +208,7 @@ impl LogState {
             self.list_actor_actions(model, actor, actions);
         }
         for node in 0..self.nodes.len() {
-            self.list_node_actions(model, node, actions);
+            self.list_node_actions(node, actions);
         }
         if let Some(succession) = &self.succession {
             succession.list_actions(actions);
@@ -235,7 +237,7 @@ impl LogState {
     }
 
     fn list_actor_actions(&self, model: &LogModel, actor: usize, actions: &mut Vec<Action>) {
-        let generation = self.get_configuration(model).generation;
+        let generation = self.get_configuration().generation;
         let mut add = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
         let Some(process) = &self.processes[actor] else {
             let is_premature = matches!(model.actors[actor].goal, Goal::ConfirmMembers { .. })
@@ -279,13 +281,13 @@ impl LogState {
         }
     }
 
-    fn list_node_actions(&self, model: &LogModel, node: usize, actions: &mut Vec<Action>) {
+    fn list_node_actions(&self, node: usize, actions: &mut Vec<Action>) {
         let Some(state) = &self.nodes[node].replica.state else {
             return;
         };
         let mut add = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
         add(self.budget.restart_count > 0, Action::Restart { node });
-        let configuration = self.get_configuration(model);
+        let configuration = self.get_configuration();
         let is_removed = configuration
             .iter_members()
             .all(|member| member.disk.0 != node as u64);
@@ -302,12 +304,16 @@ impl LogState {
     }
 
     fn can_publish(&self, model: &LogModel) -> bool {
-        let current = self.get_configuration(model);
+        let current = self.get_configuration();
         let Some(next) = model.configurations.get(self.configuration_index + 1) else {
             return false;
         };
+        if next.is_parked() {
+            return self.find_sealed_end(model).is_some();
+        }
         let mut processes = model.actors.iter().zip(&self.processes);
         next.members == current.members
+            || current.is_parked()
             || processes.any(|(actor, process)| {
                 matches!(actor.goal, Goal::SynchronizeMembers { .. })
                     && process.as_ref().is_some_and(|process| {
@@ -315,6 +321,32 @@ impl LogState {
                             && process.proposer.get_spec().configuration == *current
                     })
             })
+    }
+
+    fn find_sealed_end(&self, model: &LogModel) -> Option<LogBase> {
+        let mut processes = model.actors.iter().zip(&self.processes);
+        processes.find_map(|(actor, process)| match actor.goal {
+            Goal::Seal { writer_generation } => {
+                let completion = process.as_ref()?.proposer.get_completion()?;
+                Some(completion.commit.to_base(writer_generation))
+            }
+            _ => None,
+        })
+    }
+
+    fn publish_configuration(&mut self, model: &LogModel) {
+        self.configuration_index += 1;
+        let (current, next) = (
+            &self.configuration,
+            &model.configurations[self.configuration_index],
+        );
+        self.configuration = Arc::new(match self.find_sealed_end(model) {
+            Some(base) if next.is_parked() => current.build_parked(base),
+            Some(base) if current.is_parked() => {
+                current.build_unparked(next, base.writer_generation + 1)
+            }
+            _ => next.clone(),
+        });
     }
 
     pub(super) fn apply_action(
@@ -356,7 +388,7 @@ impl LogState {
                     .handle_frames(read, frames, now);
             }
             Action::UpdateConfiguration { actor } => {
-                let configuration = self.get_configuration(model).clone();
+                let configuration = self.get_configuration().clone();
                 self.get_process(actor)
                     .proposer
                     .update_configuration(configuration);
@@ -382,9 +414,9 @@ impl LogState {
                 .succession
                 .iter_mut()
                 .for_each(Succession::retire_designation),
-            Action::PublishConfiguration => self.configuration_index += 1,
+            Action::PublishConfiguration => self.publish_configuration(model),
             Action::Retire { node } => {
-                let spec = build_log_spec(self.get_configuration(model).clone());
+                let spec = build_log_spec(self.get_configuration().clone());
                 self.handle_request(
                     node,
                     Request::new(&spec, DiskId(node as u64), Command::Query),
@@ -393,7 +425,7 @@ impl LogState {
             Action::Tick => self.advance_time(),
         }
         (0..self.processes.len()).try_for_each(|actor| self.observe_actor(model, actor))?;
-        self.check_invariants(model)
+        self.check_invariants()
     }
 
     fn get_process(&mut self, actor: usize) -> &mut Process {
@@ -417,7 +449,11 @@ impl LogState {
         {
             return;
         }
-        let spec = build_log_spec(self.get_configuration(model).clone());
+        let spec = build_log_spec(if model.outdated_actor == Some(actor) {
+            model.configurations[0].clone()
+        } else {
+            self.get_configuration().clone()
+        });
         let goal = model.actors[actor].goal;
         self.processes[actor] = Some(Arc::new(Process {
             proposer: Proposer::start(spec, goal),
@@ -441,7 +477,7 @@ impl LogState {
             process.as_ref().and(actor.goal.get_writer_generation())
         });
         let writer_generation = generations.max().expect("a writer is running");
-        let generation = self.get_configuration(model).generation;
+        let generation = self.get_configuration().generation;
         let attestation = self
             .succession
             .as_ref()
@@ -584,24 +620,31 @@ impl LogState {
             oracle.record_acknowledgement(commit)?;
         }
         if let Some(completion) = process.proposer.get_completion() {
+            // A controller checks a head under a sealed configuration against the catalog.
             require!(
-                completion.commit.lsn >= process.acknowledged_before_start,
+                completion.commit.lsn >= process.acknowledged_before_start
+                    || process.proposer.get_spec().configuration.is_sealed,
                 "head {completion:?} lacks an acknowledged commit"
             );
             oracle.record_commit(completion.commit)?;
-            if let Goal::Fence { writer_generation } = model.actors[actor].goal {
+            if let Goal::Fence { writer_generation } | Goal::Seal { writer_generation } =
+                model.actors[actor].goal
+            {
                 oracle.record_fence(Term::new(writer_generation, 0));
             }
         }
         Ok(())
     }
 
-    fn check_invariants(&self, model: &LogModel) -> Result<(), Violation> {
+    fn check_invariants(&self) -> Result<(), Violation> {
+        if let Some(base) = &self.configuration.base {
+            self.oracle.check_base(base)?;
+        }
         for process in self.processes.iter().flatten() {
             self.oracle.check_lease(&process.proposer, self.time)?;
         }
         self.oracle
-            .check_durability(self.get_configuration(model), |disk| {
+            .check_durability(self.get_configuration(), |disk| {
                 let node = &self.nodes[disk.0 as usize];
                 node.get_confirmation()
                     .is_confirmed()

@@ -12,6 +12,7 @@ use super::{
     world::World,
 };
 use bytes::Bytes;
+use catalog::TenantRecord;
 use control_protocol::assignments::fail_over;
 use log_protocol::{EndedDesignations, Goal, LEASE_DURATION, LogPosition};
 use rpc::succession::AttestDesignation;
@@ -31,12 +32,22 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
     // `WatchWriter` gives a successor the password of the record that lists it.
     let mut designation_version = 0;
     let mut record = controller.get_record().await;
+    let mut cached_records = Vec::new();
     loop {
         // A successor starts from its writer's record.
         while takeover.is_none() {
-            record = controller.get_record().await;
+            record = controller
+                .wake_branch(controller.get_record().await, branch)
+                .await;
             if record.get_live_branch(branch).is_ok() {
                 break;
+            }
+        }
+        if world.profile.has_parking {
+            cached_records.push(record.clone());
+            if world.draw_fault(0.3) {
+                let cached = world.draw_choice(&cached_records);
+                abandoned_writers.extend(start_outdated_writer(&world, &cached, &record, branch));
             }
         }
         let assigned = &record.branches[&branch];
@@ -113,6 +124,28 @@ pub async fn run_computes(world: Rc<World>, branch: BranchId) {
             }
         }
     }
+}
+
+/// Starts a writer from a cached route, if the log has been parked since.
+fn start_outdated_writer(
+    world: &Rc<World>,
+    cached: &TenantRecord,
+    current: &TenantRecord,
+    id: BranchId,
+) -> Option<Task> {
+    let branch = &cached.branches[&id];
+    if branch.log_configuration.base == current.branches[&id].log_configuration.base {
+        return None;
+    }
+    world.record_event("writer with a spec from before a parking", id);
+    let (host, writer_generation) = (get_host(&branch.compute_host), branch.writer_generation);
+    let goal = Goal::Write { writer_generation };
+    let session = Session::start(world, host, cached.build_log_spec(branch), goal);
+    Some(
+        world
+            .scheduler
+            .spawn_task(run_writer(world.clone(), session, cached.version)),
+    )
 }
 
 pub async fn confirm_from_catalog(

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{Violation, require};
 use catalog::{BranchRecord, TenantRecord};
-use control_protocol::{logs, members};
+use control_protocol::logs;
 use futures::TryStreamExt;
 use log_archive::Archive;
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
@@ -79,7 +79,7 @@ async fn repair_logs(world: &World, controller: &Controller) -> std::sync::Arc<T
             return record;
         }
         controller
-            .attempt_operation(members::repair_logs(controller, record, false))
+            .attempt_operation(controller.repair_logs(record))
             .await;
     }
 }

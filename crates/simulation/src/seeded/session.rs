@@ -76,9 +76,12 @@ impl Session {
         goal: Goal,
     ) -> Result<(Completion, LogSpec), StopReason> {
         let session = Self::start(world, host, spec.clone(), goal);
-        session
-            .wait_until_finished(FAULT_PHASE_END + RECOVERY_TIMEOUT)
-            .await;
+        // A goal on a parked log is complete at its start.
+        if !spec.configuration.is_parked() {
+            session
+                .wait_until_finished(FAULT_PHASE_END + RECOVERY_TIMEOUT)
+                .await;
+        }
         let stop_reason = session.proposer.borrow().get_stop_reason();
         let completion = session
             .proposer
@@ -87,7 +90,7 @@ impl Session {
             .cloned()
             .ok_or_else(|| stop_reason.expect("the run must end before the timeout"))?;
         world.check_result(world.update_oracle(spec, |oracle| {
-            if let Goal::Fence { writer_generation } = goal {
+            if let Goal::Fence { writer_generation } | Goal::Seal { writer_generation } = goal {
                 oracle.log.record_fence(Term::new(writer_generation, 0));
             }
             oracle.log.record_commit(completion.commit)

@@ -28,6 +28,8 @@ const HOST_RETURNS_SEED_MIN: u64 = 100_000;
 const REMOVALS_SEED_MIN: u64 = 110_000;
 const REMOVALS_WITH_FAULTS_SEED_MIN: u64 = 115_000;
 const HOST_PROCESSES_SEED_MIN: u64 = 120_000;
+const PARKING_SEED_MIN: u64 = 130_000;
+const PARKING_WITH_HOSTS_SEED_MIN: u64 = 135_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// The mix of faults, which differs by seed so that no fault always hides another.
@@ -57,6 +59,8 @@ pub struct Profile {
     pub has_node_faults: bool,
     /// The hosts' production decisions start, stop and replace the computes.
     pub has_host_processes: bool,
+    /// Logs are parked at random, also beside a running writer, and wake.
+    pub has_parking: bool,
 }
 
 pub struct Host {
@@ -122,6 +126,7 @@ impl World {
     pub fn new(seed: u64, is_tracing: bool, pool: &LocalPool) -> Rc<Self> {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut draw_index = || random.random_range(0..3);
+        let has_parking_faults = (PARKING_SEED_MIN..PARKING_WITH_HOSTS_SEED_MIN).contains(&seed);
         let profile = Profile {
             fault_interval_milliseconds: [150, 500, 1500][draw_index()],
             message_loss_rate: [0.0, 0.002, 0.02][draw_index()],
@@ -132,12 +137,15 @@ impl World {
             retention_window: Duration::from_millis([100, 500, 2000][draw_index()]),
             has_log_node_clock_jumps: draw_index() == 0,
             object_wal_bytes: [128, 512, 1 << 20][draw_index()],
-            has_placement_faults: (PLACEMENT_FAULTS_SEED_MIN..REMOVALS_SEED_MIN).contains(&seed),
-            has_closed_branches: (CLOSED_BRANCHES_SEED_MIN..HOST_RETURNS_SEED_MIN).contains(&seed),
+            has_placement_faults: (PLACEMENT_FAULTS_SEED_MIN..REMOVALS_SEED_MIN).contains(&seed)
+                || has_parking_faults,
+            has_closed_branches: (CLOSED_BRANCHES_SEED_MIN..HOST_RETURNS_SEED_MIN).contains(&seed)
+                || (has_parking_faults && seed.is_multiple_of(2)),
             has_host_returns: (HOST_RETURNS_SEED_MIN..HOST_PROCESSES_SEED_MIN).contains(&seed),
             has_removals: (REMOVALS_SEED_MIN..HOST_PROCESSES_SEED_MIN).contains(&seed),
             has_node_faults: !(REMOVALS_SEED_MIN..REMOVALS_WITH_FAULTS_SEED_MIN).contains(&seed),
-            has_host_processes: seed >= HOST_PROCESSES_SEED_MIN,
+            has_host_processes: seed >= HOST_PROCESSES_SEED_MIN && !has_parking_faults,
+            has_parking: seed >= PARKING_SEED_MIN,
         };
         let hosts = (0..HOST_COUNT).map(|host| Host {
             clock_rate: random.random_range(980..=1020),

@@ -39,6 +39,29 @@ impl Controller {
         })
     }
 
+    /// `logs::resolve_head` checks a head under a sealed configuration against the catalog.
+    async fn find_head(&self, spec: &LogSpec, goal: Goal) -> Result<Head, MaintenanceError> {
+        let world = &self.world;
+        let acknowledged_lsn = world.update_oracle(spec, |oracle| oracle.log.acknowledged_lsn);
+        let (head, final_spec) = self.run_goal(spec, goal).await?;
+        let is_sealed = final_spec.configuration.is_sealed;
+        if head.commit.lsn < acknowledged_lsn && !is_sealed {
+            world.check_result(Err(format!("{head:?} is below {acknowledged_lsn}")));
+        }
+        world.record_event("head", (spec.key.branch, head.commit));
+        let holder =
+            (!head.holders.is_empty()).then(|| LogNode::get_host(world.draw_choice(&head.holders)));
+        Ok(Head {
+            term: head.term,
+            configuration_generation: final_spec.configuration.generation,
+            is_sealed,
+            position: head.commit,
+            archived: head.archived,
+            key: spec.key,
+            addresses: Vec::from_iter(holder.map(|host| host.to_string())),
+        })
+    }
+
     fn call_member(
         &self,
         spec: &LogSpec,
@@ -78,32 +101,24 @@ impl LogNodes for Controller {
     }
 
     async fn resolve_head(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
-        let (world, spec) = (&self.world, &log.spec);
-        let acknowledged_lsn = world.update_oracle(spec, |oracle| oracle.log.acknowledged_lsn);
-        let goal = Goal::ReachHead {
-            writer_generation: log.writer_generation,
-        };
-        let (head, final_spec) = self.run_goal(spec, goal).await?;
-        if head.commit.lsn < acknowledged_lsn {
-            world.check_result(Err(format!("{head:?} is below {acknowledged_lsn}")));
-        }
-        world.record_event("head", (spec.key.branch, head.commit));
-        let holder = LogNode::get_host(world.draw_choice(&head.holders));
-        Ok(Head {
-            term: head.term,
-            configuration_generation: final_spec.configuration.generation,
-            position: head.commit,
-            archived: head.archived,
-            key: spec.key,
-            addresses: vec![holder.to_string()],
-        })
+        let writer_generation = log.writer_generation;
+        self.find_head(&log.spec, Goal::ReachHead { writer_generation })
+            .await
+    }
+
+    async fn seal_log(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+        let writer_generation = log.writer_generation;
+        self.find_head(&log.spec, Goal::Seal { writer_generation })
+            .await
     }
 
     async fn archive_head(&self, head: &Head) -> rpc::Result<LogPosition> {
         let (world, branch) = (&self.world, head.key.branch);
-        let host: usize = head.addresses[0]
-            .parse()
-            .expect("`resolve_head` wrote an index");
+        let Some(address) = head.addresses.first() else {
+            // The log is parked.
+            return Ok(head.archived);
+        };
+        let host: usize = address.parse().expect("`resolve_head` wrote an index");
         let archived = archive_log(world, host, branch, head.position.lsn).await;
         archived.ok_or_else(|| ErrorKind::Unavailable.with_message("the head is not archived"))
     }

@@ -3,6 +3,7 @@
 mod logs;
 mod network;
 mod operations;
+mod parking;
 mod promotions;
 mod restores;
 mod revocations;
@@ -10,6 +11,7 @@ mod storage;
 mod view;
 
 pub use operations::{create_tenant, run_operations};
+pub use parking::park_logs;
 pub use view::get_host;
 
 use super::{

@@ -167,6 +167,9 @@ impl Controller {
         record: &Arc<TenantRecord>,
         branch: &BranchRecord,
     ) -> Result<members::RepairOutcome> {
+        if branch.log_configuration.is_parked() {
+            return self.repair_logs(record.clone()).await;
+        }
         let choose_node = |_| {
             self.world
                 .draw_choice(&branch.log_configuration.members)
@@ -176,7 +179,16 @@ impl Controller {
             .map(choose_node)
             .collect();
         self.set_draining_nodes(&nodes);
-        members::repair_logs(self, record.clone(), false).await
+        self.repair_logs(record.clone()).await
+    }
+
+    pub async fn repair_logs(&self, record: Arc<TenantRecord>) -> Result<members::RepairOutcome> {
+        let repair = members::Repair {
+            topology: &self.get_topology(),
+            targets: &Default::default(),
+            is_urgent: false,
+        };
+        members::repair_logs(self, record, repair).await
     }
 
     pub async fn remove_expired_history(&self, record: Arc<TenantRecord>) -> Result<()> {

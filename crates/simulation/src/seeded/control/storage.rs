@@ -19,6 +19,10 @@ fn observe_record(world: &World, record: &TenantRecord) {
             }
             oracle.log.record_fence(fenced_term)
         });
+        world.check_result(super::parking::check_base(
+            world,
+            &record.build_log_spec(branch),
+        ));
     }
 }
 

@@ -51,6 +51,7 @@ pub async fn run_clients(world: Rc<World>, branch: BranchId) {
     loop {
         world.scheduler.sleep(world.draw_duration(0..200)).await;
         let record = controller.get_record().await;
+        let record = controller.wake_branch(record, branch).await;
         let Ok(assigned) = record.get_live_branch(branch) else {
             continue;
         };
