@@ -68,6 +68,7 @@ async fn dense_scenario_checks_every_plan() {
         "undo.scattered_ms",
         "undo.bulk_update_rows_per_second",
         "diff.full_ms",
+        "row_history.busy_20_versions",
     ];
     assert_positive(&report["bunting"], &names);
     assert_positive(&report["standbys"], &["tps"]);

@@ -2,6 +2,7 @@
 //! random keys that is twenty times as large as its compute's cache.
 
 mod pages;
+mod past;
 mod promotion;
 mod reads;
 mod recent_rows;
@@ -53,6 +54,8 @@ enum Phase {
     WarmPages,
     /// Each query on a new copy
     WarmReads,
+    /// Sessions at past instants, and the histories of busy and quiet rows
+    Past,
     /// The undo of a delete and of an update of 10,000 scattered rows
     Undo,
     /// The undo of that delete, if its transaction stays open
@@ -125,6 +128,7 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
             Phase::WarmPages => tenant.measure_warm_pages().await?,
             Phase::ColdPages => tenant.measure_cold_pages().await?,
             Phase::WarmReads => tenant.measure_warm_reads().await?,
+            Phase::Past => tenant.measure_past_reads().await?,
             Phase::Undo => tenant.measure_scattered_undo().await?,
             Phase::LongUndo => tenant.measure_long_transaction_undo().await?,
             Phase::BulkUndo => tenant.measure_bulk_undo().await?,
