@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use types::{FIRST_NORMAL_XID, Lsn, changes::Position};
 
+/// A bit of `t_infomask`.
+const HEAP_UPDATED: u32 = 0x2000;
+
 /// Returns the values of the first columns of `tuple`. They are fewer than `layouts` if columns were added
 /// after it was written.
 pub fn read_values<'a>(tuple: &'a [u8], layouts: &[Layout]) -> Option<Vec<Option<&'a [u8]>>> {
@@ -20,6 +23,11 @@ pub fn read_values<'a>(tuple: &'a [u8], layouts: &[Layout]) -> Option<Vec<Option
         tuple.get(TUPLE_NULL_BITMAP..).filter(|_| has_nulls),
         &layouts[..layouts.len().min(column_count as usize)],
     )
+}
+
+/// Returns whether an update has written `tuple`.
+pub fn is_update(tuple: &[u8]) -> bool {
+    read_flags(tuple) & HEAP_UPDATED != 0
 }
 
 fn read_flags(tuple: &[u8]) -> u32 {

@@ -30,6 +30,17 @@ pub enum Outcome {
     NotCommitted,
 }
 
+/// The relations whose definitions a search depends on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WatchedRelations {
+    pub database: u32,
+    /// Any invalidation of these is a change.
+    pub oids: Vec<u32>,
+    /// The same, in a commit that has replaced or removed a row of `pg_class` or `pg_attribute`. Another
+    /// commit has only added something to the relation, such as an index or a constraint.
+    pub layout_oids: Vec<u32>,
+}
+
 /// The latest part of a range of the log in which some relations' definitions are constant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StableRange {

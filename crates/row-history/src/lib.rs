@@ -3,6 +3,7 @@
 //!
 //! [`windows`] and [`timeline`] decide, without I/O. [`listing`] runs them against page nodes and snapshots.
 
+mod definitions;
 mod index;
 mod key;
 mod listing;

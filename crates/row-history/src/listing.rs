@@ -1,20 +1,20 @@
-//! Searches window after window, from the newest, and opens another snapshot at each change of the definition.
+//! Searches window after window, from the newest, and joins their versions across changes of the definition.
 
-use crate::key::{KeyColumn, find_named_column};
+use crate::definitions::Definitions;
 use crate::search::{Definition, SearchResult, Tuple};
-use crate::table::{SESSION_SETTINGS, Table};
 use crate::timeline::{DuplicateKey, Timeline};
 use crate::values::{format_tuples, measure_tuple};
 use crate::windows::Windows;
 use crate::{History, Pages, Query, Result, Services, Truncation, Value, Version};
 use outcomes::{ErrorCode, OperationError};
 use page_trace::TracedCommit;
-use pg_diff::Session;
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 use types::{Lsn, Timestamp, changes::Position};
 
 /// Bounds the values of one response.
 const RESULT_BYTES_MAX: usize = 32 << 20;
+const SEARCH_DURATION_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Row {
@@ -68,25 +68,19 @@ struct Listing<'a, S> {
     /// The commit that starts at `lsn`, until the row before it is known.
     definition_change: Option<TracedCommit>,
     result_bytes: usize,
+    /// From then on, a refusal ends the list instead of failing the request.
+    has_left_latest_definition: bool,
 }
 
 pub async fn read_history(pages: &Pages<'_, impl Services>, query: &Query) -> Result<History> {
-    let end = pages.find_stable_range(0, Vec::new(), query.end_lsn..query.end_lsn, query.floor);
+    let end = pages.find_stable_range(
+        Default::default(),
+        query.end_lsn..query.end_lsn,
+        query.floor,
+    );
     let end = end.await?.start;
-    let session = open_session(pages, end.lsn).await?;
-    let table = Table::find_by_name(&session, &query.table).await?;
-    let table = table.ok_or_else(|| {
-        ErrorCode::NotFound.with_message(format!(
-            "there is no table {:?}; for a dropped one, add --until with a time before its drop",
-            query.table
-        ))
-    })?;
-    let names = query
-        .key
-        .iter()
-        .map(|(name, _)| find_named_column(table.get_root(), name));
-    let column_indexes = names.collect::<Result<_>>()?;
-    let definition = define_key(session, table, column_indexes, query).await?;
+    let mut definitions = Definitions::new(pages, query);
+    let definition = definitions.open_latest(end.lsn).await?;
     let root = definition.table.get_root();
     let conditions = (definition.key.iter()).map(|key| {
         format!(
@@ -109,55 +103,44 @@ pub async fn read_history(pages: &Pages<'_, impl Services>, query: &Query) -> Re
         row: None,
         definition_change: None,
         result_bytes: 0,
+        has_left_latest_definition: false,
     };
-    listing.history.truncation = listing.list_versions(definition).await?;
+    listing.history.truncation = match listing.list_versions(definition, &mut definitions).await {
+        Err(error) if listing.has_left_latest_definition && is_refusal(&error) => {
+            Some(Truncation {
+                next_end_lsn: None,
+                reason: Some(format!("before that, {}", remove_advice(&error))),
+            })
+        }
+        result => result?,
+    };
     if listing.history.truncation.is_none() {
         listing.history.since = query.floor.max_commit_time;
     }
     Ok(listing.history)
 }
 
-async fn open_session(pages: &Pages<'_, impl Services>, lsn: Lsn) -> Result<Session> {
-    let session = pages.services.open_snapshot(lsn).await?;
-    session.run_statements(SESSION_SETTINGS).await?;
-    Ok(session)
-}
-
-async fn define_key(
-    session: Session,
-    table: Table,
-    column_indexes: Vec<usize>,
-    query: &Query,
-) -> Result<Definition> {
-    let mut key = Vec::new();
-    for (index, (_, text)) in column_indexes.into_iter().zip(&query.key) {
-        key.push(KeyColumn::parse(&session, table.get_root(), index, text).await?);
-    }
-    let definition = Definition {
-        session,
-        table,
-        key,
-    };
-    definition.check_scan_size()?;
-    Ok(definition)
-}
-
 impl<S: Services> Listing<'_, S> {
-    async fn list_versions(&mut self, mut definition: Definition) -> Result<Option<Truncation>> {
+    async fn list_versions(
+        &mut self,
+        mut definition: Definition,
+        definitions: &mut Definitions<'_, S>,
+    ) -> Result<Option<Truncation>> {
+        let deadline = Instant::now() + SEARCH_DURATION_MAX;
         let (mut windows, floor) = (Windows::new(self.query.floor.lsn), self.query.floor);
         let mut last_tuple = None;
         loop {
-            let (table, end_lsn) = (&definition.table, self.lsn);
+            let end_lsn = self.lsn;
             let start_lsn = windows.choose_start(end_lsn, definition.needs_scan());
-            let (database, oids) = (table.get_root().database, table.list_oids());
+            let relations = definition.list_watched_relations();
             let range = self
                 .pages
-                .find_stable_range(database, oids, start_lsn..end_lsn, floor)
+                .find_stable_range(relations, start_lsn..end_lsn, floor)
                 .await?;
             let byte_count = end_lsn.bytes_since(start_lsn.max(range.start.lsn));
             let (lsns, limits) = (range.start.lsn..end_lsn, windows.get_limits(byte_count));
             let search = definition.search_window(self.pages, lsns, last_tuple.as_ref(), limits);
-            let (timeline, cost) = match search.await? {
+            let (mut timeline, cost) = match search.await? {
                 SearchResult::Found(timeline, cost) => (timeline, cost),
                 SearchResult::Duplicate(duplicate) => return Err(self.refuse_duplicate(duplicate)),
                 SearchResult::OverLimit => {
@@ -165,8 +148,19 @@ impl<S: Services> Listing<'_, S> {
                     continue;
                 }
             };
-            if !self.add_versions(&definition, &timeline).await? {
+            // Such a search has followed one row on one page, which shows nothing before the row arrived.
+            let refusal = definition.check_scan_size().err();
+            let refusal = refusal.filter(|_| timeline.iter_tuples().any(Option::is_none));
+            if refusal.is_some() {
+                timeline.keep_last_row(|tuple| definition.is_inserted(tuple));
+            }
+            if (refusal.is_none() || timeline.last_tuple.is_some())
+                && !self.add_versions(&definition, &timeline).await?
+            {
                 return Ok(Some(self.truncate_list(None)));
+            }
+            if let Some(refusal) = refusal {
+                return Err(refusal);
             }
             self.advance_to(range.start.lsn, range.start.max_commit_time);
             last_tuple = timeline.get_first_tuple().cloned();
@@ -186,56 +180,21 @@ impl<S: Services> Listing<'_, S> {
                 let reason = "before that, the key lay in a part of the index that changed too often for one request";
                 return Ok(Some(self.truncate_list(Some(reason.into()))));
             }
+            // The next request must not repeat this one.
+            if Instant::now() > deadline && self.lsn < self.query.end_lsn {
+                let reason = format!("one request searches for at most {SEARCH_DURATION_MAX:?}");
+                return Ok(Some(self.truncate_list(Some(reason))));
+            }
             let Some(commit) = range.change else { continue };
-            (self.lsn, last_tuple) = (commit.before, None);
+            (self.lsn, self.has_left_latest_definition) = (commit.before, true);
             self.definition_change = Some(commit);
-            definition = match self.open_earlier_definition(definition).await {
-                Ok(Some(definition)) => definition,
-                Ok(None) => {
-                    self.finish_definition_change(None);
-                    return Ok(None);
-                }
-                Err(error) if is_refusal(&error) => {
-                    return Ok(Some(Truncation {
-                        next_end_lsn: None,
-                        reason: Some(format!("before that, {error}")),
-                    }));
-                }
-                Err(error) => return Err(error),
+            let Some(earlier) = definitions.open_earlier(&definition, self.lsn).await? else {
+                self.finish_definition_change(None);
+                return Ok(None);
             };
+            last_tuple = last_tuple.and_then(|tuple| earlier.adopt_tuple(&definition, tuple));
+            definition = earlier;
         }
-    }
-
-    /// Returns `None` if the table did not exist, nor another of its name.
-    async fn open_earlier_definition(&self, later: Definition) -> Result<Option<Definition>> {
-        let Definition {
-            session,
-            table: later_table,
-            key,
-        } = later;
-        drop(session);
-        let (session, later_root) = (
-            open_session(self.pages, self.lsn).await?,
-            later_table.get_root(),
-        );
-        let mut table = Table::find_by_oid(&session, later_root.oid).await?;
-        if table.is_none() {
-            table = Table::find_by_name(&session, &later_root.name).await?;
-            table = table.filter(|it| it.get_root().name == later_root.name);
-        }
-        let Some(table) = table else { return Ok(None) };
-        let root = table.get_root();
-        let find_column = |key: &KeyColumn| {
-            let later = &later_root.columns[key.column_index];
-            let mut columns = root.iter_live_columns();
-            let same_column =
-                columns.find(|it| root.oid == later_root.oid && it.number == later.number);
-            find_named_column(root, &same_column.unwrap_or(later).name)
-        };
-        let column_indexes = key.iter().map(find_column).collect::<Result<_>>()?;
-        define_key(session, table, column_indexes, self.query)
-            .await
-            .map(Some)
     }
 
     /// Returns false if the list is full before all commits of `timeline` are in it.
@@ -321,10 +280,7 @@ impl<S: Services> Listing<'_, S> {
     }
 
     fn push_version(&mut self, commit: TracedCommit, old_row: Option<Row>) {
-        self.advance_to(
-            commit.before,
-            commit.time - std::time::Duration::from_micros(1),
-        );
+        self.advance_to(commit.before, commit.time - Duration::from_micros(1));
         let new_row = self.row.replace(old_row.clone()).flatten();
         let rows = old_row.iter().zip(&new_row);
         let changed_values = rows.flat_map(|(old, new)| list_changed_values(old, new));
@@ -363,6 +319,14 @@ impl<S: Services> Listing<'_, S> {
             self.history.table, self.history.condition
         ))
     }
+}
+
+/// The advice of a refusal is for one that fails the request.
+fn remove_advice(error: &OperationError) -> &str {
+    error
+        .message
+        .split_once("; ")
+        .map_or(&error.message, |(cause, _)| cause)
 }
 
 fn is_refusal(error: &OperationError) -> bool {

@@ -4,7 +4,7 @@ use crate::Result;
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use page_trace::{
-    Outcome, StableRange,
+    Outcome, StableRange, WatchedRelations,
     btree::LeafTrace,
     heap::{HeapTrace, ValueFilter, Writer},
 };
@@ -162,15 +162,13 @@ impl<S: Services> Pages<'_, S> {
 
     pub(crate) async fn find_stable_range(
         &self,
-        database: u32,
-        relation_oids: Vec<u32>,
+        relations: WatchedRelations,
         lsns: Range<Lsn>,
         floor: LogPoint,
     ) -> Result<StableRange> {
         let build_request = |scope| FindStableRange {
             scope,
-            database,
-            relation_oids,
+            relations,
             lsns,
             floor,
         };

@@ -9,8 +9,8 @@ use crate::{Pages, Result, Services};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use outcomes::ErrorCode;
-use page_trace::Outcome;
 use page_trace::heap::{TracedTuple, ValueFilter};
+use page_trace::{Outcome, WatchedRelations};
 use pg_diff::Session;
 use std::ops::Range;
 use types::{Lsn, changes::Position};
@@ -72,6 +72,28 @@ impl Definition {
             .max_by_key(|(index, count)| (index.is_unique && *count == index.columns.len(), *count))
     }
 
+    /// Returns the relations of which one is invalidated by any change that matters to a search.
+    pub fn list_watched_relations(&self) -> WatchedRelations {
+        let mut watched = WatchedRelations {
+            database: self.table.get_root().database,
+            ..WatchedRelations::default()
+        };
+        for relation in self.table.iter_relations() {
+            watched
+                .oids
+                .extend(relation.toast.iter().flat_map(|it| [it.oid, it.index_oid]));
+            // A table's creation is then also that of the index, or precedes it.
+            match self.choose_index(relation) {
+                Some((index, _)) if !relation.is_partitioned => {
+                    watched.oids.push(index.oid);
+                    watched.layout_oids.push(relation.oid);
+                }
+                _ => watched.oids.push(relation.oid),
+            }
+        }
+        watched
+    }
+
     pub fn needs_scan(&self) -> bool {
         self.table
             .iter_heaps()
@@ -100,8 +122,26 @@ impl Definition {
         )))
     }
 
-    /// `last_tuple` is visible at the end of `lsns`, if that is known. Without `limits`, the result is
-    /// never [`SearchResult::OverLimit`].
+    /// Returns `tuple` of the definition `later`, if this one has its file too.
+    pub fn adopt_tuple(&self, later: &Self, tuple: Tuple) -> Option<Tuple> {
+        let file_number = later.get_heap(tuple.heap_index).file_number;
+        let heap_index = self
+            .table
+            .iter_heaps()
+            .position(|it| it.file_number == file_number)?;
+        Some(Tuple {
+            heap_index,
+            ..tuple
+        })
+    }
+
+    /// Returns whether `tuple` is known to be its row's first. A move between partitions looks the same.
+    pub fn is_inserted(&self, tuple: &Tuple) -> bool {
+        !self.table.get_root().is_partitioned && !page_trace::heap::is_update(&tuple.bytes)
+    }
+
+    /// `last_tuple` is likely to be visible at the end of `lsns`. If the table is too large to scan, only
+    /// its page is searched. Without `limits`, the result is never [`SearchResult::OverLimit`].
     pub async fn search_window(
         &self,
         pages: &Pages<'_, impl Services>,
@@ -113,8 +153,9 @@ impl Definition {
             move_count_max: usize::MAX,
             tuple_bytes_max: TUPLE_BYTES_MAX,
         });
+        let scan_result = self.check_scan_size();
         // While one page has a visible tuple of a unique key, no other page has one.
-        if let Some(tuple) = last_tuple.filter(|_| self.is_key_unique()) {
+        if let Some(tuple) = last_tuple.filter(|_| self.is_key_unique() || scan_result.is_err()) {
             let blocks = [tuple.position.block];
             let bytes_max = effective_limits.tuple_bytes_max;
             let trace = self.trace_heap(
@@ -127,11 +168,12 @@ impl Definition {
             if let Some(candidates) = trace.await?
                 && let SearchResult::Found(timeline, cost) =
                     build_timeline(pages, candidates, lsns.clone()).await?
-                && timeline.iter_tuples().all(Option::is_some)
+                && (scan_result.is_err() || timeline.iter_tuples().all(Option::is_some))
             {
                 return Ok(SearchResult::Found(timeline, cost));
             }
         }
+        scan_result?;
         let heaps = self.table.iter_heaps().enumerate();
         let searches = Vec::from_iter(heaps.map(|(heap_index, heap)| {
             self.search_heap(pages, (heap_index, heap), lsns.clone(), effective_limits)

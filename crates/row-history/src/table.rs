@@ -56,15 +56,15 @@ pub(crate) fn decode_hex<'a, D: Deserializer<'a>>(
 
 #[derive(Debug, Deserialize)]
 pub struct Toast {
-    oid: u32,
-    index_oid: u32,
+    pub oid: u32,
+    pub index_oid: u32,
     pub file_number: u32,
     pub index_file_number: u32,
 }
 
 #[derive(Debug, Deserialize)]
 pub struct Index {
-    oid: u32,
+    pub oid: u32,
     pub file_number: u32,
     pub is_unique: bool,
     pub columns: Vec<IndexColumn>,
@@ -140,15 +140,9 @@ impl Table {
         self.0.iter().filter(|it| !it.is_partitioned)
     }
 
-    /// Returns the relations of which one is invalidated by any change of this definition.
-    pub(crate) fn list_oids(&self) -> Vec<u32> {
-        let mut oids = Vec::new();
-        for relation in &self.0 {
-            oids.push(relation.oid);
-            oids.extend(relation.indexes.iter().map(|it| it.oid));
-            oids.extend(relation.toast.iter().flat_map(|it| [it.oid, it.index_oid]));
-        }
-        oids
+    /// Iterates over the table and its partitions at every level.
+    pub fn iter_relations(&self) -> impl Iterator<Item = &Relation> {
+        self.0.iter()
     }
 }
 

@@ -67,6 +67,14 @@ impl<T: Clone> Timeline<T> {
         std::iter::once(&self.last_tuple).chain(self.commits.iter().map(|(_, tuple)| tuple))
     }
 
+    /// Keeps the commits of the row that is visible at the end, with the one at which it appears only if
+    /// its first tuple `is_inserted`.
+    pub fn keep_last_row(&mut self, is_inserted: impl Fn(&T) -> bool) {
+        let tuples = Vec::from_iter(self.iter_tuples().map_while(Option::as_ref));
+        let count = tuples.len() - usize::from(tuples.last().is_some_and(|it| !is_inserted(it)));
+        self.commits.truncate(count);
+    }
+
     pub fn get_first_tuple(&self) -> Option<&T> {
         self.iter_tuples().last()?.as_ref()
     }
@@ -107,6 +115,23 @@ mod tests {
                 .into(),
         };
         assert_eq!(timeline, Ok(expected));
+    }
+
+    #[test]
+    fn keeps_the_arrival_of_a_row_only_if_it_is_an_insertion() {
+        for (is_inserted, expected) in [(true, &[4, 3][..]), (false, &[4])] {
+            let mut timeline = Timeline::build(vec![
+                ("other", [commit_at(1), commit_at(2)]),
+                ("first", [commit_at(3), commit_at(4)]),
+                ("second", [commit_at(4), NotCommitted]),
+            ])
+            .unwrap();
+            timeline.keep_last_row(|tuple| *tuple == "first" && is_inserted);
+            assert_eq!(
+                Vec::from_iter(timeline.commits.iter().map(|it| it.0.after.0)),
+                expected
+            );
+        }
     }
 
     #[test]

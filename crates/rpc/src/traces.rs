@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use page_trace::{
-    Outcome, StableRange,
+    Outcome, StableRange, WatchedRelations,
     btree::LeafTrace,
     heap::{HeapTrace, ValueFilter, Writer},
 };
@@ -68,8 +68,7 @@ pub struct FindOutcomes {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindStableRange {
     pub scope: TraceScope,
-    pub database: u32,
-    pub relation_oids: Vec<u32>,
+    pub relations: WatchedRelations,
     pub lsns: Range<Lsn>,
     /// A retained position that is not above `lsns`. Its time is at least the tenant's creation.
     pub floor: LogPoint,

@@ -130,7 +130,7 @@ async fn the_versions_equal_those_that_an_audit_trigger_records() {
         "ALTER TABLE items ADD note text DEFAULT 'old', DROP price",
         "DELETE FROM items WHERE id < 2900; VACUUM items",
         "ALTER TABLE items ALTER count TYPE bigint, ALTER body SET COMPRESSION lz4",
-        "REINDEX TABLE CONCURRENTLY items_1; VACUUM FREEZE items",
+        "CREATE INDEX ON items_2 (count); REINDEX TABLE CONCURRENTLY items_1; VACUUM FREEZE items",
     ] {
         for index in 0..40 {
             let statements = Vec::from_iter(
@@ -195,6 +195,12 @@ async fn finds_a_row_by_any_key_or_names_the_cause() {
         "ALTER TABLE plain ALTER a TYPE numeric USING a * 100",
         "ALTER TABLE plain RENAME b TO name",
         "TRUNCATE plain",
+        // As a dump loads a table. Its pages are nearly empty, so it is too large to scan.
+        "CREATE TABLE loaded (id int, filler char(450) DEFAULT '') WITH (fillfactor = 10)",
+        "INSERT INTO loaded SELECT generate_series(1, 33000)",
+        "ALTER TABLE loaded ADD PRIMARY KEY (id)",
+        "CREATE TABLE replacement AS SELECT 7 AS id, 'new' AS filler",
+        "ALTER TABLE loaded RENAME TO replaced; ALTER TABLE replacement RENAME TO loaded",
     ] {
         query_rows(&client, sql).await;
     }
@@ -224,6 +230,18 @@ async fn finds_a_row_by_any_key_or_names_the_cause() {
         assert_eq!(list_fields(&history["versions"], "change"), expected);
     }
 
+    let history = get_history(&cluster, "loaded", "id=7", &[]).await;
+    assert_eq!(
+        list_fields(&history["versions"], "change"),
+        ["update", "insert"]
+    );
+    assert!(
+        history["note"]
+            .as_str()
+            .unwrap()
+            .contains("no B-tree index")
+    );
+
     let history = get_history(&cluster, "plain", "name=it's", &["--until", &before_drop]).await;
     let expected = [
         "null",
@@ -241,6 +259,11 @@ async fn finds_a_row_by_any_key_or_names_the_cause() {
 
     for (options, code, expected) in [
         (&["plain", "--key", "a=1"][..], "not_found", "no table"),
+        (
+            &["replaced", "--key", "filler=a"],
+            "limit_exceeded",
+            "no B-tree index",
+        ),
         (&["pg_authid", "--key", "oid=10"], "not_found", "no table"),
         (
             &["queue", "--key", "number=1"],

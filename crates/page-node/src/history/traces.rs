@@ -85,10 +85,7 @@ async fn find_stable_range(
 ) -> Result<StableRange> {
     let branch = open_scope(&registry, &request.scope).await?;
     let (log, head_lsn) = (LineageLog(&branch), request.scope.head_lsn);
-    let (relations, lsns) = (
-        (request.database, &request.relation_oids[..]),
-        &request.lsns,
-    );
+    let (relations, lsns) = (&request.relations, &request.lsns);
     let find = || {
         (branch.reader).find_stable_range(relations, lsns.clone(), request.floor, head_lsn, &log)
     };

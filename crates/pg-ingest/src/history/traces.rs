@@ -8,12 +8,24 @@ use crate::key::{build_page_key, build_page_range};
 use crate::{BranchReader, LogSource, Result};
 use page_trace::btree::{LeafTrace, LeafTracer};
 use page_trace::heap::{HeapTrace, HeapTracer, Writer};
-use page_trace::{Outcome, StableRange};
+use page_trace::{Outcome, StableRange, WatchedRelations};
 use std::ops::Range;
 use types::{FileId, Fork, Key, LogPoint, Lsn, RelationId, ShardId};
 
 const PAGES_PER_READ: usize = 1024;
 const SECONDS_PER_READ: usize = 512;
+
+fn changes_relations(summary: &CommitSummary, relations: &WatchedRelations) -> bool {
+    let mut removed_rows = summary.catalog_rows.iter().filter(|row| !row.is_added);
+    let may_change_layout = summary.has_other_changes
+        || removed_rows.any(|row| matches!(row.catalog, Catalog::Class | Catalog::Attribute));
+    summary.database == relations.database
+        && summary.altered_relations.iter().any(|oid| {
+            *oid == ALL_RELATIONS
+                || relations.oids.contains(oid)
+                || may_change_layout && relations.layout_oids.contains(oid)
+        })
+}
 
 impl BranchReader {
     pub async fn trace_leaf(
@@ -87,11 +99,11 @@ impl BranchReader {
         index.find_outcomes(writers, lsns).await
     }
 
-    /// Finds the last commit within `lsns` that invalidated one of the relations `oids` of `database`, or that
-    /// may have created that database since `floor`. Only shard 0 can answer.
+    /// Finds the last commit within `lsns` that may have changed one of `relations`, or have created their
+    /// database since `floor`. Only shard 0 can answer.
     pub async fn find_stable_range(
         &self,
-        (database, oids): (u32, &[u32]),
+        relations: &WatchedRelations,
         lsns: Range<Lsn>,
         floor: LogPoint,
         head_lsn: Lsn,
@@ -102,15 +114,11 @@ impl BranchReader {
             self.find_boundary(lsns.end),
             self.read_databases(floor.lsn)
         )?;
-        let is_new_database = !databases.maps.contains_key(&database);
+        let is_new_database = !databases.maps.contains_key(&relations.database);
         let is_change = |summary: &&CommitSummary| {
-            let (mut altered, mut rows) = (
-                summary.altered_relations.iter(),
-                summary.catalog_rows.iter(),
-            );
+            let mut rows = summary.catalog_rows.iter();
             (summary.end_lsn > start.lsn && summary.end_lsn <= end.lsn)
-                && (summary.database == database
-                    && altered.any(|oid| *oid == ALL_RELATIONS || oids.contains(oid))
+                && (changes_relations(summary, relations)
                     || is_new_database && rows.any(|row| row.catalog == Catalog::Database))
         };
         // The key of a summary is the running maximum of the commit times.
