@@ -59,6 +59,18 @@ pub struct TenantSettings {
     pub early_lock_release: Option<bool>,
     /// Applies at once to new tables and sequences, and to existing ones at the next start.
     pub unlogged_tables: Option<UnloggedTables>,
+    /// Applies at once.
+    pub read_verification: Option<ReadVerification>,
+}
+
+/// What keeps a compute host that was frozen together with its clock from answering a stale read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadVerification {
+    /// The client's TCP timestamps. A request without that evidence waits for the log quorum.
+    Auto,
+    /// Every request waits for the log quorum, and nothing is assumed about the client's clock.
+    Quorum,
 }
 
 /// What `UNLOGGED` means for tables and sequences.

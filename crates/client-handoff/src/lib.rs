@@ -11,10 +11,12 @@ mod copies;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod timestamps;
 mod tls;
 
 #[cfg(feature = "sender")]
 pub use sender::{Connection, PassedSession, SecretRecorder, TlsConnection, connect_postmaster};
+pub use timestamps::{TimestampReader, attach_timestamp_filter, is_address_remote, is_peer_remote};
 #[cfg(feature = "fuzzing")]
 pub use tls::fuzzing;
 pub use tls::{CipherSuite, TlsSecrets, TlsSession, TrafficSecret};
@@ -28,7 +30,7 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     net::SocketAddr,
-    os::fd::{BorrowedFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
 };
 
 /// Exceeds PostgreSQL's limit on a startup packet, 10,000 bytes, plus the secrets.
@@ -40,30 +42,59 @@ pub struct Handoff {
     pub initial_bytes: Vec<u8>,
     pub client_address: Option<SocketAddr>,
     pub tls: Option<TlsSecrets>,
+    /// Follows the other fields, where a process of an earlier release ignores or omits it.
+    #[serde(skip)]
+    pub timestamps: TimestampSource,
+}
+
+/// Where the backend finds the client's TCP timestamps.
+#[derive(Default)]
+pub enum TimestampSource {
+    #[default]
+    Missing,
+    /// The result of [`attach_timestamp_filter`] for the client's own socket.
+    Filter(OwnedFd),
+    /// The stream after `initial_bytes` consists of a relay's frames.
+    Relay { is_client_remote: bool },
 }
 
 impl Handoff {
     /// Sends the message as the first data on `postmaster`. Its send buffer is then empty and
     /// larger than the message, so the write is whole.
     pub fn send_socket(&self, postmaster: BorrowedFd, client: BorrowedFd) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        send_message(postmaster, &bytes, &[client])
+        let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let mut descriptors = vec![client];
+        match &self.timestamps {
+            TimestampSource::Missing => {}
+            TimestampSource::Filter(map) => descriptors.insert(0, map.as_fd()),
+            TimestampSource::Relay { is_client_remote } => bytes.push((*is_client_remote).into()),
+        }
+        send_message(postmaster, &bytes, &descriptors)
     }
 
     /// Reads the first data on `socket` without blocking, and returns the client's descriptor if
     /// one is attached. Data without a descriptor is a client's own and becomes `initial_bytes`.
     pub fn receive_socket(socket: BorrowedFd) -> io::Result<(Self, Option<OwnedFd>)> {
         let (bytes, mut descriptors) = receive_message(socket)?;
-        let client = descriptors.pop();
-        let handoff = match client {
-            Some(_) => postcard::from_bytes(&bytes).map_err(io::Error::other)?,
-            None => Self {
+        let Some(client) = descriptors.pop() else {
+            let handoff = Self {
                 initial_bytes: bytes,
                 client_address: None,
                 tls: None,
-            },
+                timestamps: TimestampSource::Missing,
+            };
+            return Ok((handoff, None));
         };
-        Ok((handoff, client))
+        let (mut handoff, rest) =
+            postcard::take_from_bytes::<Self>(&bytes).map_err(io::Error::other)?;
+        handoff.timestamps = match (descriptors.pop(), rest) {
+            (Some(map), _) => TimestampSource::Filter(map),
+            (None, [flag]) => TimestampSource::Relay {
+                is_client_remote: *flag == 1,
+            },
+            (None, _) => TimestampSource::Missing,
+        };
+        Ok((handoff, Some(client)))
     }
 }
 

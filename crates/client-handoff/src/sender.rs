@@ -1,6 +1,6 @@
 //! The process that gives a connection away.
 
-use crate::{CipherSuite, Handoff, TlsSecrets, TrafficSecret};
+use crate::{CipherSuite, Handoff, TimestampSource, TlsSecrets, TrafficSecret};
 use std::{
     fmt, io,
     net::SocketAddr,
@@ -48,12 +48,20 @@ impl Connection {
         }
     }
 
+    pub fn get_socket(&self) -> &TcpStream {
+        match self {
+            Self::Cleartext(socket) => socket,
+            Self::Tls(tls) => tls.stream.get_ref().0,
+        }
+    }
+
     /// Sends this connection to a new backend. The peer
     /// must have sent nothing after `startup`, which holds for a client that awaits authentication.
     pub async fn pass_socket(
         self,
         startup: &[u8],
         client_address: SocketAddr,
+        timestamps: TimestampSource,
         postmaster: UnixStream,
     ) -> io::Result<PassedSession> {
         let (socket, tls) = match self {
@@ -70,6 +78,7 @@ impl Connection {
             initial_bytes: startup.to_vec(),
             client_address: Some(client_address),
             tls,
+            timestamps,
         };
         handoff.send_socket(postmaster.as_fd(), socket.as_fd())?;
         Ok(PassedSession {

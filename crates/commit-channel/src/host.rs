@@ -154,6 +154,11 @@ impl HostEnd {
     /// Makes each commit wait for `lag` before it is stamped, and for `lead` before it is visible.
     pub fn set_clock_error(&self, lead: Duration, lag: Duration) {
         self.shared.control.reference_offset.set_error(lead, lag);
+        let nanoseconds = lag.as_nanos() as i64 - lead.as_nanos() as i64;
+        self.shared
+            .verification
+            .clock_lag
+            .store(nanoseconds, SeqCst);
     }
 
     /// Lets PostgreSQL serve until `expiry`, in nanoseconds on `CLOCK_BOOTTIME`. A request in the
@@ -186,6 +191,35 @@ impl HostEnd {
         let verification = &self.shared.verification;
         verification.verified_time.fetch_max(time, SeqCst);
         verification.event.notify_all();
+    }
+
+    /// Says that the log nodes which verified `time` are all on this machine. Must precede `set_verified_time`.
+    pub fn set_locally_verified_time(&self, time: u64) {
+        let verification = &self.shared.verification;
+        verification.locally_verified_time.fetch_max(time, SeqCst);
+    }
+
+    /// Every verification must grant a lease of at least `duration`.
+    pub fn set_lease_duration(&self, duration: Duration) {
+        let nanoseconds = duration.as_nanos() as u64;
+        self.shared
+            .verification
+            .lease_duration
+            .store(nanoseconds, SeqCst);
+    }
+
+    /// While `is_trusted`, a request needs no verification if its client's clock puts it within the lease.
+    pub fn set_client_clock_trusted(&self, is_trusted: bool) {
+        let verification = &self.shared.verification;
+        verification
+            .is_client_clock_trusted
+            .store(is_trusted, SeqCst);
+    }
+
+    /// Returns the number of requests since the last call, and of those that needed a verification.
+    pub fn take_request_counts(&self) -> [u64; 2] {
+        let counts = &self.shared.request_counts;
+        [&counts.total, &counts.verified].map(|count| count.swap(0, SeqCst))
     }
 
     /// No request that arrives after this call is ever served.

@@ -11,7 +11,7 @@ use std::{
     ops::{Deref, Range},
     os::fd::AsFd,
     ptr::{self, NonNull},
-    sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
@@ -36,6 +36,7 @@ pub(crate) struct Shared {
     /// A quorum of log nodes has committed the log below this position.
     pub durable_lsn: CacheLine<AtomicU64>,
     pub verification: CacheLine<Verification>,
+    pub request_counts: CacheLine<RequestCounts>,
     pub control: CacheLine<Control>,
     pub pacing: CacheLine<Pacing>,
     /// Indexed by backend ID.
@@ -49,9 +50,24 @@ pub(crate) struct Shared {
 pub(crate) struct Verification {
     /// No later writer had been elected at this time.
     pub verified_time: AtomicU64,
-    /// The highest time that a backend has waited for `verified_time` to exceed.
+    /// The latest `verified_time` from log nodes that are all on this machine.
+    pub locally_verified_time: AtomicU64,
+    /// Each verification has granted a lease of at least this many nanoseconds.
+    pub lease_duration: AtomicU64,
+    /// See [`read_protocol::Lease`]. It is stored before `verified_time`.
+    pub clock_lag: AtomicI64,
+    pub is_client_clock_trusted: AtomicBool,
+    /// The highest time that a backend needs `verified_time` to exceed.
     pub awaited_time: AtomicU64,
     pub event: Event,
+}
+
+/// The host resets these whenever it reads them.
+#[repr(C)]
+pub(crate) struct RequestCounts {
+    pub total: AtomicU64,
+    /// Those whose reply needed a term verification.
+    pub verified: AtomicU64,
 }
 
 /// Fields that are not on the commit path.

@@ -204,17 +204,51 @@ impl PostgresEnd {
         event.wait_once(Some(timeout), || self.check_lease())
     }
 
-    /// Returns true if no later writer had been elected at `time`. Otherwise asks the log quorum,
-    /// sleeps until any verification, a signal or `timeout`, and returns false.
-    pub fn wait_for_verification(&self, time: u64, timeout: Duration) -> bool {
+    /// A client on this machine shares its clock, so for it only the leases of local log nodes count,
+    /// which are frozen together with the host.
+    pub fn get_lease(&self, is_client_remote: bool) -> read_protocol::Lease {
         let verification = &self.shared.verification;
-        verification.event.wait_once(Some(timeout), || {
-            let is_verified = verification.verified_time.load(SeqCst) > time;
-            if !is_verified && verification.awaited_time.fetch_max(time, SeqCst) < time {
-                self.wake_host();
-            }
-            is_verified
-        })
+        let requested_at = if is_client_remote {
+            &verification.verified_time
+        } else {
+            &verification.locally_verified_time
+        };
+        read_protocol::Lease {
+            requested_at: Duration::from_nanos(requested_at.load(SeqCst)),
+            duration: Duration::from_nanos(verification.lease_duration.load(SeqCst)),
+            clock_lag_nanoseconds: verification.clock_lag.load(SeqCst),
+        }
+    }
+
+    pub fn is_client_clock_trusted(&self) -> bool {
+        self.shared
+            .verification
+            .is_client_clock_trusted
+            .load(SeqCst)
+    }
+
+    pub fn record_request(&self) {
+        self.shared.request_counts.total.fetch_add(1, SeqCst);
+    }
+
+    pub fn record_verified_request(&self) {
+        self.shared.request_counts.verified.fetch_add(1, SeqCst);
+    }
+
+    /// Returns true if no later writer had been elected at `time`. Otherwise asks the log quorum.
+    pub fn request_verification(&self, time: Duration) -> bool {
+        let (verification, time) = (&self.shared.verification, time.as_nanos() as u64);
+        let is_verified = verification.verified_time.load(SeqCst) > time;
+        if !is_verified && verification.awaited_time.fetch_max(time, SeqCst) < time {
+            self.wake_host();
+        }
+        is_verified
+    }
+
+    /// Like `request_verification`, but on failure sleeps until any verification, a signal or `timeout`.
+    pub fn wait_for_verification(&self, time: Duration, timeout: Duration) -> bool {
+        let event = &self.shared.verification.event;
+        event.wait_once(Some(timeout), || self.request_verification(time))
     }
 
     pub fn is_unlogged_ephemeral(&self) -> bool {

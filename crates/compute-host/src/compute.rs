@@ -25,7 +25,7 @@ use std::{
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use types::{ComputeSpec, UnloggedTables};
+use types::{ComputeSpec, ReadVerification, UnloggedTables};
 
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -226,10 +226,12 @@ impl HostedCompute {
         let Some(guard) = self.try_acquire_guard() else {
             return self.wait_until_released().await.map(|()| None);
         };
-        let unlogged_tables = self.get_spec().settings.unlogged_tables;
-        guard
-            .get_channel()
-            .set_unlogged_ephemeral(unlogged_tables == UnloggedTables::Ephemeral);
+        let (channel, settings) = (guard.get_channel(), &self.get_spec().settings);
+        channel.set_unlogged_ephemeral(settings.unlogged_tables == UnloggedTables::Ephemeral);
+        let verification = settings
+            .read_verification
+            .unwrap_or(ReadVerification::DEFAULT);
+        channel.set_client_clock_trusted(verification == ReadVerification::Auto);
         guard.endpoint.apply_owner_verifier(self).await?;
         Ok(Some(guard))
     }
@@ -252,7 +254,7 @@ impl HostedCompute {
         }
     }
 
-    /// Returns once the server has the latest spec's password and setting for unlogged tables, or has stopped.
+    /// Returns once the server has the latest spec's password and settings for unlogged tables and reads, or has stopped.
     pub async fn apply_owner_verifier(self: &Arc<Self>) -> rpc::Result<()> {
         self.acquire_guard().await.map(drop)
     }

@@ -1,12 +1,14 @@
 //! The host's side of `rpc::ingress`: admits a proxy's client to a compute.
 
 use crate::{compute::ComputeGuard, host::Host, snapshot::instants};
-use client_handoff::{Connection, SecretRecorder, TlsConnection, connect_postmaster};
+use client_handoff::{
+    Connection, SecretRecorder, TimestampSource, TlsConnection, connect_postmaster,
+};
 use rpc::{
     ErrorKind, IncomingStream, Stream,
     ingress::{self, Admission, CancelQuery, ConnectClient},
 };
-use std::{io, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::either::Either;
 
@@ -51,17 +53,18 @@ async fn hand_over_client(
     socket_path: Result<&Path, &rpc::Error>,
     session_socket_path: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let is_local = is_peer_local(&stream)?;
+    let is_local = ingress::is_peer_local(&stream)?;
     let admission = socket_path.map(|path| Admission {
         socket_path: is_local.then(|| path.to_owned()),
         session_socket_path: session_socket_path.map(Path::to_owned),
+        accepts_timestamps: true,
     });
     ingress::write_value(&mut stream, &admission).await?;
     let Ok(socket_path) = socket_path else {
         return Ok(());
     };
     // A proxy that connects to the postmaster itself closes the stream instead.
-    let Ok((client_address, startup)) = ingress::accept_relay(&mut stream).await else {
+    let Ok((relay, startup)) = ingress::accept_relay(&mut stream).await else {
         return Ok(());
     };
     let connection = match stream {
@@ -75,9 +78,15 @@ async fn hand_over_client(
             }
         },
     };
+    let timestamps = match relay.timestamps {
+        Some(timestamps) => TimestampSource::Relay {
+            is_client_remote: timestamps.is_client_remote,
+        },
+        None => TimestampSource::Missing,
+    };
     let postmaster = connect_postmaster(socket_path).await?;
     let mut session = connection
-        .pass_socket(&startup, client_address, postmaster)
+        .pass_socket(&startup, relay.client_address, timestamps, postmaster)
         .await?;
     Ok(session.wait_for_acknowledgement().await?)
 }

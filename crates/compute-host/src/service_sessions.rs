@@ -34,6 +34,7 @@ pub async fn serve_session(
     let admission = server.as_ref().map(|_| Admission {
         socket_path: None,
         session_socket_path: None,
+        accepts_timestamps: false,
     });
     ingress::write_value(&mut stream, &admission).await?;
     let (_guard, socket_directory) = server?;

@@ -149,7 +149,11 @@ impl ServiceDatabase {
         };
         let mut stream = request_admission(&self.client, &self.spec, login).await?;
         let address = ingress::get_socket(&stream).local_addr();
-        ingress::start_relay(&mut stream, address.map_err(Error::new_unavailable)?).await?;
+        let session = ingress::RelaySession {
+            client_address: address.map_err(Error::new_unavailable)?,
+            timestamps: None,
+        };
+        ingress::start_relay(&mut stream, &session).await?;
         // A backend whose controller has failed must release its locks, also inside a long query.
         let mut options = "-c client_connection_check_interval=200ms".to_owned();
         options.extend(closed_oid.map(|oid| format!("{CLOSED_DATABASE_OPTION}{oid}")));

@@ -111,6 +111,10 @@ pub async fn update_settings(
         let subject = "--unlogged-tables ephemeral";
         crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
     }
+    if new.read_verification.is_some() {
+        let subject = "--read-verification";
+        crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
+    }
     let tenant = controller.read_expected_tenant(name, &request).await?;
     let update = controller.update_once(&tenant, request, None, move |record| {
         let settings = &mut record.settings;
@@ -133,6 +137,11 @@ pub async fn update_settings(
             None => settings.unlogged_tables,
             Some(api::UnloggedTables::Logged) => UnloggedTables::Logged,
             Some(api::UnloggedTables::Ephemeral) => UnloggedTables::Ephemeral,
+        };
+        settings.read_verification = match new.read_verification {
+            None => settings.read_verification,
+            Some(api::ReadVerification::Auto) => Some(types::ReadVerification::Auto),
+            Some(api::ReadVerification::Quorum) => Some(types::ReadVerification::Quorum),
         };
         Ok(())
     });

@@ -8,6 +8,7 @@ mod page;
 mod page_channel;
 mod provenance;
 mod redo;
+mod relay;
 mod tuples;
 mod wal;
 
@@ -38,7 +39,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 11] = [
+const TARGETS: [Target; 12] = [
     Target {
         name: "page",
         check_properties: page::check_page,
@@ -98,6 +99,12 @@ const TARGETS: [Target; 11] = [
         check_properties: page_channel::check_message,
         fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
         build_seeds: page_channel::build_seeds,
+    },
+    Target {
+        name: "relay",
+        check_properties: relay::check_stream,
+        fixed_allocation_bytes: 0,
+        build_seeds: relay::build_seeds,
     },
     Target {
         name: "tls",

@@ -149,7 +149,7 @@ impl Driver {
                     observer.on_clock_error(clock_error);
                     observer.on_lease(expiry);
                 }
-                Event::Verification(time) => observer.on_verification(time),
+                Event::Verification { time, is_local } => observer.on_verification(time, is_local),
                 Event::Stop(reason) => observer.on_stop(reason),
                 Event::Stall => observer.on_stall(),
             }
@@ -204,7 +204,7 @@ impl Driver {
                 deadline,
             );
         }
-        session.collect_events(&mut state.events);
+        session.collect_events(&state.links, &mut state.events);
         session.report_timed_commit(now, &mut state.trial);
         Some(result)
     }
@@ -262,8 +262,10 @@ impl Driver {
     async fn run_link(self: Arc<Self>, link_index: usize, address: String) {
         loop {
             if let Ok(stream) = self.client.open_stream(&address).await {
+                let is_local = rpc::ingress::is_peer_local(&stream).unwrap_or(false);
                 let connection = Connection::new(stream, self.client.get_peer_zone(&address));
                 self.update_state(|state| {
+                    state.links[link_index].is_local = is_local;
                     state.links[link_index].connection = Some(connection);
                     self.notify_sessions(state, link_index, Proposer::handle_connect);
                 });
@@ -388,6 +390,7 @@ fn get_channel_index(session: &mut Session, links: &mut Vec<Link>, disk: DiskId)
         links.push(Link {
             address: address.to_owned(),
             has_task: false,
+            is_local: false,
             connection: None,
         });
         links.len() - 1

@@ -14,8 +14,8 @@ mod timer;
 mod writer;
 
 pub use log_protocol::{
-    ClockError, Designations, EndedDesignations, LEASE_DURATION, LogPosition, MissingConfirmation,
-    StopReason, WriterStart,
+    ClockError, Designations, EndedDesignations, LEASE_DURATION, LEASE_DURATION_MIN, LogPosition,
+    MissingConfirmation, StopReason, WriterStart,
 };
 pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
 pub use timer::get_monotonic_time;

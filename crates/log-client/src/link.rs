@@ -28,6 +28,8 @@ pub(crate) struct Link {
     pub address: String,
     /// Whether a task is serving or reconnecting this link.
     pub has_task: bool,
+    /// Whether the last connection stayed on this machine.
+    pub is_local: bool,
     pub connection: Option<Connection>,
 }
 

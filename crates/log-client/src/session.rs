@@ -1,6 +1,6 @@
 //! One proposer, the channels to its members, and what has been reported about it.
 
-use crate::{WriterObserver, deferral_trial::DeferralTrial};
+use crate::{WriterObserver, deferral_trial::DeferralTrial, link::Link};
 use log_protocol::{ClockError, Proposer, StopReason};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -19,7 +19,7 @@ pub(crate) struct Channel {
 pub(crate) enum Event {
     Commit(Lsn),
     Lease(Duration, ClockError),
-    Verification(Duration),
+    Verification { time: Duration, is_local: bool },
     Stop(StopReason),
     Stall,
 }
@@ -94,7 +94,15 @@ impl Session {
         }
     }
 
-    pub fn collect_events(&mut self, events: &mut Events) {
+    fn are_members_local(&self, links: &[Link]) -> bool {
+        let mut members = self.proposer.get_spec().configuration.iter_members();
+        members.all(|member| {
+            let mut channels = self.channels.iter();
+            channels.any(|it| it.disk == member.disk && links[it.link_index].is_local)
+        })
+    }
+
+    pub fn collect_events(&mut self, links: &[Link], events: &mut Events) {
         self.changed.notify_waiters();
         let Some(observer) = &self.observer else {
             return;
@@ -117,7 +125,8 @@ impl Session {
             && time > self.reported.verified_time
         {
             self.reported.verified_time = time;
-            events.push((observer.clone(), Event::Verification(time)));
+            let is_local = self.are_members_local(links);
+            events.push((observer.clone(), Event::Verification { time, is_local }));
         }
         if let Some(reason) = self.proposer.get_stop_reason() {
             events.extend(self.observer.take().zip(Some(Event::Stop(reason))));

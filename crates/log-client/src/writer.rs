@@ -17,8 +17,9 @@ pub trait WriterObserver: Send + Sync {
     fn on_lease(&self, expiry: Duration);
     /// Precedes each `on_lease`. A writer that stamps commits must wait out the error.
     fn on_clock_error(&self, _error: ClockError) {}
-    /// No later writer had been elected at `time`, on `CLOCK_BOOTTIME`.
-    fn on_verification(&self, _time: Duration) {}
+    /// No later writer had been elected at `time`, on `CLOCK_BOOTTIME`, and a lease of at least
+    /// `LEASE_DURATION_MIN` counts from then. `is_local` says that every member is on this machine.
+    fn on_verification(&self, _time: Duration, _is_local: bool) {}
     /// The writer will neither commit nor renew its lease again.
     fn on_stop(&self, reason: StopReason);
     /// An election, a commit, a lease or an inquiry has made no progress for 0.5 s; repeats until

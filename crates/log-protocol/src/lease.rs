@@ -6,7 +6,7 @@ use types::{Term, Timestamp};
 /// How long a writer may serve reads at most, counted from its request.
 pub const LEASE_DURATION: Duration = Duration::from_millis(1000);
 /// The lease of a writer whose quorum answers promptly. A successor waits for its end.
-pub(crate) const LEASE_DURATION_MIN: Duration = Duration::from_millis(400);
+pub const LEASE_DURATION_MIN: Duration = Duration::from_millis(400);
 /// How long an acceptor honours the longest lease.
 pub const GRANTED_LEASE_DURATION: Duration = get_granted_duration(LEASE_DURATION);
 

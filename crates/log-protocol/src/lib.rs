@@ -33,7 +33,7 @@ pub use clock_error::ClockError;
 pub use confirmation::{Confirmation, StatusVersion};
 pub use designation::{Designations, EndedDesignations};
 pub use inquiry::MissingConfirmation;
-pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, Now};
+pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, LEASE_DURATION_MIN, Now};
 pub use message::{Answer, Command, Rank, Rejection, Reply, Request, Status};
 pub use output::{Output, Read};
 pub use progress::{Progress, Threshold};

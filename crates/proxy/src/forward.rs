@@ -4,18 +4,23 @@
 
 use crate::{
     busy_poll::BusyPoller,
-    relay::relay_session,
+    relay::{Endpoint, relay_session},
     route::Route,
     routing::{Admitted, Router},
     session_copies::send_copy,
 };
 use bytes::Bytes;
-use client_handoff::{Connection, connect_postmaster};
+use client_handoff::{Connection, TimestampReader, TimestampSource, connect_postmaster};
 use rpc::{
-    ingress,
+    ingress::{self, RelaySession, RelayedTimestamps},
     traffic::{TrafficCounters, TrafficKind},
 };
-use std::{io, net::SocketAddr};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, OwnedFd},
+    sync::Once,
+};
 use tokio::io::AsyncWriteExt;
 
 /// An admitted client's way to its compute, which does not suspend while `admitted` lives.
@@ -47,8 +52,10 @@ impl Session {
             }
         {
             metrics::counter!("bunting_proxy_passed_sessions_total").increment(1);
+            let timestamps =
+                attach_filter(&client).map_or_else(Default::default, TimestampSource::Filter);
             let mut session = client
-                .pass_socket(&self.startup, self.client_address, postmaster)
+                .pass_socket(&self.startup, self.client_address, timestamps, postmaster)
                 .await?;
             let wait_for_exit = async {
                 session.wait_for_acknowledgement().await?;
@@ -87,8 +94,18 @@ impl Session {
         poller: &BusyPoller,
         traffic: TrafficCounters,
     ) -> io::Result<()> {
-        let host = &mut self.admitted.host;
-        ingress::start_relay(host, self.client_address)
+        let (host, client_address) = (&mut self.admitted.host, self.client_address);
+        let timestamps = Some(&client)
+            .filter(|_| self.admitted.admission.accepts_timestamps)
+            .and_then(|client| TimestampReader::open(attach_filter(client)?).ok());
+        let socket = client.get_socket().as_fd();
+        let session = RelaySession {
+            client_address,
+            timestamps: timestamps.is_some().then(|| RelayedTimestamps {
+                is_client_remote: client_handoff::is_peer_remote(socket, client_address.ip()),
+            }),
+        };
+        ingress::start_relay(host, &session)
             .await
             .map_err(io::Error::other)?;
         host.write_all(&self.startup).await?;
@@ -96,11 +113,24 @@ impl Session {
         // A backend writes to its socket directly, so the proxy counts both directions.
         let record_bytes = |byte_count| traffic.record_bytes(TrafficKind::Clients, byte_count);
         relay_session(
-            client.into(),
+            Endpoint::from(client).with_timestamps(timestamps),
             self.admitted.host.into(),
             poller,
             record_bytes,
         )
         .await
     }
+}
+
+/// Without the filter, each of the session's reads waits for a term verification.
+fn attach_filter(client: &Connection) -> Option<OwnedFd> {
+    static WARNING: Once = Once::new();
+    let result = client_handoff::attach_timestamp_filter(client.get_socket().as_fd());
+    let report_failure = |error: &io::Error| {
+        metrics::counter!("bunting_proxy_unfiltered_sessions_total").increment(1);
+        WARNING.call_once(|| {
+            tracing::warn!(%error, "cannot read TCP timestamps, so each read waits for the log quorum; the proxy needs CAP_BPF and Linux 5.12");
+        });
+    };
+    result.inspect_err(report_failure).ok()
 }

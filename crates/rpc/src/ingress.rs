@@ -71,12 +71,24 @@ pub struct Admission {
     pub socket_path: Option<PathBuf>,
     /// The Unix socket at which the host keeps copies of passed sessions.
     pub session_socket_path: Option<PathBuf>,
+    /// Whether a relay may set `RelaySession::timestamps`.
+    #[serde(default)]
+    pub accepts_timestamps: bool,
 }
 
 /// The client's startup packet follows, and nothing else until PostgreSQL has answered it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct RelaySession {
-    client_address: SocketAddr,
+pub struct RelaySession {
+    pub client_address: SocketAddr,
+    /// If present, the client's bytes after the startup packet come in frames with its TCP timestamps.
+    #[serde(default)]
+    pub timestamps: Option<RelayedTimestamps>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RelayedTimestamps {
+    /// Whether the client is on another machine than the relay.
+    pub is_client_remote: bool,
 }
 
 /// A cancel request names no branch, so it goes to every compute host. The host that runs the
@@ -88,20 +100,20 @@ pub struct CancelQuery {
 }
 
 /// From here on, the stream carries PostgreSQL's protocol.
-pub async fn start_relay(stream: &mut Stream, client_address: SocketAddr) -> Result<()> {
+pub async fn start_relay(stream: &mut Stream, session: &RelaySession) -> Result<()> {
     allow_backpressure(stream).map_err(|error| ErrorKind::Unavailable.with_message(error))?;
-    write_value(stream, &RelaySession { client_address }).await
+    write_value(stream, session).await
 }
 
-/// The host's side of [`start_relay`]. Returns the client's address and its startup packet.
-pub async fn accept_relay(stream: &mut Stream) -> io::Result<(SocketAddr, Vec<u8>)> {
+/// The host's side of [`start_relay`]. Also returns the client's startup packet.
+pub async fn accept_relay(stream: &mut Stream) -> io::Result<(RelaySession, Vec<u8>)> {
     let session: RelaySession = read_value(stream).await.map_err(io::Error::other)?;
     allow_backpressure(stream)?;
     let length = stream.read_u32().await?;
     let mut packet = length.to_be_bytes().to_vec();
     packet.resize((length as usize).clamp(4, STARTUP_PACKET_BYTES_MAX), 0);
     stream.read_exact(&mut packet[4..]).await?;
-    Ok((session.client_address, packet))
+    Ok((session, packet))
 }
 
 pub fn get_socket(stream: &Stream) -> &TcpStream {
@@ -109,6 +121,12 @@ pub fn get_socket(stream: &Stream) -> &TcpStream {
         Either::Left(socket) => socket,
         Either::Right(tls) => tls.get_ref().0,
     }
+}
+
+pub fn is_peer_local(stream: &Stream) -> io::Result<bool> {
+    let socket = get_socket(stream);
+    let peer_address = socket.peer_addr()?.ip().to_canonical();
+    Ok(peer_address.is_loopback() || peer_address == socket.local_addr()?.ip().to_canonical())
 }
 
 /// A client or a backend may stop reading for any time, and the kernel would count that against

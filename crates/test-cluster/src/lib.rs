@@ -40,7 +40,9 @@ pub use commands::{Branch, CommandFailure};
 pub use earlier_release::get_earlier_binary_path;
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};
-pub use mounts::{can_mount_btrfs, enter_mount_namespace, mount_btrfs, mount_tmpfs};
+pub use mounts::{
+    can_mount_btrfs, enter_mount_namespace, enter_network_namespace, mount_btrfs, mount_tmpfs,
+};
 pub use pg_installation::{MajorVersion, get_test_version};
 pub use seaweedfs::SeaweedFs;
 pub use sql::{

@@ -1,4 +1,4 @@
-//! Small file systems that only the calling test sees.
+//! Small file systems, and networks, that only the calling test sees.
 
 use std::{fs, path::Path, process::Command};
 
@@ -26,7 +26,28 @@ pub fn enter_mount_namespace() -> bool {
         eprintln!("skipped: this user cannot mount a tmpfs in a private namespace");
         return false;
     }
-    let status = build_command()
+    rerun_test(build_command().env("TMPDIR", directory.path()));
+    false
+}
+
+/// Like [`enter_mount_namespace`], for a network namespace whose only device is down. Needs root.
+pub fn enter_network_namespace() -> bool {
+    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
+        return true;
+    }
+    let probe = Command::new("unshare")
+        .args(["--net", "ip", "tuntap", "add", "mode", "tun"])
+        .status();
+    if probe.is_ok_and(|status| status.success()) {
+        rerun_test(Command::new("unshare").arg("--net"));
+    } else {
+        eprintln!("skipped: this user cannot create a TUN device in a private namespace");
+    }
+    false
+}
+
+fn rerun_test(launcher: &mut Command) {
+    let status = launcher
         .arg(std::env::current_exe().unwrap())
         .args([
             std::thread::current().name().unwrap(),
@@ -34,10 +55,8 @@ pub fn enter_mount_namespace() -> bool {
             "--nocapture",
         ])
         .env(NAMESPACE_VARIABLE, "1")
-        .env("TMPDIR", directory.path())
         .status();
     assert!(status.unwrap().success());
-    false
 }
 
 pub fn mount_tmpfs(directory: &Path) {

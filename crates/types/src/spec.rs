@@ -89,6 +89,21 @@ pub struct ComputeSettings {
     pub early_lock_release: Option<bool>,
     #[serde(default)]
     pub unlogged_tables: UnloggedTables,
+    #[serde(default)]
+    pub read_verification: Option<ReadVerification>,
+}
+
+/// What shows that a request was sent before any later writer started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadVerification {
+    /// The client's TCP timestamps, or else the log quorum.
+    Auto,
+    /// Always the log quorum.
+    Quorum,
+}
+
+impl ReadVerification {
+    pub const DEFAULT: Self = Self::Quorum;
 }
 
 /// What `UNLOGGED` means for a tenant's tables and sequences.

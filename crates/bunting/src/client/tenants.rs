@@ -104,6 +104,9 @@ pub struct SettingOptions {
     /// What UNLOGGED means for tables and sequences
     #[arg(long, value_name = "MODE", ignore_case = true)]
     unlogged_tables: Option<api::UnloggedTables>,
+    /// What protects reads from a frozen compute host
+    #[arg(long, value_name = "MODE", ignore_case = true)]
+    read_verification: Option<api::ReadVerification>,
 }
 
 impl From<SettingOptions> for api::TenantSettings {
@@ -122,6 +125,7 @@ impl From<SettingOptions> for api::TenantSettings {
                 .map(|timeout| timeout.as_secs_f64().ceil() as u64),
             early_lock_release: options.early_lock_release,
             unlogged_tables: options.unlogged_tables,
+            read_verification: options.read_verification,
         }
     }
 }
@@ -297,6 +301,12 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
             "Unlogged tables",
             settings
                 .unlogged_tables
+                .map(|mode| format!("{mode:?}").to_lowercase()),
+        ),
+        (
+            "Read verification",
+            settings
+                .read_verification
                 .map(|mode| format!("{mode:?}").to_lowercase()),
         ),
     ];

@@ -15,28 +15,51 @@ use std::{
 use test_cluster::{Signal, TestCluster, query_i64, wait_until};
 use tokio::time::sleep;
 
+/// The wall clock and `CLOCK_BOOTTIME` of a compute host and its computes.
+pub struct FrozenClock {
+    duration_file: File,
+    _directory: tempfile::TempDir,
+}
+
+impl FrozenClock {
+    pub async fn restart_host(cluster: &TestCluster, name: &str) -> Self {
+        // PostgreSQL may run as another user.
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+        let library = compile_library("frozen_clock", directory.path());
+        let duration_path = directory.path().join("frozen_duration");
+        let duration_file = File::create(&duration_path).unwrap();
+        duration_file.set_len(8).unwrap();
+        cluster.stop_node(name).await;
+        let environment = [
+            ("LD_PRELOAD", library.as_str()),
+            ("FROZEN_DURATION_FILE", duration_path.to_str().unwrap()),
+            (
+                "BUNTING_POSTGRES_VARIABLES",
+                "LD_PRELOAD,FROZEN_DURATION_FILE",
+            ),
+        ];
+        cluster
+            .start_node_with_environment(name, &environment)
+            .await;
+        Self {
+            duration_file,
+            _directory: directory,
+        }
+    }
+
+    pub fn set_lost_time(&self, duration: Duration) {
+        let nanoseconds = duration.as_nanos() as i64;
+        self.duration_file
+            .write_all_at(&nanoseconds.to_ne_bytes(), 0)
+            .unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn frozen_host_answers_no_read_after_its_successor_has_committed() {
-    // PostgreSQL may run as another user.
-    let directory = tempfile::tempdir().unwrap();
-    std::fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
-    let library = compile_library("frozen_clock", directory.path());
-    let duration_path = directory.path().join("frozen_duration");
-    let duration_file = File::create(&duration_path).unwrap();
-    duration_file.set_len(8).unwrap();
     let cluster = configure_cluster("--compute-hosts 1").start().await;
-    cluster.stop_node("compute-1").await;
-    let environment = [
-        ("LD_PRELOAD", library.as_str()),
-        ("FROZEN_DURATION_FILE", duration_path.to_str().unwrap()),
-        (
-            "BUNTING_POSTGRES_VARIABLES",
-            "LD_PRELOAD,FROZEN_DURATION_FILE",
-        ),
-    ];
-    cluster
-        .start_node_with_environment("compute-1", &environment)
-        .await;
+    let clock = FrozenClock::restart_host(&cluster, "compute-1").await;
     let main = cluster.create_tenant("shop").await;
     let reader = main.wait_for_connection().await;
     // The proxy would end the session.
@@ -62,10 +85,7 @@ async fn frozen_host_answers_no_read_after_its_successor_has_committed() {
         .unwrap();
     let resume_host = async {
         sleep(Duration::from_millis(100)).await;
-        let nanoseconds = frozen_at.elapsed().as_nanos() as i64;
-        duration_file
-            .write_all_at(&nanoseconds.to_ne_bytes(), 0)
-            .unwrap();
+        clock.set_lost_time(frozen_at.elapsed());
         // The backend may be scheduled before the host's threads.
         let computes = processes.iter().filter(|process| **process != host);
         computes.for_each(|process| _ = process.send_signal(Signal::CONT));

@@ -2,6 +2,8 @@
 
 mod branch_names;
 mod clean_stops;
+#[cfg(target_arch = "x86_64")]
+mod client_clocks;
 mod computes;
 mod control;
 mod discovery;
@@ -22,6 +24,8 @@ mod lost_log;
 mod maintenance;
 mod moving_sessions;
 mod outage_routes;
+#[cfg(target_arch = "x86_64")]
+mod packet_relay;
 mod parking;
 mod partial_failures;
 mod partitioned_controllers;

@@ -82,6 +82,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
             (OperationId(42), Some(BranchId(2))),
         ],
         settings: ComputeSettings {
+            read_verification: None,
             shared_buffers_bytes: Some(27),
             disk_budget_bytes: Some(28),
             memory_limit_bytes: Some(29),

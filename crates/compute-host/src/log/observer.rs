@@ -1,11 +1,17 @@
 //! Passes the log writer's events to PostgreSQL and to the compute's task.
 
 use commit_channel::HostEnd;
-use log_client::{ClockError, StopReason, WriterObserver};
+use log_client::{ClockError, LEASE_DURATION_MIN, StopReason, WriterObserver};
 use rpc::ErrorKind;
-use std::{sync::Once, time::Duration};
+use std::{
+    sync::{Arc, Once},
+    time::Duration,
+};
 use tokio::sync::{Notify, SetOnce, watch};
+use tokio_util::sync::CancellationToken;
 use types::Lsn;
+
+const COUNTING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Observer {
     pub channel: HostEnd,
@@ -19,6 +25,7 @@ pub struct Observer {
 
 impl Observer {
     pub fn new(channel: HostEnd) -> Self {
+        channel.set_lease_duration(LEASE_DURATION_MIN);
         Self {
             channel,
             committed: Notify::new(),
@@ -26,6 +33,16 @@ impl Observer {
             lease_expiry: watch::Sender::default(),
             failure: SetOnce::new(),
             clock_warning: Once::new(),
+        }
+    }
+
+    /// Adds PostgreSQL's requests to the metrics, until `closed`.
+    pub async fn count_requests(self: Arc<Self>, closed: CancellationToken) {
+        while !closed.is_cancelled() {
+            let _ = tokio::time::timeout(COUNTING_INTERVAL, closed.cancelled()).await;
+            let [total, verified] = self.channel.take_request_counts();
+            metrics::counter!("bunting_compute_requests_total").increment(total);
+            metrics::counter!("bunting_compute_verified_requests_total").increment(verified);
         }
     }
 
@@ -48,7 +65,11 @@ impl WriterObserver for Observer {
             .send_modify(|latest| *latest = expiry.max(*latest));
     }
 
-    fn on_verification(&self, time: Duration) {
+    fn on_verification(&self, time: Duration, is_local: bool) {
+        if is_local {
+            self.channel
+                .set_locally_verified_time(time.as_nanos() as u64);
+        }
         self.channel.set_verified_time(time.as_nanos() as u64);
     }
 

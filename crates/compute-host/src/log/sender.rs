@@ -105,6 +105,7 @@ impl LogSender {
                 .clone()
                 .run_until_cancelled_owned(shipper.ship_log()),
         );
+        tokio::spawn(self.observer.clone().count_requests(self.closed.clone()));
         checkpoint_end
     }
 

@@ -56,6 +56,15 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
                 types::UnloggedTables::Logged => api::UnloggedTables::Logged,
                 types::UnloggedTables::Ephemeral => api::UnloggedTables::Ephemeral,
             }),
+            read_verification: Some(
+                match settings
+                    .read_verification
+                    .unwrap_or(types::ReadVerification::DEFAULT)
+                {
+                    types::ReadVerification::Auto => api::ReadVerification::Auto,
+                    types::ReadVerification::Quorum => api::ReadVerification::Quorum,
+                },
+            ),
         },
     })
 }

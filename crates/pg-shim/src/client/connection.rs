@@ -2,7 +2,11 @@
 //! proxy sent through it.
 
 use crate::abi::{MyProcPort, PQ_SEND_BUFFER_SIZE, SockAddr};
-use client_handoff::{Handoff, TlsSession};
+use crate::commit::InputOrigin;
+use client_handoff::{
+    Handoff, TimestampReader, TimestampSource, TlsSession, is_address_remote, is_peer_remote,
+};
+use read_protocol::RelayDecoder;
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
     net::{RecvFlags, SendFlags, SocketAddrAny, addr::SocketAddrArg},
@@ -31,17 +35,32 @@ fn set_address(target: &mut SockAddr, address: impl SocketAddrArg) {
 }
 
 /// Makes direct system calls, which do not re-enter the interposers.
-struct Socket(BorrowedFd<'static>);
+struct Socket {
+    descriptor: BorrowedFd<'static>,
+    timestamps: Option<TimestampReader>,
+}
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        Ok(rustix::net::recv(self.0, buffer, RecvFlags::empty())?.0)
+        let filter_state = self.timestamps.as_ref().map(TimestampReader::read_state);
+        let result =
+            rustix::net::recv(self.descriptor, &mut *buffer, RecvFlags::empty()).map(|it| it.0);
+        if let (Some(timestamps), Some(before)) = (&mut self.timestamps, filter_state)
+            && matches!(result, Ok(_) | Err(rustix::io::Errno::AGAIN))
+        {
+            timestamps.record_read(before, result.unwrap_or(0), buffer.len());
+        }
+        Ok(result?)
     }
 }
 
 impl Write for Socket {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(self.0, data, SendFlags::empty())?)
+        Ok(rustix::net::send(
+            self.descriptor,
+            data,
+            SendFlags::empty(),
+        )?)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -53,6 +72,8 @@ pub struct Connection {
     socket: Socket,
     initial_bytes: VecDeque<u8>,
     tls: Option<TlsSession>,
+    relay: Option<RelayDecoder>,
+    is_client_remote: bool,
     /// Whether the latest output was short, and ended with a whole `ReadyForQuery` message.
     is_between_messages: bool,
     /// The sender of the handoff learns of this process's end when this closes.
@@ -66,32 +87,38 @@ impl Connection {
     /// Waits for the first message. After a failure, PostgreSQL sees a closed connection.
     pub fn accept(socket: c_int) -> Self {
         let mut connection = Self {
-            // SAFETY: a backend never closes its socket.
-            socket: Socket(unsafe { BorrowedFd::borrow_raw(socket) }),
+            socket: Socket {
+                // SAFETY: a backend never closes its socket.
+                descriptor: unsafe { BorrowedFd::borrow_raw(socket) },
+                timestamps: None,
+            },
             initial_bytes: VecDeque::new(),
             tls: None,
+            relay: None,
+            is_client_remote: false,
             is_between_messages: false,
             handoff_socket: None,
             local_address: None,
             client_address: None,
         };
         if connection.receive_handoff().is_err() {
-            let _ = rustix::net::shutdown(connection.socket.0, rustix::net::Shutdown::Both);
+            let _ =
+                rustix::net::shutdown(connection.socket.descriptor, rustix::net::Shutdown::Both);
         }
         connection
     }
 
     fn receive_handoff(&mut self) -> io::Result<()> {
-        let request = &mut [PollFd::new(&self.socket.0, PollFlags::IN)];
+        let request = &mut [PollFd::new(&self.socket.descriptor, PollFlags::IN)];
         rustix::io::retry_on_intr(|| rustix::event::poll(request, Some(&HANDOFF_TIMEOUT)))?;
-        let (handoff, client) = Handoff::receive_socket(self.socket.0)?;
+        let (handoff, client) = Handoff::receive_socket(self.socket.descriptor)?;
         if let Some(client) = client {
-            let handoff_socket = rustix::io::fcntl_dupfd_cloexec(self.socket.0, 0)?;
+            let handoff_socket = rustix::io::fcntl_dupfd_cloexec(self.socket.descriptor, 0)?;
             // SAFETY: both descriptors are open. The proxy has made the client's non-blocking.
             if unsafe {
                 libc::dup3(
                     client.as_raw_fd(),
-                    self.socket.0.as_raw_fd(),
+                    self.socket.descriptor.as_raw_fd(),
                     libc::O_CLOEXEC,
                 )
             } < 0
@@ -106,6 +133,19 @@ impl Connection {
         self.client_address = handoff.client_address;
         self.initial_bytes = handoff.initial_bytes.into();
         self.tls = handoff.tls.map(TlsSession::new);
+        let address = handoff.client_address.map(|address| address.ip());
+        match handoff.timestamps {
+            TimestampSource::Missing => {}
+            TimestampSource::Filter(map) => {
+                self.socket.timestamps = TimestampReader::open(map).ok();
+                self.is_client_remote =
+                    address.is_some_and(|it| is_peer_remote(self.socket.descriptor, it));
+            }
+            TimestampSource::Relay { is_client_remote } => {
+                self.relay = Some(RelayDecoder::default());
+                self.is_client_remote = is_client_remote && address.is_some_and(is_address_remote);
+            }
+        }
         Ok(())
     }
 
@@ -127,14 +167,36 @@ impl Connection {
     }
 
     pub fn has_socket(&self, socket: c_int) -> bool {
-        self.socket.0.as_raw_fd() == socket
+        self.socket.descriptor.as_raw_fd() == socket
     }
 
     pub fn read_plaintext(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match &mut self.tls {
-            _ if !self.initial_bytes.is_empty() => self.initial_bytes.read(buffer),
-            Some(tls) => tls.read_plaintext(&mut self.socket, buffer),
-            None => self.socket.read(buffer),
+        if !self.initial_bytes.is_empty() {
+            return self.initial_bytes.read(buffer);
+        }
+        loop {
+            let byte_count = match &mut self.tls {
+                Some(tls) => tls.read_plaintext(&mut self.socket, buffer)?,
+                None => self.socket.read(buffer)?,
+            };
+            let Some(relay) = self.relay.as_mut().filter(|_| byte_count > 0) else {
+                return Ok(byte_count);
+            };
+            if let payload_length @ 1.. = relay.remove_headers(&mut buffer[..byte_count]) {
+                return Ok(payload_length);
+            }
+        }
+    }
+
+    /// Covers all that `read_plaintext` has returned.
+    pub fn get_input_origin(&self) -> InputOrigin {
+        let timestamp = match (&self.relay, &self.socket.timestamps) {
+            (Some(relay), _) => relay.get_timestamp(),
+            (None, timestamps) => timestamps.as_ref().and_then(|it| it.get_timestamp()),
+        };
+        InputOrigin {
+            timestamp,
+            is_remote: self.is_client_remote,
         }
     }
 
@@ -165,7 +227,7 @@ impl Connection {
         // SAFETY: the pointer and the length describe `value`, which outlives the call.
         unsafe {
             libc::setsockopt(
-                self.socket.0.as_raw_fd(),
+                self.socket.descriptor.as_raw_fd(),
                 libc::IPPROTO_TCP,
                 TCP_RTO_MAX_MS,
                 (&raw const value).cast(),
@@ -177,6 +239,6 @@ impl Connection {
             let _ = tls.send_close_notify(&mut self.socket);
         }
         // A paused proxy would keep its copy of the socket open.
-        let _ = rustix::net::shutdown(self.socket.0, rustix::net::Shutdown::Write);
+        let _ = rustix::net::shutdown(self.socket.descriptor, rustix::net::Shutdown::Write);
     }
 }

@@ -84,8 +84,9 @@ unsafe extern "C" fn recv(
             crate::provenance::end_client_wait();
         }
         if let Ok(byte_count @ 1..) = result
-            && !is_cancel_connection(&buffer[..byte_count])
-            && !admit_transfer(connection, || commit::hold_input(socket))
+            && let (input, origin) = (&buffer[..byte_count], connection.get_input_origin())
+            && !is_cancel_connection(input)
+            && !admit_transfer(connection, || commit::hold_input(socket, input, origin))
         {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
@@ -105,10 +106,11 @@ unsafe extern "C" fn send(
         let Some(connection) = get_connection().as_mut().filter(|it| it.has_socket(socket)) else {
             return call_next!(send(socket: c_int, buffer: *const c_void, length: usize, flags: c_int) -> isize);
         };
-        if !admit_transfer(connection, || commit::hold_output(socket, length)) {
+        let output = slice::from_raw_parts(buffer.cast(), length);
+        if !admit_transfer(connection, || commit::hold_output(socket, output)) {
             return convert_result(Err(io::ErrorKind::ConnectionReset.into()));
         }
-        convert_result(connection.write_plaintext(slice::from_raw_parts(buffer.cast(), length)))
+        convert_result(connection.write_plaintext(output))
     }
 }
 

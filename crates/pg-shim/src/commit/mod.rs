@@ -21,7 +21,7 @@ pub use drain::end_session_if_draining;
 pub use early_release::{
     find_unique_scan, record_function_call, record_plan, record_utility_command,
 };
-pub use output::{SessionEnd, deliver_deferred_cancel, hold_input, hold_output};
+pub use output::{InputOrigin, SessionEnd, deliver_deferred_cancel, hold_input, hold_output};
 pub use pacing::{pace_bulk_writer, pace_if_unlocked, pace_rows};
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();

@@ -4,7 +4,7 @@
 //! then. The same check on input keeps a superseded writer from starting any work.
 //!
 //! A lease outlasts its duration if the machine is frozen together with its clock. So a reply also
-//! waits until the log quorum has verified the term at a time after the request's arrival.
+//! needs evidence from another machine, as `read_protocol` decides.
 
 use super::{
     cancellation::{self, CANCELLATION_DELAY},
@@ -12,8 +12,9 @@ use super::{
 };
 use crate::abi::{ErrorData, GetConfigOption, ProcDiePending, QueryCancelPending};
 use crate::report::pack_sqlstate;
+use read_protocol::{ClientClock, Session, TcpTimestamp};
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     ffi::{CStr, c_int},
     sync::atomic::{AtomicI32, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -22,8 +23,10 @@ use std::{
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 thread_local! {
-    /// When the latest input arrived, on `CLOCK_BOOTTIME`, until the term is verified after that.
-    static UNVERIFIED_INPUT_TIME: Cell<Option<u64>> = const { Cell::new(None) };
+    static SESSION: RefCell<Session> = const { RefCell::new(Session::INITIAL) };
+    static CLIENT_CLOCK: RefCell<ClientClock> = RefCell::default();
+    /// Whether neither output nor a commit has followed the latest input.
+    static IS_INPUT_UNANSWERED: Cell<bool> = const { Cell::new(false) };
     /// Whether a cancellation has raised an error since the latest transfer.
     static HAS_CANCELLATION_ERROR: Cell<bool> = const { Cell::new(false) };
     /// Whether a cancel request arrived while input was held. PostgreSQL discards such a request.
@@ -40,10 +43,34 @@ pub enum SessionEnd {
     Cancelled,
 }
 
-/// Waits until the input that has just arrived may be processed.
-pub fn hold_input(socket: c_int) -> Result<(), SessionEnd> {
+#[derive(Clone, Copy)]
+pub struct InputOrigin {
+    pub timestamp: Option<TcpTimestamp>,
+    /// Whether the client is known to be on a machine without a part in this session.
+    pub is_remote: bool,
+}
+
+fn get_boot_time() -> Duration {
+    Duration::from_nanos(commit_channel::get_boot_time_nanoseconds())
+}
+
+fn record_input(input: &[u8], origin: InputOrigin) {
+    let Some(channel) = get_channel() else { return };
+    IS_INPUT_UNANSWERED.set(true);
+    channel.record_request();
+    let (now, lease) = (get_boot_time(), channel.get_lease(origin.is_remote));
+    let is_within_lease = CLIENT_CLOCK
+        .with_borrow_mut(|clock| clock.check_input(origin.timestamp, now, lease))
+        && channel.is_client_clock_trusted();
+    if SESSION.with_borrow_mut(|session| session.record_input(input, now, is_within_lease)) {
+        channel.request_verification(now);
+    }
+}
+
+/// Waits until `input`, which has just arrived, may be processed.
+pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<(), SessionEnd> {
     crate::invalidations::record_current_caches();
-    UNVERIFIED_INPUT_TIME.set(Some(commit_channel::get_boot_time_nanoseconds()));
+    record_input(input, origin);
     // SAFETY: only this process and its signal handlers use the variable.
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
     // A cancel request from before the input does not apply to it.
@@ -74,26 +101,30 @@ pub fn signal_deferred_cancel() -> bool {
     HAS_DEFERRED_CANCEL.take() && unsafe { libc::raise(libc::SIGINT) == 0 }
 }
 
-/// Waits until `byte_count` bytes of output may leave.
-pub fn hold_output(socket: c_int, byte_count: usize) -> Result<(), SessionEnd> {
-    early_release::wait_for_pending_commits(socket, byte_count)?;
-    if let (Some(channel), Some(time)) = (get_channel(), UNVERIFIED_INPUT_TIME.get()) {
+/// Waits until `output` may leave.
+pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
+    early_release::wait_for_pending_commits(socket, output.len())?;
+    let awaited_time = SESSION.with_borrow(|session| session.get_awaited_time(output));
+    if let (Some(channel), Some(time)) = (get_channel(), awaited_time) {
+        channel.record_verified_request();
         wait_while_connected(socket, |timeout| {
             channel.wait_for_verification(time, timeout)
         })?;
     }
     // The lease comes last, because it can expire during the other waits.
     wait_for_lease(socket)?;
-    UNVERIFIED_INPUT_TIME.set(None);
+    SESSION.with_borrow_mut(|session| session.record_output(output));
+    CLIENT_CLOCK.with_borrow_mut(|clock| clock.record_reply(get_boot_time()));
+    IS_INPUT_UNANSWERED.set(false);
     HAS_CANCELLATION_ERROR.set(false);
     HAS_DEFERRED_CANCEL.set(false);
     cancellation::record_output();
     Ok(())
 }
 
-/// The quorum has accepted a record that was written after the latest input, which verifies the term.
 pub fn record_durable_commit() {
-    UNVERIFIED_INPUT_TIME.set(None);
+    SESSION.with_borrow_mut(Session::record_commit);
+    IS_INPUT_UNANSWERED.set(false);
 }
 
 pub fn record_message(message: &ErrorData) {
@@ -148,8 +179,8 @@ fn is_cancelled(wait_duration: Duration) -> bool {
     let setting =
         unsafe { CStr::from_ptr(GetConfigOption(c"statement_timeout".as_ptr(), false, false)) };
     let milliseconds = setting.to_str().map_or(0, |text| text.parse().unwrap_or(0));
-    let has_timed_out = UNVERIFIED_INPUT_TIME.get().is_some()
-        && (1..=wait_duration.as_millis()).contains(&milliseconds);
+    let has_timed_out =
+        IS_INPUT_UNANSWERED.get() && (1..=wait_duration.as_millis()).contains(&milliseconds);
     has_timed_out || HAS_CANCELLATION_ERROR.get() || is_cancel_pending()
 }
 

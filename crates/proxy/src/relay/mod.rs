@@ -7,6 +7,7 @@
 mod tests;
 
 use crate::busy_poll::{BusyPoller, SessionActivity};
+use client_handoff::TimestampReader;
 use parking_lot::Mutex;
 use std::{
     io::{self, BufRead, Write},
@@ -30,6 +31,8 @@ const BULK_BYTES_MIN: usize = 8 << 10;
 pub struct Endpoint {
     socket: TcpStream,
     codec: Codec,
+    /// If present, what this side sends is forwarded in frames with its TCP timestamps.
+    timestamps: Option<TimestampReader>,
 }
 
 impl From<rpc::Stream> for Endpoint {
@@ -54,9 +57,17 @@ impl From<client_handoff::Connection> for Endpoint {
 }
 
 impl Endpoint {
+    pub fn with_timestamps(self, timestamps: Option<TimestampReader>) -> Self {
+        Self { timestamps, ..self }
+    }
+
     fn from_cleartext(socket: TcpStream) -> Self {
         let codec = Codec::Cleartext;
-        Self { socket, codec }
+        Self {
+            socket,
+            codec,
+            timestamps: None,
+        }
     }
 
     fn from_tls((socket, tls): (TcpStream, impl Into<rustls::Connection>)) -> Self {
@@ -64,7 +75,11 @@ impl Endpoint {
         // `CHUNK_BYTES` bounds the output instead.
         tls.set_buffer_limit(None);
         let codec = Codec::Tls(Box::new(Mutex::new(tls)));
-        Self { socket, codec }
+        Self {
+            socket,
+            codec,
+            timestamps: None,
+        }
     }
 }
 
@@ -88,14 +103,15 @@ pub async fn relay_session(
     // Responses go first: a backend's last error message precedes the failure of a write to it.
     tokio::try_join!(
         biased;
-        copy_direction(host_reader, &host.codec, &client.codec, client_writer, record_read),
-        copy_direction(client_reader, &client.codec, &host.codec, host_writer, record_read),
+        copy_direction(host_reader, host.timestamps, &host.codec, &client.codec, client_writer, record_read),
+        copy_direction(client_reader, client.timestamps, &client.codec, &host.codec, host_writer, record_read),
     )?;
     Ok(())
 }
 
 async fn copy_direction(
     mut reader: ReadHalf<'_>,
+    mut timestamps: Option<TimestampReader>,
     decoder: &Codec,
     encoder: &Codec,
     mut writer: WriteHalf<'_>,
@@ -105,7 +121,12 @@ async fn copy_direction(
     let mut input = Chunk::default();
     loop {
         let is_full = input.bytes.len() >= CHUNK_BYTES;
-        let output = encoder.encode_chunk(decoder.decode_chunk(input)?)?;
+        let mut plaintext = decoder.decode_chunk(input)?;
+        if let (Some(timestamps), length @ 1..) = (&timestamps, plaintext.bytes.len() as u32) {
+            let header = read_protocol::encode_relay_header(length, timestamps.get_timestamp());
+            plaintext.bytes.splice(..0, header);
+        }
+        let output = encoder.encode_chunk(plaintext)?;
         writer.write_all(&output.bytes).await?;
         if output.is_last {
             return writer.shutdown().await;
@@ -116,8 +137,12 @@ async fn copy_direction(
         }
         reader.readable().await?;
         let mut bytes = Vec::with_capacity(CHUNK_BYTES);
+        let filter_state = timestamps.as_ref().map(TimestampReader::read_state);
         // Unlike `try_read_buf`, this clears readiness after a short read, which saves a read.
         let is_last = reader.read_buf(&mut bytes).await? == 0;
+        if let (Some(timestamps), Some(before)) = (&mut timestamps, filter_state) {
+            timestamps.record_read(before, bytes.len(), bytes.capacity());
+        }
         record_read(bytes.len());
         input = Chunk { bytes, is_last };
     }

@@ -3,6 +3,7 @@
 pub mod horizon;
 pub mod log;
 mod log_state;
+pub mod read;
 pub mod retention;
 mod succession;
 
