@@ -39,9 +39,13 @@ impl Deferral {
     /// Returns the slowest of the members that the quorum does not need.
     fn find_slowest_member(&self, session: &Session, links: &[Link]) -> Option<DiskId> {
         let latencies = session.channels.iter().filter_map(|channel| {
-            let connection = links[channel.link_index].connection.as_ref()?;
+            let link = &links[channel.link_index];
+            let mut latency = link.connection.as_ref()?.latency.get_estimate(self.now);
+            if let Some(connection) = &link.lease_connection {
+                latency = latency.max(connection.latency.get_overdue_time(self.now));
+            }
             let is_redundant = session.proposer.has_quorum_without(channel.disk);
-            is_redundant.then(|| (connection.latency.get_estimate(self.now), channel.disk))
+            is_redundant.then_some((latency, channel.disk))
         });
         latencies.max().map(|(_, disk)| disk)
     }
@@ -83,10 +87,15 @@ impl StreamLatency {
 
     /// Grows while a reply is overdue, so that a stalled node is the slowest at once.
     fn get_estimate(&self, now: Duration) -> Duration {
+        self.mean.max(self.get_overdue_time(now))
+    }
+
+    /// Returns how long the timed request has been unanswered.
+    pub fn get_overdue_time(&self, now: Duration) -> Duration {
         let age = self
             .sample
             .map(|(written_at, _)| now.saturating_sub(written_at));
-        self.mean.max(age.unwrap_or_default())
+        age.unwrap_or_default()
     }
 }
 

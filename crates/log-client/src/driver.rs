@@ -8,7 +8,7 @@ use crate::{
     session::{CHANNEL_INDEX_BITS, Channel, Event, Events, Session},
     timer::{Timer, TimerQueue, get_monotonic_time, get_now},
 };
-use log_protocol::{MissingConfirmation, Output, Proposer, Read, Reply, Request};
+use log_protocol::{Command, MissingConfirmation, Output, Proposer, Read, Reply, Request};
 use parking_lot::Mutex;
 use rpc::log::ReadStoredFrames;
 use std::{collections::BTreeMap, future::poll_fn, io, sync::Arc, time::Duration};
@@ -20,6 +20,10 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers nodes that start a few seconds apart, as after a power loss.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// Long, because a node of an earlier release refuses every lease stream.
+const LEASE_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// While a lease stream has owed a reply for this long, the other stream replaces it.
+const LEASE_LATENCY_MAX: Duration = Duration::from_millis(50);
 const READ_BYTES: u32 = 2 << 20;
 /// Allows for one frame of the largest size.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -138,7 +142,7 @@ impl Driver {
         let result = update(&mut state);
         let links = state.links.iter_mut();
         links
-            .filter_map(|link| link.connection.as_mut())
+            .flat_map(Link::iter_connections)
             .for_each(Connection::flush_output);
         let events = std::mem::take(&mut state.events);
         drop(state);
@@ -223,7 +227,21 @@ impl Driver {
         };
         let link_index = session.channels[channel_index].link_index;
         let link = &mut links[link_index];
+        let is_awaited_renewal = !is_deferred
+            && matches!(request.command, Command::RenewLease { .. })
+            && session.proposer.is_verification_awaited();
         if let Some(connection) = &mut link.connection {
+            if is_awaited_renewal && !std::mem::replace(&mut link.has_lease_task, true) {
+                self.spawn_task(
+                    self.clone()
+                        .run_lease_link(link_index, link.address.clone()),
+                );
+            }
+            let lease_connection = link.lease_connection.as_mut().filter(|it| {
+                is_awaited_renewal
+                    && it.latency.get_overdue_time(get_monotonic_time()) < LEASE_LATENCY_MAX
+            });
+            let connection = lease_connection.unwrap_or(connection);
             let channel_id = session_id << CHANNEL_INDEX_BITS | channel_index as u64;
             connection.queue_request(channel_id, request, is_deferred);
         } else if !link.has_task {
@@ -269,7 +287,9 @@ impl Driver {
                     state.links[link_index].connection = Some(connection);
                     self.notify_sessions(state, link_index, Proposer::handle_connect);
                 });
-                let error = self.serve_connection(link_index).await;
+                let error = self
+                    .serve_connection(link_index, |link| &mut link.connection)
+                    .await;
                 tracing::info!(address, %error, "stream to log node ended");
                 metrics::counter!("bunting_log_client_disconnects_total").increment(1);
             }
@@ -289,6 +309,21 @@ impl Driver {
         }
     }
 
+    /// Serves one lease stream. The proposer repeats a renewal that is lost with it.
+    async fn run_lease_link(self: Arc<Self>, link_index: usize, address: String) {
+        if let Ok(stream) = self.client.open_urgent_stream(&address).await {
+            let connection = Connection::new(stream, self.client.get_peer_zone(&address));
+            self.state.lock().links[link_index].lease_connection = Some(connection);
+            let error = self
+                .serve_connection(link_index, |link| &mut link.lease_connection)
+                .await;
+            tracing::debug!(address, %error, "lease stream to log node ended");
+            self.state.lock().links[link_index].lease_connection = None;
+        }
+        tokio::time::sleep(LEASE_RECONNECT_DELAY).await;
+        self.state.lock().links[link_index].has_lease_task = false;
+    }
+
     fn notify_sessions(
         self: &Arc<Self>,
         state: &mut State,
@@ -304,12 +339,16 @@ impl Driver {
         }
     }
 
-    async fn serve_connection(self: &Arc<Self>, link_index: usize) -> io::Error {
+    async fn serve_connection(
+        self: &Arc<Self>,
+        link_index: usize,
+        select_connection: fn(&mut Link) -> &mut Option<Connection>,
+    ) -> io::Error {
         let mut replies = Vec::new();
         loop {
             let result = poll_fn(|context| {
                 let mut state = self.state.lock();
-                let connection = state.links[link_index].connection.as_mut();
+                let connection = select_connection(&mut state.links[link_index]).as_mut();
                 let connection = connection.expect("only the link's task removes its connection");
                 connection.poll_replies(context, &mut replies)
             });
@@ -392,6 +431,8 @@ fn get_channel_index(session: &mut Session, links: &mut Vec<Link>, disk: DiskId)
             has_task: false,
             is_local: false,
             connection: None,
+            has_lease_task: false,
+            lease_connection: None,
         });
         links.len() - 1
     });
@@ -405,9 +446,8 @@ fn check_health(state: &mut State, now: Duration) {
     for session in state.sessions.values_mut() {
         is_busy |= session.check_health(&mut state.events);
     }
-    for link in &mut state.links {
-        let connection = link.connection.as_mut();
-        is_busy |= connection.is_some_and(|connection| connection.check_health(now));
+    for connection in state.links.iter_mut().flat_map(Link::iter_connections) {
+        is_busy |= connection.check_health(now);
     }
     state.health_check_deadline = None;
     if is_busy {

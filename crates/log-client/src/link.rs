@@ -1,4 +1,4 @@
-//! The stream to one log node. Nothing here blocks, so a paused node delays no other.
+//! The streams to one log node. Nothing here blocks, so a paused node delays no other.
 
 use crate::{deferral::StreamLatency, timer::get_monotonic_time};
 use bytes::{Buf, BytesMut};
@@ -31,6 +31,16 @@ pub(crate) struct Link {
     /// Whether the last connection stayed on this machine.
     pub is_local: bool,
     pub connection: Option<Connection>,
+    /// Whether a task is serving or opening `lease_connection`, or waits after a failure.
+    pub has_lease_task: bool,
+    /// Carries the renewals for which a client waits. Without it, they use `connection`.
+    pub lease_connection: Option<Connection>,
+}
+
+impl Link {
+    pub fn iter_connections(&mut self) -> impl Iterator<Item = &mut Connection> {
+        self.connection.iter_mut().chain(&mut self.lease_connection)
+    }
 }
 
 pub(crate) struct Connection {

@@ -11,6 +11,7 @@ mod destroyed_disks;
 mod erasure;
 mod index;
 mod journal;
+mod lease_streams;
 mod maintenance;
 mod memory;
 mod reads;

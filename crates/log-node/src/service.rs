@@ -5,7 +5,9 @@ use crate::{
     archive,
     budget::BUDGET_BYTES_MIN,
     destroyed_disks::DestroyedDisksFile,
-    erasure, maintenance,
+    erasure,
+    lease_streams::spawn_lease_thread,
+    maintenance,
     memory::MemoryShares,
     reads, reclaim,
     recovery::{open_disk, retire_journal},
@@ -52,6 +54,7 @@ pub struct LogService {
     shared: Arc<Shared>,
     background_tasks: JoinSet<anyhow::Result<()>>,
     append_thread: Option<JoinHandle<()>>,
+    lease_streams: mpsc::Sender<rpc::IncomingStream>,
 }
 
 impl LogService {
@@ -122,6 +125,7 @@ impl LogService {
             spawn_append_thread(shared.clone(), task_receiver, disk.restart_record)?;
         crate::removal::wait_for_first_check(&shared).await;
         Ok(Self {
+            lease_streams: spawn_lease_thread(shared.clone())?,
             shared,
             background_tasks,
             append_thread: Some(append_thread),
@@ -153,7 +157,7 @@ impl LogService {
 
     pub fn build_router(&self) -> rpc::Router {
         let shared = &self.shared;
-        let tasks = shared.tasks.clone();
+        let (tasks, lease_streams) = (shared.tasks.clone(), self.lease_streams.downgrade());
         rpc::Router::new()
             .limit_response_memory(shared.settings.memory.read_bytes)
             .add_route(shared.clone(), |shared, CallAcceptor(request)| async move {
@@ -170,7 +174,13 @@ impl LogService {
             .add_route(shared.clone(), archive::exchange_archived)
             .add_route(shared.clone(), erasure::erase_tenant)
             // A full queue closes the stream, and the writer connects again.
-            .route_streams(move |incoming| drop(tasks.try_send(Task::AcceptStream(incoming))))
+            .route_streams(move |incoming| {
+                if !incoming.is_urgent() {
+                    let _ = tasks.try_send(Task::AcceptStream(incoming));
+                } else if let Some(lease_streams) = lease_streams.upgrade() {
+                    let _ = lease_streams.try_send(incoming);
+                }
+            })
     }
 
     /// Returns when the service has stopped answering protocol requests by itself. Cancel-safe.

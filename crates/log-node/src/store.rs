@@ -9,8 +9,8 @@ use crate::{
     waiters::Waiters,
 };
 use log_protocol::{
-    Acceptor, AcceptorState, Command, Confirmation, Context, LogPosition, Now, Progress, Record,
-    Reply, Request, Threshold,
+    Acceptor, AcceptorState, Command, Confirmation, Context, EarlyGrants, LogPosition, Now,
+    Progress, Record, Reply, Request, Threshold,
 };
 use std::{
     borrow::Cow,
@@ -29,6 +29,7 @@ const STATE_ENTRY_BYTES: u64 = 256;
 /// A log that was used recently or has unarchived frames.
 pub struct ActiveLog {
     pub acceptor: Acceptor,
+    pub early_grants: EarlyGrants,
     pub index: FrameIndex,
     /// The batch of the log's last state entry.
     pub state_sector: u64,
@@ -45,6 +46,7 @@ impl ActiveLog {
     pub fn new(acceptor: Acceptor, index: FrameIndex, state_sector: u64) -> Self {
         Self {
             acceptor,
+            early_grants: EarlyGrants::default(),
             index,
             state_sector,
             has_archiver: false,
@@ -132,16 +134,29 @@ impl Store {
         self.deactivate_log(key);
     }
 
-    /// The reply must not be sent until the journal has written all that it requires.
-    pub fn handle_request(&mut self, request: Request, now: Now) -> Reply {
-        let (key, frame_bytes) = (request.key, get_frame_bytes(&request));
-        let mut context = Context {
+    fn build_context(&self, now: Now, frame_bytes: u64) -> Context {
+        Context {
             disk: self.disk,
             incarnation: self.incarnation,
             started_at: Duration::ZERO,
             now,
             has_space: self.has_space(Consumer::Frames, frame_bytes),
-        };
+        }
+    }
+
+    /// Returns a reply that need not wait for the journal, if `request` has one.
+    pub fn grant_lease_early(&mut self, request: &Request, now: Now) -> Option<Reply> {
+        let context = self.build_context(now, 0);
+        let log = self.active.get_mut(&request.key)?;
+        log.used_at = now.monotonic;
+        log.early_grants
+            .grant_lease(&mut log.acceptor, request, &context)
+    }
+
+    /// The reply must not be sent until the journal has written all that it requires.
+    pub fn handle_request(&mut self, request: Request, now: Now) -> Reply {
+        let (key, frame_bytes) = (request.key, get_frame_bytes(&request));
+        let mut context = self.build_context(now, frame_bytes);
         self.activate_log(key);
         let mut previous_confirmation = Confirmation::new(self.incarnation);
         let log = match self.active.entry(key) {

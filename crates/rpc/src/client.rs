@@ -152,9 +152,19 @@ impl Client {
 
     /// Opens a connection of its own, on the current runtime, to the node's stream handler.
     pub async fn open_stream(&self, address: &str) -> Result<Stream> {
+        self.connect_handler(address, ConnectionKind::Stream).await
+    }
+
+    /// Like [`Self::open_stream`], for small messages that must not wait behind those of other streams.
+    pub async fn open_urgent_stream(&self, address: &str) -> Result<Stream> {
+        self.connect_handler(address, ConnectionKind::UrgentStream)
+            .await
+    }
+
+    async fn connect_handler(&self, address: &str, kind: ConnectionKind) -> Result<Stream> {
         self.inner
             .connector
-            .connect_stream(address, ConnectionKind::Stream)
+            .connect_stream(address, kind)
             .await
             .map(|(stream, _)| stream)
             .map_err(|error| build_unavailable_error("stream", address, &error.to_string()))

@@ -28,6 +28,8 @@ pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) enum ConnectionKind {
     Calls = 0,
     Stream = 1,
+    /// Releases before format version 3 refuse it.
+    UrgentStream = 2,
 }
 
 /// An accepted connection that is not yet authenticated and belongs to no runtime, so its handler
@@ -35,6 +37,7 @@ pub(crate) enum ConnectionKind {
 pub struct IncomingStream {
     socket: std::net::TcpStream,
     uses_tls: bool,
+    is_urgent: bool,
     credentials: Credentials,
 }
 
@@ -46,12 +49,15 @@ impl IncomingStream {
         configure_socket(&socket)?;
         let mut preamble = [0; 8];
         timeout(HANDSHAKE_TIMEOUT, socket.read_exact(&mut preamble)).await??;
-        let Some(&[PROTOCOL_VERSION, kind @ (0 | 1), tls @ (0 | 1)]) =
-            preamble.strip_prefix(&MAGIC)
+        let Some(&[PROTOCOL_VERSION, kind @ 0..=2, tls @ (0 | 1)]) = preamble.strip_prefix(&MAGIC)
         else {
             return Err(io::Error::other("unknown protocol or protocol version"));
         };
-        let kind = [ConnectionKind::Calls, ConnectionKind::Stream][usize::from(kind)];
+        let kind = [
+            ConnectionKind::Calls,
+            ConnectionKind::Stream,
+            ConnectionKind::UrgentStream,
+        ][usize::from(kind)];
         let uses_tls = tls == 1;
         if !uses_tls && !is_loopback(&socket)? {
             return Err(io::Error::other("TLS is required outside loopback"));
@@ -59,9 +65,15 @@ impl IncomingStream {
         let incoming = Self {
             socket: socket.into_std()?,
             uses_tls,
+            is_urgent: kind == ConnectionKind::UrgentStream,
             credentials,
         };
         Ok((kind, incoming))
+    }
+
+    /// Returns whether it comes from `Client::open_urgent_stream`.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// Lets the handler change the TLS configuration of this one connection.

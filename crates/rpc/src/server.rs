@@ -121,11 +121,11 @@ impl Router {
                 let (stream, zone) = incoming.complete_handshake().await?;
                 self.serve_calls(stream, zone).await
             }
-            (ConnectionKind::Stream, Some(handler)) => {
+            (_, Some(handler)) => {
                 handler(incoming);
                 Ok(())
             }
-            (ConnectionKind::Stream, None) => Err(io::Error::other("this node serves no streams")),
+            (_, None) => Err(io::Error::other("this node serves no streams")),
         }
     }
 

@@ -99,6 +99,7 @@ impl LogSender {
             framer: Framer::new(checkpoint_end, start.end.max_commit_time),
             step_detector: self.step_detector,
             throttle: Throttle::new(self.limit.clone(), storage, ingest_lag_max),
+            last_awaited_time: 0,
         };
         self.thread.runtime.spawn(
             self.closed

@@ -11,13 +11,14 @@ use log_client::{CompressedWal, LogWriter};
 use rpc::ErrorKind;
 use std::{
     convert::Infallible,
+    os::fd::OwnedFd,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
-use tokio::sync::watch;
+use tokio::{io::unix::AsyncFd, sync::watch};
 use types::{ComputeSpec, Lsn};
 
 /// Keeps one compute's bulk load from delaying the commits of the others on its thread.
@@ -35,6 +36,7 @@ pub struct Shipper {
     pub framer: Framer,
     pub step_detector: StepDetector,
     pub throttle: Throttle,
+    pub last_awaited_time: u64,
 }
 
 /// Why no WAL was read. While it stays unread, the ring fills and PostgreSQL's writers block.
@@ -57,21 +59,13 @@ impl Shipper {
         let channel = &observer.channel;
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
         let byte_counter = metrics::counter!("bunting_compute_log_bytes_total");
-        let (mut is_armed, mut last_awaited_time) = (false, 0);
+        let mut is_armed = false;
         loop {
-            let awaited_time = channel.get_awaited_time();
-            if awaited_time != last_awaited_time {
-                last_awaited_time = awaited_time;
-                self.step_detector.check_clock()?;
-                self.writer.verify_term(Duration::from_nanos(awaited_time));
-            }
-            if channel.is_lease_requested() {
-                self.step_detector.check_clock()?;
-                self.writer.request_lease();
-            }
+            self.forward_lease_requests()?;
             let pause = match self.get_allowance() {
                 Ok(byte_count_max) => {
-                    byte_counter.increment(self.ship_wal(byte_count_max).await? as u64);
+                    byte_counter.increment(self.ship_wal(byte_count_max, &wakeup).await? as u64);
+                    is_armed = false;
                     // Acknowledgements come first, and commits that arrive meanwhile share a frame.
                     tokio::task::yield_now().await;
                     continue;
@@ -92,6 +86,20 @@ impl Shipper {
         }
     }
 
+    fn forward_lease_requests(&mut self) -> anyhow::Result<()> {
+        let channel = &self.observer.channel;
+        let awaited_time = channel.get_awaited_time();
+        if std::mem::replace(&mut self.last_awaited_time, awaited_time) != awaited_time {
+            self.step_detector.check_clock()?;
+            self.writer.verify_term(Duration::from_nanos(awaited_time));
+        }
+        if channel.is_lease_requested() {
+            self.step_detector.check_clock()?;
+            self.writer.request_lease();
+        }
+        Ok(())
+    }
+
     /// Returns how many bytes may be read now.
     fn get_allowance(&mut self) -> Result<usize, Pause> {
         if self.observer.channel.get_unread_byte_count() == 0 {
@@ -108,7 +116,11 @@ impl Shipper {
             .min(READ_BYTES_MAX))
     }
 
-    async fn ship_wal(&mut self, byte_count_max: usize) -> anyhow::Result<usize> {
+    async fn ship_wal(
+        &mut self,
+        byte_count_max: usize,
+        wakeup: &AsyncFd<OwnedFd>,
+    ) -> anyhow::Result<usize> {
         let byte_count_max = byte_count_max.min(self.framer.get_free_byte_count());
         let byte_count = self
             .observer
@@ -122,7 +134,16 @@ impl Shipper {
             let compressed = if wal.len() <= INLINE_COMPRESSION_BYTES_MAX {
                 CompressedWal::new(start_lsn, wal)
             } else {
-                tokio::task::spawn_blocking(move || CompressedWal::new(start_lsn, wal)).await?
+                let mut task =
+                    tokio::task::spawn_blocking(move || CompressedWal::new(start_lsn, wal));
+                loop {
+                    self.observer.channel.arm_wakeup();
+                    self.forward_lease_requests()?;
+                    tokio::select! {
+                        result = &mut task => break result?,
+                        readiness = wakeup.readable() => readiness?.clear_ready(),
+                    }
+                }
             };
             self.writer.append_compressed(compressed, max_commit_time);
         }

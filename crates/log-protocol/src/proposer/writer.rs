@@ -42,9 +42,7 @@ impl Proposer {
         let Some(expiry) = self.get_lease_expiry().filter(|expiry| !expiry.is_zero()) else {
             return Urgency::Immediate;
         };
-        let is_awaited = self
-            .get_running_writer()
-            .is_some_and(Replicator::is_verification_awaited);
+        let is_awaited = self.is_verification_awaited();
         match command {
             Command::Append { frames, .. } if frames.is_empty() => Urgency::Background,
             Command::RenewLease { .. }
@@ -55,6 +53,11 @@ impl Proposer {
             Command::Append { .. } | Command::RenewLease { .. } => Urgency::Quorum,
             _ => Urgency::Immediate,
         }
+    }
+
+    pub fn is_verification_awaited(&self) -> bool {
+        self.get_running_writer()
+            .is_some_and(Replicator::is_verification_awaited)
     }
 
     /// Returns whether `disk` is a member, and a quorum of the others has been sent the whole log.

@@ -30,6 +30,7 @@ pub type ReplyHandler = Box<dyn FnOnce(&Rc<World>, Reply)>;
 /// A log in memory, which is ahead of the disk.
 struct OpenLog {
     acceptor: Acceptor,
+    early_grants: log_protocol::EarlyGrants,
     replica: Replica,
     index: LogIndex,
     requested_lsn: Lsn,
@@ -42,6 +43,7 @@ impl OpenLog {
     fn new(acceptor: Acceptor, replica: Replica, index: LogIndex) -> Self {
         Self {
             acceptor,
+            early_grants: log_protocol::EarlyGrants::default(),
             replica,
             index,
             requested_lsn: Lsn::ZERO,
@@ -276,6 +278,20 @@ pub fn handle_request(world: &Rc<World>, host: usize, request: Request, handler:
         return;
     };
     let branch = request.key.branch;
+    if let Some(log) = memory.logs.get_mut(&branch)
+        && let Some(reply) = log
+            .early_grants
+            .grant_lease(&mut log.acceptor, &request, &context)
+    {
+        drop(node);
+        return handler(world, reply);
+    }
+    let handler = Box::new(move |world: &Rc<World>, reply| {
+        if let Some(log) = world.log_nodes[host].borrow_mut().get_log(branch) {
+            log.early_grants.record_durable_reply(&reply);
+        }
+        handler(world, reply);
+    });
     let log = match memory.logs.entry(branch) {
         btree_map::Entry::Occupied(log) => Ok(log.into_mut()),
         btree_map::Entry::Vacant(vacant) => Acceptor::create(&request, &context).map(|acceptor| {
