@@ -66,6 +66,8 @@ enum Scenario {
     Ingest(WithSetup<scenarios::ingest::Options>),
     /// Commits beside rewrites and idle transactions; cascades; temporary tables
     Migrations(WithSetup<scenarios::migrations::Options>),
+    /// Requests of 20 small statements, as from an object-relational mapper
+    Application(WithSetup<scenarios::application::Options>),
     /// pgbench's load and scripts
     Pgbench(WithSetup<scenarios::pgbench::Options>),
 }
@@ -136,6 +138,9 @@ struct Setup {
     /// Add this round-trip time, such as 1ms, to the path to each log node or standby
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     round_trip: Option<std::time::Duration>,
+    /// This setting of each tenant [default: that of a new tenant]
+    #[arg(long, value_name = "MODE")]
+    read_verification: Option<api::ReadVerification>,
     /// Offer TLS to clients on every system. pgbench then uses it
     #[arg(long)]
     tls: bool,
@@ -229,6 +234,12 @@ pub async fn run_benchmark(mut options: Options) -> anyhow::Result<Report> {
                 .configure_cluster(&mut options.setup.cluster);
             options.setup.has_fixed_shards = true;
             measure_systems(options, scenarios::week::run_scenario).await
+        }
+        Some(Scenario::Application(options)) => {
+            if options.scenario.client_namespace {
+                systems::isolate_network().await?;
+            }
+            measure_systems(options, scenarios::application::run_scenario).await
         }
         Some(Scenario::Wake(options)) => measure_systems(options, wake::run_scenario).await,
         Some(Scenario::Pgbench(options)) => measure_systems(options, pgbench::run_scenario).await,

@@ -1,5 +1,6 @@
 //! What is measured, and the steps that scenarios share.
 
+pub(crate) mod application;
 mod backlog;
 pub(crate) mod cold;
 pub(crate) mod dense;

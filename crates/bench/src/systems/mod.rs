@@ -1,6 +1,7 @@
 //! The systems under measurement, behind one interface.
 
 mod bunting;
+mod client_network;
 mod delay;
 mod kernel_cache;
 mod nodes;
@@ -17,6 +18,7 @@ use local_cluster::{ProcessId, TemporaryDirectory};
 
 use crate::Setup;
 pub(crate) use bunting::Bunting;
+pub(crate) use client_network::{ClientNetwork, isolate_network};
 pub(crate) use postgres::Postgres;
 pub(crate) use postgres::{CheckpointProfile, Peer};
 
@@ -28,6 +30,7 @@ pub(crate) struct System {
     installation: pg_installation::Installation,
     /// The version of new tenants on a running cluster. A temporary cluster has only one.
     requested_version: Option<u32>,
+    read_verification: Option<api::ReadVerification>,
     directory: TemporaryDirectory,
     /// Dropped after `directory`, whose removal stops the object store.
     _object_store_directory: Option<TemporaryDirectory>,
@@ -97,6 +100,7 @@ impl System {
         Ok(Self {
             kind,
             requested_version: running.and(setup.postgres_version).map(u32::from),
+            read_verification: setup.read_verification,
             installation,
             directory,
             _object_store_directory: object_store_directory,
@@ -143,11 +147,17 @@ impl System {
 
     pub async fn create_database(&self, name: &str) -> anyhow::Result<Database> {
         let version = self.requested_version;
-        match &self.kind {
-            Kind::Bunting(bunting) => service::open_tenant(&bunting.service, name, version).await,
-            Kind::Remote(service, _) => service::open_tenant(service, name, version).await,
-            Kind::Postgres(postgres) => postgres.create_primary(name, None).await,
+        let database = match &self.kind {
+            Kind::Bunting(bunting) => service::open_tenant(&bunting.service, name, version).await?,
+            Kind::Remote(service, _) => service::open_tenant(service, name, version).await?,
+            Kind::Postgres(postgres) => return postgres.create_primary(name, None).await,
+        };
+        if let Some(mode) = self.read_verification {
+            let settings = serde_json::json!({ "read_verification": mode });
+            self.call_api(Method::PATCH, &["tenants", name, "settings"], &settings)
+                .await?;
         }
+        Ok(database)
     }
 
     /// Like [`Self::create_database`]. Only a peer uses `profile`.

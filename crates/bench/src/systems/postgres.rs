@@ -17,7 +17,7 @@ use local_cluster::{PortBlock, ProcessId, Signal};
 use parking_lot::Mutex;
 use tokio::process::Command;
 
-use super::{CERTIFICATE_FILE, Database, KEY_FILE, delay};
+use super::{CERTIFICATE_FILE, Database, KEY_FILE, client_network::CLIENT_ADDRESS, delay};
 use crate::{Setup, connect_client, run_program};
 
 /// `nobody`. PostgreSQL refuses to run as root.
@@ -206,6 +206,9 @@ impl Postgres {
         ]);
         initdb.arg("--pwfile").arg(password_file.path());
         run_program(initdb.arg(self.get_data_directory(name))).await?;
+        let rules_path = self.get_data_directory(name).join("pg_hba.conf");
+        let mut rules = File::options().append(true).open(rules_path)?;
+        writeln!(rules, "hostssl all all {CLIENT_ADDRESS}/32 scram-sha-256")?;
         self.append_settings(name, &self.settings)?;
         if let Some(profile) = profile {
             self.append_settings(name, &profile.format_settings())?;
