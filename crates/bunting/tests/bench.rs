@@ -49,6 +49,17 @@ async fn main_job_reports_bunting_and_the_peer() {
 }
 
 #[tokio::test]
+async fn application_scenario_reports_the_share_of_verified_requests() {
+    let options = "--clients=2 --duration=300ms --tls --read-verification=quorum";
+    let report = run_bench(&format!("application {options}")).await;
+    let names = [
+        "pooled.think0s.c2.verified_percent",
+        "per-request.think0s.c2.requests_per_s",
+    ];
+    assert_positive(&report["bunting"], &names);
+}
+
+#[tokio::test]
 async fn dense_scenario_checks_every_plan() {
     let options = "--size=10MB --clients=8 --rate=200 --duration=2s --warm-up=2s --restores=1";
     let report = run_bench(&format!(

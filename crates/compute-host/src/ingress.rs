@@ -99,12 +99,6 @@ async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<
     guard.ok_or_else(|| ErrorKind::NotOpen.with_message("the compute does not run"))
 }
 
-fn is_peer_local(stream: &Stream) -> io::Result<bool> {
-    let socket = ingress::get_socket(stream);
-    let peer_address = socket.peer_addr()?.ip().to_canonical();
-    Ok(peer_address.is_loopback() || peer_address == socket.local_addr()?.ip().to_canonical())
-}
-
 fn read_parent_pid(pid: u32) -> Option<u32> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let parent_pid = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
