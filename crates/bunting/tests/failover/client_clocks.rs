@@ -31,6 +31,8 @@ const UNPRIVILEGED_PROXY: &str = "proxy-4";
 enum Path {
     /// In cleartext.
     Loopback,
+    /// With TLS and an address of its own, over a virtual link.
+    Container,
     /// With TLS, as a client on another machine.
     Remote(Timestamps),
     /// A copy of an old request arrives after the one that follows the freeze.
@@ -142,6 +144,11 @@ impl Fixture {
         assert_eq!(tenant["settings"]["read_verification"], mode);
     }
 
+    fn get_proxy_port(&self, name: &str) -> u16 {
+        let cluster = self.cluster.open_local_cluster();
+        cluster.get_node(name).unwrap().get_client_address().port()
+    }
+
     async fn open_session(&self, proxy: &'static str, path: Path) -> Session {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((Ipv4Addr::UNSPECIFIED, 0).into()).unwrap();
@@ -152,13 +159,9 @@ impl Fixture {
             Path::Remote(timestamps) => (SERVER_ADDRESS, SslMode::Require, timestamps),
             _ => (SERVER_ADDRESS, SslMode::Require, Timestamps::Unchanged),
         };
-        self.network.set_timestamps(port, timestamps);
-        let local_cluster = self.cluster.open_local_cluster();
-        let proxy_port = local_cluster
-            .get_node(proxy)
-            .unwrap()
-            .get_client_address()
-            .port();
+        self.network
+            .add_flow(port, timestamps, path == Path::Container);
+        let proxy_port = self.get_proxy_port(proxy);
         let stream = socket
             .connect(SocketAddr::from((address, proxy_port)))
             .await;
@@ -230,7 +233,11 @@ impl Fixture {
             .for_each(|process| _ = process.send_signal(Signal::STOP));
         let frozen_at = Instant::now();
 
-        let writer = self.main.wait_for_connection().await;
+        let mut main = self.main.clone();
+        let mut url = reqwest::Url::parse(&main.url).unwrap();
+        url.set_port(Some(self.get_proxy_port("proxy-1"))).unwrap();
+        main.url = url.into();
+        let writer = main.wait_for_connection().await;
         writer
             .batch_execute("INSERT INTO items DEFAULT VALUES")
             .await
@@ -302,7 +309,8 @@ async fn only_a_remote_client_with_plausible_timestamps_skips_the_verification()
         (RELAYING_PROXY, unchanged, false),
         (UNPRIVILEGED_PROXY, unchanged, true),
         (PASSING_PROXY, Path::Loopback, true),
-        (RELAYING_PROXY, Path::Loopback, true),
+        (RELAYING_PROXY, Path::Container, true),
+        (PASSING_PROXY, Path::Container, true),
         (PASSING_PROXY, Path::Remote(Timestamps::Removed), true),
         (PASSING_PROXY, Path::Remote(Timestamps::Slowed(4)), true),
         (PASSING_PROXY, Path::RejectedSegment, true),

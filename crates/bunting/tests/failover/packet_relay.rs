@@ -1,7 +1,8 @@
 //! A network between a test's clients and its own cluster, which can change each TCP segment.
 //!
 //! In the test's private network namespace, a connection to `SERVER_ADDRESS` leaves through a TUN
-//! device, and returns through its receive queue as one from that address to loopback.
+//! device, and returns as one from that address to loopback. It returns through a veth with GRO, which
+//! has a receive queue as a network adapter does.
 
 #![allow(unsafe_code)]
 
@@ -10,14 +11,18 @@ use std::{
     fs::File,
     io::{Read, Write},
     net::Ipv4Addr,
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, FromRawFd},
     process::Command,
     sync::{Arc, Mutex},
 };
 
 pub const SERVER_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 2);
 const CLIENT_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
-const DEVICE_NAME: &str = "relay0";
+const DEVICE_NAME: &str = "relay";
+/// The receiver's address, the sender's, and the type of IPv4.
+const ETHERNET_HEADER: [u8; 14] = [2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 8, 0];
+const ETHTOOL_STSO: u32 = 0x1f;
+const ETHTOOL_SGRO: u32 = 0x2c;
 /// Offsets in a packet whose IP header has no options.
 const TCP_OFFSET: usize = 20;
 const SEQUENCE_OFFSET: usize = TCP_OFFSET + 4;
@@ -37,6 +42,8 @@ pub enum Timestamps {
 #[derive(Default)]
 struct Flow {
     timestamps: Timestamps,
+    /// Whether its packets return through the TUN device, which has no receive queue, like the link of a container.
+    is_local: bool,
     /// The first timestamp, and the latest one, for the server's echo.
     first_ticks: u32,
     last_ticks: u32,
@@ -46,6 +53,8 @@ struct Flow {
 
 pub struct PacketRelay {
     device: File,
+    /// A packet socket on the sending side of the veth.
+    link: File,
     /// By the client's port.
     flows: Mutex<HashMap<u16, Flow>>,
 }
@@ -54,32 +63,52 @@ impl PacketRelay {
     pub fn start() -> Arc<Self> {
         let mut options = File::options();
         let device = options.read(true).write(true).open("/dev/net/tun").unwrap();
-        // `struct ifreq`
-        let mut request = [0; 40];
-        request[..DEVICE_NAME.len()].copy_from_slice(DEVICE_NAME.as_bytes());
-        let flags = (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_NAPI) as u16;
-        request[libc::IFNAMSIZ..][..2].copy_from_slice(&flags.to_ne_bytes());
-        // SAFETY: `request` has the size of the structure, and outlives the call.
-        let result = unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETIFF, &mut request) };
-        assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+        let flags = (libc::IFF_TUN | libc::IFF_NO_PI) as u64;
+        configure_device(&device, libc::TUNSETIFF, DEVICE_NAME, flags);
         let script = format!(
-            "ip link set lo up && ip address add {CLIENT_ADDRESS}/24 dev {DEVICE_NAME} \
-             && ip link set {DEVICE_NAME} up \
-             && echo 1 > /proc/sys/net/ipv4/conf/{DEVICE_NAME}/route_localnet"
+            "ip link add name sender index 100 type veth peer name receiver address 02:00:00:00:00:01
+             ip address add {CLIENT_ADDRESS}/24 dev {DEVICE_NAME}
+             for name in lo sender receiver {DEVICE_NAME}; do ip link set $name up; done
+             cd /proc/sys/net/ipv4/conf
+             for name in all receiver; do echo 1 > $name/route_localnet; echo 0 > $name/rp_filter; done"
         );
-        let status = Command::new("sh").args(["-c", &script]).status();
+        let status = Command::new("sh").args(["-ec", &script]).status();
         assert!(status.unwrap().success());
+        // SAFETY: the descriptor is new, and the pointer and the length describe `address`.
+        let link = unsafe {
+            let kind = libc::SOCK_RAW | libc::SOCK_CLOEXEC;
+            let link = File::from_raw_fd(libc::socket(libc::AF_PACKET, kind, 0));
+            let mut address: libc::sockaddr_ll = std::mem::zeroed();
+            (address.sll_family, address.sll_ifindex) = (libc::AF_PACKET as u16, 100);
+            let length = size_of_val(&address) as libc::socklen_t;
+            assert_eq!(
+                libc::bind(link.as_raw_fd(), (&raw const address).cast(), length),
+                0
+            );
+            link
+        };
+        for (name, mut setting) in [
+            ("sender", [ETHTOOL_STSO, 0]),
+            ("receiver", [ETHTOOL_SGRO, 1]),
+        ] {
+            configure_device(&link, libc::SIOCETHTOOL, name, setting.as_mut_ptr() as u64);
+        }
         let flows = Mutex::default();
-        let relay = Arc::new(Self { device, flows });
+        let relay = Arc::new(Self {
+            device,
+            link,
+            flows,
+        });
         let forwarder = relay.clone();
         std::thread::spawn(move || forwarder.forward_packets());
         relay
     }
 
     /// Must precede the connection from `port`.
-    pub fn set_timestamps(&self, port: u16, timestamps: Timestamps) {
+    pub fn add_flow(&self, port: u16, timestamps: Timestamps, is_local: bool) {
         let flow = Flow {
             timestamps,
+            is_local,
             ..Flow::default()
         };
         self.flows.lock().unwrap().insert(port, flow);
@@ -99,11 +128,10 @@ impl PacketRelay {
     }
 
     pub fn send_packet(&self, packet: &mut [u8]) {
-        set_checksum(&mut packet[..TCP_OFFSET], 10, &[]);
-        let length = (packet.len() - TCP_OFFSET) as u16;
-        let pseudo_header = [&packet[12..20], &[0, 6], &length.to_be_bytes()].concat();
-        set_checksum(&mut packet[TCP_OFFSET..], 16, &pseudo_header);
-        (&self.device).write_all(packet).unwrap();
+        set_checksums(packet);
+        (&self.link)
+            .write_all(&[&ETHERNET_HEADER[..], packet].concat())
+            .unwrap();
     }
 
     fn forward_packets(&self) {
@@ -121,10 +149,25 @@ impl PacketRelay {
             let port = u16::from_be_bytes([packet[port_index], packet[port_index + 1]]);
             if let Some(flow) = self.flows.lock().unwrap().get_mut(&port) {
                 flow.change_packet(packet, is_from_client);
+                if flow.is_local {
+                    set_checksums(packet);
+                    (&self.device).write_all(packet).unwrap();
+                    continue;
+                }
             }
             self.send_packet(packet);
         }
     }
+}
+
+fn configure_device(file: &File, command: libc::Ioctl, name: &str, argument: u64) {
+    // `struct ifreq`
+    let mut request = [0; 40];
+    request[..name.len()].copy_from_slice(name.as_bytes());
+    request[libc::IFNAMSIZ..][..8].copy_from_slice(&argument.to_ne_bytes());
+    // SAFETY: `request` has the size of the structure, and the caller's `argument` suits `command`.
+    let result = unsafe { libc::ioctl(file.as_raw_fd(), command, &mut request) };
+    assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
 }
 
 impl Flow {
@@ -164,6 +207,13 @@ fn find_timestamp(packet: &[u8]) -> Option<usize> {
 fn update_word(packet: &mut [u8], index: usize, update: impl FnOnce(u32) -> u32) {
     let bytes = packet[index..].first_chunk_mut().unwrap();
     *bytes = update(u32::from_be_bytes(*bytes)).to_be_bytes();
+}
+
+fn set_checksums(packet: &mut [u8]) {
+    set_checksum(&mut packet[..TCP_OFFSET], 10, &[]);
+    let length = (packet.len() - TCP_OFFSET) as u16;
+    let pseudo_header = [&packet[12..20], &[0, 6], &length.to_be_bytes()].concat();
+    set_checksum(&mut packet[TCP_OFFSET..], 16, &pseudo_header);
 }
 
 fn set_checksum(bytes: &mut [u8], index: usize, pseudo_header: &[u8]) {
