@@ -1,5 +1,7 @@
 // Calls of the REST API, and the parts of its responses that the console reads.
 
+import { localizeTimes } from "./time.js";
+
 /**
  * @typedef {object} Branch
  * @property {string} tenant
@@ -25,9 +27,11 @@
  * @property {number | null} row_count
  * @property {boolean} is_estimate
  * @property {string} lsn
+ * @property {string | null} role
+ * @property {string | null} application_name
  * @property {"burst" | "migration" | null} group
  * @property {number} commit_count
- * @property {{branch: string, until: string | null} | null} undo The body of its undo request.
+ * @property {{branch: string} | null} undo The body of its undo request.
  *
  * @typedef {object} History
  * @property {HistoryEvent[]} events
@@ -66,10 +70,28 @@ const GET_TIMEOUT_MILLISECONDS = 90_000;
 const EVENT_PAGE_SIZE = 1000;
 const ID_NAMES = /** @type {const} */ (["tenant_id", "branch_id", "replaced_branch_id"]);
 
+/**
+ * The controller's advice names options of the command line.
+ * @type {[RegExp, string][]}
+ */
+const ADVICE_REPLACEMENTS = [
+  [/ with --name\b/, ""],
+  [/which --skip-conflicts does not skip/, "which cannot be skipped"],
+  [/--table limits an undo/, "The command bunting undo can limit an undo"],
+  [/--skip-sequences promotes/, "the command bunting branch promote can promote"],
+  [/; for a dropped one, add --until.*/, ". The command bunting history can read a dropped one."],
+  [/, or choose a period with --since and --until/, ""],
+  [/; continue with --before.*/, ". The command bunting history can search further back."],
+];
+
 export class ApiError extends Error {
   /** @param {{code: string, message: string, nearest_reachable?: string}} body */
   constructor(body) {
-    super(body.message);
+    const message = ADVICE_REPLACEMENTS.reduce(
+      (text, [pattern, replacement]) => text.replace(pattern, replacement),
+      body.message,
+    );
+    super(localizeTimes(message));
     this.code = body.code;
     this.nearestReachable = body.nearest_reachable;
   }

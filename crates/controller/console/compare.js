@@ -1,18 +1,16 @@
 // The dialog that compares two branches.
 
+/** @import { Columns, Difference, DifferenceSource } from "./differences.js" */
 /** @import { BranchContext } from "./view.js" */
 import { streamEntries } from "./api.js";
 import { createField, createSelect, createTextInput, Dialog } from "./dialog.js";
+import { DifferenceList } from "./differences.js";
 import { createElement, createParagraph, createTable } from "./dom.js";
 import { formatColumns, formatCount, formatQuantity } from "./format.js";
 import { findBranch, findOriginName } from "./lineage.js";
 import { readView } from "./view.js";
 
 /**
- * @typedef {Record<string, string | null>} Columns
- * @typedef {{change: keyof typeof CHANGE_CLASSES, old: Columns | string | null,
- *   new: Columns | string | null}} Difference
- *
  * @typedef {object} DiffEntry
  * @property {Difference & {object_type: string, name: string}} [schema]
  * @property {Difference & {table: string, key: Columns}} [row]
@@ -22,9 +20,8 @@ import { readView } from "./view.js";
  * @property {({table: string} & Record<`${typeof ROW_STATES[number]}_row_count`, number>)[]} tables
  */
 
-const LISTED_DIFFERENCES_MAX = 200;
-const VALUE_LENGTH_MAX = 1000;
-const CHANGE_CLASSES = { missing: "removal", changed: "change", added: "addition" };
+/** With more differences, each page repeats the comparison. */
+const KEPT_DIFFERENCES_MAX = 50_000;
 const ROW_STATES = /** @type {const} */ (["missing", "changed", "added"]);
 /** A name ends at a comma outside double quotes. */
 const TABLE_NAME = /(?:"[^"]*"|[^,])+/g;
@@ -62,31 +59,46 @@ export function openCompareDialog(context) {
       database: databaseInput.value.trim(),
       tables,
     };
-    /** @type {(Node | string)[][]} */
-    const rows = [];
-    let differenceCount = 0;
-    /** @param {DiffEntry} entry */
-    const addEntry = ({ schema, row }) => {
-      if (++differenceCount > LISTED_DIFFERENCES_MAX) return;
-      if (schema) rows.push(renderDifference(`${schema.object_type} ${schema.name}`, schema));
-      if (row) rows.push(renderDifference(`${row.table} ${formatColumns(row.key)}`, row));
-    };
     const expected = {
       ...findBranch(context, body.old_branch),
       replaced_branch_id: findBranch(context, body.new_branch)?.branch_id,
     };
     const options = { body, expected, signal: dialog.signal };
-    const summary = await streamEntries(["tenants", tenant, "diff"], options, "summary", addEntry);
-    report.append(...renderSummary(summary));
-    if (differenceCount === 0) return;
-    const suffix =
-      differenceCount > rows.length
-        ? `: the first ${rows.length} of ${formatCount(differenceCount)}`
-        : "";
-    report.append(
-      createElement("h3", {}, `Differences${suffix}`),
-      createTable("differences", ["Change", "Object", "Old", "New"], rows),
-    );
+    /** @type {Difference[]} */
+    let differences = [];
+    let isKept = false;
+    const summaryElement = createElement("div", { class: "report" });
+    /** @type {DifferenceSource} */
+    const visitDifferences = async (visit) => {
+      if (isKept) return differences.forEach(visit);
+      let count = 0;
+      differences = [];
+      /** @param {DiffEntry} entry */
+      const addEntry = ({ schema, row }) => {
+        const difference = schema
+          ? { ...schema, name: `${schema.object_type} ${schema.name}` }
+          : row && { ...row, name: `${row.table} ${formatColumns(row.key)}` };
+        if (!difference) return;
+        if (++count <= KEPT_DIFFERENCES_MAX) differences.push(difference);
+        visit(difference);
+      };
+      const summary = await streamEntries(
+        ["tenants", tenant, "diff"],
+        options,
+        "summary",
+        addEntry,
+      );
+      summaryElement.replaceChildren(...renderSummary(summary));
+      isKept = count === differences.length;
+      list.element.hidden = count === 0;
+    };
+    /** @type {DifferenceList} */
+    const list = new DifferenceList((firstIndex) => {
+      const showPage = () => list.showPage(visitDifferences, firstIndex);
+      return isKept ? showPage() : dialog.runRequest("Comparing", showPage);
+    });
+    await list.showPage(visitDifferences, 0);
+    report.append(summaryElement, list.element);
   };
 
   const fields = createElement(
@@ -108,27 +120,6 @@ export function openCompareDialog(context) {
     isWide: true,
   });
   dialog.cancelButton.textContent = "Close";
-}
-
-/**
- * @param {string} objectName
- * @param {Difference} difference
- */
-function renderDifference(objectName, { change, old: oldValue, new: newValue }) {
-  const values = [oldValue, newValue].map((value) => {
-    const text = typeof value === "string" ? value : formatColumns(value ?? {});
-    return createElement(
-      "code",
-      {},
-      text.slice(0, VALUE_LENGTH_MAX),
-      text.length > VALUE_LENGTH_MAX ? "…" : "",
-    );
-  });
-  return [
-    createElement("span", { class: `badge ${CHANGE_CLASSES[change]}` }, change),
-    objectName,
-    ...values,
-  ];
 }
 
 /** @param {DiffSummary} summary */

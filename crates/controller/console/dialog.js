@@ -12,12 +12,16 @@ import {
 } from "./dom.js";
 import { formatUtcTime, parseTime, TIME_ZONE } from "./time.js";
 
-/** The second half of a double tap or click lands on the dialog that the first half has opened. */
+/** The second half of a double tap or click lands on whatever the first half has revealed. */
 const DOUBLE_TAP_MILLISECONDS = 700;
+/** After this, the user may leave a change that has no answer yet. */
+const SLOW_CHANGE_MILLISECONDS = 8000;
 
 export class Dialog {
   #lastAttempt = { values: "", idempotencyKey: "" };
   #hasOtherUnknownOutcome = false;
+  #pendingChangeText = "";
+  #lastTapTime = -Infinity;
   submitButton = createElement("button", { id: "dialog-submit", class: "primary" });
   cancelButton = createButton("Cancel", () => this.closeDialog(), { id: "dialog-cancel" });
   errorElement = createElement("p", {
@@ -77,7 +81,10 @@ export class Dialog {
       if (this.cancelButton.disabled) event.preventDefault();
     });
     this.#element.addEventListener("close", () => this.closeDialog());
-    ignoreDoubleTap(this.#element);
+    ignoreDoubleTap(this.#element, performance.now());
+    this.#element.addEventListener("pointerdown", ({ timeStamp }) => {
+      this.#lastTapTime = timeStamp;
+    });
     addEventListener("popstate", () => this.closeDialog(), { signal: this.signal });
     clearNotice();
     document.body.append(this.#element);
@@ -85,8 +92,10 @@ export class Dialog {
   }
 
   closeDialog() {
-    if (!this.signal.aborted && this.isOutcomeUnknown())
-      showNotice(this.#outcomeWarning.textContent);
+    if (this.signal.aborted) return;
+    if (this.isOutcomeUnknown()) showNotice(this.#outcomeWarning.textContent);
+    else if (this.#pendingChangeText) showNotice(this.#pendingChangeText);
+    ignoreDoubleTap(document.body, this.#lastTapTime);
     this.#abortController.abort();
     this.#element.close();
     this.#element.remove();
@@ -126,17 +135,27 @@ export class Dialog {
    * @template T
    * @param {string} changeName
    * @param {Promise<T>} response
+   * @param {() => Promise<boolean>} [isUnchanged] Reads whether the change has had no effect so far.
    */
-  async trackOutcome(changeName, response) {
+  async trackOutcome(changeName, response, isUnchanged) {
     try {
       const value = await response;
+      this.#pendingChangeText = "";
       showError(this.#outcomeWarning, null);
       return value;
     } catch (error) {
-      if (!isRefusal(error))
-        showError(this.#outcomeWarning, `The ${changeName} may have been applied.`);
+      if (isRefusal(error)) throw error;
+      const text = (await isUnchanged?.().catch(() => false))
+        ? "has had no effect so far, but still may. Submit it again to complete it."
+        : "may have been applied.";
+      showError(this.#outcomeWarning, `The ${changeName} ${text}`);
       throw error;
     }
+  }
+
+  /** @param {string} text Replaces the warning about an earlier attempt, whose outcome is now known. */
+  showEarlierOutcome(text) {
+    showError(this.#outcomeWarning, text);
   }
 
   /** @param {string} text */
@@ -173,7 +192,17 @@ export class Dialog {
    */
   async runChange(progressText, request) {
     this.cancelButton.disabled = true;
+    this.#pendingChangeText = `${progressText} has no answer yet. Its outcome will appear on this page.`;
+    const cancelLabel = this.cancelButton.textContent;
+    const timer = setTimeout(() => {
+      this.#progress.textContent = this.#pendingChangeText;
+      this.cancelButton.textContent = "Close";
+      this.cancelButton.disabled = false;
+    }, SLOW_CHANGE_MILLISECONDS);
     const error = await this.runRequest(progressText, request);
+    clearTimeout(timer);
+    this.#pendingChangeText = "";
+    if (error) this.cancelButton.textContent = cancelLabel;
     this.cancelButton.disabled = false;
     // "Back", or a repeated Escape, closes the dialog regardless.
     if (error && this.signal.aborted)
@@ -191,17 +220,22 @@ export class Dialog {
   }
 }
 
-/** @param {HTMLDialogElement} element A dialog that opens now. */
-function ignoreDoubleTap(element) {
-  const deadline = performance.now() + DOUBLE_TAP_MILLISECONDS;
+/**
+ * @param {HTMLElement} element A dialog that opens now, or the page behind one that closes.
+ * @param {number} tapTime
+ */
+function ignoreDoubleTap(element, tapTime) {
+  const deadline = tapTime + DOUBLE_TAP_MILLISECONDS;
+  // An event can be handled long after its time stamp.
+  const options = { capture: true, passive: false, signal: AbortSignal.timeout(60_000) };
   /** @param {UIEvent} event */
   const cancelEvent = (event) => {
     if (event.timeStamp >= deadline || (event.type === "click" && event.detail < 2)) return;
     event.preventDefault();
     event.stopPropagation();
   };
-  element.addEventListener("touchstart", cancelEvent, { capture: true, passive: false });
-  element.addEventListener("click", cancelEvent, { capture: true });
+  element.addEventListener("touchstart", cancelEvent, options);
+  element.addEventListener("click", cancelEvent, options);
 }
 
 /**

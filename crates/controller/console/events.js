@@ -2,7 +2,7 @@
 
 /** @import { HistoryEvent } from "./api.js" */
 import { createButton, createElement, createTable } from "./dom.js";
-import { classifyEvent, formatGroup, formatKind, formatRowCount } from "./format.js";
+import { classifyEvent, formatGroup, formatKind, formatRowCount, formatSession } from "./format.js";
 import { formatTime, formatUtcTime, TIME_ZONE } from "./time.js";
 
 /** @typedef {Record<"selectEvent" | "undoEvent", (event: HistoryEvent) => void>} EventActions */
@@ -26,10 +26,11 @@ export function renderEvents(events, actions) {
  */
 function renderEvent(event, { selectEvent, undoEvent }) {
   const group = event.group && `(${formatGroup(event)})`;
+  const session = formatSession(event);
   const detail = createElement(
     "span",
     { class: "hint" },
-    [event.detail, group].filter(Boolean).join(" "),
+    [event.detail, group, session && `by ${session}`].filter(Boolean).join(" "),
   );
   /** @param {string} action */
   const buildAttributes = (action) => ({

@@ -2,6 +2,7 @@
 
 /** @import { HistoryEvent } from "./api.js" */
 
+const TEXT_LENGTH_MAX = 1000;
 const countFormat = new Intl.NumberFormat("en");
 const compactCountFormat = new Intl.NumberFormat("en", { notation: "compact" });
 
@@ -30,6 +31,16 @@ export function formatColumns(values) {
   return Object.entries(values)
     .map(([name, value]) => `${name}=${formatValue(value)}`)
     .join(" ");
+}
+
+/** @param {string} text */
+export function shortenText(text) {
+  return text.length > TEXT_LENGTH_MAX ? `${text.slice(0, TEXT_LENGTH_MAX)}…` : text;
+}
+
+/** @param {{role: string | null, application_name: string | null}} commit */
+export function formatSession({ role, application_name }) {
+  return [role, application_name].filter(Boolean).join(" / ");
 }
 
 /** @param {number} seconds */

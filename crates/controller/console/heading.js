@@ -8,6 +8,7 @@ import { getElement } from "./dom.js";
 import { openDeleteDialog, openExpiryDialog, openPromoteDialog } from "./lifecycle.js";
 import { findBranch } from "./lineage.js";
 import { openRestoreDialog } from "./restore.js";
+import { openRowDialog } from "./rows.js";
 import { formatTime } from "./time.js";
 
 const nameElement = getElement("branch-name", HTMLElement);
@@ -19,6 +20,7 @@ const actionsElement = getElement("branch-actions", HTMLElement);
  * @param {string} name
  */
 export function resetHeading(name) {
+  document.title = "Bunting";
   nameElement.textContent = name;
   originElement.textContent = "Loading…";
   actionsElement.hidden = true;
@@ -45,6 +47,7 @@ export function showHeading(context) {
   };
   const isLive = selected !== undefined;
   bindAction("restore", openRestoreDialog, isLive || hasBranchScope);
+  bindAction("find-row", openRowDialog, isLive);
   bindAction("compare", openCompareDialog, isLive && branches.length > 1);
   bindAction("promote", openPromoteDialog, isLive && branches.length > 1 && name !== "main");
   bindAction("set-expiry", openExpiryDialog, isLive);

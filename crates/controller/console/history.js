@@ -22,6 +22,7 @@ import {
   formatQuantity,
 } from "./format.js";
 import { openEventRestoreDialog, openRestoreDialog } from "./restore.js";
+import { formatTime } from "./time.js";
 import { renderTimeline } from "./timeline.js";
 import { openUndoDialog } from "./undo.js";
 import { changeView, reloadView } from "./view.js";
@@ -42,6 +43,7 @@ const FILTER_DELAY_MILLISECONDS = 300;
 const timeline = getElement("timeline", HTMLElement);
 const eventsElement = getElement("events", HTMLElement);
 const markerNote = getElement("marker-note", HTMLElement);
+const periodLabel = getElement("zoomed-period", HTMLElement);
 const filterForm = getElement("event-filter", HTMLFormElement);
 const tableInput = getElement("table", HTMLInputElement);
 const allCommitsInput = getElement("all-commits", HTMLInputElement);
@@ -69,6 +71,7 @@ export function resetHistory(view) {
   loaded = null;
   rowCountMax = TABLE_PAGE_SIZE;
   markerNote.textContent = "";
+  periodLabel.textContent = "";
   showHistoryPlaceholder("Loading…", "loading");
   const periodButtons = PERIODS.map(([label, since]) =>
     createButton(label, () => changeView({ since, until: "" }), {
@@ -109,6 +112,9 @@ export async function loadHistory(context, view, signal) {
   signal.throwIfAborted();
   loaded = { context, activity, history };
   drawTimeline();
+  const isZoomed = until || !PERIODS.some((period) => period[1] === since);
+  if (isZoomed)
+    periodLabel.textContent = `${formatTime(activity.since)} to ${formatTime(activity.until)}`;
   getElement("timeline-unit", HTMLElement).textContent =
     `rows per ${formatDuration(activity.interval_seconds)}`;
   markerNote.textContent =

@@ -2,23 +2,35 @@
 
 /** @import { Branch } from "./api.js" */
 /** @import { BranchContext } from "./view.js" */
-import { buildBranchPath, callApi } from "./api.js";
+import { buildBranchPath, callApi, listBranches } from "./api.js";
 import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
 import { createParagraph } from "./dom.js";
 import { findBranch, findOriginName } from "./lineage.js";
 import { formatExactTime, formatTime, parseTime } from "./time.js";
 import { changeView } from "./view.js";
 
+const CHECK_MILLISECONDS = 3000;
+
 /**
  * @param {{title: string, content: Node[], submitLabel: string, isDestructive?: boolean}} options
  * @param {string} progressText
  * @param {(idempotencyKey: string) => Promise<{branch: string, notice: string}>} sendChange Returns
  *   the branch to show next, and the text that reports the change.
+ * @param {Branch} [target] A live branch that the change renames or deletes.
  */
-function confirmChange(options, progressText, sendChange) {
+function confirmChange(options, progressText, sendChange, target) {
+  const isUnchanged = async () =>
+    target !== undefined &&
+    (await listBranches(target.tenant, { signal: AbortSignal.timeout(CHECK_MILLISECONDS) })).some(
+      ({ branch, branch_id }) => branch === target.branch && branch_id === target.branch_id,
+    );
   const applyChange = async () => {
     const response = sendChange(dialog.beginAttempt());
-    const { branch, notice } = await dialog.trackOutcome(`change "${options.title}"`, response);
+    const { branch, notice } = await dialog.trackOutcome(
+      `change "${options.title}"`,
+      response,
+      isUnchanged,
+    );
     changeView(dialog.signal.aborted ? {} : { branch });
     dialog.closeDialog();
     dialog.showSuccess(notice);
@@ -58,29 +70,34 @@ export function openPromoteDialog(context) {
     submitLabel: "Promote",
     isDestructive: true,
   };
-  confirmChange(options, "Promoting", async (idempotencyKey) => {
-    const replaced = findBranch(context, select.value);
-    const expected = { ...findBranch(context), replaced_branch_id: replaced?.branch_id };
-    const request = { body: { replace: select.value }, idempotencyKey, expected };
-    /** @type {Branch & {previous: Branch, reset_sequences: {sequence: string}[] | null}} */
-    const promotion = await callApi(buildBranchPath(context, "promote"), request);
-    const { branch, previous, reset_sequences: resets } = promotion;
-    // A repeated request returns the branches as they are now.
-    if (branch !== select.value || promotion.deleted_at) {
-      const change = promotion.deleted_at ? "deleted" : `renamed to ${branch}`;
-      const notice = `${context.branch} became ${select.value}, but it has been ${change} since.`;
-      return { branch: "", notice };
-    }
-    let warning = resets ? "" : " It was not checked for dropped or restarted sequences.";
-    if (resets?.length) {
-      const names = resets.map(({ sequence }) => sequence).join(", ");
-      warning = ` It may have dropped or restarted these sequences, which can repeat its values: ${names}.`;
-    }
-    return {
-      branch,
-      notice: `${context.branch} is now ${branch}. The previous ${branch} is kept as ${previous.branch}.${warning}`,
-    };
-  });
+  confirmChange(
+    options,
+    "Promoting",
+    async (idempotencyKey) => {
+      const replaced = findBranch(context, select.value);
+      const expected = { ...findBranch(context), replaced_branch_id: replaced?.branch_id };
+      const request = { body: { replace: select.value }, idempotencyKey, expected };
+      /** @type {Branch & {previous: Branch, reset_sequences: {sequence: string}[] | null}} */
+      const promotion = await callApi(buildBranchPath(context, "promote"), request);
+      const { branch, previous, reset_sequences: resets } = promotion;
+      // A repeated request returns the branches as they are now.
+      if (branch !== select.value || promotion.deleted_at) {
+        const change = promotion.deleted_at ? "deleted" : `renamed to ${branch}`;
+        const notice = `${context.branch} became ${select.value}, but it has been ${change} since.`;
+        return { branch: "", notice };
+      }
+      let warning = resets ? "" : " It was not checked for dropped or restarted sequences.";
+      if (resets?.length) {
+        const names = resets.map(({ sequence }) => sequence).join(", ");
+        warning = ` It may have dropped or restarted these sequences, which can repeat its values: ${names}.`;
+      }
+      return {
+        branch,
+        notice: `${context.branch} is now ${branch}. The previous ${branch} is kept as ${previous.branch}.${warning}`,
+      };
+    },
+    findBranch(context),
+  );
 }
 
 /** @param {BranchContext} context */
@@ -124,17 +141,25 @@ export function openDeleteDialog(context) {
     submitLabel: "Delete",
     isDestructive: true,
   };
-  confirmChange(options, "Deleting", async (idempotencyKey) => {
-    const request = { method: "DELETE", idempotencyKey, expected: findBranch(context) };
-    /** @type {Branch} */
-    const { branch, deleted_at } = await callApi(buildBranchPath(context), request);
-    if (!deleted_at)
-      return { branch, notice: `${context.branch} was deleted, but it has been undeleted since.` };
-    return {
-      branch: "",
-      notice: `Deleted ${context.branch}. The branch list has it under "Deleted".`,
-    };
-  });
+  confirmChange(
+    options,
+    "Deleting",
+    async (idempotencyKey) => {
+      const request = { method: "DELETE", idempotencyKey, expected: findBranch(context) };
+      /** @type {Branch} */
+      const { branch, deleted_at } = await callApi(buildBranchPath(context), request);
+      if (!deleted_at)
+        return {
+          branch,
+          notice: `${context.branch} was deleted, but it has been undeleted since.`,
+        };
+      return {
+        branch: "",
+        notice: `Deleted ${context.branch}. The branch list has it under "Deleted".`,
+      };
+    },
+    findBranch(context),
+  );
 }
 
 /** @param {Branch} target */

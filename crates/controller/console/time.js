@@ -35,6 +35,11 @@ export function formatExactTime(time) {
   return `${formatTime(time)}${getFraction(time)} ${formatOffset(getOffsetMilliseconds(time))}`;
 }
 
+/** @param {string} text Has times as the controller prints them. */
+export function localizeTimes(text) {
+  return text.replace(/\d{4}-\d\d-\d\dT[\d:]{8}\.\d{6}Z/g, formatExactTime);
+}
+
 /** @param {string} time */
 export function formatUtcTime(time) {
   return `${formatTime(time, 0)}${getFraction(time)} UTC`;

@@ -2,7 +2,7 @@
 
 /** @import { HistoryEvent } from "./api.js" */
 /** @import { BranchContext } from "./view.js" */
-import { ApiError, hasErrorCode, isRefusal, streamEntries } from "./api.js";
+import { ApiError, hasErrorCode, isRefusal, listBranches, streamEntries } from "./api.js";
 import { Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, createTable, showNotice } from "./dom.js";
 import { formatColumns, formatCount, formatEvent, formatGroup, formatQuantity } from "./format.js";
@@ -57,6 +57,7 @@ export function openUndoDialog(context, event) {
       "Skip the conflicting rows, and undo the others",
     ),
   );
+  const path = ["tenants", context.tenant, "undo"];
   let canApply = false;
   let shownConflictCount = 0;
 
@@ -81,7 +82,6 @@ export function openUndoDialog(context, event) {
       expected: findBranch(context),
       signal: isApply ? undefined : dialog.signal,
     };
-    const path = ["tenants", context.tenant, "undo"];
     report.replaceChildren();
     const response = streamEntries(path, options, "result", showProgress);
     /** @type {UndoResult} */
@@ -124,8 +124,36 @@ export function openUndoDialog(context, event) {
     if (error) offerNextStep(error);
   };
 
+  /** A repetition is refused once the branch has lost its name. A preview under its new name tells the outcome. */
+  const findEarlierOutcome = async () => {
+    const id = findBranch(context)?.branch_id;
+    const branch = (await listBranches(context.tenant)).find(({ branch_id }) => branch_id === id);
+    if (branch?.branch === context.branch) return;
+    if (!branch) {
+      return dialog.showEarlierOutcome(
+        `${context.branch} has been deleted, so no live branch has this undo. After an undelete, its preview tells whether it was applied.`,
+      );
+    }
+    const body = { ...event.undo, branch: branch.branch, mode: "preview" };
+    const options = { body, expected: branch, signal: dialog.signal };
+    /** @type {UndoResult} */
+    const result = await streamEntries(path, options, "result", showProgress);
+    const isApplied =
+      result.already_reversed_row_count > 0 || !(hasChanges(result) || result.error);
+    dialog.showEarlierOutcome(
+      `The undo was ${isApplied ? "" : "not "}applied to the branch that is now ${branch.branch}.`,
+    );
+  };
+
   const applyUndo = async () => {
-    const error = await dialog.runChange("Applying the undo", () => requestUndo("apply"));
+    const error = await dialog.runChange("Applying the undo", async () => {
+      try {
+        await requestUndo("apply");
+      } catch (error) {
+        if (isRefusal(error) && dialog.isOutcomeUnknown()) await findEarlierOutcome();
+        throw error;
+      }
+    });
     // A refusal outdates the preview. After a lost response, the repetition tells the outcome.
     if (isRefusal(error) && !report.hasChildNodes()) {
       canApply = false;

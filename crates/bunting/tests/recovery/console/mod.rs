@@ -6,6 +6,7 @@ mod outcomes;
 mod page;
 mod repair;
 mod restore;
+mod rows;
 mod timeline;
 mod touch;
 mod views;

@@ -51,6 +51,45 @@ async fn a_change_without_a_response_may_have_been_applied() {
 }
 
 #[tokio::test]
+async fn an_outcome_that_a_response_does_not_tell_is_looked_up() {
+    let (cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    cluster.create_branch(&main, "copy").await;
+    let submit_with_lost_request = async |expected: &str| {
+        let script = "
+            const sendRequest = fetch;
+            window.fetch = async (url, request) => {
+                if (request.method === 'GET') return sendRequest(url, request);
+                window.fetch = sendRequest;
+                return Response.json({ error: { code: 'unavailable', message: 'no quorum' } }, { status: 503 });
+            };";
+        browser.find_element("#dialog-submit:enabled").await;
+        browser.run_script(script, ()).await;
+        browser.click_element("#dialog-submit").await;
+        browser.wait_for_texts("#dialog-outcome", &[expected]).await;
+    };
+    open_dialog(&browser, "copy", "#promote").await;
+    submit_with_lost_request("has had no effect so far").await;
+
+    open_dialog(&browser, "main", "#events .undo").await;
+    submit_with_lost_request("may have been applied").await;
+    run_branch_commands(&cluster, &["promote copy"]).await;
+    browser.click_element("#dialog-submit").await;
+    let expected = "was not applied to the branch that is now main-before-";
+    browser.wait_for_texts("#dialog-outcome", &[expected]).await;
+
+    open_dialog(&browser, "main", "#delete").await;
+    hold_responses(&browser).await;
+    browser.click_element("#dialog-submit").await;
+    browser
+        .wait_for_texts("#dialog-cancel:enabled", &["Close"])
+        .await;
+    browser.click_element("#dialog-cancel").await;
+    browser.wait_for_texts("#notice", &["no answer yet"]).await;
+    release_responses(&browser).await;
+    browser.wait_for_texts("#notice", &["Deleted main"]).await;
+}
+
+#[tokio::test]
 async fn canceling_a_repeated_restore_keeps_its_promoted_copy() {
     let (cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
     open_dialog(&browser, "main", "#events .restore").await;

@@ -67,13 +67,33 @@ async fn undoes_compares_and_promotes_over_tls() {
         .wait_for_texts(".counts td", &["public.orders", "399", "1", "2"])
         .await;
     browser
-        .wait_for_texts("dialog h3", &["the first 200 of 402"])
+        .wait_for_texts("dialog h3", &["1 to 200 of 402"])
         .await;
     browser
         .wait_for_texts(
             ".differences tr:has(.change) code",
             &["total=\"200\"", "total=\"-1\""],
         )
+        .await;
+    browser.click_element("#compare-last").await;
+    browser
+        .wait_for_texts(".differences .badge", &["added"; 2])
+        .await;
+    browser.click_element("#compare-previous").await;
+    browser
+        .wait_for_texts("dialog h3", &["201 to 400 of 402"])
+        .await;
+    browser.submit_text("#compare-filter", "id = 20").await;
+    browser
+        .wait_for_texts("dialog h3", &["1 to 10 of 10"])
+        .await;
+    browser.click_element("#compare-kind [value=changed]").await;
+    browser
+        .wait_for_texts(".differences .badge", &["changed"])
+        .await;
+    browser.submit_text("#compare-ignored", "note, total").await;
+    browser
+        .wait_for_texts("dialog h3", &["No difference matches"])
         .await;
     browser.click_element("#dialog-cancel").await;
 

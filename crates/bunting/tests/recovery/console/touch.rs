@@ -1,4 +1,4 @@
-//! The tap that opens a dialog presses none of its controls.
+//! Phones: a double tap presses one control, and controls fit a finger and the screen.
 
 use super::{
     Browser, hold_responses, list_branch_names, load_view, locate_element, open_dialog,
@@ -69,12 +69,13 @@ async fn a_double_tap_does_not_confirm_the_deletion_of_main() {
             .wait_for_texts("dialog .warning", &["the main branch of shop"])
             .await;
     }
-    tap_element(
-        &browser,
-        "#dialog-submit",
-        read_browser_time(&browser).await + 1.0,
-    )
-    .await;
+    let start = read_browser_time(&browser).await + 1.0;
+    tap_element(&browser, "#dialog-submit", start).await;
+    browser.wait_for_texts("#notice", &["Deleted main"]).await;
+    // The second tap arrives after the dialog has closed.
+    tap_element(&browser, "#notice button", start + 0.2).await;
+    tap_element(&browser, "#branch-menu summary", start + 2.0).await;
+    browser.find_element("#branch-filter").await;
     browser.wait_for_texts("#notice", &["Deleted main"]).await;
 }
 
@@ -82,6 +83,17 @@ async fn a_double_tap_does_not_confirm_the_deletion_of_main() {
 async fn a_tap_on_the_timeline_only_opens_the_dialog() {
     let (_cluster, _, browser) = start_with_deleted_orders(PHONE_WIDTH).await;
     prepare_touch(&browser).await;
+    let script = "return [...document.querySelectorAll('button, select, input[type=search]')]
+        .filter(it => it.checkVisibility() && it.offsetHeight < 44).map(it => it.outerHTML)";
+    assert_eq!(browser.run_script(script, ()).await, json!([]));
+    let script = "
+        const elements = [...document.querySelectorAll('body, body :not(svg *)')];
+        const sizes = elements.map(it => parseFloat(getComputedStyle(it).fontSize));
+        elements.forEach((it, index) => it.style.fontSize = `${2 * sizes[index]}px`);
+        const outside = elements.filter(it => it.getBoundingClientRect().right > innerWidth);
+        elements.forEach(it => it.style.fontSize = '');
+        return outside.map(it => it.cloneNode().outerHTML)";
+    assert_eq!(browser.run_script(script, ()).await, json!([]));
     // A refresh would replace the chart during the tap.
     hold_responses(&browser).await;
     tap_element(

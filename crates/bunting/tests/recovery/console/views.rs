@@ -80,11 +80,13 @@ async fn no_password_or_zoom_outlasts_its_tenant_on_the_page() {
     browser.click_element("#sign-out").await;
     let script = "return document.body.textContent.includes(arguments[0])";
     assert_eq!(browser.run_script(script, &*main.url).await, false);
+    assert_eq!(browser.client.title().await.unwrap(), "Bunting");
 
     browser
         .submit_text("#token", cluster.open_local_cluster().get_api_token())
         .await;
     load_view(&browser, &format!("until={}", get_current_time())).await;
+    browser.wait_for_texts("#zoomed-period", &[" to 20"]).await;
     run_sql(
         &cluster.create_tenant("other").await,
         "CREATE TABLE notes ()",
