@@ -27,6 +27,8 @@ pub struct IndexEntries {
     pub positions: BTreeSet<Position>,
     /// How often the key's range moved to another leaf.
     pub move_count: usize,
+    /// How many of those moves were splits of the index's last leaf.
+    pub append_count: usize,
     pub page_version_count: usize,
 }
 
@@ -122,11 +124,13 @@ impl IndexSearch<'_> {
                     "the key has entries in more than {LEAF_COUNT_MAX} index pages; add the other columns of a unique index"
                 )));
             }
+            let is_last_leaf_split = matches!(trace.links[..], [(_, Link::Rightmost), _, ..]);
             let mut has_had_key = false;
             for (lsn, link) in &trace.links {
                 let (next_block, may_have_key) = self.follow_link(link).await?;
                 queue.extend(next_block.map(|block| (block, *lsn)));
                 if !may_have_key {
+                    found.append_count += usize::from(is_last_leaf_split);
                     break;
                 }
                 has_had_key = true;

@@ -236,7 +236,7 @@ impl Definition {
             limits.tuple_bytes_max,
         );
         Ok(trace.await?.map(|(tuples, mut cost)| {
-            cost.move_count = entries.move_count;
+            (cost.move_count, cost.append_count) = (entries.move_count, entries.append_count);
             cost.page_version_count += entries.page_version_count;
             (tuples, cost)
         }))
@@ -286,6 +286,7 @@ impl Definition {
         let orders = compare_rows(&columns, &rows).await?;
         let cost = Cost {
             move_count: 0,
+            append_count: 0,
             page_version_count,
             tuple_bytes: tuples.iter().map(|it| it.bytes.len()).sum(),
         };
@@ -310,6 +311,7 @@ fn join_candidates(results: Vec<Candidates>) -> Candidates {
     for (tuples, cost) in results {
         all_tuples.extend(tuples);
         total.move_count = total.move_count.max(cost.move_count);
+        total.append_count = total.append_count.max(cost.append_count);
         total.page_version_count += cost.page_version_count;
         total.tuple_bytes += cost.tuple_bytes;
     }

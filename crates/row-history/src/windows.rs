@@ -19,7 +19,9 @@ const BUSY_PAGE_VERSION_COUNT: usize = 20_000;
 /// takes the whole index, so a request follows only this many moves.
 const MOVE_COUNT_MAX: usize = 4096;
 /// The same before the insertion of a row that was found.
-const MOVE_COUNT_BEFORE_INSERT_MAX: usize = 64;
+const MOVE_COUNT_BEFORE_INSERT_MAX: usize = 1024;
+/// Of those, the splits of the last leaf, before which a serial key has hardly existed.
+const APPEND_COUNT_BEFORE_INSERT_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -31,6 +33,7 @@ pub struct Limits {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     pub move_count: usize,
+    pub append_count: usize,
     pub page_version_count: usize,
     pub tuple_bytes: usize,
 }
@@ -41,7 +44,8 @@ pub struct Windows {
     /// The start of an abandoned window whose busy part has not been reached.
     abandoned_lsn: Option<Lsn>,
     move_count: usize,
-    move_count_since_insert: Option<usize>,
+    /// The moves and the appends since the search has passed an insertion.
+    counts_before_insert: Option<(usize, usize)>,
     tuple_bytes: usize,
 }
 
@@ -52,7 +56,7 @@ impl Windows {
             byte_count: FIRST_BYTES,
             abandoned_lsn: None,
             move_count: 0,
-            move_count_since_insert: None,
+            counts_before_insert: None,
             tuple_bytes: 0,
         }
     }
@@ -70,7 +74,7 @@ impl Windows {
 
     /// Returns `None` for a window that is too short to be abandoned.
     pub fn get_limits(&self, byte_count: u64) -> Option<Limits> {
-        let move_count = self.move_count_since_insert.unwrap_or(self.move_count);
+        let move_count = self.counts_before_insert.map_or(self.move_count, |it| it.0);
         (byte_count > BYTES_MIN).then_some(Limits {
             move_count_max: move_count.max(MOVE_COUNT_MIN),
             tuple_bytes_max: self
@@ -87,8 +91,15 @@ impl Windows {
     pub fn record_window(&mut self, byte_count: u64, cost: Cost, follows_insert: bool) {
         self.move_count += cost.move_count;
         self.tuple_bytes += cost.tuple_bytes;
-        let earlier_count = self.move_count_since_insert.map(|it| it + cost.move_count);
-        self.move_count_since_insert = follows_insert.then(|| earlier_count.unwrap_or(0));
+        let counts = self
+            .counts_before_insert
+            .map_or((0, 0), |(move_count, append_count)| {
+                (
+                    move_count + cost.move_count,
+                    append_count + cost.append_count,
+                )
+            });
+        self.counts_before_insert = follows_insert.then_some(counts);
         let is_near_limit = cost.move_count > 1 || cost.tuple_bytes > TUPLE_BYTES_PER_WINDOW / 8;
         if is_near_limit {
             self.abandoned_lsn = None;
@@ -102,8 +113,10 @@ impl Windows {
     }
 
     pub fn is_exhausted(&self) -> bool {
+        let (move_count, append_count) = self.counts_before_insert.unwrap_or_default();
         self.move_count > MOVE_COUNT_MAX
-            || self.move_count_since_insert > Some(MOVE_COUNT_BEFORE_INSERT_MAX)
+            || move_count > MOVE_COUNT_BEFORE_INSERT_MAX
+            || append_count > APPEND_COUNT_BEFORE_INSERT_MAX
     }
 }
 
@@ -130,6 +143,7 @@ mod tests {
             }
             let cost = Cost {
                 move_count,
+                append_count: move_count,
                 ..Cost::default()
             };
             windows.record_window(end - start, cost, start < insert_lsn);
