@@ -154,11 +154,13 @@ impl<'a> TokenClient<'a> {
                 };
                 let path = template
                     .replace("{tenant}", "shop")
-                    .replace("{branch}", branch);
+                    .replace("{branch}", branch)
+                    .replace("/instant", "/instant?at=now");
                 let body = match name {
                     "promote_branch" => json!({"replace": "own"}),
                     "compare_branches" => json!({"old_branch": branch, "new_branch": "own"}),
                     "undo_commits" => json!({"branch": branch, "since": "now"}),
+                    "get_row_history" => json!({"table": "t", "key": {"id": "1"}}),
                     _ => json!({}),
                 };
                 let request = build_request(

@@ -62,5 +62,8 @@ async fn finds_a_row_with_its_authors_and_undoes_one_version() {
         .wait_for_texts("#undo-report .success", &["is applied"])
         .await;
     let query = "SELECT array_agg(email ORDER BY id) FROM users";
-    assert_eq!(query_text(&client, query).await, "{1@example.com,2@example.com}");
+    assert_eq!(
+        query_text(&client, query).await,
+        "{1@example.com,2@example.com}"
+    );
 }
