@@ -1,4 +1,4 @@
-//! Fuzz targets for the parsers of WAL, deltas, tuples, provenance, frames, TLS records and stored objects.
+//! Fuzz targets for the parsers of WAL, deltas, tuples, times, provenance, frames, TLS records and stored objects.
 //!
 //! `tests/mutations.rs` runs each target on seeded mutations, and `scripts/fuzz` runs it under
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
@@ -9,6 +9,7 @@ mod page_channel;
 mod provenance;
 mod redo;
 mod relay;
+mod times;
 mod tuples;
 mod wal;
 
@@ -39,7 +40,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 12] = [
+const TARGETS: [Target; 13] = [
     Target {
         name: "page",
         check_properties: page::check_page,
@@ -69,6 +70,12 @@ const TARGETS: [Target; 12] = [
         check_properties: tuples::check_page,
         fixed_allocation_bytes: PAGE_BUFFER_BYTES,
         build_seeds: tuples::build_seeds,
+    },
+    Target {
+        name: "time",
+        check_properties: times::check_time,
+        fixed_allocation_bytes: times::ZONE_DATABASE_BYTES,
+        build_seeds: times::build_seeds,
     },
     Target {
         name: "provenance",

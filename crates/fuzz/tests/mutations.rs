@@ -70,6 +70,11 @@ fn reads_or_rejects_mutated_tuples() {
 }
 
 #[test]
+fn parses_or_rejects_mutated_times() {
+    check_target("time");
+}
+
+#[test]
 fn decodes_or_rejects_mutated_provenance() {
     check_target("provenance");
 }

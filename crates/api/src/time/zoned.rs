@@ -20,6 +20,8 @@ const FORMATS: [&str; 9] = [
     "%d/%b/%Y:%H:%M:%S%.f",
 ];
 
+const ABBREVIATION_LENGTHS: std::ops::RangeInclusive<usize> = 3..=5;
+
 /// RFC 2822 defines these, and makes every other name mean UTC.
 const RFC_2822_ZONES: [&str; 8] = ["EST", "EDT", "CST", "CDT", "MST", "MDT", "PST", "PDT"];
 
@@ -108,8 +110,10 @@ fn resolve_offset(zone: &str, time: civil::DateTime) -> Result<Offset, String> {
 /// Returns each offset that `abbreviation` stands for at `time`, with one zone that uses it.
 fn list_abbreviated_offsets(abbreviation: &str, time: civil::DateTime) -> BTreeMap<Offset, String> {
     let mut offsets = BTreeMap::new();
-    let names = tz::db().available().filter(|_| !abbreviation.contains('/'));
-    for name in names {
+    if !ABBREVIATION_LENGTHS.contains(&abbreviation.len()) {
+        return offsets;
+    }
+    for name in tz::db().available() {
         let Ok(zone) = TimeZone::get(name.as_str()) else {
             continue;
         };
