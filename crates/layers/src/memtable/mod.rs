@@ -19,8 +19,9 @@ use fragments::{Fragment, FragmentList, concatenate_fragments, estimate_chain_by
 
 pub(crate) use copy::{DeferredCopy, KeyMapping};
 
-/// A writer yields the lock to readers after this many versions.
-const VERSIONS_PER_LOCK: usize = 32;
+/// A writer yields the lock to readers after this many versions. It then waits until each of them has
+/// woken, which takes far longer than a few insertions (journal/page-channels.md).
+const VERSIONS_PER_LOCK: usize = 1024;
 /// Freeing this many keys takes about a millisecond.
 const INLINE_FREED_KEYS_MAX: usize = 10_000;
 /// A new memtable's empty hash table takes at most about one in this many bytes of its size limit.
