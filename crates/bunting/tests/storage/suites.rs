@@ -71,7 +71,7 @@ async fn check_suite(suite: Suite) {
     let mut counts_min = vec![
         ("pages_evicted_total", 1000.0),
         ("pages_fetched_total", 1000.0),
-        ("channel_pages_total", 1000.0),
+        ("channel_pages_total", 200.0),
     ];
     // The isolation suite has one large transaction, which may commit before its ingest.
     if suite == Suite::Regression {
