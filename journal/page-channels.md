@@ -1,0 +1,63 @@
+# A miss in one exchange
+
+**Problem.** With every page cached, the dense tenant committed twice as fast as with a cache of a twentieth
+(22,000 against 10,500 tps on 16 cores). A miss took 228 µs of CPU time: 86 in the backend, 47 in the compute host, 74 in
+the page node and 21 through smaller log batches. It had four wake-ups in series, and took 1.3 ms under load.
+[Tuning the threads](commit-ceiling.md) around that path had gained nothing.
+
+## Roofline, and the relay
+
+A C prototype served pages from a flat table, with 64 clients on 16 cores. It has no versions and no real backend.
+
+| Path | Pages a second | Latency µs | CPU µs a page: client + relay + server |
+|---|---|---|---|
+| One relay thread and a cache file | 55,000 | 1,172 | 21 + 18 + 10 |
+| The relay through shared memory | 64,000 | 1,004 | 18 + 16 + 10 |
+| Direct, to 4 epoll threads | 137,000 | 467 | 30 + 29 |
+| Direct, to a thread for each connection | 438,000 | 146 | 17 + 19 |
+| That with AES-GCM and pages stored as LZ4 | 479,000 | 134 | 18 + 15 |
+| That with two pages in each request | 721,000 | 178 | 13 + 9 |
+
+The cheapest relay is close in CPU time, 44 µs against 36, but only because its one thread is saturated and so batches. With one
+client it takes 186 µs and 146 µs of CPU time, against 95 and 77. More relay threads would give up the batches and keep the four
+wake-ups. So no cheaper relay was built. The existing one serves what a channel cannot.
+
+## Options for the connection
+
+| Option | Verdict |
+|---|---|
+| The backend connects, with a ticket that the host signs | The shim needs a TLS client and name resolution, a ticket needs expiry and revocation, and an operator could no longer block the network for the computes' users |
+| A pool of sockets that all backends inherit | Helps short sessions, but every idle compute pays for the descriptors, and a paused backend holds a connection with another's state |
+| **The host connects, and passes the socket** | Chosen. The connection is the credential, `shutdown` revokes it, and the shim needs only one AEAD |
+
+A channel serves all of a branch's shards on one node, so connections grow with busy backends × page nodes, not shards. Hard limits and
+shares bound them, and a refused backend only loses speed.
+
+A backend may be paused, or may raise an error between its request and the reply. The host's claim, "I will fill this slot", would
+then leave others waiting. So a slot that is requested on a channel obliges nobody, and the next reader requests the block again.
+
+The first marks were one counter in each bucket of the slot table. A small cache that spills has more entries than buckets, so
+they became a separate array of a million counters.
+
+## The first measurement, and the memtable's lock
+
+`bench dense --phase commits` at 8 GB on an otherwise idle 32-core virtual machine, with one binary and `--page-channels 0` as
+the baseline. The cluster was restarted before each run of 7 s, and the page node's cost rose from 289 to 1,293 µs a commit over the series.
+
+| Pair | tps without; with channels | The same, encrypted |
+|---|---|---|
+| 1 | 11,181; 14,393 | 11,740; 13,376 |
+| 2 | 13,567; 13,804 | 11,695; 9,537 |
+| 3 | 7,216; 9,008 | 6,286; 9,851 |
+
+That was far below the estimate, and the host's CPU time had hardly fallen. With channels the compute spilled 2.4 to 2.9 pages a commit,
+and without them none. A spilled page is read through the host, so up to half of the misses never reached a channel.
+
+The first guess, a cache too small for its write rate, was wrong. Ingest was up to 17 MB behind, so eviction barriers were late.
+Ingest yielded the memtable's lock after every 32 versions. With 96 reader threads instead of a few workers, one was waiting at
+almost every yield, and ingest then waited for its wake-up. It now yields after 1,024. Single runs at 2 GB, beside other load:
+
+| Versions for each lock | Mean wait for ingest | Spills a commit | Host CPU µs a commit |
+|---|---|---|---|
+| 32 | 150 ms | 2.67 | 152 |
+| 1,024 | 52 ms | 0.31 | 64 |
