@@ -43,6 +43,7 @@ mod server_log;
 mod service_functions;
 mod service_role;
 mod settings;
+mod shared_memory;
 mod unlogged;
 mod utility;
 mod verifiers;

@@ -15,17 +15,15 @@
 //!
 //! [`early_release`] moves the wait of a contended commit behind the release of its locks.
 
-use super::{
-    early_release::{self, RowLock},
-    get_channel, get_waiter_index, output, pacing, wal,
-};
+mod row_waits;
+
+use super::{early_release, get_channel, get_waiter_index, output, pacing, wal};
 use crate::abi::{
-    ErrorData, GetTopTransactionIdIfAny, LOCKTAG_TRANSACTION, LOCKTAG_TUPLE, MyLatch, MyProc,
-    MyProcPort, RESOURCE_RELEASE_AFTER_LOCKS, RegisterResourceReleaseCallback,
-    RegisterXactCallback, ResourceReleasePhase, SYNC_REP_WAIT_COMPLETE, SYNC_REP_WAITING,
-    SyncRepCleanupAtProcExit, XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT,
-    XLogFlush, XactEvent, XactLastCommitEnd, XactLastRecEnd, assign_synchronous_commit,
-    emit_log_hook, synchronous_commit,
+    ErrorData, GetTopTransactionIdIfAny, MyLatch, MyProc, MyProcPort, RESOURCE_RELEASE_AFTER_LOCKS,
+    RegisterResourceReleaseCallback, RegisterXactCallback, ResourceReleasePhase,
+    SYNC_REP_WAIT_COMPLETE, SYNC_REP_WAITING, SyncRepCleanupAtProcExit, XACT_EVENT_ABORT,
+    XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT, XLogFlush, XactEvent, XactLastCommitEnd,
+    XactLastRecEnd, assign_synchronous_commit, emit_log_hook, synchronous_commit,
 };
 use std::{
     ffi::{CStr, c_int, c_void},
@@ -43,6 +41,7 @@ static MUST_BE_DURABLE: AtomicBool = AtomicBool::new(false);
 static COMMIT_LSN: AtomicU64 = AtomicU64::new(0);
 
 pub fn install_hooks() {
+    row_waits::create_queues();
     // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
     unsafe {
         RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
@@ -56,18 +55,6 @@ fn get_awaited_lsn() -> Option<u64> {
     // SAFETY: `MyProc` is null or this process's entry, whose wait state no other process writes.
     let entry = unsafe { MyProc.as_ref()? };
     (entry.syncRepState == SYNC_REP_WAITING as c_int).then_some(entry.waitLSN)
-}
-
-fn get_awaited_row_lock() -> Option<RowLock> {
-    // SAFETY: the lock stays in shared memory after a grant, when a stale result is harmless.
-    let tag = unsafe { MyProc.as_ref()?.waitLock.as_ref()? }.tag;
-    match tag.locktag_type.into() {
-        LOCKTAG_TRANSACTION => Some(RowLock::Transaction {
-            xid: tag.locktag_field1,
-        }),
-        LOCKTAG_TUPLE => Some(RowLock::Tuple),
-        _ => None,
-    }
 }
 
 fn wait_for_quorum(lsn: u64) {
@@ -121,8 +108,8 @@ unsafe extern "C" fn epoll_wait(
             timeout: c_int
         ) -> c_int)
     };
-    let result = match get_channel().and_then(|_| get_awaited_row_lock()) {
-        Some(lock) => early_release::wait_for_row_lock(lock, sleep),
+    let result = match get_channel() {
+        Some(_) => row_waits::run_sleep(sleep),
         None => sleep(),
     };
     crate::invalidations::record_pending_cancel();
@@ -156,6 +143,7 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
     unsafe {
         match event {
             XACT_EVENT_PRE_COMMIT => {
+                row_waits::leave_queue();
                 let has_xid = GetTopTransactionIdIfAny() != 0;
                 MUST_BE_DURABLE.store(has_xid, Relaxed);
                 // On the log nodes' clocks, the commit's timestamp must not precede its request.

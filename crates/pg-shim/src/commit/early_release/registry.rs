@@ -42,15 +42,8 @@ static REGISTRY: OnceLock<&PendingCommitRegistry> = OnceLock::new();
 
 /// Must run in the postmaster, whose children inherit the mapping.
 pub fn create_registry() {
-    let protection = libc::PROT_READ | libc::PROT_WRITE;
-    let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
-    // SAFETY: the new mapping is zeroed, aliases nothing and is never unmapped.
-    REGISTRY.get_or_init(|| unsafe {
-        let length = size_of::<PendingCommitRegistry>();
-        let address = libc::mmap(std::ptr::null_mut(), length, protection, flags, -1, 0);
-        assert_ne!(address, libc::MAP_FAILED, "cannot map {length} bytes");
-        &*address.cast()
-    });
+    // SAFETY: all zeros are a valid value.
+    REGISTRY.get_or_init(|| unsafe { crate::shared_memory::map_shared_value() });
 }
 
 /// Returns `None` if early release is off.
