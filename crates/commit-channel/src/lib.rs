@@ -14,7 +14,7 @@ mod host;
 mod layout;
 pub mod pacing;
 mod postgres;
-pub mod row_queues;
+pub mod row_admission;
 
 pub use host::{Activity, DrainPhase, HostEnd};
 pub use layout::{WAITER_COUNT_MAX, get_boot_time_nanoseconds};

@@ -8,6 +8,7 @@ mod lease;
 mod lifecycle;
 mod limits;
 mod pending_commits;
+mod row_queues;
 
 use test_cluster::{Branch, Client, TestCluster, query_i64, try_connect, wait_until};
 

@@ -8,6 +8,7 @@ mod early_release;
 mod output;
 mod pacing;
 mod record_size;
+mod row_waits;
 mod wait;
 pub mod wal;
 
@@ -40,6 +41,7 @@ pub fn install_hooks() {
         wait::install_hooks();
         activity::install_hooks();
         early_release::install_hooks();
+        row_waits::create_admission();
         cancellation::install_hooks();
         record_size::install_hooks();
         drain::install_exit_handler();

@@ -8,7 +8,7 @@
 
 use super::{
     cancellation::{self, CANCELLATION_DELAY},
-    drain, early_release, get_channel,
+    drain, early_release, get_channel, row_waits,
 };
 use crate::abi::{ErrorData, GetConfigOption, ProcDiePending, QueryCancelPending};
 use crate::report::pack_sqlstate;
@@ -75,6 +75,7 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
     // A cancel request from before the input does not apply to it.
     let earlier_flag = cancel_flag.swap(0, Relaxed);
+    row_waits::admit_transaction();
     drain::hold_session(socket);
     let result = wait_for_lease(socket);
     if cancel_flag.fetch_or(earlier_flag, Relaxed) != 0 {

@@ -15,9 +15,7 @@
 //!
 //! [`early_release`] moves the wait of a contended commit behind the release of its locks.
 
-mod row_waits;
-
-use super::{early_release, get_channel, get_waiter_index, output, pacing, wal};
+use super::{early_release, get_channel, get_waiter_index, output, pacing, row_waits, wal};
 use crate::abi::{
     ErrorData, GetTopTransactionIdIfAny, MyLatch, MyProc, MyProcPort, RESOURCE_RELEASE_AFTER_LOCKS,
     RegisterResourceReleaseCallback, RegisterXactCallback, ResourceReleasePhase,
@@ -41,7 +39,6 @@ static MUST_BE_DURABLE: AtomicBool = AtomicBool::new(false);
 static COMMIT_LSN: AtomicU64 = AtomicU64::new(0);
 
 pub fn install_hooks() {
-    row_waits::create_queues();
     // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
     unsafe {
         RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
@@ -100,7 +97,7 @@ unsafe extern "C" fn epoll_wait(
         }
     }
     // SAFETY: the arguments are the caller's.
-    let sleep = || unsafe {
+    let sleep = |timeout: c_int| unsafe {
         call_next!(epoll_wait(
             descriptor: c_int,
             events: *mut libc::epoll_event,
@@ -109,8 +106,8 @@ unsafe extern "C" fn epoll_wait(
         ) -> c_int)
     };
     let result = match get_channel() {
-        Some(_) => row_waits::run_sleep(sleep),
-        None => sleep(),
+        Some(_) => row_waits::run_sleep(timeout, sleep),
+        None => sleep(timeout),
     };
     crate::invalidations::record_pending_cancel();
     result

@@ -28,7 +28,6 @@ pub fn install_hooks() {
 }
 
 /// A lock for which a writer of a row waits.
-#[derive(Clone, Copy)]
 pub enum RowLock {
     /// The first waiter waits for the transaction that holds the row.
     Transaction { xid: u32 },
