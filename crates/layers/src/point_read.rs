@@ -36,7 +36,7 @@ type Outcome = Result<Option<Bytes>, Miss>;
 
 #[derive(Clone)]
 pub(crate) struct PointReader {
-    pub view: View,
+    pub view: Arc<View>,
     pub branch: Arc<BranchCore>,
     pub lsn: Lsn,
 }

@@ -11,6 +11,7 @@ use crate::cache::{Miss, ReadMode};
 use crate::point_read::{PointReader, may_have_changed};
 use crate::run::Access;
 use crate::value_table::{LocalValue, ValueTable};
+use crate::view::View;
 
 impl Branch {
     /// Returns the value of `key` at `lsn` from the local caches, and may block on the disk. Returns
@@ -21,10 +22,7 @@ impl Branch {
             return Some(value);
         }
         let _runtime_guard = core.store.runtime.enter();
-        let view = core
-            .build_read_view(lsn, Access::CacheOnly)
-            .now_or_never()?
-            .ok()?;
+        let view = core.get_shared_view(lsn)?;
         let branch = core.clone();
         let reader = PointReader { view, branch, lsn };
         // The first attempt starts all reads from the disk at once.
@@ -40,6 +38,23 @@ impl Branch {
 }
 
 impl BranchCore {
+    /// A compute's processes read at one LSN, and building a view for each page would make them
+    /// contend for the reference counts of every layer. A view stays right for its LSN, but keeps its
+    /// layers alive, so each rebalancing of the caches drops it.
+    fn get_shared_view(self: &Arc<Self>, lsn: Lsn) -> Option<Arc<View>> {
+        if let Some((_, view)) = self.shared_view.read().as_ref().filter(|it| it.0 == lsn) {
+            return Some(view.clone());
+        }
+        let build = self.build_read_view(lsn, Access::CacheOnly);
+        let view = Arc::new(build.now_or_never()?.ok()?);
+        let _previous = self.shared_view.write().replace((lsn, view.clone()));
+        Some(view)
+    }
+
+    pub fn drop_shared_view(&self) {
+        let _previous = self.shared_view.write().take();
+    }
+
     pub fn read_table(&self, key: Key, lsn: Lsn, mode: ReadMode) -> Result<LocalValue, Miss> {
         let table = self.values.get().filter(|_| lsn >= self.start_lsn);
         table.ok_or(Miss::Unavailable)?.read_value(key, lsn, mode)

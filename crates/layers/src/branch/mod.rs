@@ -27,7 +27,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -42,6 +42,7 @@ use crate::readahead::ReadaheadDetector;
 use crate::run::{Generation, Run, RunId, RunReader, StagedObjects};
 use crate::store::StoreCore;
 use crate::value_table::ValueTable;
+use crate::view::View;
 use crate::{Checkpoint, Error, Geometry, Materializer, Result};
 
 pub(crate) use ingest::FROZEN_MEMTABLES_MAX;
@@ -110,6 +111,8 @@ pub(crate) struct BranchCore {
     verifications: verify::Verifications,
     /// Exists from the first read that is worth storing.
     pub values: OnceLock<Arc<ValueTable>>,
+    /// The view of the last read on a caller's thread, and its LSN.
+    shared_view: RwLock<Option<(Lsn, Arc<View>)>>,
     readahead: Mutex<ReadaheadDetector>,
     activity: Mutex<Option<Box<activity::Activity>>>,
     cancellation: CancellationToken,
@@ -233,6 +236,7 @@ impl Branch {
             horizon_lock: Arc::default(),
             verifications: Default::default(),
             values: OnceLock::new(),
+            shared_view: RwLock::default(),
             readahead: Mutex::default(),
             activity: Mutex::default(),
             cancellation: CancellationToken::new(),

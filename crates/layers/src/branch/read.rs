@@ -53,7 +53,7 @@ impl Branch {
             MissPolicy::Download => Access::Foreground,
             MissPolicy::Fail => Access::CacheOnly,
         };
-        let view = self.core.build_read_view(lsn, access).await?;
+        let view = Arc::new(self.core.build_read_view(lsn, access).await?);
         self.core.start_readahead(&view, keys);
         let is_consecutive = |run: &[Key]| {
             run[SCAN_KEYS_MIN - 1].0.wrapping_sub(run[0].0) == SCAN_KEYS_MIN as u128 - 1

@@ -137,6 +137,7 @@ impl StoreCore {
 
         let mut tables = Vec::new();
         for branch in self.list_branches() {
+            branch.drop_shared_view();
             if let Some(table) = branch.values.get() {
                 table.set_horizon(branch.get_manifest().horizon);
                 table.write_queued_images();
