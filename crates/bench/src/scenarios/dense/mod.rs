@@ -1,6 +1,7 @@
 //! The dense tenant: commits, restores, scattered reads of a copy and a promotion, on a database with
 //! random keys that is twenty times as large as its compute's cache.
 
+mod page_channels;
 mod pages;
 mod past;
 mod promotion;

@@ -9,13 +9,16 @@ use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use local_cluster::Role;
 use rpc::page::{GetPages, OpenBranch};
+use tokio::task::{JoinHandle, spawn_blocking};
 use types::{BlockRange, BranchSpec, FileId, Fork, Lsn, PAGE_BYTES, RelationId, ShardId};
 
 use super::Tenant;
+use super::page_channels::Channels;
 use crate::report::Figures;
 
 const REQUESTS_IN_FLIGHT: [usize; 3] = [1, 32, 256];
-const STEP_DURATION: Duration = Duration::from_secs(4);
+const CHANNEL_COUNTS: [usize; 3] = [1, 8, 64];
+pub(super) const STEP_DURATION: Duration = Duration::from_secs(4);
 const COLD_PAGE_COUNT: usize = 10_000;
 const BATCH_PAGE_COUNT: usize = 64;
 const BATCHES_IN_FLIGHT: usize = 16;
@@ -26,26 +29,26 @@ const LIST_RELATIONS: &str = "
         pg_relation_size(oid) / 8192
     FROM pg_class WHERE relfilenode >= 16384 AND relpersistence = 'p'";
 
-struct PageReader {
-    client: rpc::Client,
-    spec: BranchSpec,
-    lsn: Lsn,
+pub(super) struct PageReader {
+    pub client: rpc::Client,
+    pub spec: BranchSpec,
+    pub lsn: Lsn,
     /// Each file, with the number of pages in the files before it.
     files: Vec<(FileId, u64)>,
     page_count: u64,
 }
 
 /// A page and the hash of what was returned for it.
-type Answer = (BlockRange, u64);
+pub(super) type Answer = (BlockRange, u64);
 
 /// Covers the LSN and the line pointers, which hint bits do not change.
-fn hash_page(page: &[u8]) -> u64 {
+pub(super) fn hash_page(page: &[u8]) -> u64 {
     let lower = usize::from(u16::from_le_bytes([page[12], page[13]]));
     BuildHasherDefault::<DefaultHasher>::new().hash_one((&page[..8], page.get(12..lower)))
 }
 
 impl PageReader {
-    fn choose_page(&self) -> BlockRange {
+    pub fn choose_page(&self) -> BlockRange {
         let index = rand::random_range(0..self.page_count);
         let (file, offset) = self.files[self.files.partition_point(|file| file.1 <= index) - 1];
         BlockRange {
@@ -55,7 +58,7 @@ impl PageReader {
         }
     }
 
-    fn get_shard(&self, page: &BlockRange) -> ShardId {
+    pub fn get_shard(&self, page: &BlockRange) -> ShardId {
         ShardId::for_block(
             page.file,
             page.first_block,
@@ -78,7 +81,7 @@ impl PageReader {
     }
 
     /// Reads `pages`, which belong to one shard, with one request.
-    async fn read_pages(&self, pages: &[BlockRange]) -> anyhow::Result<Vec<Answer>> {
+    pub async fn read_pages(&self, pages: &[BlockRange]) -> anyhow::Result<Vec<Answer>> {
         let request = GetPages {
             key: self.spec.log.key,
             shard: self.get_shard(&pages[0]),
@@ -178,40 +181,65 @@ impl Tenant<'_> {
         Some(times.map(|(own_time, _)| own_time).sum())
     }
 
+    /// Adds the figures of `reads`, which are concurrent, and returns their answers.
+    async fn measure_single_reads(
+        &self,
+        prefix: &str,
+        reads: impl Iterator<Item = JoinHandle<anyhow::Result<Vec<(Answer, Duration)>>>>,
+        figures: &mut Figures,
+    ) -> anyhow::Result<Vec<Answer>> {
+        eprintln!("reading single pages for {prefix}");
+        let (started_at, start_cpu_time) = (Instant::now(), self.read_page_node_cpu_time());
+        let results = try_join_all(reads).await?;
+        let (elapsed, end_cpu_time) = (started_at.elapsed(), self.read_page_node_cpu_time());
+        let samples = results.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+        let (answers, latencies): (Vec<_>, Vec<_>) = samples.into_iter().flatten().unzip();
+        let page_count = answers.len() as f64;
+        figures.add_figure(
+            format!("{prefix}.per_second"),
+            page_count / elapsed.as_secs_f64(),
+        );
+        if let Some((start, end)) = start_cpu_time.zip(end_cpu_time) {
+            figures.add_figure(
+                format!("{prefix}.cpu_us_per_page"),
+                (end - start).as_secs_f64() * 1e6 / page_count,
+            );
+        }
+        figures.add_latencies(&format!("{prefix}.latency"), latencies);
+        Ok(answers)
+    }
+
     /// Every answer is compared with a later read in batches.
     pub(super) async fn measure_warm_pages(&self) -> anyhow::Result<Figures> {
         let reader = self.create_page_reader().await?;
         let (mut figures, mut answers) = (Figures::default(), Vec::new());
         for request_count in REQUESTS_IN_FLIGHT {
-            eprintln!("reading single pages, {request_count} at a time");
-            let (started_at, start_cpu_time) = (Instant::now(), self.read_page_node_cpu_time());
-            let tasks =
+            let reads =
                 (0..request_count).map(|_| tokio::spawn(reader.clone().read_single_pages()));
-            let results = try_join_all(tasks).await?;
-            let (elapsed, end_cpu_time) = (started_at.elapsed(), self.read_page_node_cpu_time());
-            let samples = results
+            let prefix = format!("pages.{request_count}_in_flight");
+            answers.extend(
+                self.measure_single_reads(&prefix, reads, &mut figures)
+                    .await?,
+            );
+        }
+        for channel_count in CHANNEL_COUNTS {
+            let openings = (0..channel_count).map(|_| Channels::open(reader.clone()));
+            let channels = match try_join_all(openings).await {
+                Ok(channels) => channels,
+                // The version that `--binary` names may have none.
+                Err(error) => {
+                    eprintln!("not measuring page channels: {error:#}");
+                    break;
+                }
+            };
+            let reads = channels
                 .into_iter()
-                .collect::<anyhow::Result<Vec<_>>>()?
-                .concat();
-            let (prefix, page_count) = (
-                format!("pages.{request_count}_in_flight"),
-                samples.len() as f64,
+                .map(|it| spawn_blocking(|| it.read_single_pages()));
+            let prefix = format!("pages.{channel_count}_channels");
+            answers.extend(
+                self.measure_single_reads(&prefix, reads, &mut figures)
+                    .await?,
             );
-            figures.add_figure(
-                format!("{prefix}.per_second"),
-                page_count / elapsed.as_secs_f64(),
-            );
-            if let Some((start, end)) = start_cpu_time.zip(end_cpu_time) {
-                figures.add_figure(
-                    format!("{prefix}.cpu_us_per_page"),
-                    (end - start).as_secs_f64() * 1e6 / page_count,
-                );
-            }
-            figures.add_latencies(
-                &format!("{prefix}.latency"),
-                samples.iter().map(|sample| sample.1).collect(),
-            );
-            answers.extend(samples.iter().map(|sample| sample.0));
         }
         let mut pages: Vec<_> = answers.iter().map(|answer| answer.0).collect();
         pages.sort_unstable_by_key(|page| (page.file, page.first_block));
