@@ -19,9 +19,6 @@ use crate::tombstones::TombstoneSet;
 use crate::view::{Layer, Source, View, materialize_versions};
 use crate::{Result, VersionKind};
 
-/// A value whose read costs this many blocks enters the branch's table, at about the cost of two.
-/// A cheaper one enters with a probability that falls with the cube of its cost, so only if it is read often.
-const STORED_BLOCK_COUNT_MIN: u32 = 3;
 /// Applying this many deltas takes about as long as reading and decompressing one block.
 const DELTAS_PER_BLOCK: usize = 48;
 const BUFFER_BYTES_MAX: usize = 8 << 20;
@@ -304,11 +301,9 @@ impl PointReader {
         let value = materialize_versions(materializer, key, base.as_deref(), &versions);
         let value = value.map_err(|_| Miss::Unavailable)?;
         let block_count = search.iter_blocks().count();
-        let weight = (block_count + versions.len() / DELTAS_PER_BLOCK) as u32;
-        if rand::random_ratio(
-            weight.min(STORED_BLOCK_COUNT_MIN).pow(3),
-            STORED_BLOCK_COUNT_MIN.pow(3),
-        ) {
+        let admission = &self.branch.store.value_budget.admission;
+        let weight = block_count + versions.len() / DELTAS_PER_BLOCK;
+        if admission.admit_read(self.branch.writer_id, key, weight) {
             self.branch.insert_value(key, last.lsn, self.lsn, &value);
         }
         cost.block_count += block_count;

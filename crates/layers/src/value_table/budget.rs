@@ -6,6 +6,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::PART_COUNT;
+use super::admission::Admission;
 use super::entries::DeltaLimits;
 use super::log::FILE_SPAN_BYTES;
 use crate::StoreOptions;
@@ -25,6 +26,7 @@ const QUEUED_WRITES_MAX: usize = 64;
 const FIRST_RESERVATION: u64 = 1 << 63;
 
 pub(crate) struct ValueBudget {
+    pub admission: Admission,
     is_enabled: AtomicBool,
     /// The limit on the deltas in the memory of one part of a table, until the next rebalancing.
     part_delta_bytes: AtomicU64,
@@ -61,6 +63,7 @@ impl ValueBudget {
         let write_bytes = geometry.batch_bytes / WRITE_BATCH_DIVISOR;
         let images_per_write = write_bytes.div_ceil(geometry.get_image_bytes().into()) as usize;
         Self {
+            admission: Admission::new(count_entries(options.memory_cache_size.as_u64()) as usize),
             is_enabled: false.into(),
             part_delta_bytes: 0.into(),
             entry_delta_bytes: geometry.chain_bytes_max / 2,
@@ -110,6 +113,11 @@ impl ValueBudget {
     }
 }
 
+/// Returns how many entries all tables may have, with a memory cache of `memory_bytes`.
+fn count_entries(memory_bytes: u64) -> u64 {
+    memory_bytes / ENTRY_MEMORY_DIVISOR / ENTRY_BYTES
+}
+
 /// Returns the highest limit for each of `sizes` with which their sum fits in `total`.
 fn compute_equal_share(sizes: impl Iterator<Item = u64>, mut total: u64) -> u64 {
     let mut sizes = Vec::from_iter(sizes);
@@ -147,7 +155,7 @@ impl StoreCore {
         let compute_limit = |get_size: fn(&Usage) -> u64, total| {
             compute_equal_share(tables.iter().map(|(_, usage)| get_size(usage)), total)
         };
-        let entry_count = memory_bytes / ENTRY_MEMORY_DIVISOR / ENTRY_BYTES;
+        let entry_count = count_entries(memory_bytes);
         let limits = Usage {
             disk_bytes: compute_limit(|usage| usage.disk_bytes, disk_bytes),
             entry_count: compute_limit(|usage| usage.entry_count, entry_count),

@@ -5,6 +5,7 @@
 //! Ingest adds each version to its key's entry or removes that entry. A tombstone leaves entries in
 //! place, and reads ignore those that it hides.
 
+mod admission;
 mod budget;
 mod entries;
 mod log;

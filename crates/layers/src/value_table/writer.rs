@@ -59,6 +59,13 @@ impl ValueTable {
             std::mem::take(&mut queue.images)
         };
         let (mut buffer, mut records) = (RecordBuffer::new(positions.end), Vec::new());
+        // Growth would copy the records several times.
+        buffer.bytes.reserve(
+            images
+                .iter()
+                .map(|it| it.value.len() + it.value.len() / 64)
+                .sum(),
+        );
         for image in &images {
             if self.lock_entries(image.id.0).find_entry(image.id).is_some() {
                 let bytes = lz4_flex::block::compress_prepend_size(&image.value);

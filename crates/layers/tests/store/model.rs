@@ -252,7 +252,7 @@ impl Model {
         let ModelBranch { log, horizon, .. } = &self.branches[index];
         for (shard_index, handle) in (0..).zip(&self.owner.handles[index]) {
             let keys = (shard_index..self.key_count.min(24)).step_by(self.shard_count.into());
-            for distance in [20, 0] {
+            for distance in [20, 20, 0] {
                 let lsn = Lsn(log.get_end_lsn().0 - distance).max(*horizon);
                 log.check_local_read(handle, keys.clone(), lsn);
                 self.owner.node.store.update_coverage();

@@ -73,12 +73,12 @@ impl Fixture {
         self.node.delta_count_max.load(Ordering::Relaxed)
     }
 
-    /// Gives each of `keys` three more chains, and reads it once, which stores it.
+    /// Gives each of `keys` three more chains, and reads it twice, which stores it.
     async fn store_values(&mut self, keys: impl Iterator<Item = u128> + Clone) -> Lsn {
         for _ in 0..3 {
             self.add_run(keys.clone()).await;
         }
-        for key in keys {
+        for key in keys.flat_map(|key| [key; 2]) {
             self.log
                 .check_read(&self.branch, [key], self.log.get_end_lsn())
                 .await;
@@ -135,7 +135,7 @@ async fn read_before_a_summarized_deletion_stores_no_value() {
         fixture.add_run([200; 50]).await;
     }
     for lsn in [lsn, fixture.log.get_end_lsn()] {
-        // A value in one block is stored by one read in 27.
+        // A value in one block is stored by one read in 16.
         for _ in 0..500 {
             fixture.count_applied(&fixture.branch, lsn).await;
         }
