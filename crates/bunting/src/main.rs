@@ -51,6 +51,9 @@ enum Command {
     Controller(controller::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
+    /// Run one undo or comparison for a compute host
+    #[command(name = undo_worker::WORKER_COMMAND, hide = true)]
+    UndoWorker,
     /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
     Bench(bench::Options),
     /// Check every promise under load while nodes fail, on a temporary cluster
@@ -98,6 +101,9 @@ fn main() -> ExitCode {
     if matches!(arguments.command, Command::Client(_)) {
         builder.worker_threads(1);
     }
+    if matches!(arguments.command, Command::UndoWorker) {
+        builder.worker_threads(undo_worker::THREAD_COUNT);
+    }
     if let Command::LogNode(options) = &arguments.command {
         builder.worker_threads(options.get_worker_thread_count());
     }
@@ -130,6 +136,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::ComputeHost(options) => compute_host::run_node(options).await,
         Command::Controller(options) => controller::run_node(options).await,
         Command::Proxy(options) => proxy::run_node(options).await,
+        Command::UndoWorker => undo_worker::run_process().await,
         Command::Bench(options) => {
             let report = bench::run_benchmark(options).await?;
             output.print_result(&report, || report.format_text())

@@ -30,6 +30,7 @@ mod stops;
 mod succession;
 mod template;
 mod verifiers;
+mod workers;
 
 pub use options::{ComputeOptions, Options};
 

@@ -30,6 +30,9 @@ pub async fn serve_session(
     login: ServiceLogin,
 ) -> anyhow::Result<()> {
     let controller_address = login.controller_address.clone();
+    if login.starts_worker {
+        return crate::workers::serve_worker(host, stream, &spec, controller_address).await;
+    }
     let server = prepare_server(host, spec, login).await;
     let admission = server.as_ref().map(|_| Admission {
         socket_path: None,

@@ -34,6 +34,12 @@ impl From<OperationError> for Error {
     }
 }
 
+impl From<Error> for OperationError {
+    fn from(error: Error) -> Self {
+        error.0
+    }
+}
+
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {

@@ -1,92 +1,17 @@
 //! Asks the page service what commits changed. Starts no compute.
 
-use crate::{Controller, history_leases::HistoryLease};
-use api::ErrorCode;
+use crate::Controller;
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{calls::call_while_up, error::Result, logs};
 use futures::future::try_join_all;
-use rpc::lineage::{ListChangedBlocks, ResolveChanges};
+use rpc::lineage::ListChangedBlocks;
 use std::{ops::Range, time::Duration};
-use types::changes::{
-    COMMIT_REORDERING_MAX, ChangeQuery, ChangeSet, Commit, CommitSelection, merge_block_ranges,
-};
-use types::{BranchId, LogPoint, Lsn, RelationId, ShardId, Timestamp};
+use types::changes::merge_block_ranges;
+use types::{BranchId, LogPoint, Lsn, RelationId, ShardId};
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Controller {
-    /// Covers every commit of `branch`'s lineage that was acknowledged before the call. Refuses a
-    /// selection that reaches outside the retention window of `lease`.
-    pub async fn resolve_changes(
-        &self,
-        tenant: &TenantRecord,
-        branch: &BranchRecord,
-        query: ChangeQuery,
-        lease: &HistoryLease,
-    ) -> Result<ChangeSet> {
-        let mut since_time = None;
-        if let CommitSelection::Period { since, .. } = query.selection {
-            lease.check_time(tenant, since)?;
-            since_time = Some(since);
-        }
-        let changes = self.query_change_index(tenant, branch, query).await?;
-        let times = changes.commits.iter().map(|commit| commit.time);
-        if let Some(time) = times.chain(since_time).min() {
-            lease.check_time(tenant, time)?;
-            lease.confirm_time(self, tenant, time).await?;
-        }
-        Ok(changes)
-    }
-
-    async fn query_change_index(
-        &self,
-        tenant: &TenantRecord,
-        branch: &BranchRecord,
-        query: ChangeQuery,
-    ) -> Result<ChangeSet> {
-        let request = ResolveChanges {
-            spec: tenant.build_branch_spec(branch),
-            through_lsn: logs::resolve_head(self, tenant, branch).await?.position.lsn,
-            query,
-        };
-        let node = &tenant.page_shards[0].node;
-        Ok(call_while_up(self, node, &request, QUERY_TIMEOUT).await?)
-    }
-
-    /// Returns the commits of `branch` that wrote the file `relation` since `branches` diverged, or none if
-    /// that history has expired or is too long.
-    pub async fn list_diverged_commits(
-        &self,
-        tenant: &TenantRecord,
-        branches: [&BranchRecord; 2],
-        branch: &BranchRecord,
-        relation: RelationId,
-    ) -> Result<Vec<Commit>> {
-        let Some(start) = find_divergence_point(tenant, branches) else {
-            return Ok(Vec::new());
-        };
-        let query = ChangeQuery {
-            selection: CommitSelection::Period {
-                since: start.max_commit_time - COMMIT_REORDERING_MAX,
-                until: Timestamp::MAX,
-            },
-            relations: Some(vec![relation]),
-        };
-        let mut commits = match self.query_change_index(tenant, branch, query).await {
-            Err(error)
-                if matches!(
-                    error.0.code,
-                    ErrorCode::TimeOutOfRange | ErrorCode::LimitExceeded
-                ) =>
-            {
-                Vec::new()
-            }
-            result => result?.commits,
-        };
-        commits.retain(|commit| commit.after > start.lsn);
-        Ok(commits)
-    }
-
     /// Returns the blocks of the file `relation` whose visible rows can differ between two
     /// branches, in snapshots that were taken before the call. A range can end at `u32::MAX`, as
     /// after a truncation or if the history since the branches diverged has expired.

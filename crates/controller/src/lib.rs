@@ -12,7 +12,6 @@ mod branches;
 #[allow(dead_code)]
 mod changes;
 mod cleanup_clock;
-mod diff;
 mod dns;
 mod early_start;
 mod environment;
@@ -21,6 +20,7 @@ mod health;
 mod history_leases;
 mod http;
 mod instants;
+mod jobs;
 mod journal_erasures;
 mod late_placement;
 mod maintenance;
@@ -45,7 +45,6 @@ mod tenant_deletion;
 mod tenants;
 mod tokens;
 mod trailing_log;
-mod undo;
 mod verify;
 
 use catalog::{Catalog, ClusterRecord};
@@ -173,7 +172,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         "the index of active tenants",
         activity::store_activations(controller.clone(), controller.catalog.watch_activations()),
     );
-    let router = rpc::Router::new()
+    let router = jobs::create_router()
         .add_route(controller.clone(), routes::get_compute_spec)
         .add_route(controller.clone(), routes::reread_tenant)
         .add_route(controller.clone(), instants::resolve_instant)

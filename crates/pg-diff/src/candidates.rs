@@ -4,13 +4,15 @@
 //! server scans its table once and sums the hashes of the rows by a hash of their key, and the rows
 //! of the buckets with different sums are candidates.
 
-use crate::sql::{join_list, join_with};
 use crate::table::{ColumnPair, Leaf, Side, Table, TablePair};
-use crate::{Branches, Comparison, Result, Session};
+use crate::{Branches, Comparison};
 use futures::{StreamExt, TryStreamExt};
+use pg_session::Session;
 use serde::Deserialize;
 use std::collections::HashSet;
 use std::ops::Range;
+use undo_plan::Result;
+use undo_plan::sql::{join_list, join_with};
 
 /// A smaller table is scanned, which also counts its equal rows.
 const BLOCK_LIST_TABLE_BLOCKS_MIN: u64 = 4096;

@@ -1,11 +1,14 @@
 //! Reads from a branch's log the statements that added or converted a table's columns since the branches diverged.
 
-use crate::sql::format_literal;
-use crate::{Branches, Result, Session, Side};
+use crate::Branches;
+use crate::table::Side;
+use pg_session::Session;
 use std::collections::HashSet;
 use types::RelationId;
 use types::changes::Commit;
 use types::provenance::{ColumnOperation, Statement};
+use undo_plan::Result;
+use undo_plan::sql::format_literal;
 
 const DEFAULT_SETTINGS: [(&str, &str); 6] = [
     ("TimeZone", "UTC"),

@@ -5,12 +5,16 @@
 //! conversions the log shows to be the same in both branches.
 
 use crate::column_statements::{CatalogCommits, MISSING_CONSTANT, are_same_statements};
-use crate::executor::catalog::{Column, list_columns};
 use crate::table::{ColumnPair, Table, count_shared_columns};
-use crate::{Branches, Comparison, Result, Session, refuse_request};
+use crate::{Branches, Comparison};
+use pg_session::Session;
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use types::provenance::Statement;
+use undo_facts::catalog::list_columns;
+use undo_plan::Result;
+use undo_plan::catalog::Column;
+use undo_plan::refusals::refuse_request;
 
 /// No statement updates the row of the system column `ctid`, so it shows the table's creation.
 const LIST_RELATIONS: &str = "

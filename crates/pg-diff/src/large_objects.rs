@@ -1,15 +1,18 @@
 //! Reads the large objects that a script's values refer to, and that the new branch lacks.
 
-use crate::executor::large_objects::{LargeObjects, SELECT_STATEMENT};
-use crate::executor::transaction::spool_query;
-use crate::spool::Spool;
-use crate::sql::join_with;
-use crate::{Branches, Comparison, Result, Session, Side};
+use crate::table::Side;
+use crate::{Branches, Comparison};
+use pg_session::Session;
+use pg_session::spool::{Spool, spool_query};
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use types::changes::RowVersion;
 use types::names::TRUSTED_STATEMENT_PREFIX;
+use undo_facts::large_objects::LargeObjects;
+use undo_plan::Result;
+use undo_plan::sql::join_with;
+use undo_plan::statements::large_objects::SELECT_STATEMENT;
 
 const CHUNK_BYTES: usize = 64 << 10;
 

@@ -1,43 +1,42 @@
-//! Compares two PostgreSQL databases, and reverses changes of one.
+//! Compares two PostgreSQL databases.
 //!
 //! A `Comparison` lists the differences of schemas, and of rows by primary key. It merges two sorted
 //! `COPY` streams from one read-only snapshot each, so memory does not grow with the tables. Its script
-//! and the module `undo` share the module `executor`, which puts rows back.
+//! comes from `undo-executor`, which puts rows back.
 
 mod candidates;
 mod column_statements;
 mod compatibility;
-mod deparsed_sql;
-mod executor;
 mod large_objects;
 mod lossy_text;
 mod merge;
-mod names;
-mod output;
 mod renamed_objects;
 mod routing;
 mod rows;
 mod schema;
 mod script;
-mod session;
-mod spool;
-mod sql;
 mod table;
-pub mod undo;
 
-pub use output::Output;
-pub use session::Session;
 pub use table::Side;
-pub use tokio_postgres::Config;
 
-use column_statements::CatalogCommits;
-use outcomes::{Diff, DiffEntry, DiffSummary, ErrorCode, OperationError, UndoMode};
+use crate::column_statements::CatalogCommits;
+use crate::compatibility::check_shared_columns;
+use crate::lossy_text::build_text_checks;
+use crate::renamed_objects::build_renamed_text;
+use crate::rows::list_differences;
+use crate::schema::{compare_large_objects, compare_schemas};
+use crate::script::{check_column_names, check_conflicts, format_header, read_differences};
+use crate::table::{TablePair, find_new_name};
+use outcomes::{Diff, DiffEntry, DiffSummary, UndoMode};
+use pg_session::{Output, Session};
 use std::ops::Range;
-use table::TablePair;
 use tokio::sync::OnceCell;
-use types::{Lsn, RelationId, changes::Commit};
-
-pub type Result<T> = std::result::Result<T, OperationError>;
+use types::changes::Commit;
+use types::{Lsn, RelationId};
+use undo_executor::Executor;
+use undo_facts::names::{list_descendants, resolve_name};
+use undo_plan::Result;
+use undo_plan::refusals::refuse_request;
 
 const TABLE_COUNT_MAX: usize = 1000;
 
@@ -100,8 +99,8 @@ impl<B: Branches> Comparison<B> {
         check_table_count(request.tables.len())?;
         let mut old_names = Vec::new();
         for name in &request.tables {
-            let name = names::resolve_name(&old, name).await?;
-            let descendants = names::list_descendants(&old, &name).await?;
+            let name = resolve_name(&old, name).await?;
+            let descendants = list_descendants(&old, &name).await?;
             for name in std::iter::once(name).chain(descendants) {
                 if !old_names.contains(&name) {
                     old_names.push(name);
@@ -120,7 +119,7 @@ impl<B: Branches> Comparison<B> {
         };
         let mut new_names = Vec::new();
         for name in &old_names {
-            new_names.push(table::find_new_name(&comparison, name).await?);
+            new_names.push(find_new_name(&comparison, name).await?);
         }
         tokio::try_join!(
             comparison.old.begin_snapshot(&old_names),
@@ -129,17 +128,14 @@ impl<B: Branches> Comparison<B> {
         for (old_name, new_name) in old_names.iter().zip(&new_names) {
             let mut table = TablePair::load(&comparison, old_name, new_name).await?;
             if comparison.request.sql {
-                script::check_column_names(&comparison.new.branch, &table)?;
+                check_column_names(&comparison.new.branch, &table)?;
                 if let Some(new) = &table.new {
                     let tables = [&table.old, new];
-                    compatibility::check_shared_columns(&comparison, tables, &table.columns)
-                        .await?;
+                    check_shared_columns(&comparison, tables, &table.columns).await?;
                 }
-                table.lossy_text_checks =
-                    lossy_text::build_text_checks(&comparison.old, &table).await?;
+                table.lossy_text_checks = build_text_checks(&comparison.old, &table).await?;
                 for pair in &mut table.columns {
-                    pair.renamed_text =
-                        renamed_objects::build_renamed_text(&comparison, &table.old, pair).await?;
+                    pair.renamed_text = build_renamed_text(&comparison, &table.old, pair).await?;
                 }
             }
             comparison.tables.push(table);
@@ -150,7 +146,7 @@ impl<B: Branches> Comparison<B> {
         }
         // The lock on a table covers its children.
         for index in 0..old_names.len() {
-            for name in names::list_descendants(&comparison.new, &new_names[index]).await? {
+            for name in list_descendants(&comparison.new, &new_names[index]).await? {
                 if !new_names.contains(&name) {
                     let child = comparison.tables[index]
                         .load_added_child(&comparison.new, &name)
@@ -200,14 +196,14 @@ impl<B: Branches> Comparison<B> {
     }
 
     async fn write_script(self, output: &mut Output) -> Result<DiffSummary> {
-        let (executor, tables) = script::build_executor(&self).await?;
+        let (facts, tables) = read_differences(&self).await?;
         drop((self.old, self.new, self.ancestor));
         let session = self.branches.open_scratch_session().await?;
-        let header = script::format_header(&self.request);
-        let result = executor
+        let header = format_header(&self.request);
+        let result = Executor { facts: &facts }
             .execute_transaction(&session, UndoMode::Sql, &header, output)
             .await?;
-        script::check_conflicts(&self.request, &result)?;
+        check_conflicts(&self.request, &result)?;
         Ok(DiffSummary {
             schema_difference_count: 0,
             tables,
@@ -216,12 +212,12 @@ impl<B: Branches> Comparison<B> {
     }
 
     async fn list_differences(self, output: &mut Output) -> Result<DiffSummary> {
-        let schema_difference_count =
-            schema::compare_schemas(&self.old, &self.new, &self.tables, output).await?
-                + schema::compare_large_objects(&self.old, &self.new, &self.tables, output).await?;
+        let schema_difference_count = compare_schemas(&self.old, &self.new, &self.tables, output)
+            .await?
+            + compare_large_objects(&self.old, &self.new, &self.tables, output).await?;
         let mut tables = Vec::new();
         for table in &self.tables {
-            tables.push(rows::list_differences(&self, table, output).await?);
+            tables.push(list_differences(&self, table, output).await?);
         }
         Ok(DiffSummary {
             schema_difference_count,
@@ -239,8 +235,4 @@ fn check_table_count(table_count: usize) -> Result<()> {
     } else {
         Ok(())
     }
-}
-
-fn refuse_request(message: impl std::fmt::Display) -> OperationError {
-    ErrorCode::InvalidValue.with_message(message)
 }

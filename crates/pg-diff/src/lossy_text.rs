@@ -1,13 +1,15 @@
 //! Finds the values whose text does not represent them exactly, and that a script therefore cannot restore.
 
 use crate::table::{ColumnPair, TablePair};
-use crate::undo::references::{ColumnTypes, LOSSY_VALUE_PREFIX};
-use crate::{Result, Session};
+use pg_session::Session;
+use undo_facts::catalog::load_column_types;
+use undo_plan::Result;
+use undo_plan::references::LOSSY_VALUE_PREFIX;
 
 /// Returns `TablePair::lossy_text_checks`.
 pub(crate) async fn build_text_checks(old: &Session, table: &TablePair) -> Result<Vec<String>> {
     let columns = Vec::from_iter(table.columns.iter().map(|pair| pair.old.clone()));
-    let types = ColumnTypes::load_types(old, &columns).await?;
+    let types = load_column_types(old, &columns).await?;
     let encodings: Vec<String> = old.query_values("SHOW server_encoding", &[]).await?;
     let format_check = |(index, pair): (usize, &ColumnPair)| {
         // This fails only for a range of `regclass` or similar values, which a script writes by name.

@@ -1,13 +1,18 @@
 //! Merges two query results that are sorted by their leading columns.
 
-use crate::session::get_trust_prefix;
-use crate::{Result, Session, refuse_request};
 use bytes::Bytes;
 use futures::StreamExt;
 use outcomes::Change;
+use pg_session::Session;
+use pg_session::session::get_trust_prefix;
 use std::cmp::Ordering;
 use std::pin::Pin;
 use tokio_postgres::CopyOutStream;
+use undo_plan::Result;
+use undo_plan::refusals::refuse_request;
+
+const COPY_HEADER_BYTES: usize = 19;
+const COPY_TRAILER: &[u8] = &[0xff, 0xff];
 
 /// How the query sorts one key column.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,9 +30,6 @@ pub(crate) fn format_text_order(text: &str) -> String {
 /// A row of a binary `COPY` whose columns are all `text`: each is a length and that many bytes.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Row(Bytes);
-
-const COPY_HEADER_BYTES: usize = 19;
-const COPY_TRAILER: &[u8] = &[0xff, 0xff];
 
 impl Row {
     fn iter_fields(&self) -> impl Iterator<Item = Option<&[u8]>> {

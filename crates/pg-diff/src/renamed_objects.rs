@@ -1,10 +1,12 @@
 //! Gives `regclass` and similar values the names that their objects have in the new branch.
 
-use crate::sql::{format_literal, join_list};
 use crate::table::{ColumnPair, Table};
-use crate::undo::references::ColumnTypes;
-use crate::{Branches, Comparison, Result, Session};
+use crate::{Branches, Comparison};
+use pg_session::Session;
 use std::collections::{BTreeMap, HashMap};
+use undo_facts::catalog::load_column_types;
+use undo_plan::Result;
+use undo_plan::sql::{format_literal, join_list};
 
 /// Returns the names of those objects `oids` that exist. `name_expression` reads the column `id`.
 async fn read_names(
@@ -32,7 +34,7 @@ pub(crate) async fn build_renamed_text(
     }
     let (old, source) = (&comparison.old, table.format_source());
     let value = format!("t.{}", column.quoted_name);
-    let types = ColumnTypes::load_types(old, std::slice::from_ref(column)).await?;
+    let types = load_column_types(old, std::slice::from_ref(column)).await?;
     let numeric_text = types
         .format_column(column, None)
         .ok()

@@ -1,11 +1,12 @@
 //! Finds the partition of the new branch that accepts an old row. The new branch evaluates its partition
 //! constraints itself, because they can refer to its own OIDs, types, functions and columns.
 
-use crate::executor::catalog::list_columns;
-use crate::executor::input::{Identity, SourceColumn};
-use crate::sql::{decode_field, format_literal, join_list};
 use crate::table::{Leaf, Table};
-use crate::{Result, Session};
+use pg_session::Session;
+use undo_facts::catalog::list_columns;
+use undo_plan::Result;
+use undo_plan::changes::{Identity, SourceColumn};
+use undo_plan::sql::{decode_field, format_literal, join_list};
 
 pub(crate) struct Router<'a> {
     session: &'a Session,

@@ -3,8 +3,10 @@
 use crate::candidates::find_candidates;
 use crate::merge::{Merge, Pair};
 use crate::table::{Side, TablePair};
-use crate::{Branches, Comparison, Output, Result};
+use crate::{Branches, Comparison};
 use outcomes::{ColumnValues, DiffEntry, RowDifference, TableSummary};
+use pg_session::Output;
+use undo_plan::Result;
 
 /// The differences of one table, counted as they are read.
 pub(crate) struct Differences<'a> {

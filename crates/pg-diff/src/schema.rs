@@ -1,15 +1,17 @@
 //! Lists the schema objects and large objects that differ.
 
 use crate::merge::{KeyOrder, Merge, Row, format_text_order};
-use crate::sql::{join_list, join_with};
 use crate::table::{Side, TablePair};
-use crate::{Output, Result, Session};
 use outcomes::{DiffEntry, SchemaDifference};
+use pg_session::{Output, Session};
 use postgres_protocol::escape::escape_literal;
 use std::collections::BTreeSet;
 use types::names::TRUSTED_STATEMENT_PREFIX;
+use undo_plan::Result;
+use undo_plan::sql::{join_list, join_with};
 
 const LIST_OBJECTS: &str = include_str!("schema.sql");
+
 /// Reads an object in parts of 1 MiB, because it can exceed the size of a value.
 const LIST_LARGE_OBJECTS: &str = "
 SELECT '', lpad(oid::text, 10), 'large object', oid::text, (
@@ -21,6 +23,7 @@ SELECT '', lpad(oid::text, 10), 'large object', oid::text, (
   SELECT format('%s bytes DIGEST %s', byte_count, left(encode(digest, 'hex'), 32)) FROM parts WHERE is_last
 ) || concat(' OWNER ' || lomowner::regrole, ' PRIVILEGES ' || (SELECT array_agg(item::text ORDER BY item::text) FROM unnest(lomacl) item)::text)
 FROM pg_largeobject_metadata";
+
 const KEY_ORDERS: [KeyOrder; 4] = [KeyOrder::Text; 4];
 
 /// Compares the objects of `tables`, or all objects if there are none. Returns how many differ.

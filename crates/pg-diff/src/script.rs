@@ -4,22 +4,27 @@
 //! and fills the missing columns, keeps the added rows, and changes other values only on request.
 
 use crate::compatibility::{check_added_columns, check_same_relations, check_shared_columns};
-use crate::executor::Executor;
-use crate::executor::input::{
-    Batch, ChangeWriter, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
-};
 use crate::large_objects::read_missing_objects;
 use crate::merge::Pair;
 use crate::routing::Router;
 use crate::rows::Differences;
-use crate::spool::{LineWriter, Spool};
-use crate::sql::{decode_field, encode_field};
 use crate::table::{ColumnPair, Leaf, ParsedRow, Table, TablePair, find_new_name, match_columns};
-use crate::undo::{Options, definitions};
-use crate::{Branches, Comparison, Result, refuse_request};
+use crate::{Branches, Comparison};
 use outcomes::{Diff, ErrorCode, TableSummary, UndoResult};
+use pg_session::spool::{LineWriter, Spool};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use undo_facts::Facts;
+use undo_facts::change_writer::ChangeWriter;
+use undo_facts::definitions::adaptations::ParentChanges;
+use undo_facts::definitions::plan_restoration;
+use undo_plan::Result;
+use undo_plan::changes::{
+    Batch, HEADER_FIELD_COUNT, Identity, REFILL_BIT, SourceColumn, TableChanges,
+};
+use undo_plan::options::Options;
+use undo_plan::refusals::refuse_request;
+use undo_plan::sql::{decode_field, encode_field};
 
 pub(crate) fn format_header(request: &Diff) -> String {
     let Diff {
@@ -82,10 +87,10 @@ pub(crate) fn check_column_names(new_branch: &str, table: &TablePair) -> Result<
     Ok(())
 }
 
-pub(crate) async fn build_executor(
+pub(crate) async fn read_differences(
     comparison: &Comparison<impl Branches>,
-) -> Result<(Executor, Vec<TableSummary>)> {
-    let mut executor = Executor::new(Options {
+) -> Result<(Facts, Vec<TableSummary>)> {
+    let mut facts = Facts::new(Options {
         merges_columns: true,
         skips_conflicts: comparison.request.skip_conflicts,
         ..Options::default()
@@ -97,7 +102,7 @@ pub(crate) async fn build_executor(
         let (summary, leaves) = spool_differences(
             comparison,
             table,
-            &executor.spool,
+            &facts.spool,
             &mut next_id,
             &mut object_oids,
         )
@@ -127,7 +132,7 @@ pub(crate) async fn build_executor(
                 }
                 _ => sources.insert(name.clone(), old),
             };
-            executor.tables.insert(Identity::Name(name), changes);
+            facts.tables.insert(Identity::Name(name), changes);
         }
         let list_oids = |leaves: Vec<&Leaf>| {
             Vec::from_iter(leaves.iter().map(|leaf| leaf.oid).chain([table.old.oid]))
@@ -138,7 +143,7 @@ pub(crate) async fn build_executor(
             continue;
         };
         for leaf in &table.old.leaves {
-            let has_rows = executor
+            let has_rows = facts
                 .tables
                 .contains_key(&Identity::Name(leaf.name.clone()));
             if has_rows && new.leaves.iter().all(|new| new.name != leaf.name) {
@@ -166,19 +171,19 @@ pub(crate) async fn build_executor(
         let oids = Vec::from_iter(missing_tables.iter().copied());
         let renamed_columns = check_hierarchies(comparison, &oids).await?;
         let ancestor = comparison.get_ancestor_session();
-        executor.schema_reversals = definitions::plan_restoration(
+        facts.schema_reversals = plan_restoration(
             old,
             new,
             ancestor,
             &missing_tables,
             &missing_columns,
-            definitions::ParentChanges { renamed_columns },
+            ParentChanges { renamed_columns },
         )
         .await?;
     }
-    executor.large_objects =
-        read_missing_objects(comparison, Vec::from_iter(object_oids), &executor.spool).await?;
-    Ok((executor, summaries))
+    facts.large_objects =
+        read_missing_objects(comparison, Vec::from_iter(object_oids), &facts.spool).await?;
+    Ok((facts, summaries))
 }
 
 /// Returns the old table `name`, the new table `new_name` if it exists, and their columns.

@@ -1,13 +1,17 @@
 //! A table's columns in both branches, and the queries that read its rows in key order.
 
-use crate::executor::catalog::{Column, list_columns};
 use crate::merge::{KeyOrder, Row, format_text_order};
-use crate::names::report_missing_table;
-use crate::sql::join_list;
-use crate::{Branches, Comparison, Result, Session, refuse_request};
+use crate::{Branches, Comparison};
+use pg_session::Session;
 use serde::Deserialize;
 use std::collections::HashMap;
 use types::RelationId;
+use undo_facts::catalog::list_columns;
+use undo_facts::names::report_missing_table;
+use undo_plan::Result;
+use undo_plan::catalog::Column;
+use undo_plan::refusals::refuse_request;
+use undo_plan::sql::join_list;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Side {

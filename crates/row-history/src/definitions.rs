@@ -6,7 +6,7 @@ use crate::table::{SESSION_SETTINGS, Table};
 use crate::{Pages, Query, Result, Services};
 use futures::future::{join, join_all};
 use outcomes::ErrorCode;
-use pg_diff::Session;
+use pg_session::Session;
 use std::collections::HashMap;
 use types::Lsn;
 

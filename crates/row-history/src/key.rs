@@ -6,7 +6,7 @@ use bytes::Bytes;
 use outcomes::ErrorCode;
 use page_trace::datum::{Layout, Storage};
 use parking_lot::Mutex;
-use pg_diff::Session;
+use pg_session::Session;
 use serde::Deserialize;
 use std::{cmp::Ordering, collections::HashMap};
 

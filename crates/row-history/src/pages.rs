@@ -8,7 +8,7 @@ use page_trace::{
     btree::LeafTrace,
     heap::{HeapTrace, ValueFilter, Writer},
 };
-use pg_diff::Session;
+use pg_session::Session;
 use rpc::traces::{FindOutcomes, FindStableRange, ReadPastPages, TraceHeap, TraceLeaf, TraceScope};
 use std::{collections::BTreeMap, ops::Range};
 use types::{BranchSpec, FileId, Fork, LogPoint, Lsn, NodeAddress, RelationId, ShardId};

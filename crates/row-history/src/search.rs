@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use outcomes::ErrorCode;
 use page_trace::heap::{TracedTuple, ValueFilter};
 use page_trace::{Outcome, WatchedRelations};
-use pg_diff::Session;
+use pg_session::Session;
 use std::ops::Range;
 use types::{Lsn, changes::Position};
 

@@ -3,7 +3,7 @@
 use crate::{Result, report_damage};
 use outcomes::ErrorCode;
 use page_trace::{datum::Layout, heap};
-use pg_diff::Session;
+use pg_session::Session;
 use serde::{Deserialize, Deserializer};
 use types::RelationId;
 

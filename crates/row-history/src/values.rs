@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use outcomes::ErrorCode;
 use page_trace::datum::{Layout, Storage, ToastPointer};
 use page_trace::{heap, page};
-use pg_diff::Session;
+use pg_session::Session;
 use serde::Deserialize;
 use std::collections::{BTreeMap, HashMap};
 use tokio_postgres::types::ToSql;

@@ -17,12 +17,22 @@ const ED25519_PKCS8_HEADER: &[u8] =
 #[derive(Clone)]
 pub struct Credentials {
     pub(crate) challenge_key: [u8; 32],
+    tls_seed: [u8; 32],
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) encrypts_loopback: bool,
     /// A hash of the zone's name.
     pub(crate) zone_id: [u8; 8],
     pub(crate) format: ClusterFormat,
+}
+
+/// What a node passes to a child process that calls other nodes.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct CredentialKeys {
+    challenge_key: [u8; 32],
+    tls_seed: [u8; 32],
+    encrypts_loopback: bool,
+    zone_id: [u8; 8],
 }
 
 impl Credentials {
@@ -33,17 +43,35 @@ impl Credentials {
                 secret.len()
             )));
         }
-        let seed = blake3::derive_key("bunting rpc 1 tls key", secret.as_bytes());
-        let (connector, acceptor) =
-            build_tls(&seed).map_err(|error| ErrorKind::Internal.with_message(error))?;
-        Ok(Self {
+        Self::from_keys(CredentialKeys {
             challenge_key: blake3::derive_key("bunting rpc 1 challenge", secret.as_bytes()),
-            connector,
-            acceptor,
+            tls_seed: blake3::derive_key("bunting rpc 1 tls key", secret.as_bytes()),
             encrypts_loopback: false,
             zone_id: [0; 8],
+        })
+    }
+
+    pub fn from_keys(keys: CredentialKeys) -> Result<Self> {
+        let (connector, acceptor) =
+            build_tls(&keys.tls_seed).map_err(|error| ErrorKind::Internal.with_message(error))?;
+        Ok(Self {
+            challenge_key: keys.challenge_key,
+            tls_seed: keys.tls_seed,
+            connector,
+            acceptor,
+            encrypts_loopback: keys.encrypts_loopback,
+            zone_id: keys.zone_id,
             format: ClusterFormat::new(FormatVersion::V2),
         })
+    }
+
+    pub fn export_keys(&self) -> CredentialKeys {
+        CredentialKeys {
+            challenge_key: self.challenge_key,
+            tls_seed: self.tls_seed,
+            encrypts_loopback: self.encrypts_loopback,
+            zone_id: self.zone_id,
+        }
     }
 
     /// Also encrypts outgoing connections on the loopback interface.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
 };
 use tokio_util::either::Either;
@@ -18,6 +18,10 @@ use types::{ComputeSpec, Lsn};
 
 /// PostgreSQL's own limit.
 pub const STARTUP_PACKET_BYTES_MAX: usize = 10_000;
+
+/// The subcommand that runs one undo or comparison. Its standard input is a socket, which carries the host's
+/// [`crate::CredentialKeys`] and then the controller's stream.
+pub const WORKER_COMMAND: &str = "undo-worker";
 
 crate::define_requests! { CancelQuery => (), GetSessionSocket => Option<PathBuf> }
 
@@ -38,7 +42,7 @@ pub struct ConnectClient {
     pub instant: Option<crate::instants::InstantGrant>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ServiceLogin {
     /// `None` selects the branch's own compute.
     pub snapshot: Option<SnapshotSpec>,
@@ -47,6 +51,9 @@ pub struct ServiceLogin {
     /// The host ends the session once the controller at this address stops answering pings.
     #[serde(default)]
     pub controller_address: Option<String>,
+    /// The stream leads to a new [`WORKER_COMMAND`] process instead of a compute. Needs format version 3.
+    #[serde(default)]
+    pub starts_worker: bool,
 }
 
 /// A compute on the branch's pages at `lsn`, whose writes are discarded. The streams with one `id`
@@ -131,7 +138,7 @@ pub fn is_peer_local(stream: &Stream) -> io::Result<bool> {
 
 /// A client or a backend may stop reading for any time, and the kernel would count that against
 /// the stream's timeout. Keepalive probes still find a dead peer.
-fn allow_backpressure(stream: &Stream) -> io::Result<()> {
+pub fn allow_backpressure(stream: &Stream) -> io::Result<()> {
     let socket = socket2::SockRef::from(get_socket(stream));
     // The last probe leaves `PEER_TIMEOUT` after the first, so a shorter partition ends no session.
     let keepalive = socket2::TcpKeepalive::new()
@@ -141,7 +148,10 @@ fn allow_backpressure(stream: &Stream) -> io::Result<()> {
     socket.set_tcp_user_timeout(None)
 }
 
-pub async fn write_value(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
+pub async fn write_value(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: &impl Serialize,
+) -> Result<()> {
     let message = wire::OutgoingMessage::new(0, "", encoding::encode_value(value)?)?;
     let write = async {
         message.write_to(stream).await?;
@@ -153,7 +163,7 @@ pub async fn write_value(stream: &mut Stream, value: &impl Serialize) -> Result<
 }
 
 /// Reads no byte past the value.
-pub async fn read_value<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+pub async fn read_value<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
     let message = wire::read_message(stream).await;
     let message = message.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
     encoding::decode_value(&message.body)

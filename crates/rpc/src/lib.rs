@@ -29,7 +29,7 @@ pub mod traffic;
 mod wire;
 
 pub use client::Client;
-pub use credentials::Credentials;
+pub use credentials::{CredentialKeys, Credentials};
 pub use error::{Error, ErrorKind, Result};
 pub use handshake::{IncomingStream, Stream};
 pub use request::Request;

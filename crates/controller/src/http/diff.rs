@@ -5,7 +5,8 @@ use super::{
     error::HttpResult,
     extract::{Body, Idempotency, TenantPath, check_name},
 };
-use crate::diff::ComparedBranches;
+use crate::changes::{find_divergence, find_divergence_point};
+use crate::jobs::JobContext;
 use api::ErrorCode;
 use axum::{
     http::header::CONTENT_TYPE,
@@ -13,16 +14,14 @@ use axum::{
 };
 use control_protocol::error::{Error, Result};
 use parking_lot::Mutex;
-use pg_diff::Output;
-use rpc::ingress::ServiceSetup;
-use std::{convert::Infallible, time::Duration};
-use types::TenantId;
+use std::convert::Infallible;
 use types::names::DEFAULT_DATABASE;
+use types::{BranchId, TenantId};
+use undo_worker::messages::{DiffTask, Task};
 use utoipa_axum::routes;
 
 const COMPARISON_COUNT_MAX: usize = 32;
 const TENANT_COMPARISON_COUNT_MAX: usize = 4;
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The tenant of each comparison and undo that this process runs.
 static RUNNING: Mutex<Vec<TenantId>> = Mutex::new(Vec::new());
@@ -75,34 +74,19 @@ async fn compare_branches(
         .read_expected_tenant(&path.tenant, &request)
         .await?;
     let authority = request.authority;
-    let permit = Permit::acquire(tenant.id)?;
-    let branches = ComparedBranches {
-        controller: controller.0,
-        old: tenant
-            .find_expected_branch(&old_branch, request.expected.branch, authority)?
-            .clone(),
-        new: tenant
-            .find_expected_branch(&new_branch, request.expected.replaced_branch, authority)?
-            .clone(),
-        authority,
-        tenant,
-        database_oid: None,
-        setup: ServiceSetup {
-            database: database.to_owned(),
-            statements: String::new(),
-        },
+    let branches = [
+        tenant.find_expected_branch(&old_branch, request.expected.branch, authority)?,
+        tenant.find_expected_branch(&new_branch, request.expected.replaced_branch, authority)?,
+    ];
+    let task = DiffTask {
+        branches: branches.map(|it| it.id),
+        database: database.to_owned(),
+        divergence_lsn: find_divergence(&tenant, branches),
+        divergence_point: find_divergence_point(&tenant, branches),
+        request: body,
     };
-    let prepare = branches.prepare_comparison(body);
-    let comparison = tokio::time::timeout(PREPARATION_TIMEOUT, prepare)
-        .await
-        .map_err(|_| {
-            Error::new_unavailable(format!(
-                "the branches did not answer within {PREPARATION_TIMEOUT:?}"
-            ))
-        })??;
-    Ok(stream_entries(permit, |output| {
-        comparison.write_differences(output)
-    }))
+    let context = JobContext::new(controller.0, tenant, authority, None);
+    Ok(stream_job(context, task.branches[1], Task::Diff(task.into())).await?)
 }
 
 pub fn check_sql_names(database: &str, tables: &[String]) -> Result<()> {
@@ -114,29 +98,18 @@ pub fn check_sql_names(database: &str, tables: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// Responds with the JSON lines of `write_entries`, which is cancelled if the client disconnects.
-pub fn stream_entries<F>(permit: Permit, write_entries: impl FnOnce(Output) -> F) -> Response
-where
-    F: Future<Output = ()> + Send + 'static,
-{
-    let (output, mut receiver) = Output::create_channel();
-    let closed = output.wait_until_closed();
-    let write = write_entries(output);
-    tokio::spawn(async move {
-        tokio::select! {
-            () = write => {}
-            () = closed => {}
-        }
-        drop(permit);
-    });
+/// Responds with the JSON lines of `task`, which is cancelled if the client disconnects.
+pub async fn stream_job(context: JobContext, branch: BranchId, task: Task) -> Result<Response> {
+    let permit = Permit::acquire(context.tenant.id)?;
+    let mut receiver = context.start_job(branch, task, permit).await?;
     let chunks = futures::stream::poll_fn(move |context| {
         receiver
             .poll_recv(context)
             .map(|chunk| chunk.map(Ok::<_, Infallible>))
     });
-    (
+    Ok((
         [(CONTENT_TYPE, "application/x-ndjson")],
         axum::body::Body::from_stream(chunks),
     )
-        .into_response()
+        .into_response())
 }

@@ -22,7 +22,7 @@ use control_protocol::{
     fork, logs,
 };
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use pg_diff::Session;
+use pg_session::Session;
 use row_history::{History, Pages, Query, Services, Value};
 use rpc::ingress::ServiceSetup;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};

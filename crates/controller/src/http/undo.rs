@@ -2,18 +2,19 @@
 
 use super::{
     Routes, State,
-    diff::{Permit, check_sql_names, stream_entries},
+    diff::{check_sql_names, stream_job},
     error::HttpResult,
     extract::{Body, Idempotency, TenantPath, check_branch_name},
 };
-use crate::{history_leases::HistoryLease, undo::Undo};
-use api::{UndoEntry, time::parse_time};
+use crate::{history_leases::HistoryLease, jobs::JobContext};
+use api::time::parse_time;
 use axum::response::Response;
 use control_protocol::ClusterView;
 use control_protocol::error::{Error, Result};
 use types::changes::CommitSelection;
 use types::names::DEFAULT_DATABASE;
 use types::{CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
+use undo_worker::messages::{Options, Task, UndoTask};
 use utoipa_axum::routes;
 
 pub fn build_routes() -> Routes {
@@ -64,7 +65,6 @@ async fn undo_commits(
     let tenant = controller
         .read_expected_tenant(&path.tenant, &request)
         .await?;
-    let permit = Permit::acquire(tenant.id)?;
     let branch = tenant.resolve_live_branch(&branch_name, &request)?;
     let is_repeatable = idempotency.has_key() && body.mode == api::UndoMode::Apply;
     // A repetition must reach this branch's ledger, also once another branch has the name.
@@ -74,15 +74,13 @@ async fn undo_commits(
             .await?;
     }
     let packs_ledger = controller.get_format_version() < FormatVersion::V3;
-    let undo = Undo {
-        lease: HistoryLease::acquire(&controller.0, tenant.id).await,
-        controller: controller.0,
+    let task = UndoTask {
+        tenant_name: tenant.name.clone(),
+        branch_name: tenant.get_live_branch(branch)?.name.clone(),
         branch,
-        authority: request.authority,
-        tenant,
         database: database.to_owned(),
         selection,
-        options: pg_diff::undo::Options {
+        options: Options {
             tables: body.tables,
             only: body.only,
             includes_cascades: body.cascade,
@@ -95,14 +93,9 @@ async fn undo_commits(
         },
         mode: body.mode,
     };
-    Ok(stream_entries(permit, |mut output| async move {
-        let last_entry = match undo.reverse_commits(&mut output).await {
-            Ok(result) => UndoEntry::Result(result.into()),
-            Err(error) => UndoEntry::Error(error.0),
-        };
-        // The client may have disconnected.
-        let _ = output.write_last_entry(&last_entry).await;
-    }))
+    let lease = HistoryLease::acquire(&controller.0, tenant.id).await;
+    let context = JobContext::new(controller.0, tenant, request.authority, Some(lease));
+    Ok(stream_job(context, branch, Task::Undo(task.into())).await?)
 }
 
 /// A period that has not ended would hold other commits in each attempt.

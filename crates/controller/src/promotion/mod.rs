@@ -8,8 +8,6 @@ pub mod resets;
 mod sequence;
 mod server;
 
-pub use merge::build_setup;
-
 use crate::{Controller, maintenance};
 use api::ErrorCode;
 use catalog::TenantRecord;

@@ -8,7 +8,7 @@ use api::ErrorCode;
 use catalog::Refusal;
 use control_protocol::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt};
-use pg_diff::Session;
+use pg_session::Session;
 use serde::Deserialize;
 use std::collections::HashMap;
 use tokio::sync::Mutex;

@@ -68,7 +68,10 @@ const CHANGES: [(&str, &str); 14] = [
 ];
 
 /// Without `overwrite`, which would give every row its old values.
-async fn build_script(databases: &Databases, without_conversion: bool) -> pg_diff::Result<String> {
+async fn build_script(
+    databases: &Databases,
+    without_conversion: bool,
+) -> pg_session::Result<String> {
     let request = outcomes::Diff {
         tables: vec!["t".to_owned()],
         sql: true,

@@ -5,7 +5,8 @@
 
 use crate::{build_request, join_script, open_session, open_stream, run_request};
 use outcomes::{Change, ColumnValues, DiffEntry, RowDifference};
-use pg_diff::{Branches, Session};
+use pg_diff::Branches;
+use pg_session::Session;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::Deserialize;
 use std::{collections::BTreeMap, fs, ops::Range, sync::Arc};
@@ -209,7 +210,7 @@ fn sort_rows(mut rows: Vec<RowDifference>) -> Vec<RowDifference> {
 struct Servers(Arc<[StockPostgres; 2]>);
 
 impl Branches for Servers {
-    async fn list_diverged_blocks(&self, file: RelationId) -> pg_diff::Result<Vec<Range<u32>>> {
+    async fn list_diverged_blocks(&self, file: RelationId) -> pg_session::Result<Vec<Range<u32>>> {
         let path = format!("base/{}/{}", file.database, file.file_number);
         let [old, new] = self
             .0
@@ -224,11 +225,11 @@ impl Branches for Servers {
             .collect())
     }
 
-    async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {
+    async fn open_ancestor_session(&self) -> pg_session::Result<Option<Session>> {
         Ok(Some(open_session(&self.0[0], "base").await))
     }
 
-    async fn open_scratch_session(&self) -> pg_diff::Result<Session> {
+    async fn open_scratch_session(&self) -> pg_session::Result<Session> {
         Ok(open_session(&self.0[1], "app").await)
     }
 }
@@ -249,7 +250,11 @@ impl Servers {
     }
 
     /// No statement copies converted values, so this follows the refusal of a replaced table.
-    async fn compare_table(&self, name: &str, writes_sql: bool) -> pg_diff::Result<Vec<DiffEntry>> {
+    async fn compare_table(
+        &self,
+        name: &str,
+        writes_sql: bool,
+    ) -> pg_session::Result<Vec<DiffEntry>> {
         let compare = async |without_conversion| {
             let sessions = [
                 open_session(&self.0[0], "app").await,

@@ -5,7 +5,8 @@ mod exactness;
 mod generated;
 
 use outcomes::{Change, DiffEntry, ErrorCode, OperationError};
-use pg_diff::{Branches, Comparison, Output, Session};
+use pg_diff::{Branches, Comparison};
+use pg_session::{Output, Session};
 use std::ops::Range;
 use std::sync::Arc;
 use stock_postgres::StockPostgres;
@@ -16,15 +17,15 @@ use types::RelationId;
 struct Databases(Arc<StockPostgres>);
 
 impl Branches for Databases {
-    async fn list_diverged_blocks(&self, _: RelationId) -> pg_diff::Result<Vec<Range<u32>>> {
+    async fn list_diverged_blocks(&self, _: RelationId) -> pg_session::Result<Vec<Range<u32>>> {
         Ok(std::iter::once(0..u32::MAX).collect())
     }
 
-    async fn open_ancestor_session(&self) -> pg_diff::Result<Option<Session>> {
+    async fn open_ancestor_session(&self) -> pg_session::Result<Option<Session>> {
         Ok(Some(self.open_session("old").await))
     }
 
-    async fn open_scratch_session(&self) -> pg_diff::Result<Session> {
+    async fn open_scratch_session(&self) -> pg_session::Result<Session> {
         let server = self.0.clone();
         let copy = move || {
             server.run_sql("DROP DATABASE IF EXISTS scratch; CREATE DATABASE scratch TEMPLATE new")

@@ -1,0 +1,134 @@
+//! Answers the calls of a running job's worker.
+
+use super::{JOBS, JobBranch};
+use control_protocol::error::{Error, Result};
+use control_protocol::logs;
+use rpc::{Router, lineage::ResolveChanges};
+use types::changes::CommitSelection;
+use undo_worker::messages::{
+    CloseDatabase, ConfirmRetention, Cut, FindFirstRecord, JobCall, ListDivergedBlocks,
+    OpenDatabase, ReadSequenceExtrema, ResolveHead, RouteChangeQuery,
+};
+
+fn add_call<R: rpc::Request, F>(
+    router: Router,
+    handler: impl Fn(JobBranch, R) -> F + Copy + Send + Sync + 'static,
+) -> Router
+where
+    F: Future<Output = Result<R::Response>> + Send + 'static,
+{
+    router.add_route((), move |(), call: JobCall<R>| async move {
+        let job = JOBS.lock().get(&call.job_id).cloned();
+        let job = job.ok_or_else(|| Error::new_unavailable("the job has ended"))?;
+        let response = handler(
+            JobBranch {
+                job,
+                id: call.branch,
+            },
+            call.request,
+        );
+        Ok(response.await.map_err(|error| error.0))
+    })
+}
+
+pub fn create_router() -> Router {
+    let mut router = add_call(Router::new(), open_database);
+    router = add_call(router, async |branch: JobBranch, request: CloseDatabase| {
+        branch.job.databases.lock().remove(&request.id);
+        Ok(())
+    });
+    router = add_call(router, async |branch: JobBranch, _: ResolveHead| {
+        resolve_head(&branch).await
+    });
+    router = add_call(router, route_change_query);
+    router = add_call(router, confirm_retention);
+    router = add_call(
+        router,
+        async |branch: JobBranch, request: FindFirstRecord| {
+            branch
+                .find_transaction_start(request.full_xid, request.lsn)
+                .await
+        },
+    );
+    router = add_call(
+        router,
+        async |branch: JobBranch, request: ReadSequenceExtrema| {
+            branch
+                .read_sequence_extrema(request.files, request.lsns)
+                .await
+        },
+    );
+    add_call(
+        router,
+        async |JobBranch { job, id }: JobBranch, request: ListDivergedBlocks| {
+            let tenant = &job.tenant;
+            let branches = [
+                tenant.get_live_branch(id)?,
+                tenant.get_live_branch(request.other_branch)?,
+            ];
+            job.controller
+                .list_diverged_blocks(tenant, branches, request.file)
+                .await
+        },
+    )
+}
+
+async fn open_database(
+    JobBranch { job, id }: JobBranch,
+    OpenDatabase { lsn, setup }: OpenDatabase,
+) -> Result<(u64, service_session::ServiceRoute)> {
+    let (controller, tenant) = (&job.controller, &job.tenant);
+    let database = match lsn {
+        Some(lsn) => {
+            controller
+                .open_snapshot_database(tenant, id, lsn, &setup)
+                .await?
+        }
+        None => {
+            controller
+                .open_live_database(tenant, id, job.authority, &setup)
+                .await?
+        }
+    };
+    let (database_id, route) = (rand::random(), database.route.clone());
+    job.databases.lock().insert(database_id, database);
+    Ok((database_id, route))
+}
+
+async fn resolve_head(JobBranch { job, id }: &JobBranch) -> Result<Cut> {
+    let branch = job.tenant.get_live_branch(*id)?;
+    let head = logs::resolve_head(job.controller.as_ref(), &job.tenant, branch).await?;
+    Ok(Cut {
+        lsn: head.position.lsn,
+        time: head.position.max_commit_time,
+    })
+}
+
+async fn route_change_query(
+    branch: JobBranch,
+    RouteChangeQuery { query }: RouteChangeQuery,
+) -> Result<(types::NodeAddress, ResolveChanges)> {
+    let tenant = &branch.job.tenant;
+    if let (Some(lease), CommitSelection::Period { since, .. }) =
+        (&branch.job.lease, &query.selection)
+    {
+        lease.check_time(tenant, *since)?;
+    }
+    let request = ResolveChanges {
+        spec: tenant.build_branch_spec(tenant.get_live_branch(branch.id)?),
+        through_lsn: resolve_head(&branch).await?.lsn,
+        query,
+    };
+    Ok((tenant.page_shards[0].node.clone(), request))
+}
+
+async fn confirm_retention(
+    JobBranch { job, .. }: JobBranch,
+    ConfirmRetention { time }: ConfirmRetention,
+) -> Result<()> {
+    let Some(lease) = &job.lease else {
+        return Ok(());
+    };
+    lease.check_time(&job.tenant, time)?;
+    lease.confirm_time(&job.controller, &job.tenant, time).await
+}

@@ -1,0 +1,162 @@
+//! Starts the worker of an undo or a comparison, and passes its response on.
+//!
+//! The controller keeps the job's authority, its lease and its computes. The rows stay in the worker.
+
+mod calls;
+mod sequence_log;
+
+pub use calls::create_router;
+
+use crate::{Controller, history_leases::HistoryLease};
+use api::UndoEntry;
+use bytes::Bytes;
+use catalog::{Authority, TenantRecord};
+use control_protocol::error::{Error, Result};
+use control_protocol::{ClusterView, assignments};
+use parking_lot::Mutex;
+use rpc::ingress::{self, ServiceLogin};
+use service_session::{ServiceDatabase, request_admission};
+use std::collections::{BTreeMap, HashMap};
+use std::{sync::Arc, time::Duration};
+use tokio::{io::DuplexStream, sync::mpsc};
+use tokio_util::either::Either;
+use types::{BranchId, FormatVersion};
+use undo_worker::messages::{Job, Task};
+
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(90);
+/// A client that stops reading must not hold its job for ever.
+const SEND_TIMEOUT: Duration = Duration::from_secs(600);
+const LOCAL_BUFFER_BYTES: usize = 64 << 10;
+
+/// The running jobs of this process, by ID.
+static JOBS: Mutex<BTreeMap<u64, Arc<JobContext>>> = Mutex::new(BTreeMap::new());
+
+type WorkerStream = Either<rpc::Stream, DuplexStream>;
+
+pub struct JobContext {
+    controller: Arc<Controller>,
+    pub tenant: Arc<TenantRecord>,
+    authority: Authority,
+    lease: Option<HistoryLease>,
+    databases: Mutex<HashMap<u64, ServiceDatabase>>,
+}
+
+/// The branch that a worker's call applies to.
+struct JobBranch {
+    job: Arc<JobContext>,
+    id: BranchId,
+}
+
+/// Dropping it releases the job's lease and computes.
+struct Registration(u64);
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        JOBS.lock().remove(&self.0);
+    }
+}
+
+impl JobContext {
+    pub fn new(
+        controller: Arc<Controller>,
+        tenant: Arc<TenantRecord>,
+        authority: Authority,
+        lease: Option<HistoryLease>,
+    ) -> Self {
+        Self {
+            controller,
+            tenant,
+            authority,
+            lease,
+            databases: Mutex::default(),
+        }
+    }
+
+    /// Returns the stream to a new worker on the compute host of `branch`, and the address of its node.
+    async fn start_worker(&self, branch: BranchId) -> Result<(WorkerStream, String)> {
+        let (controller, node) = (self.controller.as_ref(), &self.controller.node);
+        // A host of an earlier release would take the stream for a session.
+        if controller.get_format_version() < FormatVersion::V3 {
+            let (stream, worker_stream) = tokio::io::duplex(LOCAL_BUFFER_BYTES);
+            tokio::spawn(undo_worker::serve_job(worker_stream, node.client.clone()));
+            return Ok((Either::Right(stream), node.address.address.clone()));
+        }
+        let start = |tenant: Arc<TenantRecord>| async move {
+            let spec = tenant.build_compute_spec(tenant.get_live_branch(branch)?);
+            let login = ServiceLogin {
+                controller_address: Some(node.address.address.clone()),
+                starts_worker: true,
+                ..ServiceLogin::default()
+            };
+            let stream = request_admission(&node.client, &spec, login).await?;
+            ingress::allow_backpressure(&stream).map_err(Error::new_unavailable)?;
+            Ok((Either::Left(stream), spec.host.address))
+        };
+        assignments::run_with_failover(controller, self.tenant.clone(), Some(branch), start).await
+    }
+
+    /// Returns chunks of whole JSON lines. Dropping the receiver cancels the job, whose end drops `permit`.
+    pub async fn start_job(
+        self,
+        branch: BranchId,
+        task: Task,
+        permit: impl Send + 'static,
+    ) -> Result<mpsc::Receiver<Bytes>> {
+        let context = Arc::new(self);
+        let registration = Registration(rand::random());
+        JOBS.lock().insert(registration.0, context.clone());
+        let (mut stream, node_address) = context.start_worker(branch).await?;
+        let client = context.controller.node.client.clone();
+        let job = Job {
+            id: registration.0,
+            controller_address: context.controller.node.address.address.clone(),
+            node_address: node_address.clone(),
+            task,
+        };
+        let mut silence =
+            Box::pin(async move { node::wait_for_silence(&client, &node_address).await });
+        let prepare = async {
+            ingress::write_value(&mut stream, &job).await?;
+            ingress::read_value::<std::result::Result<(), api::ApiError>>(&mut stream).await
+        };
+        tokio::select! {
+            result = prepare => result.map_err(|_| report_lost_worker())??,
+            () = &mut silence => return Err(report_lost_worker()),
+            () = tokio::time::sleep(PREPARATION_TIMEOUT) => {
+                let message = format!("the branches did not answer within {PREPARATION_TIMEOUT:?}");
+                return Err(Error::new_unavailable(message));
+            }
+        }
+        let (sender, receiver) = mpsc::channel(1);
+        tokio::spawn(async move {
+            let is_lost = tokio::select! {
+                result = forward_chunks(stream, &sender) => result.is_err(),
+                () = silence => true,
+                () = sender.closed() => false,
+            };
+            drop((registration, permit));
+            if is_lost {
+                // A comparison's error has the same form.
+                let entry = serde_json::json!(UndoEntry::Error(report_lost_worker().0));
+                let _ = sender
+                    .send_timeout(format!("{entry}\n").into(), SEND_TIMEOUT)
+                    .await;
+            }
+        });
+        Ok(receiver)
+    }
+}
+
+async fn forward_chunks(mut stream: WorkerStream, sender: &mpsc::Sender<Bytes>) -> rpc::Result<()> {
+    while let Some(chunk) = ingress::read_value(&mut stream).await?
+        && sender.send_timeout(chunk, SEND_TIMEOUT).await.is_ok()
+    {}
+    Ok(())
+}
+
+fn report_lost_worker() -> Error {
+    Error::new_unavailable(
+        "the worker process ended, because its compute host failed or it exceeded the tenant's memory limit; \
+         an undo is either complete or absent, and is safe to repeat with the same commits or absolute times",
+    )
+}

@@ -1,0 +1,44 @@
+//! The ledger entries that make an undo with an idempotency key commit at most once.
+
+use outcomes::UndoResult;
+use pg_session::Session;
+use undo_plan::Result;
+use undo_plan::ledger::{ENTRIES, LEDGER};
+use undo_plan::options::Options;
+use undo_plan::sql::format_literal;
+
+/// Returns the result of the committed undo with the same `options.operation_id`, if there is one.
+pub async fn read_applied_result(
+    session: &Session,
+    options: &Options,
+) -> Result<Option<UndoResult>> {
+    #[derive(serde::Deserialize)]
+    struct Entry {
+        result: UndoResult,
+    }
+    let Some(id) = options.operation_id else {
+        return Ok(None);
+    };
+    let query = format!("SELECT result FROM {ENTRIES} entry WHERE request_id = '{id}'");
+    let mut entries: Vec<Entry> = session.query_records(&query, &[]).await?;
+    Ok(entries.pop().map(|entry| entry.result))
+}
+
+/// Must run in the undo's transaction. Omits `conflicts`, whose keys not every reader of the ledger may see.
+pub(crate) async fn record_applied_result(
+    session: &Session,
+    options: &Options,
+    result: &UndoResult,
+) -> Result<()> {
+    let Some(id) = options.operation_id else {
+        return Ok(());
+    };
+    let mut result = result.clone();
+    result.conflicts.clear();
+    let json = format_literal(&serde_json::json!(result).to_string());
+    let insert = format!(
+        "INSERT INTO {LEDGER} (entry_type, request_id, result) SELECT 'request', '{id}', {json}
+WHERE NOT EXISTS (SELECT FROM {ENTRIES} entry WHERE request_id = '{id}')"
+    );
+    session.run_statements(&insert).await
+}

@@ -1,0 +1,517 @@
+//! Runs schema reversals in the executor's transaction, and verifies their result.
+//!
+//! A definition names other objects as they were called before its step. Those that were renamed since
+//! get that name again until the end of the transaction, so each name resolves to the original object.
+
+pub(crate) mod attachments;
+mod later_objects;
+mod replaced_sequences;
+
+use crate::definitions::later_objects::{check_later_properties, check_required_tables};
+use crate::definitions::replaced_sequences::{advance_replaced_sequences, read_issued_values};
+use crate::suppress_triggers;
+use crate::transaction::Transaction;
+use outcomes::{ErrorCode, UndoColumn};
+use pg_session::Session;
+use postgres_protocol::escape::escape_identifier;
+use std::collections::HashSet;
+use types::names::TRUSTED_STATEMENT_PREFIX;
+use undo_facts::definitions::SchemaReversal;
+use undo_facts::definitions::entries::{HAS_OID, list_entries};
+use undo_facts::definitions::objects::{Name, Names, find_object, list_objects};
+use undo_facts::tables::LIST_PARTITIONS;
+use undo_plan::Result;
+use undo_plan::definitions::changes::{
+    CLUSTER_FIELD, Change, NAME_FIELDS, NAMESPACE_FIELDS, refuse_changes,
+};
+use undo_plan::definitions::creation::{Statement, StatementKind};
+use undo_plan::definitions::entries::{Address, Entry};
+use undo_plan::deparsed_sql::preserve_expressions;
+use undo_plan::refusals::report_conflict;
+use undo_plan::sql::format_literal;
+
+/// Tenant-defined code may have changed these since the transaction began.
+const DEFINITION_SETTINGS: &str =
+    "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp;
+SET LOCAL standard_conforming_strings = on; SET LOCAL check_function_bodies = off; SET LOCAL TimeZone = 'UTC'";
+
+const CAN_CREATE: &str = "SELECT coalesce(
+  has_schema_privilege(to_regrole($1), to_regnamespace($2), 'CREATE'), true)";
+/// The role that runs a script creates objects with its default privileges.
+const LIST_DEFAULT_GRANTEES: &str = "SELECT DISTINCT ', ' || grantee::regrole FROM pg_default_acl, aclexplode(nullif(defaclacl, '{}')) WHERE grantee <> 0";
+
+/// The command for the `StatementKind::Default` $1 in each of the tables $2.
+/// The shim refuses `nextval` with the privileges of the
+/// service role, so the table's owner evaluates such a default.
+const FORMAT_DEFAULT_UPDATE: &str = "
+SELECT CASE WHEN pg_get_expr(adbin, adrelid) NOT LIKE '%nextval(%' THEN command ELSE concat_ws('; ',
+  alter_table || ' NO FORCE ROW LEVEL SECURITY', 'SET LOCAL ROLE ' || relowner::regrole, command,
+  'SET LOCAL ROLE NONE', alter_table || ' FORCE ROW LEVEL SECURITY') END
+FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+  format('UPDATE ONLY %s SET %2$I = DEFAULT WHERE num_nulls(%2$I) = 1', attrelid::regclass, attname) command,
+  LATERAL (SELECT CASE WHEN relforcerowsecurity THEN 'ALTER TABLE ' || attrelid::regclass END) forced (alter_table)
+WHERE c.oid = ANY ($2) AND relkind = 'r' AND attname = $1::text::json ->> 1";
+
+/// The table and the column of the `StatementKind::Default` $1, and its default.
+const DESCRIBE_DEFAULT: &str = "
+SELECT (pg_identify_object('pg_class'::regclass, attrelid, 0)).identity AS table, quote_ident(attname) AS column,
+  'defaulted' AS action, pg_get_expr(adbin, adrelid) AS value
+FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+WHERE attrelid = ($1::text::json ->> 0)::regclass AND attname = $1::text::json ->> 1";
+
+const FIND_RELATION: &str =
+    "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
+
+pub(crate) struct SchemaExecution<'a> {
+    /// Newest step first.
+    reversals: &'a [SchemaReversal],
+    /// The names that renamed objects must have at the end of the transaction.
+    final_names: Names,
+    /// Restores the search path and the time zone of the rows' statements, on which a tenant's function may rely.
+    restore_path: String,
+}
+
+impl<'a> SchemaExecution<'a> {
+    /// Drops what the steps created, and recreates the tables and columns that they dropped.
+    pub async fn run_before_rows(
+        transaction: &mut Transaction<'_>,
+        reversals: &'a [SchemaReversal],
+    ) -> Result<Self> {
+        let mut execution = Self {
+            reversals,
+            final_names: Names::new(),
+            restore_path: String::new(),
+        };
+        if reversals.is_empty() {
+            return Ok(execution);
+        }
+        let query = "SELECT pg_catalog.current_setting(pg_catalog.unnest(ARRAY['search_path', 'TimeZone']))";
+        let settings: Vec<String> = transaction.session.query_values(query, &[]).await?;
+        transaction.run_statement(DEFINITION_SETTINGS).await?;
+        for reversal in reversals {
+            execution
+                .set_names(transaction, &execution.final_names.clone())
+                .await?;
+            check_later_changes(reversal, transaction).await?;
+            read_issued_values(reversal, transaction).await?;
+            drop_created_objects(reversal, transaction).await?;
+            execution.set_names(transaction, &reversal.names).await?;
+            execution.reverse_final_names(reversal);
+            check_later_properties(reversal, transaction).await?;
+            let creation = &reversal.creation;
+            run_creation(
+                transaction,
+                &creation.statements[..creation.early_count],
+                "{}",
+            )
+            .await?;
+            transaction
+                .run_statements(Vec::from_iter(reversal.column_entries.clone()))
+                .await?;
+        }
+        execution.restore_path = format!(
+            "{TRUSTED_STATEMENT_PREFIX}SELECT FROM set_config('search_path', {}, true) path, set_config('TimeZone', {}, true) zone",
+            format_literal(&settings[0]),
+            format_literal(&settings[1])
+        );
+        transaction.run_statement(&execution.restore_path).await?;
+        Ok(execution)
+    }
+
+    /// Recreates everything else, and fails unless the definitions equal those before the steps.
+    /// `initial_values` is parameter $2 of `alignment.sql`. Returns the recreated columns in which rows got the default.
+    pub async fn run_after_rows(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        initial_values: &str,
+    ) -> Result<Vec<UndoColumn>> {
+        let mut defaulted = Vec::new();
+        for reversal in self.reversals {
+            transaction.run_statement(DEFINITION_SETTINGS).await?;
+            self.set_names(transaction, &reversal.names).await?;
+            check_required_tables(reversal, transaction, self.reversals).await?;
+            let creation = &reversal.creation;
+            for statements in creation.statements[creation.early_count..]
+                .chunk_by(|left, right| left.evaluates_rows() == right.evaluates_rows())
+            {
+                if statements[0].evaluates_rows() {
+                    defaulted.extend(list_defaulted(transaction.session, statements).await?);
+                    transaction.run_statement(&self.restore_path).await?;
+                }
+                run_creation(transaction, statements, initial_values).await?;
+                transaction.run_statement(DEFINITION_SETTINGS).await?;
+            }
+            verify_definitions(reversal, transaction).await?;
+            advance_replaced_sequences(reversal, transaction).await?;
+            transaction
+                .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
+                .await?;
+        }
+        Ok(defaulted)
+    }
+
+    /// The name and the schema are reversed independently, because a later commit may have changed the other.
+    fn reverse_final_names(&mut self, reversal: &SchemaReversal) {
+        for change in reversal.changes.iter().filter(|it| it.is_rename()) {
+            let address = change.get_address();
+            let Some(old) = reversal.names.get(&address) else {
+                continue;
+            };
+            let name = self.final_names.entry(address).or_insert(old.clone());
+            if change.alters_field(&NAME_FIELDS) {
+                name.name.clone_from(&old.name);
+            }
+            if change.alters_field(&NAMESPACE_FIELDS) {
+                name.namespace = old.namespace;
+            }
+        }
+    }
+
+    pub async fn set_final_names(mut self, transaction: &mut Transaction<'_>) -> Result<()> {
+        let names = self.final_names.clone();
+        self.set_names(transaction, &names).await?;
+        let mut holders = self.final_names.iter();
+        match holders.find(|(address, _)| !names.contains_key(address)) {
+            Some((_, Name { name, .. })) => Err(report_conflict(format!(
+                "a later commit has given the name {name:?} to another relation"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives each existing object its name in `names`. Two objects may exchange their names, so all
+    /// get a temporary name first. So does another relation that has one of the names.
+    async fn set_names(&mut self, transaction: &mut Transaction<'_>, names: &Names) -> Result<()> {
+        let session = transaction.session;
+        let mut objects = list_objects(session, &Vec::from_iter(names.keys().copied())).await?;
+        objects.retain(|object| object.name != names[&object.address]);
+        let mut names = names.clone();
+        for index in 0..objects.len() {
+            let address = objects[index].address;
+            let Name { name, namespace } = &names[&address];
+            let holder_oids = session
+                .query_values(FIND_RELATION, &[&address.class, name, namespace])
+                .await?;
+            if let Some(holder) = holder_oids.first().map(|&oid| Address { oid, ..address })
+                && !names.contains_key(&holder)
+                && let Some(object) = find_object(session, holder).await?
+            {
+                let name = format_temporary_name(holder);
+                names.insert(
+                    holder,
+                    Name {
+                        name,
+                        ..object.name
+                    },
+                );
+                objects.push(object);
+            }
+        }
+        for is_temporary in [true, false] {
+            for original in &objects {
+                let (address, expected) = (original.address, &names[&original.address]);
+                self.final_names
+                    .entry(address)
+                    .or_insert_with(|| original.name.clone());
+                if !is_temporary
+                    && original.name.namespace != expected.namespace
+                    && let Some(schema_address) = expected.get_schema_address()
+                    && let Some(schema) = find_object(session, schema_address).await?
+                    && let Some(command) = find_object(session, address)
+                        .await?
+                        .and_then(|it| it.move_command)
+                {
+                    let schema = escape_identifier(&schema.name.name);
+                    run_command(transaction, &format!("{command} SET SCHEMA {schema}")).await?;
+                }
+                let mut name = expected.name.clone();
+                if is_temporary {
+                    name = format_temporary_name(address);
+                }
+                let object = find_object(session, address).await?;
+                let object = object.filter(|object| object.name.name != name);
+                if let Some(command) = object.and_then(|object| object.rename_command) {
+                    run_command(
+                        transaction,
+                        &format!("{command} TO {}", escape_identifier(&name)),
+                    )
+                    .await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the OIDs of the objects that the step created or altered.
+fn list_surviving_oids(reversal: &SchemaReversal) -> Vec<u32> {
+    let changes = reversal
+        .changes
+        .iter()
+        .filter(|change| !matches!(change, Change::Drop(_)));
+    changes.map(|change| change.get_address().oid).collect()
+}
+
+/// Fails if the reversal would overwrite a definition or drop data of a later commit.
+async fn check_later_changes(
+    reversal: &SchemaReversal,
+    transaction: &mut Transaction<'_>,
+) -> Result<()> {
+    let session = transaction.session;
+    let mut rewritten = HashSet::new();
+    for object in list_objects(session, &Vec::from_iter(reversal.digests.keys().copied())).await? {
+        transaction
+            .run_statements(Vec::from_iter(object.lock_command.clone()))
+            .await?;
+        let actual = object.compute_digest(session).await?;
+        let later = reversal.later_digests.get(&object.address);
+        let expected = later
+            .filter(|_| later == actual.as_ref())
+            .unwrap_or(&reversal.digests[&object.address]);
+        if actual.as_ref() != Some(expected) {
+            rewritten.insert(object.address);
+        }
+        transaction.add_block_to_script(&format!(
+                "BEGIN IF ({}) <> '{expected}' THEN RAISE 'conflict: a later commit has written a table or column that \
+                 this script drops'; END IF; END",
+                object.digest_query.unwrap_or_default()
+            ));
+    }
+    let current = list_entries(session, HAS_OID, &[&list_surviving_oids(reversal)]).await?;
+    for change in &reversal.changes {
+        let (entry, fields) = match change {
+            Change::Drop(_) => continue,
+            Change::Create(entry) => (entry, Vec::from_iter(entry.fields.keys())),
+            Change::Alter { new, fields, .. } => (new, Vec::from_iter(fields)),
+        };
+        let differs = |now: &Entry| {
+            fields
+                .iter()
+                .any(|name| *name != CLUSTER_FIELD && now.fields[*name] != entry.fields[*name])
+        };
+        let action = match current.get(&entry.id) {
+            None => "dropped",
+            Some(now) if differs(now) => "altered",
+            Some(_) if rewritten.contains(&entry.id.address) => "written",
+            Some(_) => continue,
+        };
+        return Err(report_conflict(format!(
+            "a later commit has {action} {}",
+            entry.description
+        )));
+    }
+    if !rewritten.is_empty() {
+        let cause = "a later commit has written a table of an extension that the undo would drop";
+        return Err(report_conflict(cause.to_owned()));
+    }
+    Ok(())
+}
+
+/// No command has `CASCADE`, but a table or column is dropped with its indexes and partitions. So
+/// this fails if any entry disappears that the step did not create.
+async fn drop_created_objects(
+    reversal: &SchemaReversal,
+    transaction: &mut Transaction<'_>,
+) -> Result<()> {
+    if reversal.removal.statements.is_empty() {
+        return Ok(());
+    }
+    let session = transaction.session;
+    let table_oids: Vec<u32> = reversal
+        .changes
+        .iter()
+        .filter_map(|it| it.get_entry().table_oid)
+        .collect();
+    let table_oids: Vec<u32> = session
+        .query_values(LIST_PARTITIONS, &[&table_oids])
+        .await?;
+    let mut lost = list_entries(session, "table_oid = ANY ($1)", &[&table_oids]).await?;
+    for statement in reversal.removal.statements.iter().rev() {
+        if !matches!(
+            statement.kind,
+            StatementKind::Definition | StatementKind::Attachment
+        ) {
+            continue;
+        }
+        let object = find_object(session, statement.address).await?;
+        let command = object.and_then(|object| match statement.kind {
+            StatementKind::Attachment => object.detach_command,
+            _ => object.drop_command,
+        });
+        if let Some(command) = command {
+            run_command(transaction, &command).await?;
+        }
+    }
+    let remaining = list_entries(session, "table_oid = ANY ($1)", &[&table_oids]).await?;
+    lost.retain(|id, _| !remaining.contains_key(id));
+    for change in &reversal.changes {
+        lost.remove(&change.get_entry().id);
+    }
+    match lost.values().next() {
+        Some(entry) => Err(report_conflict(format!(
+            "the reversal would also drop {}",
+            entry.description
+        ))),
+        None => Ok(()),
+    }
+}
+
+async fn verify_definitions(
+    reversal: &SchemaReversal,
+    transaction: &Transaction<'_>,
+) -> Result<()> {
+    let condition = "(age(xmin) <= 0 OR oid = ANY ($1))";
+    let current = list_entries(
+        transaction.session,
+        condition,
+        &[&list_surviving_oids(reversal)],
+    )
+    .await?;
+    let get_identity = |it: &Entry| {
+        // A subquery's unnamed literal is printed with a cast, whose type then names it.
+        let definition = it.definition.replace("::text AS text", "::text");
+        [it.id.catalog.clone(), it.description.clone(), definition]
+    };
+    let identities: HashSet<_> = current.values().map(get_identity).collect();
+    let is_reversed = |change: &Change| match change {
+        Change::Drop(entry) => {
+            let mut aligned = get_identity(entry);
+            // A partition gets the `NOT NULL` that its parent has gained.
+            aligned[2] = aligned[2].replace(r#""attnotnull": false"#, r#""attnotnull": true"#);
+            identities.contains(&get_identity(entry))
+                || identities.contains(&aligned)
+                    && reversal.list_child_oids().contains(&entry.id.address.oid)
+        }
+        Change::Create(entry) => !current.contains_key(&entry.id),
+        Change::Alter { old, fields, .. } => current.get(&old.id).is_some_and(|now| {
+            fields
+                .iter()
+                .all(|name| now.fields[name] == old.fields[name])
+        }),
+    };
+    let unreversed: Vec<_> = reversal
+        .changes
+        .iter()
+        .filter(|change| !is_reversed(change))
+        .collect();
+    if unreversed.is_empty() {
+        return Ok(());
+    }
+    Err(refuse_changes(unreversed))
+}
+
+fn format_temporary_name(address: Address) -> String {
+    format!("bunting_undo_{}_{}", address.oid, address.sub)
+}
+
+/// Returns the columns in which `statements` will give some row the default.
+async fn list_defaulted(session: &Session, statements: &[Statement]) -> Result<Vec<UndoColumn>> {
+    let mut columns = Vec::new();
+    for statement in statements
+        .iter()
+        .filter(|it| it.kind == StatementKind::Default)
+    {
+        for it in session
+            .query_records::<UndoColumn>(DESCRIBE_DEFAULT, &[&statement.text])
+            .await?
+        {
+            let query = format!(
+                "SELECT EXISTS (SELECT FROM {} WHERE num_nulls({}) = 1)",
+                it.table, it.column
+            );
+            if session.query_values(&query, &[]).await?[0] {
+                columns.push(it);
+            }
+        }
+    }
+    Ok(columns)
+}
+
+async fn run_creation(
+    transaction: &mut Transaction<'_>,
+    statements: &[Statement],
+    initial_values: &str,
+) -> Result<()> {
+    let default_grantees: Vec<String> = transaction
+        .session
+        .query_values(LIST_DEFAULT_GRANTEES, &[])
+        .await?;
+    for statement in statements {
+        if statement.kind != StatementKind::Owner {
+            let mut command = statement.text.clone();
+            if statement.kind == StatementKind::Revocation {
+                command += &default_grantees.concat();
+            }
+            for command in
+                list_commands(transaction.session, statement.kind, command, initial_values).await?
+            {
+                run_command(transaction, &preserve_expressions(&command)).await?;
+            }
+            continue;
+        }
+        let (mut command, schema, owner): (String, Option<String>, String) =
+            serde_json::from_str(&statement.text)
+                .map_err(|error| ErrorCode::Internal.with_message(error))?;
+        // PostgreSQL requires this privilege of a new owner, who may have lost it.
+        let can_create: Vec<bool> = transaction
+            .session
+            .query_values(CAN_CREATE, &[&owner, &schema])
+            .await?;
+        if let Some(schema) = schema.filter(|_| !can_create[0]) {
+            command = format!(
+                "GRANT CREATE ON SCHEMA {schema} TO {owner};\n{command};\nREVOKE CREATE ON SCHEMA {schema} FROM {owner}"
+            );
+        }
+        run_command(transaction, &command).await?;
+    }
+    Ok(())
+}
+
+/// Returns the commands for the `text` of a statement, which for some kinds depend on the current tables.
+async fn list_commands(
+    session: &Session,
+    kind: StatementKind,
+    text: String,
+    initial_values: &str,
+) -> Result<Vec<String>> {
+    match kind {
+        StatementKind::Alignment => {
+            session
+                .query_values(include_str!("alignment.sql"), &[&text, &initial_values])
+                .await
+        }
+        StatementKind::Default | StatementKind::Update => {
+            let find_oid = "SELECT ($1::text::json ->> 0)::regclass::oid";
+            let root_oids: Vec<u32> = session.query_values(find_oid, &[&text]).await?;
+            let oids: Vec<u32> = session.query_values(LIST_PARTITIONS, &[&root_oids]).await?;
+            let updates = if kind == StatementKind::Default {
+                session
+                    .query_values(FORMAT_DEFAULT_UPDATE, &[&text, &oids])
+                    .await?
+            } else {
+                session
+                    .query_values("SELECT $1::text::json ->> 1", &[&text])
+                    .await?
+            };
+            suppress_triggers(session, &oids, updates).await
+        }
+        _ => Ok(vec![text]),
+    }
+}
+
+/// `command` was valid before its step, so a later commit is the usual cause of its failure.
+async fn run_command(transaction: &mut Transaction<'_>, command: &str) -> Result<()> {
+    transaction.run_statement(command).await.map_err(|error| {
+        let first_line = command
+            .lines()
+            .next()
+            .unwrap_or_default()
+            .trim_end_matches([' ', '(']);
+        let cause = format!("`{first_line}` failed: {}", error.message);
+        match error.code {
+            ErrorCode::Conflict | ErrorCode::InvalidValue => report_conflict(cause),
+            ErrorCode::Forbidden => ErrorCode::Irreversible.with_message(cause),
+            _ => error,
+        }
+    })
+}

@@ -1,0 +1,52 @@
+//! Stages and writes large objects.
+
+use crate::transaction::Transaction;
+use types::names::TRUSTED_STATEMENT_PREFIX;
+use undo_facts::large_objects::LargeObjects;
+use undo_plan::Result;
+use undo_plan::statements::constraints::format_is_reversed;
+use undo_plan::statements::large_objects::{CONTENTS, OBJECT_STAGING, STATES};
+
+pub(crate) async fn stage_objects(
+    objects: &LargeObjects,
+    transaction: &mut Transaction<'_>,
+) -> Result<()> {
+    let columns = "step_index int, is_after bool, object_oid oid, version text, statement text";
+    transaction.create_table(STATES, columns).await?;
+    transaction
+        .load_rows(STATES.to_owned(), &objects.states)
+        .await?;
+    let columns = "step_index int, object_oid oid, start int8, data bytea";
+    transaction.create_table(CONTENTS, columns).await?;
+    transaction
+        .load_rows(CONTENTS.to_owned(), &objects.contents)
+        .await?;
+    let query = format!(
+            "SELECT -object_oid::int8 AS id, object_oid, min(step_index) AS step_index,
+  (array_agg(version ORDER BY step_index, is_after))[1] AS old_version,
+  (array_agg(version ORDER BY step_index DESC, is_after DESC))[1] AS new_version,
+  (array_agg(statement ORDER BY step_index, is_after))[1] AS statement,
+  bool_or(is_after AND version IS DISTINCT FROM next_version) AS is_written_between
+FROM (SELECT *, lead(version, 1, version) OVER (PARTITION BY object_oid ORDER BY step_index, is_after) AS next_version
+      FROM {STATES}) states
+GROUP BY object_oid"
+        );
+    let query =
+        format!("SELECT * FROM ({query}) objects WHERE old_version IS DISTINCT FROM new_version");
+    transaction.create_table_as(OBJECT_STAGING, &query).await
+}
+
+pub(crate) async fn apply_object_actions(transaction: &mut Transaction<'_>) -> Result<()> {
+    let reversed = format!(
+        "(SELECT * FROM {OBJECT_STAGING} s WHERE {}) s",
+        format_is_reversed("s.id")
+    );
+    let statements = format!(
+        "{TRUSTED_STATEMENT_PREFIX}SELECT count(lo_unlink(object_oid)) FROM {reversed} WHERE new_version IS NOT NULL;
+SELECT count(lo_create(object_oid)) FROM {reversed} WHERE old_version IS NOT NULL;
+SELECT count(lo_put(object_oid, start, data)) FROM {CONTENTS} JOIN {reversed} USING (object_oid, step_index)"
+    );
+    transaction.run_statement(statements).await?;
+    let query = format!("SELECT statement FROM {reversed} WHERE old_version IS NOT NULL");
+    transaction.run_generated_statements(&query).await
+}

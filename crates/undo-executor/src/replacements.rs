@@ -1,0 +1,140 @@
+//! Keeps the children of a row from passing to another row to which the undo returns its key.
+//!
+//! That violates no foreign key. But a child that got its reference after the step belongs to the row that had
+//! the key by then. This also holds for a delete and an insert of one key, which are reversed as an update.
+
+use crate::older_children::format_older_children;
+use crate::tracing::Tracing;
+use crate::transaction::Transaction;
+use types::Lsn;
+use undo_facts::sessions::open_session;
+use undo_plan::Result;
+use undo_plan::catalog::ForeignKey;
+use undo_plan::ledger::Ledger;
+use undo_plan::positions::Cut;
+use undo_plan::sql::{join_list, join_with};
+use undo_plan::statements::constraints::CONFLICTS;
+use undo_plan::statements::foreign_keys::{
+    format_parent_reason, select_replaced_references, select_restored_references,
+};
+use undo_plan::target::{Target, list_step_cuts};
+
+const REFERENCES: &str = "pg_temp.undo_replaced_references";
+
+/// Those of the 32-bit transaction IDs $1 that had committed when a snapshot compute started. That compute
+/// assigns the later IDs again. A transaction whose status is no longer stored has committed.
+pub(crate) const LIST_COMMITTED: &str = "
+SELECT xid FROM unnest($1::int8[]) xid, CAST(string_to_array((pg_control_checkpoint()).next_xid, ':') AS int8[]) parts,
+  int8or(parts[1] << 32, parts[2]) next_xid, int8and(next_xid - xid, 4294967295) age
+WHERE CASE WHEN age BETWEEN 1 AND least(next_xid, 2147483647)
+  THEN coalesce(pg_xact_status((next_xid - age)::text::xid8) = 'committed', true) END";
+
+/// Deletes those of the `references`, a `FROM` and a `WHERE` clause, whose `version` had committed at `lsn`.
+pub(crate) async fn remove_committed_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    references: &str,
+    lsn: Lsn,
+) -> Result<()> {
+    let query = format!("SELECT DISTINCT version::text::int8 {references}");
+    let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
+    if xids.is_empty() {
+        return Ok(());
+    }
+    let snapshot = open_session(tracing.snapshots, lsn).await?;
+    let earlier: Vec<i64> = snapshot.query_values(LIST_COMMITTED, &[&xids]).await?;
+    let earlier = join_list(earlier);
+    let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
+    transaction.run_statement(delete).await
+}
+
+/// Deletes the children that have had their reference since `start` from `table`, which is like `REFERENCES`.
+pub(crate) async fn remove_older_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    table: &str,
+    key: &ForeignKey,
+    start: Cut,
+) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Children {
+        table_oid: u32,
+        tids: Vec<String>,
+    }
+    let reason = format_parent_reason(key);
+    let references = format!("FROM {table} WHERE reason = {reason} AND removal_id IS NULL");
+    let query = format!(
+        "SELECT table_oid::int8, array_agg(tid) AS tids {references} AND tid IS NOT NULL GROUP BY 1"
+    );
+    for Children { table_oid, tids } in transaction.session.query_records(&query, &[]).await? {
+        let older =
+            format_older_children(transaction, tracing, key, table_oid, &tids, start).await?;
+        let delete = format!(
+            "DELETE {references} AND table_oid = {table_oid} AND concat(tid, version) = ANY ({older})"
+        );
+        transaction.run_statement(delete).await?;
+    }
+    Ok(())
+}
+
+/// Records a conflict for each such row with a later child, or a dependency on that child's removal.
+pub(crate) async fn check_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    ledger: &Ledger,
+    keys: &[ForeignKey],
+    targets: &[Target<'_>],
+    selects_kind: bool,
+) -> Result<()> {
+    let steps = &ledger.commits;
+    let queries = keys
+        .iter()
+        .filter_map(|key| select_replaced_references(key, targets));
+    // With one step, every restored child is older than the step.
+    let later_queries = keys
+        .iter()
+        .filter(|_| steps.len() > 1)
+        .filter_map(|key| select_restored_references(key, targets));
+    let query = join_with("\nUNION ALL ", queries.chain(later_queries));
+    if query.is_empty() {
+        return Ok(());
+    }
+    transaction.create_table_as(REFERENCES, &query).await?;
+    // A child that the step wrote may have got its reference in it. If the undo covers that write, it removes the reference.
+    let is_covered = match &ledger.selected_oids {
+        _ if selects_kind => "tid IS NULL".to_owned(),
+        Some(oids) => format!(
+            "(tid IS NULL OR table_oid = ANY ('{{{}}}'))",
+            join_list(oids)
+        ),
+        None => "true".to_owned(),
+    };
+    for (index, step) in steps.iter().enumerate() {
+        for (lsn, negation) in [(step.end, ""), (step.start, "NOT ")] {
+            let references = format!(
+                "FROM {REFERENCES} WHERE step_index = {index} AND removal_id IS NULL AND {negation}{is_covered}"
+            );
+            remove_committed_children(transaction, tracing, &references, lsn).await?;
+        }
+    }
+    if let Some(cuts) = list_step_cuts(targets).into_values().next() {
+        for key in keys {
+            remove_older_children(transaction, tracing, REFERENCES, key, cuts.start).await?;
+        }
+    }
+    // A later child that is restored does not depend on the former holder of the key.
+    let statements = format!(
+        "DELETE FROM {CONFLICTS} c USING {REFERENCES} r WHERE (c.id, c.required_id) = (r.restoration_id, r.successor_id);
+INSERT INTO {CONFLICTS} SELECT id, CASE WHEN removal_id IS NULL THEN reason END, removal_id FROM {REFERENCES}"
+    );
+    transaction.run_statement(statements).await?;
+    if steps.len() > 1 {
+        let orphan_ids = format!("SELECT id FROM {REFERENCES} WHERE successor_id IS NULL");
+        let staged_ids = targets
+            .iter()
+            .map(|it| format!("SELECT id FROM {}", it.staging));
+        let statements = ledger.record_orphans(&orphan_ids, &join_with(" UNION ALL ", staged_ids));
+        transaction.run_statement(statements).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Reads the record of earlier undos.
+
+use outcomes::RowChangeKind;
+use pg_session::Session;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use types::Lsn;
+use undo_plan::Result;
+use undo_plan::ledger::{ENTRIES, EarlierUndo, Ledger, RECREATED_OBJECT, format_object_entries};
+use undo_plan::statements::counts::format_kind_literal;
+
+/// For each of the objects $1, their row types, array types and extension members: a row of its OID and
+/// the expression that finds it by name.
+const FORMAT_LOOKUPS: &str = "
+WITH RECURSIVE objects (oid) AS (
+  SELECT unnest($1::oid[]) UNION SELECT objid FROM objects JOIN pg_depend ON refobjid = oid AND deptype IN ('i', 'e'))
+SELECT format('(%s, %s(%L)::oid)', o.oid, function_name, name) FROM objects o, LATERAL (
+  SELECT 'to_regclass', oid::regclass::text FROM pg_class WHERE oid = o.oid AND relnamespace <> 'pg_toast'::regnamespace
+  UNION ALL SELECT 'to_regtype', oid::regtype::text FROM pg_type WHERE oid = o.oid
+  UNION ALL SELECT 'to_regprocedure', oid::regprocedure::text FROM pg_proc WHERE oid = o.oid
+  UNION ALL SELECT 'to_regnamespace', oid::regnamespace::text FROM pg_namespace WHERE oid = o.oid
+  UNION ALL SELECT 'to_regoperator', oid::regoperator::text FROM pg_operator WHERE oid = o.oid
+  UNION ALL SELECT 'to_regcollation', oid::regcollation::text FROM pg_collation WHERE oid = o.oid
+  UNION ALL SELECT 'regconfig', oid::regconfig::text FROM pg_ts_config WHERE oid = o.oid
+  UNION ALL SELECT 'regdictionary', oid::regdictionary::text FROM pg_ts_dict WHERE oid = o.oid
+) lookups (function_name, name)";
+
+pub async fn list_earlier_undos(session: &Session, table_oid: u32) -> Result<Vec<EarlierUndo>> {
+    let query = format!(
+        "WITH entries AS (SELECT * FROM {ENTRIES} entry WHERE table_oid = $1)
+SELECT xid, lower(lsns) AS start_lsn, upper(lsns) AS end_lsn,
+  CASE WHEN entry_type IN ('replaced rows', 'unmerged') THEN positions END AS replaced_positions,
+  CASE entry_type WHEN 'reinserted rows' THEN positions ELSE '{{}}' END AS reinserted_positions
+FROM (SELECT version::text::int8, range, entry_type, positions FROM entries, unnest(commits) range
+  UNION SELECT undo.undo_xid, undo.reversed_lsns, list.entry_type, list.positions
+  FROM entries undo LEFT JOIN entries list ON list.positions IS NOT NULL AND list.undo_xid = undo.undo_xid
+  WHERE undo.entry_type = 'reversed undo') undos (xid, lsns, entry_type, positions)"
+    );
+    session.query_records(&query, &[&table_oid]).await
+}
+
+/// Returns the tables in which an undo that starts with the commits `lsns` has reversed all their updates.
+pub async fn list_reversed_tables(session: &Session, lsns: Range<Lsn>) -> Result<Vec<u32>> {
+    let (start, end) = (lsns.start.0, lsns.end.0);
+    let query = format!(
+        "SELECT table_oid FROM {ENTRIES} entry WHERE lower(commits) = {start} AND commits @> numrange({start}, {end})
+  AND entry_type = 'rows' AND change_ids = '{{}}' AND (change_kind IS NULL OR change_kind = {})",
+        format_kind_literal(RowChangeKind::Update)
+    );
+    session.query_values(&query, &[]).await
+}
+
+/// Returns the `change_keys` of the schema changes that undos of the same commits have reversed.
+pub async fn list_reversed_keys(ledger: &Ledger, session: &Session) -> Result<HashSet<String>> {
+    let query = format!(
+        "SELECT unnest(schema_change_keys) FROM {ENTRIES} entry WHERE commits = {} AND entry_type = 'schema changes'",
+        ledger.format_commits()
+    );
+    Ok(HashSet::from_iter(session.query_values(&query, &[]).await?))
+}
+
+/// Whether an undo of the same commits has reversed all changes of the table.
+pub async fn has_reversed_table(
+    ledger: &Ledger,
+    session: &Session,
+    table_oid: u32,
+) -> Result<bool> {
+    let query = format!(
+            "SELECT EXISTS (SELECT FROM {ENTRIES} entry
+WHERE commits = {} AND table_oid = $1 AND entry_type = 'rows' AND change_kind IS NULL AND change_ids = '{{}}')",
+            ledger.format_commits()
+        );
+    Ok(session.query_values(&query, &[&table_oid]).await?[0])
+}
+
+/// Returns the statement that records the new OIDs of the objects that `before` knows as `oids`. It must
+/// run while they have the names that they have there.
+pub(crate) async fn plan_object_entries(before: &Session, oids: &[u32]) -> Result<Option<String>> {
+    let rows: Vec<String> = before.query_values(FORMAT_LOOKUPS, &[&oids]).await?;
+    Ok(format_object_entries(rows))
+}
+
+/// Returns `old_oid` if no undo has recreated the object.
+pub async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
+    let query = format!(
+        "SELECT new_oid FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT} AND table_oid = $1 ORDER BY age(version)"
+    );
+    let oids = session.query_values(&query, &[&old_oid]).await?;
+    Ok(oids.first().copied().unwrap_or(old_oid))
+}
+
+/// Returns the current OID of each recreated object, by its old one.
+pub async fn list_new_oids(session: &Session) -> Result<HashMap<u32, u32>> {
+    let query = format!(
+        "SELECT ARRAY[table_oid, new_oid] FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT} ORDER BY age(version) DESC"
+    );
+    let pairs: Vec<Vec<u32>> = session.query_values(&query, &[]).await?;
+    Ok(pairs.iter().map(|it| (it[0], it[1])).collect())
+}

@@ -1,0 +1,304 @@
+//! The differences between two states of the catalogs, and the closed list of reversible ones.
+
+use crate::definitions::creation::{Creation, StatementKind};
+use crate::definitions::entries::{Address, Entries, Entry};
+use crate::refusals::refuse_reversal;
+use outcomes::OperationError;
+use std::collections::{HashMap, HashSet};
+
+pub const NAME_FIELDS: [&str; 9] = [
+    "attname", "conname", "nspname", "polname", "proname", "relname", "stxname", "tgname",
+    "typname",
+];
+
+pub const NAMESPACE_FIELDS: [&str; 4] = [
+    "pronamespace",
+    "relnamespace",
+    "stxnamespace",
+    "typnamespace",
+];
+
+pub const NOT_NULL_FIELD: &str = "attnotnull";
+pub const CLUSTER_FIELD: &str = "indisclustered";
+
+/// A row of these catalogs comes and goes with its relation.
+const RELATION_PART_CATALOGS: [&str; 4] = [
+    "pg_index",
+    "pg_partitioned_table",
+    "pg_rewrite",
+    "pg_sequence",
+];
+
+/// A row of these catalogs may come and go with the statement of its parent table's row.
+const TABLE_PART_CATALOGS: [&str; 5] = [
+    "pg_attrdef",
+    "pg_attribute",
+    "pg_constraint",
+    "pg_index",
+    "pg_trigger",
+];
+
+const REFUSALS_LISTED_MAX: usize = 20;
+
+pub enum Change {
+    Drop(Entry),
+    Create(Entry),
+    Alter {
+        old: Entry,
+        new: Entry,
+        fields: Vec<String>,
+    },
+}
+
+impl Change {
+    /// Returns the earlier entry if there are two.
+    pub fn get_entry(&self) -> &Entry {
+        match self {
+            Self::Drop(entry) | Self::Create(entry) | Self::Alter { old: entry, .. } => entry,
+        }
+    }
+
+    pub fn get_address(&self) -> Address {
+        self.get_entry().id.address
+    }
+
+    pub fn alters_field(&self, names: &[&str]) -> bool {
+        matches!(self, Self::Alter { fields, .. } if fields.iter().any(|it| names.contains(&it.as_str())))
+    }
+
+    /// True for `REFRESH MATERIALIZED VIEW` and `CLUSTER`, which need no reversal.
+    pub fn is_maintenance(&self) -> bool {
+        matches!(self, Self::Alter { fields, .. } if fields == &["contents"] || fields == &[CLUSTER_FIELD])
+    }
+
+    pub fn is_rename(&self) -> bool {
+        self.alters_field(&NAME_FIELDS) || self.alters_field(&NAMESPACE_FIELDS)
+    }
+
+    /// Describes the change, or with `is_reversed` its reversal.
+    fn describe_change(&self, is_reversed: bool) -> String {
+        let entry = self.get_entry();
+        let (object, catalog) = (&entry.description, entry.id.catalog.as_str());
+        if let Self::Alter { new, fields, .. } = self {
+            if !fields.iter().all(|it| is_name_field(it)) {
+                return format!("alter {object} ({catalog}.{})", fields.join(", "));
+            }
+            let (from, to) = if is_reversed {
+                (new, entry)
+            } else {
+                (entry, new)
+            };
+            return format!("rename {} to {}", from.description, to.description);
+        }
+        let is_creation = matches!(self, Self::Create(_)) != is_reversed;
+        let verb = if is_creation { "create" } else { "drop" };
+        match catalog {
+            "pg_inherits" if is_creation => format!("attach {object} to its parent"),
+            "pg_inherits" => format!("detach {object} from its parent"),
+            "pg_description" | "pg_shdescription" => format!("{verb} comment on {object}"),
+            "pg_auth_members" => format!("{verb} membership of {object}"),
+            "pg_rewrite" => format!("{verb} rule {} on {object}", entry.fields["rulename"]),
+            "pg_db_role_setting" | "pg_ts_config_map" => format!("alter {object} ({catalog})"),
+            _ => format!("{verb} {object}"),
+        }
+    }
+}
+
+fn is_name_field(field: &str) -> bool {
+    NAME_FIELDS.contains(&field) || NAMESPACE_FIELDS.contains(&field)
+}
+
+pub fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (id, old) in before {
+        let Some(new) = after.remove(&id) else {
+            changes.push(Change::Drop(old));
+            continue;
+        };
+        let names = old.fields.keys();
+        let fields: Vec<_> = names
+            .filter(|name| old.fields[*name] != new.fields[*name])
+            .cloned()
+            .collect();
+        if !fields.is_empty() {
+            changes.push(Change::Alter { old, new, fields });
+        }
+    }
+    changes.extend(after.into_values().map(Change::Create));
+    let rebuilt_oids = list_rebuilt_indexes(&changes);
+    changes.retain(|change| !rebuilt_oids.contains(&change.get_address().oid));
+    changes
+}
+
+/// Returns both OIDs of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`.
+fn list_rebuilt_indexes(changes: &[Change]) -> HashSet<u32> {
+    // An index that was dropped with its column or constraint must be recreated with it.
+    let altered_tables: HashSet<_> = changes
+        .iter()
+        .map(Change::get_entry)
+        .filter(|entry| matches!(entry.id.catalog.as_str(), "pg_attribute" | "pg_constraint"))
+        .map(|entry| entry.table_oid)
+        .collect();
+    // The options and the comment of an index are other entries with its OID.
+    let mut definitions: HashMap<u32, Vec<&str>> = HashMap::new();
+    for entry in changes.iter().map(Change::get_entry) {
+        definitions
+            .entry(entry.id.address.oid)
+            .or_default()
+            .push(&entry.definition);
+    }
+    let mut oids: HashMap<&[&str], Vec<u32>> = HashMap::new();
+    for change in changes {
+        if let Change::Drop(entry) | Change::Create(entry) = change
+            && entry.id.catalog == "pg_index"
+            && !altered_tables.contains(&entry.table_oid)
+        {
+            oids.entry(&definitions[&entry.id.address.oid])
+                .or_default()
+                .push(entry.id.address.oid);
+        }
+    }
+    oids.into_values()
+        .filter(|oids| oids.len() == 2)
+        .flatten()
+        .collect()
+}
+
+/// Omits the parts of a table that is itself created or dropped.
+pub fn describe_changes<'a>(
+    changes: impl IntoIterator<Item = &'a Change>,
+    is_reversed: bool,
+) -> Vec<String> {
+    let changes = Vec::from_iter(changes);
+    let is_whole_relation = |change: &Change| {
+        change.get_entry().id.catalog == "pg_class" && !matches!(change, Change::Alter { .. })
+    };
+    let relations: HashSet<u32> = changes
+        .iter()
+        .filter(|it| is_whole_relation(it))
+        .map(|it| it.get_address().oid)
+        .collect();
+    let is_implied = |change: &Change| {
+        let entry = change.get_entry();
+        let is_table = is_whole_relation(change) && entry.table_oid == Some(entry.id.address.oid);
+        !is_table && entry.table_oid.is_some_and(|oid| relations.contains(&oid))
+    };
+    let mut seen = HashSet::new();
+    changes
+        .into_iter()
+        .filter(|change| !is_implied(change))
+        .map(|change| change.describe_change(is_reversed))
+        .filter(|description| seen.insert(description.clone()))
+        .collect()
+}
+
+/// `creations` have the statements of the dropped and of the created entries. The verification in the
+/// transaction refuses what passes here and yet is not reversed exactly.
+pub fn list_irreversible<'a>(changes: &'a [Change], creations: [&Creation; 2]) -> Vec<&'a Change> {
+    let statements = creations.into_iter().flat_map(|it| &it.statements);
+    let defined: HashSet<(Address, &str)> = statements
+        .filter(|it| {
+            matches!(
+                it.kind,
+                StatementKind::Definition | StatementKind::Attachment
+            )
+        })
+        .map(|it| (it.address, it.catalog.as_str()))
+        .collect();
+    let is_reversible = |change: &Change| {
+        if let Change::Alter { fields, .. } = change {
+            return fields
+                .iter()
+                .all(|it| is_name_field(it) || it == NOT_NULL_FIELD || it == "comment");
+        }
+        let entry = change.get_entry();
+        let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());
+        let get_field = |name: &str| entry.fields.get(name).and_then(|value| value.as_str());
+        // A snapshot lacks the values of an unlogged table's column.
+        if matches!(change, Change::Drop(_)) && get_field("table_persistence") == Some("u") {
+            return false;
+        }
+        let is_user_rule = get_field("rulename").is_some_and(|name| name != "_RETURN");
+        defined.contains(&(address, catalog))
+            || TABLE_PART_CATALOGS.contains(&catalog)
+            || catalog == "pg_description"
+            || matches!(get_field("relkind"), Some("i" | "I"))
+            || RELATION_PART_CATALOGS.contains(&catalog)
+                && defined.contains(&(address, "pg_class"))
+                && !is_user_rule
+    };
+    changes
+        .iter()
+        .filter(|change| !is_reversible(change))
+        .collect()
+}
+
+/// Removes and returns the changes that `is_selected` accepts. Adds the dropped schemas, types, sequences
+/// and functions that they need, and the views, constraints and indexes that were dropped with them,
+/// unless those need another dropped table.
+pub fn extract_changes(
+    changes: &mut Vec<Change>,
+    dependencies: &HashMap<Address, Vec<Address>>,
+    is_selected: impl Fn(&Entry) -> bool,
+) -> Vec<Change> {
+    let iter_required = |address: &Address| dependencies.get(address).into_iter().flatten();
+    let entries = changes.iter().map(Change::get_entry);
+    let mut selected: HashSet<_> = entries
+        .filter(|it| is_selected(it))
+        .map(|it| it.id.address)
+        .collect();
+    let dropped: HashMap<Address, &Entry> = changes
+        .iter()
+        .filter(
+            |change| matches!(change, Change::Drop(entry) if entry.id.catalog != "pg_description"),
+        )
+        // An object's own entry precedes those of its parts.
+        .rev()
+        .map(|change| (change.get_address(), change.get_entry()))
+        .collect();
+    loop {
+        let required: HashSet<_> = selected.iter().flat_map(iter_required).collect();
+        let is_added = |address: &Address, entry: &Entry| {
+            if entry.table_oid.is_none() {
+                return required.contains(address);
+            }
+            let is_table = entry
+                .fields
+                .get("relkind")
+                .is_some_and(|kind| kind == "r" || kind == "p");
+            let mut table_parts = iter_required(address)
+                .copied()
+                .chain([address.get_whole_object()])
+                .filter(|it| it.oid != address.oid || address.sub > 0 && it != address)
+                .filter(|it| {
+                    dropped
+                        .get(it)
+                        .is_some_and(|entry| entry.table_oid.is_some())
+                })
+                .peekable();
+            !is_table
+                && table_parts.peek().is_some()
+                && table_parts.all(|it| selected.contains(&it))
+        };
+        let added: Vec<_> = dropped
+            .iter()
+            .filter(|(address, entry)| !selected.contains(address) && is_added(address, entry))
+            .map(|(address, _)| *address)
+            .collect();
+        if added.is_empty() {
+            return changes
+                .extract_if(.., |change| selected.contains(&change.get_address()))
+                .collect();
+        }
+        selected.extend(added);
+    }
+}
+
+pub fn refuse_changes(changes: Vec<&Change>) -> OperationError {
+    let mut descriptions = describe_changes(changes, false);
+    if descriptions.len() > REFUSALS_LISTED_MAX {
+        let omitted_count = descriptions.split_off(REFUSALS_LISTED_MAX).len();
+        descriptions.push(format!("and {omitted_count} more"));
+    }
+    refuse_reversal(descriptions.join("; "))
+}

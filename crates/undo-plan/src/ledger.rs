@@ -1,0 +1,238 @@
+//! The record of earlier undos, which `undo/setup.sql` creates.
+//!
+//! **Invariant:** an undo writes its entries in its own transaction, and reads the others' under a lock
+//! that it holds until it commits. So no change is reversed twice, whatever was killed when.
+
+use crate::positions::Absence;
+use crate::sql::{format_literal, format_nullable, join_list};
+use crate::statements::actions::{ID, KEEPS, TID};
+use crate::statements::apply::REINSERTIONS;
+use crate::statements::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
+use crate::statements::counts::{format_kind, format_kind_literal};
+use crate::statements::foreign_keys::ORPHAN_REASON;
+use crate::statements::stage::{MOVES, format_is_replacement};
+use crate::target::Target;
+use outcomes::RowChangeKind;
+use serde::Deserialize;
+use std::collections::HashSet;
+use std::ops::Range;
+use types::Lsn;
+use types::changes::{Commit, Position};
+
+pub const LEDGER: &str = "information_schema.bunting_undo";
+/// A subquery for the entries of every release, with the columns of `LEDGER` and their `xmin` as `version`.
+pub const ENTRIES: &str = include_str!("ledger_entries.sql");
+/// The last statement of an undo while controllers of format version 2 may read the ledger.
+pub const PACK_ENTRIES: &str = include_str!("packed_entries.sql");
+/// Its `table_oid` is the old OID.
+pub const RECREATED_OBJECT: &str = "'recreated object'";
+
+#[derive(Default)]
+pub struct Ledger {
+    /// The log positions of the named commits.
+    pub commits: Vec<Range<Lsn>>,
+    /// The entries of the undos that are among the named commits.
+    pub named_entry_ids: Vec<String>,
+    /// The tables that the request selects, or `None` for all.
+    pub selected_oids: Option<HashSet<u32>>,
+    /// The result of `list_reversed_keys` when the schema changes were planned.
+    pub reversed_keys: HashSet<String>,
+}
+
+/// One range of the commits that an undo has reversed.
+#[derive(Clone, Deserialize)]
+pub struct EarlierUndo {
+    xid: u32,
+    start_lsn: u64,
+    end_lsn: u64,
+    /// `None` if this entry does not tell which rows the undo has replaced.
+    pub replaced_positions: Option<HashSet<Position>>,
+    pub reinserted_positions: Vec<Position>,
+}
+
+impl EarlierUndo {
+    pub fn is_commit(&self, commit: &Commit) -> bool {
+        commit.full_xid as u32 == self.xid || commit.subtransactions.contains(&self.xid)
+    }
+
+    pub fn get_lsns(&self) -> Range<Lsn> {
+        Lsn(self.start_lsn)..Lsn(self.end_lsn)
+    }
+
+    pub fn covers_lsn(&self, lsn: Lsn) -> bool {
+        self.get_lsns().contains(&lsn)
+    }
+
+    pub fn covers_commit(&self, commit: &Commit) -> bool {
+        self.covers_lsn(commit.before)
+    }
+}
+
+impl Ledger {
+    /// Whether `undo` has reversed named commits, so that the rows which it has exchanged are those from before them.
+    pub fn restores_replaced_rows(&self, undo: &EarlierUndo) -> bool {
+        self.commits
+            .iter()
+            .any(|it| it.contains(&Lsn(undo.start_lsn)))
+    }
+
+    pub fn format_commits(&self) -> String {
+        let ranges = self
+            .commits
+            .iter()
+            .map(|range| format!("[{},{})", range.start.0, range.end.0));
+        format!("'{{{}}}'::nummultirange", join_list(ranges))
+    }
+
+    pub fn format_is_named(&self) -> String {
+        let ids = join_list(self.named_entry_ids.iter().map(|id| format_literal(id)));
+        // The entry of a recreated object has no commits, and outlasts the reversal of its undo.
+        format!("(entry.id = ANY (ARRAY[{ids}]::uuid[]) AND NOT isempty(entry.commits))")
+    }
+
+    /// The condition that an undo of the same commits has reversed the change `s` of `staging`.
+    pub fn format_was_reversed(&self, staging: &str, table_oid: &str) -> String {
+        let (commits, kind) = (self.format_commits(), format_kind());
+        let is_entry = format!("entry.commits = {commits} AND entry.table_oid = {table_oid}");
+        format!(
+            "EXISTS (SELECT FROM {LEDGER} entry WHERE {is_entry}) AND s.id IN (
+  WITH entries AS (SELECT id, change_kind, change_ids FROM {ENTRIES} entry WHERE {is_entry} AND entry_type = 'rows')
+  SELECT change_id FROM (
+    SELECT entry.id, s.id FROM entries entry, {staging} s WHERE change_kind IS NULL OR change_kind = {kind}
+    EXCEPT SELECT id, unnest(change_ids) FROM entries) reversed (entry_id, change_id))"
+        )
+    }
+
+    /// Keeps the children `orphan_ids` a conflict in a repetition, which finds a row with their parent's key.
+    /// Both parameters are queries.
+    pub fn record_orphans(&self, orphan_ids: &str, staged_ids: &str) -> String {
+        let commits = self.format_commits();
+        format!(
+            "INSERT INTO {CONFLICTS} SELECT change_id, {ORPHAN_REASON} FROM {ENTRIES} entry, unnest(change_ids) change_id
+WHERE entry_type = 'orphans' AND commits = {commits} AND change_id IN ({staged_ids});
+INSERT INTO {LEDGER} (entry_type, commits, change_ids) SELECT 'orphans', {commits}, ARRAY({orphan_ids}) WHERE EXISTS ({orphan_ids})"
+        )
+    }
+
+    /// Without a key, nothing else tells whether an undo of overlapping commits has restored a row.
+    /// One that is among the named commits is exempt, unless `selects_kind` keeps its inserts.
+    pub fn check_overlap(&self, staging: &str, table_oid: &str, selects_kind: bool) -> String {
+        let (commits, is_named) = (self.format_commits(), self.format_is_named());
+        format!(
+            "INSERT INTO {CONFLICTS} SELECT id, 'an earlier undo of some of these commits may have restored the row'
+FROM {staging} WHERE new_version IS NULL AND EXISTS (
+  SELECT FROM {LEDGER} entry WHERE table_oid = {table_oid} AND has_restored_rows
+    AND commits && {commits} AND commits <> {commits} AND ({selects_kind} OR NOT {is_named}))"
+        )
+    }
+
+    /// Deletes the entries of the reversed undos for tables in which those changed no remaining value,
+    /// as when they only filled a column that is now dropped again.
+    pub fn delete_other_entries(&self, staged_table_oids: &str) -> String {
+        let (commits, is_named) = (self.format_commits(), self.format_is_named());
+        format!(
+            "DELETE FROM {LEDGER} entry WHERE {is_named} AND NOT commits && {commits} AND NOT has_restored_rows \
+             AND table_oid <> ALL ('pg_class'::regclass::oid || ARRAY[{staged_table_oids}]::oid[])"
+        )
+    }
+
+    /// Records the updates that reverse a replacement, and the deletes that reverse a move. The log does not tell them from others.
+    /// With `has_unpaired_moves`, any delete may be one.
+    pub fn record_replaced_rows(&self, target: &Target, has_unpaired_moves: bool) -> String {
+        // Two rows that exchanged their partitions and keys look like two replacements.
+        let marker = format_nullable(&has_unpaired_moves.then(|| Absence::Moved.format_tid()));
+        format!(
+            "INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT 'replaced rows', {}, {},
+  array_agg(translate({TID}::text, '()', '{{}}')::int8[]) || translate({marker}, '()', '{{}}')::int8[]
+FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpaired_moves} OR EXISTS (SELECT FROM {MOVES} m WHERE m.id = p.{ID}) END
+  AND {} HAVING count(*) > 0",
+            self.format_commits(),
+            target.format_oid(),
+            target.plan,
+            format_is_replacement(target),
+            format_is_reversed(&format!("p.{ID}"))
+        )
+    }
+
+    pub fn record_reinserted_rows(&self) -> String {
+        format!(
+            "INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT 'reinserted rows', {}, table_oid,
+  array_agg(translate(tid::text, '()', '{{}}')::int8[] ORDER BY id) FROM {REINSERTIONS} GROUP BY table_oid",
+            self.format_commits()
+        )
+    }
+
+    /// Also deletes the entries of the undos that are reversed, unless their commits are reversed too.
+    pub fn write_entry(&self, set: &StagedSet, merges_columns: bool) -> String {
+        let StagedSet {
+            staging,
+            table_oid,
+            only,
+            left_out_ids,
+            ..
+        } = set;
+        let (commits, is_named) = (self.format_commits(), self.format_is_named());
+        let kind = only.map_or("NULL", format_kind_literal);
+        let reversed = format!(
+            "SELECT FROM {staging} s WHERE {}",
+            format_is_reversed("s.id")
+        );
+        let has_effect = format!("EXISTS ({reversed})");
+        // Either entry shows that the ledger lists the rows which this undo has replaced.
+        let marker_type = if merges_columns {
+            "'replaced rows'"
+        } else {
+            "'unmerged'"
+        };
+        format!(
+            "WITH deleted AS (DELETE FROM {LEDGER} stored USING {ENTRIES} entry
+  WHERE stored.id = entry.id AND {is_named} AND entry.table_oid = {table_oid} AND NOT entry.commits && {commits}
+    AND ({has_effect} OR NOT entry.has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING entry.version::text::int8 AS xid, entry.*
+), lists AS (INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, positions)
+  SELECT entry_type, table_oid, xid, positions FROM deleted WHERE positions IS NOT NULL)
+INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, reversed_lsns, is_adoptable, change_ids)
+SELECT 'reversed undo', table_oid, xid, range,
+  is_whole AND commits <@ range AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE entry_type = 'unmerged'),
+  CASE WHEN is_whole THEN change_ids END
+FROM deleted, unnest(commits) range, LATERAL (SELECT entry_type = 'rows' AND change_kind IS NULL) whole (is_whole);
+INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT {marker_type}, {commits}, {table_oid}, '{{}}' WHERE {has_effect};
+INSERT INTO {LEDGER} (entry_type, commits, table_oid, change_kind, has_restored_rows, change_ids)
+SELECT 'rows', {commits}, {table_oid}, {kind}, EXISTS ({reversed} AND new_version IS NULL),
+  ARRAY(SELECT id FROM {SKIPPED} JOIN {staging} USING (id)) || {left_out_ids} WHERE {has_effect}"
+        )
+    }
+}
+
+/// Each of `rows` has an old OID and the expression for the new one.
+pub fn format_object_entries(rows: Vec<String>) -> Option<String> {
+    // An object can be recreated twice, and the rows that an undo has restored in a table are then in its successor.
+    (!rows.is_empty()).then(|| {
+        format!(
+            "WITH objects AS (SELECT * FROM (VALUES {}) objects (old_oid, new_oid) WHERE new_oid IS NOT NULL), earlier AS (
+  DELETE FROM {LEDGER} stored USING {ENTRIES} entry, objects
+  WHERE stored.id = entry.id AND entry.new_oid = old_oid RETURNING entry.table_oid, objects.new_oid
+), copied AS (INSERT INTO {LEDGER} (entry_type, commits, table_oid, has_restored_rows, change_kind, change_ids, positions)
+  SELECT entry_type, commits, objects.new_oid, has_restored_rows, change_kind, change_ids, positions
+  FROM {ENTRIES} entry JOIN objects ON table_oid = old_oid WHERE NOT isempty(commits))
+INSERT INTO {LEDGER} (entry_type, table_oid, new_oid) SELECT {RECREATED_OBJECT}, table_oid, new_oid
+FROM (TABLE earlier UNION SELECT old_oid::oid, new_oid FROM objects) entries",
+            join_list(rows)
+        )
+    })
+}
+
+/// The staged changes of a table, or those of the large objects.
+pub struct StagedSet<'a> {
+    pub reported_name: &'a str,
+    pub table_oid: String,
+    pub staging: &'a str,
+    /// The changes that have an action.
+    pub planned_changes: String,
+    /// The expression that identifies a change to the user.
+    pub key: String,
+    /// Its ledger entry covers the changes of this kind, except those in the SQL array `left_out_ids`.
+    pub only: Option<RowChangeKind>,
+    pub left_out_ids: String,
+    /// The condition under which the request does not select the change `s`.
+    pub is_left_out: Option<String>,
+}

@@ -1,0 +1,155 @@
+//! The statements that reduce staged changes to one net change per row.
+
+use crate::changes::{REFILL_BIT, STEP_SHIFT};
+use crate::sql::{continue_list, join_conditions, join_list};
+use crate::statements::actions::{ID, select_locked_row};
+use crate::target::{Target, TargetColumn};
+
+/// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
+pub const REPLACEMENTS: &str = "pg_temp.undo_replacements";
+/// The IDs of the rows that moved to another partition.
+pub const MOVES: &str = "pg_temp.undo_moves";
+/// The IDs that `join_steps` has replaced.
+pub const LINKS: &str = "pg_temp.undo_links";
+
+/// The condition that the planned action `p` reverses a replacement.
+pub(crate) fn format_is_replacement(target: &Target) -> String {
+    if !target.has_replacements() {
+        return "false".to_owned();
+    }
+    format!("EXISTS (SELECT FROM {REPLACEMENTS} replacement WHERE replacement.id = p.{ID})")
+}
+
+/// A row that returns to another partition keeps the values of the columns that were added since.
+pub fn copy_added_values(targets: &[Target]) -> Vec<String> {
+    let mut statements = Vec::new();
+    for source in targets
+        .iter()
+        .filter(|it| it.table.is_partition && it.has_deletes())
+    {
+        let is_sibling = |it: &&Target| {
+            it.table.root_name == source.table.root_name && it.table.oid != source.table.oid
+        };
+        for destination in targets
+            .iter()
+            .filter(|it| is_sibling(it) && it.has_inserts())
+        {
+            let added = destination
+                .columns
+                .iter()
+                .filter(|it| destination.find_source(0, &it.definition).is_none());
+            let assignments = join_list(added.filter_map(|column| {
+                let own = source.find_column(&column.definition.quoted_name)?;
+                let has_old_value = source
+                    .column_numbers
+                    .concat()
+                    .contains(&Some(own.definition.number));
+                (!has_old_value).then(|| format!("{} = {}", own.old, column.format_current_value()))
+            }));
+            if !assignments.is_empty() {
+                statements.push(format!(
+                    "UPDATE {} d SET {assignments} FROM {} s, LATERAL ({}) t\nWHERE d.id = s.id AND d.new_version IS NULL",
+                    source.staging,
+                    destination.staging,
+                    select_locked_row(destination)
+                ));
+            }
+        }
+    }
+    statements
+}
+
+/// Joins each change `e` of one step to the same row's next change `l`, which includes all later steps.
+/// If another commit wrote the row between them, `e` stays, and is later found to be a conflict. With
+/// `passes_writes`, a refill or a change that can be merged is joined all the same.
+pub fn join_steps(
+    target: &Target,
+    step_index: u64,
+    passes_writes: bool,
+    merges_columns: bool,
+) -> String {
+    let staging = &target.staging;
+    let key_match = target
+        .format_key_match(|column| [column.old.format_value("l"), column.new.format_value("e")]);
+    let mut is_joined = "l.old_version = e.new_version".to_owned();
+    let mut is_same_row = key_match
+        .clone()
+        .unwrap_or(format!("l.old_tid = e.new_tid AND {is_joined}"));
+    if target.is_traced {
+        is_same_row = format!("l.id | {REFILL_BIT} = e.successor_id | {REFILL_BIT}");
+        is_joined += " OR NOT e.is_written";
+    }
+    if passes_writes {
+        is_joined = format!("e.id & {REFILL_BIT} <> 0");
+        if let Some(has_same_key) = key_match.filter(|_| merges_columns) {
+            let is_mergeable =
+                target.format_is_mergeable("e", |column| column.old.format_value("l"));
+            is_joined += &format!(" OR {has_same_key} AND {is_mergeable}");
+        }
+    }
+    if let Some(ids) = target.get_cascade_conflict_ids() {
+        // Such a change must keep its ID.
+        is_joined = format!("({is_joined}) AND l.id <> ALL ('{{{}}}')", join_list(ids));
+    }
+    let assignments = continue_list(target.columns.iter().map(|column| {
+        let (old, is_kept) = (&column.old, column.format_is_kept("e"));
+        let [later, earlier] = ["l", "e"].map(|change| old.format_value(change));
+        format!("\n    {old} = CASE WHEN {is_kept} THEN {later} ELSE {earlier} END")
+    }));
+    let keeps_key = target
+        .format_key_match(|column| [&column.old, &column.new].map(|it| it.format_value("e")))
+        .unwrap_or("true".to_owned());
+    format!(
+        "WITH pairs AS (
+  SELECT DISTINCT ON (e.ctid) e.*, e.ctid AS earlier_tid, l.ctid AS later_tid, l.id AS later_id, {is_joined} AS is_joined
+  FROM {staging} e JOIN {staging} l ON {is_same_row}
+  WHERE e.id >> {STEP_SHIFT} = {step_index} AND l.id >> {STEP_SHIFT} > {step_index}
+    AND e.new_version IS NOT NULL AND l.old_version IS NOT NULL
+  ORDER BY e.ctid, l.id
+), updated AS (
+  UPDATE {staging} l SET id = e.id & (l.id | ~{REFILL_BIT}), old_tid = e.old_tid, old_version = e.old_version,
+    key_step = CASE WHEN {keeps_key} THEN coalesce(l.key_step, l.id >> {STEP_SHIFT}) ELSE e.key_step END{assignments}
+  FROM pairs e WHERE l.ctid = later_tid AND is_joined
+), deleted AS (DELETE FROM {staging} e USING pairs WHERE e.ctid = earlier_tid AND is_joined)
+INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_joined"
+    )
+}
+
+/// Makes one update of a delete and a later insert of the same key, or of equal rows without a key.
+pub fn pair_deletes_with_inserts(target: &Target) -> String {
+    let staging = &target.staging;
+    let format_value = TargetColumn::format_last_value;
+    let identity = match target.find_key() {
+        Some((_, columns)) => join_list(columns.into_iter().map(format_value)),
+        None => target.format_row_text(format_value),
+    };
+    let assignments = target.format_new_version("i");
+    format!(
+        "WITH ranked AS (
+  SELECT ctid AS tid, id, new_version IS NULL AS is_delete, dense_rank() OVER (ORDER BY {identity}) AS identity,
+    row_number() OVER (PARTITION BY {identity}, new_version IS NULL ORDER BY id DESC) AS occurrence
+  FROM {staging} s WHERE num_nulls(old_version, new_version) = 1 AND NOT EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id)
+), pairs AS (
+  SELECT min(tid) FILTER (WHERE is_delete) AS delete_tid, min(tid) FILTER (WHERE NOT is_delete) AS insert_tid
+  FROM ranked GROUP BY identity, occurrence
+  HAVING min(id >> {STEP_SHIFT}) FILTER (WHERE is_delete) <= min(id >> {STEP_SHIFT}) FILTER (WHERE NOT is_delete)
+), inserts AS (DELETE FROM {staging} i USING pairs WHERE i.ctid = insert_tid RETURNING i.*, delete_tid
+), updates AS (UPDATE {staging} d SET {assignments}
+  FROM inserts i WHERE d.ctid = delete_tid RETURNING d.id, i.id AS insert_id)
+INSERT INTO {REPLACEMENTS} SELECT id, insert_id >> {STEP_SHIFT} FROM updates WHERE id <> insert_id;
+ANALYZE {REPLACEMENTS}"
+    )
+}
+
+pub fn delete_empty_changes(target: &Target) -> String {
+    let is_kept = join_conditions(
+        target
+            .columns
+            .iter()
+            .map(|column| column.format_is_kept("s")),
+    );
+    format!(
+        "DELETE FROM {} s WHERE CASE num_nulls(old_version, new_version) WHEN 2 THEN true WHEN 0 THEN {is_kept} END",
+        target.staging
+    )
+}

@@ -1,0 +1,125 @@
+//! The past states of an undo's database.
+
+use crate::branch::{Branch, MAINTENANCE_DATABASE};
+use crate::messages::{Cut, FindFirstRecord, ReadSequenceExtrema, ResolveHead};
+use futures::{FutureExt, future::BoxFuture};
+use outcomes::ErrorCode;
+use parking_lot::Mutex;
+use pg_session::Session;
+use service_session::ServiceDatabase;
+use std::{ops::Range, sync::Arc};
+use tokio::sync::OnceCell;
+use types::changes::{ChangeQuery, ChangeSet};
+use types::sequences::SequenceExtrema;
+use types::{Lsn, RelationId};
+use undo_facts::sessions::Snapshots;
+use undo_plan::Result;
+
+/// An undo reads two snapshots for each of up to four relations at once. Older snapshot computes are stopped.
+const IDLE_SNAPSHOT_COUNT_MAX: usize = 8;
+
+/// Starts each snapshot compute at its first use.
+pub struct SnapshotComputes<'a> {
+    pub branch: &'a Branch,
+    /// Its current name.
+    pub database: &'a str,
+    pub database_oid: u32,
+    /// The head at which the undo started.
+    pub head: Cut,
+    /// The undo's transaction runs on the branch, and so sees later commits.
+    pub is_live: bool,
+    pub databases: Mutex<Vec<(Lsn, Arc<OnceCell<ServiceDatabase>>)>>,
+}
+
+impl SnapshotComputes<'_> {
+    /// Stops those that no session uses.
+    pub fn stop_computes(&self) {
+        self.databases.lock().clear();
+    }
+
+    /// Opens the database with `database_oid`, which may have had another name at `lsn`.
+    async fn open_database(&self, lsn: Lsn) -> Result<(ServiceDatabase, Session)> {
+        let mut name = self.database.to_owned();
+        loop {
+            let open = async {
+                let database = self.branch.open_database(Some(lsn), &name, "").await?;
+                let session = database.open_session().await?;
+                Result::Ok((database, session))
+            };
+            let (database, session) = match open.await {
+                Err(error)
+                    if error.code == ErrorCode::NotFound
+                        && name == self.database
+                        && name != MAINTENANCE_DATABASE =>
+                {
+                    name = MAINTENANCE_DATABASE.to_owned();
+                    continue;
+                }
+                result => result?,
+            };
+            match session.list_databases().await?.remove(&self.database_oid) {
+                Some(actual) if actual == name => return Ok((database, session)),
+                Some(actual) if actual != self.database => name = actual,
+                _ => {
+                    let message = format!("undo cannot reverse: create database {}", self.database);
+                    return Err(ErrorCode::Irreversible.with_message(message));
+                }
+            }
+        }
+    }
+}
+
+impl Snapshots for SnapshotComputes<'_> {
+    fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, Result<Session>> {
+        let cell = {
+            let mut databases = self.databases.lock();
+            let entry = databases.extract_if(.., |entry| entry.0 == lsn).next();
+            let cell = entry.map(|(_, cell)| cell).unwrap_or_default();
+            databases.insert(0, (lsn, cell.clone()));
+            databases.truncate(IDLE_SNAPSHOT_COUNT_MAX);
+            cell
+        };
+        let open = async move {
+            let mut first_session = None;
+            let start = async {
+                let (database, session) = self.open_database(lsn).await?;
+                first_session = Some(session);
+                Result::Ok(database)
+            };
+            let database = cell.get_or_try_init(|| start).await?;
+            match first_session {
+                Some(session) => Ok(session),
+                None => Ok(database.open_session().await?),
+            }
+        };
+        open.boxed()
+    }
+
+    fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>> {
+        self.branch.resolve_changes(query).boxed()
+    }
+
+    fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>> {
+        if !self.is_live {
+            return std::future::ready(Ok(self.head)).boxed();
+        }
+        self.branch.call_controller(ResolveHead).boxed()
+    }
+
+    fn find_transaction_start(&self, full_xid: u64, lsn: Lsn) -> BoxFuture<'_, Result<Lsn>> {
+        self.branch
+            .call_controller(FindFirstRecord { full_xid, lsn })
+            .boxed()
+    }
+
+    fn read_sequence_extrema(
+        &self,
+        files: Vec<RelationId>,
+        lsns: Range<Lsn>,
+    ) -> BoxFuture<'_, Result<Vec<SequenceExtrema>>> {
+        let lsns = lsns.start..lsns.end.min(self.head.lsn);
+        self.branch
+            .call_controller(ReadSequenceExtrema { files, lsns })
+            .boxed()
+    }
+}
