@@ -17,6 +17,15 @@ pub struct Diff {
     /// Compare these tables, with their rows. Without any, the whole schema is compared.
     #[serde(default)]
     pub tables: Vec<String>,
+    /// Compare only these columns, of the rows that both branches have. Each is `COLUMN` or `[SCHEMA.]TABLE.COLUMN`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub columns: Vec<String>,
+    /// A difference in these columns does not count.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignore_columns: Vec<String>,
+    /// Compare only the rows for which this SQL condition is true in either branch. It runs read-only as the role `owner`.
+    #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
+    pub condition: Option<String>,
     /// Instead of the differences, send a script that inserts the missing rows into the new branch.
     #[serde(default)]
     pub sql: bool,
@@ -95,7 +104,7 @@ pub struct TableSummary {
     pub missing_row_count: u64,
     pub changed_row_count: u64,
     pub added_row_count: u64,
-    /// Null if only the blocks that changed were read.
+    /// Null if only the blocks that changed were read, or the request has a filter.
     pub equal_row_count: Option<u64>,
     /// With `sql` and without `overwrite`: the changed rows that the script leaves as they are.
     #[serde(default, skip_serializing_if = "Option::is_none")]

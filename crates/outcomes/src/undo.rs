@@ -1,12 +1,15 @@
 //! The reversal of commits. Its response is a stream of JSON lines, one `UndoEntry` each.
 
-use crate::{ColumnValues, OperationError};
+use crate::{ColumnValues, OperationError, RowDifference};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 /// The length limit of `UndoResult::conflicts`.
 pub const UNDO_CONFLICTS_LISTED_MAX: usize = 100;
+
+/// The length limit of `UndoResult::rows`.
+pub const UNDO_ROWS_LISTED_MAX: usize = 100;
 
 /// Names the commits either by `commits` or by `since`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -23,8 +26,27 @@ pub struct Undo {
     /// With `since`: reverse no commit stamped after this time. The mode `apply` needs it, and the
     /// others default to now.
     pub until: Option<String>,
+    /// With `since`: reverse only the commits of sessions that logged in as this role.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub role: Option<String>,
+    /// With `since`: reverse only the commits that were made under exactly this `application_name`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application: Option<String>,
     /// Reverse only the changes of these tables. Without any, every changed table is covered.
     pub tables: Vec<String>,
+    /// Leave the changes of these tables out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub exclude_tables: Vec<String>,
+    /// Reverse only updates, and only in these columns. Each is `COLUMN` or `[SCHEMA.]TABLE.COLUMN`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub columns: Vec<String>,
+    /// These columns keep their current values in updated rows, and cause no conflict with `merge_columns`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ignore_columns: Vec<String>,
+    /// Reverse only the rows for which this SQL condition is true before or after the commits. It runs
+    /// read-only as the role `owner`.
+    #[serde(rename = "where", skip_serializing_if = "Option::is_none")]
+    pub condition: Option<String>,
     /// Reverse only this kind of row change.
     pub only: Option<RowChangeKind>,
     /// With `tables` and `only` set to `delete`: also reverse the updates and deletes that the
@@ -100,7 +122,11 @@ pub struct UndoResult {
     pub left_out_schema_changes: Vec<String>,
     /// The undo's own row changes.
     pub tables: Vec<UndoTable>,
-    /// The row changes that the undo would also make without `tables` and `only`.
+    /// Unless the undo is applied: the first 100 row changes that it reverses. `old` has the values that return, and
+    /// `new` those that the commits left. A value of over 200 characters is cut, and ends with `…`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rows: Vec<RowDifference>,
+    /// The row changes that the undo would also make without `tables`, `exclude_tables`, `only` and `where`.
     pub left_out: Vec<UndoTable>,
     pub conflict_count: u64,
     /// The first 100.

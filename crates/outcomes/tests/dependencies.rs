@@ -1,13 +1,18 @@
-//! The crates that decide know nothing of HTTP servers or the REST API.
+//! The crates that decide know nothing of HTTP servers or the REST API, and undo's planner has no I/O.
 
 use std::process::Command;
 
-const PROTOCOL_CRATES: [&str; 3] = ["control-protocol", "log-protocol", "pg-diff"];
-const FORBIDDEN_CRATES: [&str; 3] = ["api", "axum", "axum-core"];
+const HTTP_CRATES: &[&str] = &["api", "axum", "axum-core"];
+const FORBIDDEN_CRATES: [(&str, &[&str]); 4] = [
+    ("control-protocol", HTTP_CRATES),
+    ("log-protocol", HTTP_CRATES),
+    ("pg-diff", HTTP_CRATES),
+    ("undo-plan", &["tokio", "pg-session"]),
+];
 
 #[test]
 fn protocol_crates_depend_on_neither_axum_nor_the_rest_api() {
-    for name in PROTOCOL_CRATES {
+    for (name, forbidden_crates) in FORBIDDEN_CRATES {
         let output = Command::new(env!("CARGO"))
             .args([
                 "tree",
@@ -24,9 +29,9 @@ fn protocol_crates_depend_on_neither_axum_nor_the_rest_api() {
         let tree = String::from_utf8(output.stdout).unwrap();
         let dependencies = Vec::from_iter(tree.lines().filter_map(|line| line.split(' ').next()));
         assert!(dependencies.contains(&"types"), "{tree}");
-        for forbidden in FORBIDDEN_CRATES {
+        for forbidden in forbidden_crates {
             assert!(
-                !dependencies.contains(&forbidden),
+                !dependencies.contains(forbidden),
                 "see `cargo tree --edges=normal --package {name} --invert {forbidden}`"
             );
         }

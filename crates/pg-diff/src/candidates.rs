@@ -112,9 +112,7 @@ async fn select_changed_blocks(
         .try_collect()
         .await?;
     let mut block_count = 0;
-    let sources = [(Side::Old, &table.old), (Side::New, new)].map(|(side, side_table)| {
-        let names = table.columns.iter().filter_map(|pair| pair.get_column(side));
-        let columns = join_list(names.map(|column| format!("t.{}", column.quoted_name)));
+    let sources = [&table.old, new].map(|side_table| { let columns = join_list(side_table.column_names.iter().map(|name| format!("t.{name}")));
         let queries = side_table.leaves.iter().map(|leaf| {
             let whole_file = 0..leaf.block_count;
             let index = shared_files.iter().position(|file| *file == leaf.file);

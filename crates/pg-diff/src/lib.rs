@@ -7,6 +7,7 @@
 mod candidates;
 mod column_statements;
 mod compatibility;
+mod filters;
 mod large_objects;
 mod lossy_text;
 mod merge;
@@ -21,6 +22,7 @@ pub use table::Side;
 
 use crate::column_statements::CatalogCommits;
 use crate::compatibility::check_shared_columns;
+use crate::filters::{Filters, has_filters};
 use crate::lossy_text::build_text_checks;
 use crate::renamed_objects::build_renamed_text;
 use crate::rows::list_differences;
@@ -96,6 +98,11 @@ impl<B: Branches> Comparison<B> {
                 "overwrite, skip_conflicts and without_conversion need sql",
             ));
         }
+        if has_filters(&request) && request.tables.is_empty() {
+            return Err(refuse_request(
+                "columns, ignore_columns and where need at least one table",
+            ));
+        }
         check_table_count(request.tables.len())?;
         let mut old_names = Vec::new();
         for name in &request.tables {
@@ -121,12 +128,14 @@ impl<B: Branches> Comparison<B> {
         for name in &old_names {
             new_names.push(find_new_name(&comparison, name).await?);
         }
+        let filters = Filters::prepare(&comparison, [&old_names, &new_names]).await?;
         tokio::try_join!(
             comparison.old.begin_snapshot(&old_names),
             comparison.new.begin_snapshot(&new_names)
         )?;
         for (old_name, new_name) in old_names.iter().zip(&new_names) {
             let mut table = TablePair::load(&comparison, old_name, new_name).await?;
+            filters.apply_filters(&mut table, [old_name, new_name]);
             if comparison.request.sql {
                 check_column_names(&comparison.new.branch, &table)?;
                 if let Some(new) = &table.new {
@@ -148,9 +157,12 @@ impl<B: Branches> Comparison<B> {
         for index in 0..old_names.len() {
             for name in list_descendants(&comparison.new, &new_names[index]).await? {
                 if !new_names.contains(&name) {
-                    let child = comparison.tables[index]
+                    let mut child = comparison.tables[index]
                         .load_added_child(&comparison.new, &name)
                         .await?;
+                    child
+                        .conditions
+                        .clone_from(&comparison.tables[index].conditions);
                     comparison.tables.push(child);
                     new_names.push(name);
                     check_table_count(new_names.len())?;
@@ -200,9 +212,12 @@ impl<B: Branches> Comparison<B> {
         drop((self.old, self.new, self.ancestor));
         let session = self.branches.open_scratch_session().await?;
         let header = format_header(&self.request);
-        let result = Executor { facts: &facts }
-            .execute_transaction(&session, UndoMode::Sql, &header, output)
-            .await?;
+        let result = Executor {
+            facts: &facts,
+            lists_rows: false,
+        }
+        .execute_transaction(&session, UndoMode::Sql, &header, output)
+        .await?;
         check_conflicts(&self.request, &result)?;
         Ok(DiffSummary {
             schema_difference_count: 0,

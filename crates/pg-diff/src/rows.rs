@@ -1,9 +1,11 @@
 //! Lists the rows of a table that differ.
 
 use crate::candidates::find_candidates;
+use crate::filters::{has_filters, is_selected};
 use crate::merge::{Merge, Pair};
 use crate::table::{Side, TablePair};
 use crate::{Branches, Comparison};
+use outcomes::Diff;
 use outcomes::{ColumnValues, DiffEntry, RowDifference, TableSummary};
 use pg_session::Output;
 use undo_plan::Result;
@@ -11,6 +13,8 @@ use undo_plan::Result;
 /// The differences of one table, counted as they are read.
 pub(crate) struct Differences<'a> {
     merge: Merge<'a>,
+    request: &'a Diff,
+    table: &'a TablePair,
     summary: TableSummary,
 }
 
@@ -31,16 +35,27 @@ impl<'a> Differences<'a> {
         let field_count = table.key_orders.len() + table.columns.len();
         Ok(Self {
             merge: Merge::open(queries, &table.key_orders, field_count, &table.old.name).await?,
+            request: &comparison.request,
+            table,
             summary: TableSummary {
                 table: table.old.name.clone(),
-                equal_row_count: candidates.other_row_count,
+                equal_row_count: candidates
+                    .other_row_count
+                    .filter(|_| !has_filters(&comparison.request)),
                 ..TableSummary::default()
             },
         })
     }
 
     pub async fn read_pair(&mut self) -> Result<Option<Pair>> {
-        let pair = self.merge.read_pair().await?;
+        let mut pair = self.merge.read_pair().await?;
+        while has_filters(self.request)
+            && pair
+                .as_ref()
+                .is_some_and(|it| !is_selected(self.request, self.table, it))
+        {
+            pair = self.merge.read_pair().await?;
+        }
         match pair {
             Some(Pair::Missing(_)) => self.summary.missing_row_count += 1,
             Some(Pair::Changed { .. }) => self.summary.changed_row_count += 1,
@@ -87,8 +102,10 @@ fn describe_pair(table: &TablePair, pair: &Pair) -> RowDifference {
                 .collect()
         };
     let is_key = |index| index < table.key_orders.len();
-    let is_listed = |index| match (&old, &new) {
-        (Some(old), Some(new)) => old.get(index) != new.get(index),
+    let is_listed = |index: usize| match (&old, &new) {
+        (Some(old), Some(new)) => {
+            old.get(index) != new.get(index) && !table.columns[index].is_masked
+        }
         _ => !is_key(index),
     };
     RowDifference {

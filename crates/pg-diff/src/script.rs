@@ -156,6 +156,12 @@ pub(crate) async fn read_differences(
         });
         let oids = list_oids(leaves);
         for pair in table.columns.iter().filter(|pair| pair.new.is_none()) {
+            if pair.is_masked || comparison.request.condition.is_some() {
+                return Err(refuse_request(format!(
+                    "a script would recreate column {}.{} without some of its values; omit --where, and select that column",
+                    table.old.name, pair.old.quoted_name
+                )));
+            }
             for &oid in &oids {
                 let query = "SELECT attnum FROM pg_attribute WHERE attrelid = $1 AND attname = $2";
                 let numbers: Vec<i16> = comparison
@@ -316,6 +322,15 @@ async fn spool_differences(
             Pair::Changed { old, new } => (table.parse_row(old), Some(table.parse_row(new))),
             Pair::Added(_) => continue,
         };
+        if let Some(new) = &new {
+            let masked = table
+                .columns
+                .iter()
+                .enumerate()
+                .skip(table.key_orders.len())
+                .filter(|(_, it)| it.is_masked);
+            masked.for_each(|(index, _)| old.values[index] = new.values[index]);
+        }
         let mut id_flags = 0;
         if let Some(new) = new.as_ref().filter(|_| !overwrites) {
             let mut is_left = false;

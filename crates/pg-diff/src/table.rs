@@ -39,6 +39,8 @@ pub(crate) struct Table {
     pub name: String,
     pub is_partitioned: bool,
     key_names: Vec<String>,
+    /// Quoted for SQL.
+    pub column_names: Vec<String>,
     /// At every level.
     pub partition_names: Vec<String>,
     /// It has a virtual column, or values such as `regclass` whose text is another object's name.
@@ -54,6 +56,8 @@ pub(crate) struct ColumnPair {
     pub new: Option<Column>,
     /// In a script, the expression that replaces the text of the old row `t` if a referenced object was renamed.
     pub renamed_text: Option<String>,
+    /// A difference in it does not count.
+    pub is_masked: bool,
 }
 
 pub(crate) struct TablePair {
@@ -67,6 +71,8 @@ pub(crate) struct TablePair {
     pub is_added: bool,
     /// For the old row `t`: each is a column's index if its value changes on its way through text, or else NULL.
     pub lossy_text_checks: Vec<String>,
+    /// For the row `t` of the old and of the new branch: the request's condition.
+    pub conditions: [String; 2],
 }
 
 /// A row of `TablePair::select_sorted_rows`.
@@ -78,6 +84,8 @@ pub(crate) struct ParsedRow<'a> {
     pub leaf: &'a str,
     /// The results of `TablePair::lossy_text_checks`.
     pub lossy_indexes: Vec<usize>,
+    /// It satisfies the request's condition.
+    pub is_match: bool,
 }
 
 impl Table {
@@ -198,6 +206,7 @@ pub(crate) async fn match_columns(
             old,
             new,
             renamed_text: None,
+            is_masked: false,
         });
     }
     for pair in pairs.iter_mut().filter(|pair| pair.new.is_none()) {
@@ -259,6 +268,7 @@ impl TablePair {
             old: column.clone(),
             new: Some(column),
             renamed_text: None,
+            is_masked: false,
         });
         Ok(Self {
             is_added: true,
@@ -306,6 +316,7 @@ impl TablePair {
             key_orders,
             is_added: false,
             lossy_text_checks: Vec::new(),
+            conditions: ["true", "true"].map(str::to_owned),
         })
     }
 
@@ -336,7 +347,9 @@ impl TablePair {
             );
         }
         format!(
-            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, t.tableoid::regclass::text, {lossy_indexes} FROM {source} ORDER BY {sort_keys}"
+            "SELECT {keys}, {values}, t.ctid::text, t.xmin::text, t.tableoid::regclass::text, {lossy_indexes}, ({})::text \
+             FROM {source} ORDER BY {sort_keys}",
+            self.conditions[side as usize]
         )
     }
 
@@ -347,6 +360,7 @@ impl TablePair {
             values,
             header: [extras[0], extras[1]],
             leaf: extras[2].unwrap_or_default(),
+            is_match: extras[4] == Some("true"),
             lossy_indexes: extras[3]
                 .unwrap_or_default()
                 .split(' ')

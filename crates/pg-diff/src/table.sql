@@ -6,6 +6,7 @@ SELECT c.oid::int8 AS oid, c.oid::regclass AS name, relkind = 'p' AS is_partitio
              SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, number))
              FROM (SELECT conrelid, conkey FROM ancestors JOIN pg_constraint ON conrelid = relation AND contype = 'p'
                    ORDER BY depth, conrelid LIMIT 1) primary_key, unnest(conkey) number) AS key_names,
+       ARRAY(SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS column_names,
        ARRAY(SELECT relid FROM pg_partition_tree(c.oid) WHERE level > 0) AS partition_names,
        EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') OR named_types <> '{}' AS has_catalog_dependent_text,
        array_remove(named_types, 'aclitem') AS reference_types,

@@ -8,6 +8,7 @@ mod index;
 mod key;
 mod listing;
 mod pages;
+mod positions;
 mod search;
 mod table;
 mod timeline;
@@ -16,6 +17,7 @@ mod windows;
 
 pub use listing::read_history;
 pub use pages::{Pages, Services};
+pub use positions::read_versions;
 pub use table::Table;
 
 use outcomes::{ErrorCode, OperationError};

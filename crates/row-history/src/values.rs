@@ -61,6 +61,31 @@ pub async fn format_tuples(
     (table, heap): (&Table, &Relation),
     tuples: &[(&[u8], Lsn)],
 ) -> Result<Vec<Vec<Value>>> {
+    let root = table.get_root();
+    let names = Vec::from_iter(root.iter_live_columns().map(|it| it.quoted_name.clone()));
+    let rows = evaluate_tuples(pages, session, (table, heap), tuples, &names).await?;
+    let name_values = |texts: Vec<Option<String>>| {
+        let values = root
+            .iter_live_columns()
+            .zip(texts)
+            .map(|(column, text)| Value {
+                column_number: column.number,
+                column_name: column.name.clone(),
+                text,
+            });
+        values.collect()
+    };
+    Ok(rows.into_iter().map(name_values).collect())
+}
+
+/// Returns the output text of each of `expressions`, which read the row `t`, for each of `tuples`.
+pub(crate) async fn evaluate_tuples(
+    pages: &Pages<'_, impl Services>,
+    session: &Session,
+    (table, heap): (&Table, &Relation),
+    tuples: &[(&[u8], Lsn)],
+    expressions: &[String],
+) -> Result<Vec<Vec<Option<String>>>> {
     #[derive(Deserialize)]
     struct Row {
         texts: Vec<Option<String>>,
@@ -85,7 +110,7 @@ pub async fn format_tuples(
     let external_datums: HashMap<_, _> = reads.try_collect().await?;
 
     let root = table.get_root();
-    let (mut arrays, mut sources, mut texts) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut arrays, mut sources, mut values) = (Vec::new(), Vec::new(), Vec::new());
     for column in root.iter_live_columns() {
         let index = heap.find_column_index(&column.name)?;
         let datums = rows
@@ -105,14 +130,16 @@ pub async fn format_tuples(
             column.format_unpacking(arrays.len())
         ));
         let value = heap.columns[index].expression.as_ref().unwrap_or(name);
-        // `IS NULL` is also true of a composite value whose fields are NULL.
-        texts.push(format!(
-            "CASE num_nulls({value}) WHEN 0 THEN format('%s', {value}) COLLATE \"C\" END"
-        ));
+        values.push(format!("{value} AS {name}"));
     }
+    // `IS NULL` is also true of a composite value whose fields are NULL.
+    let texts = expressions
+        .iter()
+        .map(|it| format!("CASE num_nulls({it}) WHEN 0 THEN format('%s', {it}) COLLATE \"C\" END"));
     let query = format!(
-        "SELECT ARRAY[{}] AS texts FROM (SELECT {}) t",
-        texts.join(", "),
+        "SELECT ARRAY[{}]::text[] AS texts FROM (SELECT {} FROM (SELECT {}) t) t",
+        Vec::from_iter(texts).join(", "),
+        values.join(", "),
         sources.join(", ")
     );
     let parameters = Vec::from_iter(arrays.iter().map(|it| it as &(dyn ToSql + Sync)));
@@ -120,18 +147,7 @@ pub async fn format_tuples(
     if rows.len() != tuples.len() {
         return Err(report_damage("the text of rows"));
     }
-    let name_values = |row: Row| {
-        let values = root
-            .iter_live_columns()
-            .zip(row.texts)
-            .map(|(column, text)| Value {
-                column_number: column.number,
-                column_name: column.name.clone(),
-                text,
-            });
-        values.collect()
-    };
-    Ok(rows.into_iter().map(name_values).collect())
+    Ok(rows.into_iter().map(|row| row.texts).collect())
 }
 
 async fn read_external_datum(

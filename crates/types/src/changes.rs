@@ -30,6 +30,38 @@ pub enum CommitSelection {
     Commits(Vec<Lsn>),
     /// The commits that are stamped after `since`, and at or before `until`.
     Period { since: Timestamp, until: Timestamp },
+    /// Those of such a period whose sessions match, and those with changes whose session is unknown. Each has its
+    /// `provenance` if the log does. The result has no `counts`. Needs format version 3.
+    Sessions {
+        since: Timestamp,
+        until: Timestamp,
+        filter: SessionFilter,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SessionFilter {
+    pub role: Option<String>,
+    pub application_name: Option<String>,
+}
+
+impl SessionFilter {
+    pub fn matches_session(&self, session: &provenance::Session) -> bool {
+        self.role.iter().all(|it| *it == session.role)
+            && self
+                .application_name
+                .iter()
+                .all(|it| *it == session.application_name)
+    }
+}
+
+impl CommitSelection {
+    pub fn get_since(&self) -> Option<Timestamp> {
+        match *self {
+            Self::Commits(_) => None,
+            Self::Period { since, .. } | Self::Sessions { since, .. } => Some(since),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Plans the action of each staged change, and collects the conflicts.
 
 use crate::transaction::Transaction;
+use outcomes::ErrorCode;
 use pg_session::Session;
 use undo_plan::Result;
 use undo_plan::sql::{force_nested_loops, join_list};
@@ -10,6 +11,7 @@ use undo_plan::statements::actions::{
 };
 use undo_plan::statements::constraints::{CONFLICTS, SKIPPED, format_violation};
 use undo_plan::statements::direct_updates::iter_assigned_columns;
+use undo_plan::statements::tracing::format_is_missing_insert;
 use undo_plan::statements::wide_tables::pack_plan;
 use undo_plan::target::Target;
 
@@ -104,4 +106,31 @@ pub(crate) async fn plan_actions(
         "INSERT INTO {CONFLICTS} SELECT {ID}, {CONFLICT} FROM {plan} WHERE {CONFLICT} IS NOT NULL"
     );
     transaction.run_statement(statement).await
+}
+
+/// Ends the attempt if an inserted row is missing. Only the log tells whether it was deleted, which is no conflict.
+pub(crate) async fn request_tracing(
+    transaction: &mut Transaction<'_>,
+    targets: &[Target<'_>],
+) -> Result<()> {
+    let traced_count = transaction.traced_oids.len();
+    for target in targets
+        .iter()
+        .filter(|it| !it.is_traced && it.has_inserts())
+    {
+        let query = format!(
+            "SELECT EXISTS (SELECT FROM {} s WHERE id IN (SELECT id FROM {CONFLICTS}) AND {})",
+            target.staging,
+            format_is_missing_insert(target)
+        );
+        if transaction.session.query_values(&query, &[]).await?[0] {
+            transaction.traced_oids.insert(target.table.oid);
+        }
+    }
+    if transaction.traced_oids.len() > traced_count {
+        return Err(ErrorCode::Conflict.with_message(
+            "nothing was changed, because inserted rows were deleted meanwhile; repeat the command",
+        ));
+    }
+    Ok(())
 }

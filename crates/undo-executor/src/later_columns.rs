@@ -6,10 +6,12 @@
 use crate::converted_columns::{Conversion, list_converted_columns};
 use crate::expressions::{ComputedColumn, Expression, compute_columns};
 use crate::initial_values::{AddedColumns, InitialValue};
+use crate::privileges::plan_row_security_bypass;
 use crate::transaction::Transaction;
 use outcomes::{OperationError, RowChangeKind, UndoColumn, UndoColumnAction};
 use pg_session::Session;
 use std::collections::{BTreeMap, BTreeSet};
+use undo_facts::catalog::find_table;
 use undo_facts::catalog::list_columns;
 use undo_facts::definitions::SchemaReversal;
 use undo_facts::ledger::has_reversed_table;
@@ -22,6 +24,7 @@ use undo_plan::options::Options;
 use undo_plan::positions::Cut;
 use undo_plan::refusals::{refuse_request, refuse_reversal};
 use undo_plan::sql::{format_nullable, join_list, join_with};
+use undo_plan::statements::apply::disable_replica_triggers;
 use undo_plan::statements::stage::{MOVES, REPLACEMENTS};
 use undo_plan::target::Target;
 
@@ -162,6 +165,7 @@ impl<'a> LaterColumns<'a> {
         &mut self,
         transaction: &Transaction<'_>,
         target: &mut Target<'_>,
+        reversals: &[SchemaReversal],
     ) -> Result<Option<String>> {
         let Some(history) = target.history else {
             return Ok(None);
@@ -183,7 +187,7 @@ impl<'a> LaterColumns<'a> {
                 self.snapshots,
                 target,
                 index,
-                self.options.only.is_some(),
+                self.options.is_partial(),
             )
             .await?;
             let (batch, mut computed) = (&target.batches[index], Vec::new());
@@ -197,6 +201,12 @@ impl<'a> LaterColumns<'a> {
                     column,
                     source_index.is_none() || conversion.is_some(),
                 );
+                // `fill_required_columns` applies that assignment, to other rows.
+                let mut recreated = reversals.iter().flat_map(|it| &it.recreated_columns);
+                let is_required = recreated.any(|it| {
+                    it.is_required && (it.table_oid, &it.name) == (history.oid, &column.name)
+                });
+                let assigned = assigned.filter(|_| !is_required);
                 let name = &column.quoted_name;
                 let (expression, action) = match (assigned, conversion) {
                     (_, Some(Conversion::WithinStep)) => {
@@ -416,6 +426,55 @@ impl<'a> LaterColumns<'a> {
             &causes,
             &format!("an expression of a row's old columns ({names})"),
         ))
+    }
+
+    /// Gives the value of `--set` to the rows that were inserted while a recreated `NOT NULL` column was missing.
+    pub async fn fill_required_columns(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        reversals: &[SchemaReversal],
+    ) -> Result<()> {
+        let (session, has_assignments) = (transaction.session, !self.assignments.is_empty());
+        let recreated = reversals.iter().flat_map(|it| &it.recreated_columns);
+        for recreated in recreated.filter(|it| it.is_required && has_assignments) {
+            let oid = recreated.table_oid;
+            let (table, columns) =
+                tokio::try_join!(find_table(session, oid), list_columns(session, oid))?;
+            let Some((table, column)) =
+                table.zip(columns.iter().find(|it| it.name == recreated.name))
+            else {
+                continue;
+            };
+            let names = self.list_table_names(session, &[oid]).await?;
+            let Some(text) = self
+                .find_expression(&names, column, true)
+                .filter(|it| !is_default(it))
+            else {
+                continue;
+            };
+            let value = Expression::from_assignment(text)
+                .evaluate_constant(session, column)
+                .await?;
+            let update = format!(
+                "UPDATE ONLY {} SET {1} = {2} WHERE num_nulls({1}) = 1",
+                table.name,
+                column.quoted_name,
+                format_nullable(&value)
+            );
+            let bypass = plan_row_security_bypass(session, &[oid]).await?;
+            transaction.add_to_script(bypass.begin);
+            transaction
+                .run_statements(disable_replica_triggers(&table, vec![update]))
+                .await?;
+            transaction.add_to_script(bypass.end);
+            self.reported.insert(describe_column(
+                &table.root_name,
+                column,
+                UndoColumnAction::Defaulted,
+                Some(text),
+            ));
+        }
+        Ok(())
     }
 
     /// Returns parameter $2 of `alignment.sql`: the value of each column that a returning partition with rows lacks.

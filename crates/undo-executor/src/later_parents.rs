@@ -9,11 +9,14 @@ use crate::tracing::Tracing;
 use crate::transaction::Transaction;
 use pg_session::Session;
 use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use types::RelationId;
 use undo_facts::catalog::{list_columns, load_column_types};
 use undo_facts::ledger::list_reversed_tables;
+use undo_facts::lineage::CommitPages;
+use undo_facts::rewrites::find_relation;
 use undo_facts::sessions::open_session;
 use undo_plan::Result;
 use undo_plan::catalog::{Column, ForeignKey};
@@ -68,6 +71,8 @@ struct Parent {
     id: i64,
     key: Vec<String>,
     table_oid: u32,
+    versions: Vec<u32>,
+    child_ids: Vec<u64>,
 }
 
 /// The row that has the key of the parent `id` in one snapshot.
@@ -330,8 +335,11 @@ impl ParentCheck<'_, '_> {
             .compare_parents([before.as_ref(), head.as_ref()], &parents)
             .await?;
         parents.retain(|it| since_start.get(&it.id) != Some(&true));
+        let mut later_ids = self
+            .extract_newer_children(step, head.as_ref(), &keys, &mut parents)
+            .await?;
         if parents.is_empty() {
-            return Ok(Vec::new());
+            return Ok(later_ids);
         }
         // The row that had the key after the step continues the parent if the step inserted it with equal
         // values, or if an undo has given it the parent's values, which it does by an update.
@@ -348,7 +356,90 @@ impl ParentCheck<'_, '_> {
             Some(false) => true,
             None => since_start.contains_key(id),
         });
-        Ok(parents.iter().map(|it| it.id).collect())
+        later_ids.extend(parents.iter().map(|it| it.id));
+        Ok(later_ids)
+    }
+
+    /// Returns the earliest cut at which a child of `parent` had its reference, unless one is older than its step.
+    fn find_reference_cut(&self, parent: &Parent) -> Option<Cut> {
+        let find_cut = |id: &u64| {
+            let mut steps = self.targets.iter().flat_map(Target::iter_interleaved_steps);
+            let lifetime = steps.find_map(|(_, it)| it.lifetimes.get(id))?;
+            lifetime.start.map(|_| lifetime.first_write)
+        };
+        let cuts: Option<Vec<Cut>> = parent.child_ids.iter().map(find_cut).collect();
+        cuts?.into_iter().min_by_key(|cut| cut.lsn)
+    }
+
+    /// Removes those `parents` whose children all are newer than the start of `step`. Returns the IDs of the ones that
+    /// are not the row which had their key when the first child lost its old version.
+    async fn extract_newer_children(
+        &mut self,
+        step: &Range<Cut>,
+        head: Option<&ParentTable<'_>>,
+        keys: &[ReferencedKey],
+        parents: &mut Vec<Parent>,
+    ) -> Result<Vec<i64>> {
+        let mut newer = Vec::new();
+        for parent in std::mem::take(parents) {
+            match self.find_reference_cut(&parent) {
+                Some(cut) => newer.push((cut, parent)),
+                None => parents.push(parent),
+            }
+        }
+        if newer.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (session, snapshots) = (self.transaction.session, self.tracing.snapshots);
+        let mut files = Vec::new();
+        for oid in BTreeSet::from_iter(newer.iter().map(|(_, it)| it.table_oid)) {
+            files.extend(find_relation(session, oid).await?.map(|it| it.file));
+        }
+        let xids = HashSet::<_>::from_iter(newer.iter().flat_map(|(_, it)| &it.versions).copied());
+        let (mut pages, mut commit_lsns) = (
+            CommitPages::new(snapshots, step.clone(), files),
+            HashMap::new(),
+        );
+        while let Some(commits) = pages.read_page().await? {
+            for commit in commits {
+                let own_xids = commit
+                    .subtransactions
+                    .into_iter()
+                    .chain([commit.full_xid as u32]);
+                commit_lsns.extend(
+                    own_xids
+                        .filter(|it| xids.contains(it))
+                        .map(|xid| (xid, commit.after)),
+                );
+            }
+        }
+        // A version that is older than the child's change needs no snapshot.
+        let mut groups = BTreeMap::<_, (Cut, Vec<_>)>::new();
+        for (cut, parent) in newer {
+            let is_older = |xid| commit_lsns.get(xid).is_some_and(|lsn| *lsn <= cut.lsn);
+            if !parent.versions.iter().all(is_older) {
+                groups
+                    .entry(cut.lsn)
+                    .or_insert((cut, Vec::new()))
+                    .1
+                    .push(parent);
+            }
+        }
+        let mut later_ids = Vec::new();
+        for (cut, group) in groups.into_values() {
+            let earlier =
+                ParentTable::open_snapshot(self.tracing, cut, self.key, keys, true).await?;
+            let is_same = self
+                .compare_parents([earlier.as_ref(), head], &group)
+                .await?;
+            later_ids.extend(
+                group
+                    .iter()
+                    .map(|it| it.id)
+                    .filter(|id| is_same.get(id) != Some(&true)),
+            );
+        }
+        Ok(later_ids)
     }
 
     /// Returns a query for the IDs of the children that would refer to another row, or `None` if no child is
@@ -388,8 +479,9 @@ impl ParentCheck<'_, '_> {
             }
             let before = open_session(self.tracing.snapshots, step.start.lsn).await?;
             let earlier_xids: Vec<i64> = before.query_values(LIST_COMMITTED, &[&xids]).await?;
-            let query =
-                format!("SELECT DISTINCT id, key, table_oid {rows} AND version <> ALL ($1)");
+            let query = format!(
+                "SELECT DISTINCT id, key, table_oid, versions, child_ids {rows} AND version <> ALL ($1)"
+            );
             let parents: Vec<Parent> = session.query_records(&query, &[&earlier_xids]).await?;
             if !parents.is_empty() {
                 later_ids.extend(self.list_later_parents(step, head, parents).await?);

@@ -65,7 +65,7 @@ pub(crate) async fn find_reversed_entries(
     session: &Session,
     table_oid: u32,
 ) -> Result<Option<String>> {
-    let [Range { start, end }] = &ledger.commits[..] else {
+    let ([Range { start, end }], false) = (&ledger.commits[..], ledger.has_other_commits) else {
         return Ok(None);
     };
     let entries = format!(

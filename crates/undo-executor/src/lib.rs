@@ -4,6 +4,7 @@
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
 pub mod applied_requests;
+pub mod conditions;
 mod conflicts;
 mod converted_columns;
 mod definitions;
@@ -31,6 +32,7 @@ mod transaction;
 mod unchecked_children;
 
 use crate::applied_requests::{read_applied_result, record_applied_result};
+use crate::conflicts::request_tracing;
 use crate::conflicts::{
     collect_skipped_changes, create_conflict_table, has_conflicts, plan_actions,
 };
@@ -47,6 +49,8 @@ use crate::recreated_columns::match_columns;
 use crate::recreated_objects::update_references;
 use crate::replacement_halves::write_half_entry;
 use crate::replacements::check_children;
+use crate::replacements::check_lifetimes;
+use crate::report::list_rows;
 use crate::report::{count_conflicts, count_reversed, list_conflicts, reject_table};
 use crate::roles::check_role_names;
 use crate::sequences::{advance_restarted_sequences, advance_sequence, list_lagging_sequences};
@@ -112,6 +116,8 @@ const SET_TEMP_BUFFERS: &str = "SET temp_buffers = '512MB'";
 
 pub struct Executor<'a> {
     pub facts: &'a Facts,
+    /// The result shows the values of some rows.
+    pub lists_rows: bool,
 }
 
 impl Executor<'_> {
@@ -137,10 +143,11 @@ impl Executor<'_> {
         output: &mut Output,
     ) -> Result<UndoResult> {
         session.run_statements(SET_TEMP_BUFFERS).await?;
-        let mut attempt_count = 1;
+        let (mut attempt_count, mut traced_oids) = (1, Default::default());
         let (mut transaction, mut result) = loop {
             let mut transaction =
                 Transaction::new(session, &self.facts.spool, mode == UndoMode::Sql);
+            transaction.traced_oids = traced_oids;
             // A script cannot be repeated after an error.
             let is_optimistic = attempt_count == 1 && mode != UndoMode::Sql;
             let attempt = self.run_transaction(&mut transaction, snapshots, is_optimistic, output);
@@ -156,7 +163,7 @@ impl Executor<'_> {
             {
                 return Err(error);
             }
-            attempt_count += 1;
+            (attempt_count, traced_oids) = (attempt_count + 1, transaction.traced_oids);
         };
         result.is_applied = mode == UndoMode::Apply && result.error.is_none();
         if result.is_applied {
@@ -268,6 +275,7 @@ impl Executor<'_> {
         if let Some(objects) = &self.facts.large_objects {
             stage_objects(objects, transaction).await?;
         }
+        self.select_matching_rows(transaction, &targets).await?;
         let sets = self.list_staged_sets(&targets);
         let is_refilled = |target: &Target| has_refills(reversals, target.history);
         for (index, set) in sets.iter().enumerate() {
@@ -315,6 +323,9 @@ impl Executor<'_> {
             is_optimistic,
         )
         .await?;
+        if tracing.is_some() {
+            request_tracing(transaction, &targets).await?;
+        }
         for target in &targets {
             if is_refilled(target) {
                 check_refills(transaction, target).await?;
@@ -330,9 +341,7 @@ impl Executor<'_> {
             .as_ref()
             .filter(|_| self.facts.options.skips_conflicts)
         {
-            tracing
-                .check_moves(transaction, &targets, &self.facts.unpaired_moves)
-                .await?;
+            tracing.check_moves(transaction, &targets).await?;
         }
         let mut listed_ids = Vec::new();
         let has_conflicts = count_conflicts(session, &mut result).await? > 0;
@@ -349,6 +358,11 @@ impl Executor<'_> {
                     &mut listed_ids,
                 )
                 .await?;
+            }
+        }
+        if self.lists_rows {
+            for (target, set) in targets.iter().zip(&sets) {
+                list_rows(session, target, &set.key, &mut result.rows).await?;
             }
         }
         let conflict_count_max = if self.facts.options.skips_conflicts {
@@ -383,6 +397,9 @@ impl Executor<'_> {
         transaction.run_statements(lifted_checks).await?;
         let mut values = "{}".to_owned();
         if let Some(mut columns) = later_columns {
+            columns
+                .fill_required_columns(transaction, reversals)
+                .await?;
             values = columns
                 .read_partition_values(transaction, &targets, reversals)
                 .await?;
@@ -416,7 +433,14 @@ impl Executor<'_> {
             }
             transaction.add_to_script(bypass.end);
             if let Some(steps) = &self.facts.step_cuts {
-                check_recreated_keys(transaction, &tracing, &targets, steps).await?;
+                check_recreated_keys(
+                    transaction,
+                    &tracing,
+                    &targets,
+                    steps,
+                    &schema.converted_oids,
+                )
+                .await?;
             }
         }
         schema.set_final_names(transaction).await?;
@@ -458,9 +482,13 @@ impl Executor<'_> {
                     load_target(session, table, &changes.batches, history, targets.len()).await?;
                 let mut reason = None;
                 if let Some(columns) = &mut later_columns {
-                    reason = columns.adapt_target(transaction, &mut target).await?;
+                    reason = columns
+                        .adapt_target(transaction, &mut target, reversals)
+                        .await?;
                 }
-                target.is_traced = target.needs_tracing(self.facts.options.merges_columns);
+                target.mask_columns(&self.facts.masked_columns);
+                target.is_traced = target.needs_tracing(self.facts.options.merges_columns)
+                    || transaction.traced_oids.contains(&target.table.oid);
                 if let Some(ledger) = self
                     .facts
                     .ledger
@@ -519,7 +547,7 @@ impl Executor<'_> {
         // The other half of such a move would be reversed alone.
         for (root_oid, name) in rejected_moves {
             let mut histories = targets.iter().filter_map(|it| it.history);
-            if (self.facts.options.only.is_some() || self.facts.options.skips_conflicts)
+            if (self.facts.options.is_partial() || self.facts.options.skips_conflicts)
                 && histories.any(|it| it.root_oid == root_oid)
             {
                 return Err(refuse_reversal(format!(
@@ -556,7 +584,7 @@ impl Executor<'_> {
                 ledger.check_overlap(
                     &target.staging,
                     &target.format_oid(),
-                    self.facts.options.only.is_some(),
+                    self.facts.options.is_partial(),
                 )
             }));
         }
@@ -574,9 +602,12 @@ impl Executor<'_> {
                 ledger,
                 keys,
                 targets,
-                self.facts.options.only.is_some(),
+                self.facts.options.is_partial()
+                    || ledger.has_other_commits
+                    || !self.facts.options.excluded_tables.is_empty(),
             )
             .await?;
+            check_lifetimes(transaction, keys, targets).await?;
             check_parents(transaction, tracing, keys, targets).await?;
         }
         if !is_optimistic || has_conflicts(transaction.session).await? {

@@ -6,6 +6,7 @@
 use crate::older_children::format_older_children;
 use crate::tracing::Tracing;
 use crate::transaction::Transaction;
+use pg_session::spool::LineWriter;
 use types::Lsn;
 use undo_facts::sessions::open_session;
 use undo_plan::Result;
@@ -14,11 +15,13 @@ use undo_plan::ledger::Ledger;
 use undo_plan::positions::Cut;
 use undo_plan::sql::{join_list, join_with};
 use undo_plan::statements::constraints::CONFLICTS;
+use undo_plan::statements::foreign_keys::check_restored_parents;
 use undo_plan::statements::foreign_keys::{
     format_parent_reason, select_replaced_references, select_restored_references,
 };
 use undo_plan::target::{Target, list_step_cuts};
 
+const LIFETIMES: &str = "pg_temp.undo_lifetimes";
 const REFERENCES: &str = "pg_temp.undo_replaced_references";
 
 /// Those of the 32-bit transaction IDs $1 that had committed when a snapshot compute started. That compute
@@ -137,4 +140,42 @@ INSERT INTO {CONFLICTS} SELECT id, CASE WHEN removal_id IS NULL THEN reason END,
         transaction.run_statement(statements).await?;
     }
     Ok(())
+}
+
+/// Where other commits lie within a step, a key may have passed through several rows in it.
+pub(crate) async fn check_lifetimes(
+    transaction: &mut Transaction<'_>,
+    keys: &[ForeignKey],
+    targets: &[Target<'_>],
+) -> Result<()> {
+    let checks = Vec::from_iter(
+        keys.iter()
+            .filter_map(|key| check_restored_parents(key, targets, LIFETIMES)),
+    );
+    let steps = Vec::from_iter(targets.iter().flat_map(Target::iter_interleaved_steps));
+    if checks.is_empty() || steps.is_empty() {
+        return Ok(());
+    }
+    let mut writer = LineWriter::new(transaction.spool);
+    for (id, lifetime) in steps.into_iter().flat_map(|(_, it)| &it.lifetimes) {
+        let start = lifetime.start.unwrap_or(Lsn::ZERO);
+        for number in [
+            *id,
+            start.0,
+            lifetime.first_write.lsn.0,
+            lifetime.last_write.0,
+        ] {
+            writer.write_field(number.to_string().as_bytes());
+        }
+        writer.end_line().await?;
+    }
+    let columns = "id int8, start int8, first_write int8, last_write int8";
+    transaction.create_table(LIFETIMES, columns).await?;
+    transaction
+        .load_rows(LIFETIMES.to_owned(), &writer.into_extents().await?)
+        .await?;
+    transaction
+        .run_statement(format!("ANALYZE {LIFETIMES}"))
+        .await?;
+    transaction.run_statements(checks).await
 }

@@ -1,5 +1,6 @@
 //! Counts the executor's actions and lists its conflicts.
 
+use outcomes::{Change, ColumnValues, RowDifference, UNDO_ROWS_LISTED_MAX};
 use outcomes::{RowChangeKind, UNDO_CONFLICTS_LISTED_MAX, UndoConflict, UndoResult, UndoTable};
 use pg_session::Session;
 use pg_session::spool::Spool;
@@ -9,6 +10,9 @@ use undo_plan::changes::{HEADER_FIELD_COUNT, TableChanges, TableHistory};
 use undo_plan::sql::decode_field;
 use undo_plan::statements::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use undo_plan::statements::counts::format_kind;
+use undo_plan::statements::counts::select_listed_rows;
+use undo_plan::statements::counts::shorten_value;
+use undo_plan::target::Target;
 
 /// Counts the actions that reverse the rows `s` of `changes` that satisfy `condition`.
 pub(crate) async fn count_actions(
@@ -130,6 +134,59 @@ pub(crate) async fn reject_table(
                 }
             }
         }
+    }
+    Ok(())
+}
+
+#[derive(serde::Deserialize)]
+struct ListedRow {
+    key: ColumnValues,
+    /// By column, if the change has that version.
+    old: Option<Vec<Option<String>>>,
+    new: Option<Vec<Option<String>>>,
+    is_kept: Vec<bool>,
+}
+
+/// Adds the first reversed changes of `target` to `rows`. `key` is that of its `StagedSet`.
+pub(crate) async fn list_rows(
+    session: &Session,
+    target: &Target<'_>,
+    key: &str,
+    rows: &mut Vec<RowDifference>,
+) -> Result<()> {
+    if rows.len() == UNDO_ROWS_LISTED_MAX {
+        return Ok(());
+    }
+    let query = select_listed_rows(target, key, UNDO_ROWS_LISTED_MAX - rows.len());
+    for ListedRow {
+        key,
+        old,
+        new,
+        is_kept,
+    } in session.query_records(&query, &[]).await?
+    {
+        let change = match (&old, &new) {
+            (_, None) => Change::Missing,
+            (None, _) => Change::Added,
+            _ => Change::Changed,
+        };
+        let name_values = |values: Vec<Option<String>>| {
+            let columns = target.columns.iter().zip(values).zip(&is_kept);
+            let listed = columns.filter(|((column, _), is_kept)| match change {
+                Change::Changed => !**is_kept,
+                Change::Missing | Change::Added => !key.contains_key(&column.definition.name),
+            });
+            ColumnValues::from_iter(listed.map(|((column, value), _)| {
+                (column.definition.name.clone(), value.map(shorten_value))
+            }))
+        };
+        rows.push(RowDifference {
+            change,
+            table: target.table.root_name.clone(),
+            old: old.map(name_values),
+            new: new.map(name_values),
+            key,
+        });
     }
     Ok(())
 }

@@ -11,7 +11,9 @@ use pg_session::spool::{Extent, LineWriter};
 use std::collections::BTreeSet;
 use undo_plan::Result;
 use undo_plan::changes::{HEADER_FIELD_COUNT, STEP_SHIFT};
+use undo_plan::refusals::refuse_reversal;
 use undo_plan::sql::{continue_list, encode_field, join_list, join_with};
+use undo_plan::statements::stage::mask_updates;
 use undo_plan::statements::stage::{
     LINKS, MOVES, REPLACEMENTS, delete_empty_changes, join_steps, pair_deletes_with_inserts,
 };
@@ -31,6 +33,9 @@ pub(crate) async fn stage_changes(
         load_changes(transaction, target).await?;
         if let Some(tracing) = &mut tracing {
             tracing.link_steps(transaction, target).await?;
+        }
+        if target.has_masked_columns() {
+            transaction.run_statement(mask_updates(target)).await?;
         }
         set_initial_values(transaction, target, "true").await?;
         earlier_steps.extend(target.batches[1..].iter().map(|batch| batch.step_index));
@@ -99,6 +104,15 @@ pub(crate) async fn stage_changes(
         );
         transaction.run_statement(statement).await?;
     }
+    if let Some(target) = partitions.iter().find(|it| it.has_masked_columns()) {
+        let error = refuse_reversal(format!(
+            "only some columns of {}, because rows moved between its partitions; omit --column and --ignore-column",
+            target.table.root_name
+        ));
+        transaction
+            .refuse_rows(&format!("TABLE {MOVES}"), error)
+            .await?;
+    }
     for target in targets {
         let has_pairs = target.has_replacements();
         if has_pairs {
@@ -106,7 +120,7 @@ pub(crate) async fn stage_changes(
                 .run_statement(pair_deletes_with_inserts(target))
                 .await?;
         }
-        if has_pairs || target.batches[0].step_index > 0 {
+        if has_pairs || target.batches[0].step_index > 0 || target.has_masked_columns() {
             transaction
                 .run_statement(delete_empty_changes(target))
                 .await?;

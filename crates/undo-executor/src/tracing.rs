@@ -31,6 +31,7 @@ use undo_plan::sql::join_list;
 use undo_plan::statements::actions::{CONFLICT, ID, select_locked_row};
 use undo_plan::statements::constraints::{SKIPPED, format_is_reversed};
 use undo_plan::statements::stage::REPLACEMENTS;
+use undo_plan::statements::tracing::delete_vanished_inserts;
 use undo_plan::statements::tracing::{
     IS_FOLLOWED, TRACED_COLUMNS, format_is_traced_row, format_is_untraceable, replace_versions,
     select_untraceable,
@@ -56,6 +57,7 @@ pub(crate) struct Tracing<'a> {
     truncations: BTreeSet<(u32, u64)>,
     /// The tables with a staged delete and a staged insert that may be one row, which a step's rewrite copied.
     unlinked_oids: BTreeSet<u32>,
+    unpaired_moves: &'a BTreeSet<(u32, u64)>,
 }
 
 impl<'a> Tracing<'a> {
@@ -68,7 +70,7 @@ impl<'a> Tracing<'a> {
         let mut tracing = Self {
             snapshots,
             spool: &facts.spool,
-            selects_kind: facts.options.only.is_some(),
+            selects_kind: facts.options.is_partial(),
             ledger: facts.ledger.as_ref(),
             tracers: HashMap::new(),
             step_maps: HashMap::new(),
@@ -81,6 +83,7 @@ impl<'a> Tracing<'a> {
             saved_undos: HashMap::new(),
             truncations: BTreeSet::new(),
             unlinked_oids: BTreeSet::new(),
+            unpaired_moves: &facts.unpaired_moves,
         };
         let (mut steps, mut step_reads, mut head_reads) = (Vec::new(), Vec::new(), Vec::new());
         for (identity, history) in &facts.histories {
@@ -251,6 +254,11 @@ impl<'a> Tracing<'a> {
                 let filenode = step.files[0].map_or(0, |file| file.file_number);
                 tracer.advance_to(step.cuts.start, filenode).await?;
                 let is_earlier = format!("s.id >> {STEP_SHIFT} < {index} AND {IS_FOLLOWED}");
+                let preceded = step
+                    .interleaving
+                    .iter()
+                    .map(|it| PositionMap::Rows(it.preceded.clone()));
+                tracer.maps.extend(preceded);
                 apply_maps(transaction, staging, &tracer.maps, &is_earlier).await?;
                 // The next tracer gives its placeholders to other rows.
                 let untraceable = Absence::Untraceable.format_tid();
@@ -260,6 +268,19 @@ UPDATE {staging} s SET successor_id = l.id FROM {staging} l
 WHERE {is_earlier} AND l.id >> {STEP_SHIFT} = {index} AND l.old_tid = coalesce(s.traced_tid, s.new_tid)", format_is_untraceable()
                 );
                 transaction.run_statement(link).await?;
+                if step.interleaving.is_some() {
+                    let maps = self.read_step_maps(session, history.oid, step).await?;
+                    apply_maps(transaction, staging, &maps, &is_earlier).await?;
+                }
+            }
+            if let Some(details) = step
+                .interleaving
+                .as_ref()
+                .filter(|it| !it.overwritten.is_empty())
+            {
+                let is_own = format!("s.id >> {STEP_SHIFT} = {index} AND {IS_FOLLOWED}");
+                let map = PositionMap::Rows(details.overwritten.clone());
+                apply_maps(transaction, staging, &[map], &is_own).await?;
             }
             if step.may_copy_rows(batch) {
                 let maps = match self.step_maps.remove(&(history.oid, index)) {
@@ -351,9 +372,8 @@ FROM copies i WHERE d.ctid = delete_tid"
         &self,
         transaction: &mut Transaction<'_>,
         targets: &[Target<'_>],
-        unpaired_moves: &BTreeSet<(u32, u64)>,
     ) -> Result<()> {
-        for &(root_oid, step_index) in unpaired_moves {
+        for &(root_oid, step_index) in self.unpaired_moves {
             let partitions = Vec::from_iter(targets.iter().filter(|it| {
                 it.history
                     .is_some_and(|history| history.root_oid == root_oid)
@@ -436,7 +456,15 @@ WHERE {IS_FOLLOWED} AND s.traced_tid IS NOT NULL",
             .await?;
         transaction
             .run_statement(replace_versions(target, &versions))
-            .await
+            .await?;
+        // Such an insert may be one half of an update.
+        let has_unpaired_halves = self.unlinked_oids.contains(&target.table.oid)
+            || self
+                .unpaired_moves
+                .iter()
+                .any(|(oid, _)| *oid == history.root_oid);
+        let statement = delete_vanished_inserts(target).filter(|_| !has_unpaired_halves);
+        transaction.run_statements(Vec::from_iter(statement)).await
     }
 }
 

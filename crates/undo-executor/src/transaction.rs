@@ -8,6 +8,7 @@ use futures::SinkExt;
 use outcomes::OperationError;
 use pg_session::spool::{Extent, Spool, spool_query};
 use pg_session::{Output, Session};
+use std::collections::HashSet;
 use std::sync::Arc;
 use types::names::{CONFINEMENT_SETTING, TRUSTED_STATEMENT_PREFIX};
 use undo_plan::Result;
@@ -30,6 +31,8 @@ pub(crate) struct Transaction<'a> {
     pub writes_script: bool,
     /// It has failed for a reason that another attempt would find too.
     pub is_refused: bool,
+    /// The tables whose inserted rows the next attempt must follow through the log.
+    pub traced_oids: HashSet<u32>,
 }
 
 impl<'a> Transaction<'a> {
@@ -40,6 +43,7 @@ impl<'a> Transaction<'a> {
             statements: Vec::new(),
             writes_script,
             is_refused: false,
+            traced_oids: HashSet::new(),
         }
     }
 

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use types::changes::{Commit, Operation};
+use types::provenance::{ColumnOperation, Conversion, FileContents};
 use types::{Lsn, RelationId};
 use undo_facts::catalog::list_foreign_keys;
 use undo_facts::ledger::list_new_oids;
@@ -135,12 +136,37 @@ impl RecreatedKey<'_> {
 }
 
 /// Returns the files in which `commit` may have taken a key from a row. A truncation or a rewrite creates a file.
-fn list_written_files(commit: &Commit) -> HashSet<RelationId> {
+/// `is_searched` tells whether the later writes of a copy are known.
+fn list_written_files(
+    commit: &Commit,
+    is_searched: impl Fn(RelationId) -> bool,
+) -> HashSet<RelationId> {
     let changes = commit.changes.iter();
     let writes =
         changes.filter(|it| !matches!(it.operation, Operation::Insert | Operation::CancelInsert));
+    let keeps_keys = |file: &RelationId| {
+        let statements = list_statements(commit).unwrap_or_default();
+        let mut columns = statements.iter().flat_map(|it| &it.columns);
+        let mut copies = statements.iter().flat_map(|it| &it.replaced_files);
+        copies.any(|it| {
+            it.old_file_number == file.file_number
+                && it.contents == FileContents::OrderedCopy
+                && is_searched(RelationId {
+                    file_number: it.new_file_number,
+                    ..*file
+                })
+        }) && !columns.any(|it| {
+            matches!(
+                it.operation,
+                ColumnOperation::Convert {
+                    conversion: Conversion::Expression,
+                    ..
+                }
+            )
+        })
+    };
     let dropped = commit.dropped_relations.iter().copied();
-    let replaced = dropped.filter(|_| !commit.created_relations.is_empty());
+    let replaced = dropped.filter(|file| !commit.created_relations.is_empty() && !keeps_keys(file));
     writes.map(|it| it.relation).chain(replaced).collect()
 }
 
@@ -210,7 +236,17 @@ async fn find_causes(
         if key.is_enforced_since(&end_schema, &head_schema) {
             key.end_lsn = steps.end.lsn;
         }
-        for file in key.parents.iter().filter_map(|it| it.file) {
+        let later = end_schema
+            .tables
+            .iter()
+            .filter(|table| key.parents.iter().any(|it| it.oid == table.oid));
+        for file in HashSet::<_>::from_iter(
+            key.parents
+                .iter()
+                .copied()
+                .chain(later)
+                .filter_map(|it| it.file),
+        ) {
             key_indexes.entry(file).or_default().push(index);
         }
     }
@@ -221,7 +257,7 @@ async fn find_causes(
         && let Some(commits) = pages.read_page().await?
     {
         for commit in commits {
-            let files = list_written_files(&commit);
+            let files = list_written_files(&commit, |file| key_indexes.contains_key(&file));
             for index in files.iter().filter_map(|it| key_indexes.get(it)).flatten() {
                 if commit.after <= keys[*index].end_lsn {
                     keys[*index].cause = Some(WRITTEN_PARENTS);
@@ -295,11 +331,13 @@ async fn refuse_later_children(
 }
 
 /// Checks each foreign key that the transaction has recreated. `steps` reaches from the first step to the last.
+/// The transaction has rewritten the tables `rewritten_oids`.
 pub(crate) async fn check_recreated_keys(
     transaction: &mut Transaction<'_>,
     tracing: &Tracing<'_>,
     targets: &[Target<'_>],
     steps: &Range<Cut>,
+    rewritten_oids: &[u32],
 ) -> Result<()> {
     let (session, snapshots) = (transaction.session, tracing.snapshots);
     let query = format!("SELECT EXISTS ({LIST_RECREATED_KEYS})");
@@ -309,8 +347,28 @@ pub(crate) async fn check_recreated_keys(
     let start = Schema::read_snapshot(snapshots, steps.start.lsn).await?;
     let mut keys = list_recreated_keys(session, &start).await?;
     find_causes(snapshots, &mut keys, steps, &start).await?;
-    for RecreatedKey { key, cause, .. } in &keys {
+    for RecreatedKey {
+        key,
+        cause,
+        end_lsn,
+        ..
+    } in &keys
+    {
         if let Some(cause) = cause {
+            // This transaction's rewrite has given every child its own `xmin`.
+            if *end_lsn == Lsn::MAX
+                && key
+                    .child
+                    .table_oids
+                    .iter()
+                    .any(|oid| rewritten_oids.contains(oid))
+            {
+                transaction.is_refused = true;
+                return Err(report_conflict(format!(
+                    "foreign key {} returns together with a conversion of {}, and {cause} since, so a row may refer to another row than it did",
+                    key.name, key.child.name
+                )));
+            }
             refuse_later_children(transaction, tracing, targets, (key, cause), steps.start).await?;
         }
     }

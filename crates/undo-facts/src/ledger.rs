@@ -31,7 +31,7 @@ pub async fn list_earlier_undos(session: &Session, table_oid: u32) -> Result<Vec
 SELECT xid, lower(lsns) AS start_lsn, upper(lsns) AS end_lsn,
   CASE WHEN entry_type IN ('replaced rows', 'unmerged') THEN positions END AS replaced_positions,
   CASE entry_type WHEN 'reinserted rows' THEN positions ELSE '{{}}' END AS reinserted_positions
-FROM (SELECT version::text::int8, range, entry_type, positions FROM entries, unnest(commits) range
+FROM (SELECT version::text::int8, range, entry_type, positions FROM entries, unnest(commits) range WHERE lower(range) >= 0
   UNION SELECT undo.undo_xid, undo.reversed_lsns, list.entry_type, list.positions
   FROM entries undo LEFT JOIN entries list ON list.positions IS NOT NULL AND list.undo_xid = undo.undo_xid
   WHERE undo.entry_type = 'reversed undo') undos (xid, lsns, entry_type, positions)"

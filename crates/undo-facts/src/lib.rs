@@ -6,8 +6,10 @@
 pub mod catalog;
 pub mod change_writer;
 pub mod column_history;
+mod conversions;
 pub mod definitions;
 mod earlier_undos;
+mod interleaving;
 pub mod large_objects;
 pub mod ledger;
 pub mod lineage;
@@ -18,6 +20,7 @@ pub mod rewrites;
 pub mod sequences;
 pub mod sessions;
 mod step;
+pub mod steps;
 pub mod tables;
 mod trigger_writes;
 mod versions;
@@ -28,11 +31,11 @@ use crate::large_objects::LargeObjects;
 use crate::ledger::list_reversed_keys;
 use crate::sessions::{SessionPool, Snapshots};
 use crate::step::StepReader;
-use crate::tables::select_tables;
+use crate::tables::{list_masked_columns, select_tables};
 use outcomes::UndoResult;
 use pg_session::spool::Spool;
 use pg_session::{Output, Session};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use types::Lsn;
@@ -44,26 +47,6 @@ use undo_plan::options::Options;
 use undo_plan::positions::Cut;
 use undo_plan::steps::Step;
 
-impl Facts {
-    pub fn new(options: Options) -> Result<Self> {
-        Ok(Self {
-            spool: Spool::create()?,
-            options,
-            schema_reversals: Vec::new(),
-            tables: BTreeMap::new(),
-            histories: BTreeMap::new(),
-            role_names: BTreeSet::new(),
-            unpaired_moves: BTreeSet::new(),
-            large_objects: None,
-            restarted_sequences: Vec::new(),
-            ledger: None,
-            step_cuts: None,
-            reports_progress: false,
-            initial_result: UndoResult::default(),
-        })
-    }
-}
-
 /// `steps` are in log order. A table that they do not know by its name is looked up at `head`.
 pub async fn read_facts(
     snapshots: &impl Snapshots,
@@ -73,28 +56,28 @@ pub async fn read_facts(
     options: Options,
     output: &mut Output,
 ) -> Result<Facts> {
-    let mut reader = StepReader {
-        facts: Facts::new(options)?,
-        output,
-        selection: None,
-        left_out_ids: HashMap::new(),
-        cascades: HashMap::new(),
-        step_count: steps.len(),
-        recreated_tables: HashMap::new(),
-        recreated_columns: HashMap::new(),
-    };
-    reader.facts.reports_progress = true;
-    let ledger = reader.facts.ledger.get_or_insert_default();
-    ledger.commits = steps.iter().map(|step| step.before..step.after).collect();
-    ledger.reversed_keys = list_reversed_keys(ledger, now).await?;
-    let first_lsn = steps.first().map_or(head, |step| step.before);
+    let mut reader = StepReader::new(Facts::new(options)?, output, steps.len());
+    let pools = steps
+        .last()
+        .map_or([head; 2], |step| [step.before, step.after]);
+    let pools = pools.map(|lsn| SessionPool::new(snapshots, lsn));
+    let other_pools = [steps.first().map_or(head, |step| step.before), head]
+        .map(|lsn| SessionPool::new(snapshots, lsn));
+    let options = &reader.facts.options;
+    if !options.tables.is_empty() {
+        reader.selection = Some(select_tables([&pools, &other_pools], &options.tables).await?);
+    }
+    reader.excluded_oids = select_tables([&pools, &other_pools], &options.excluded_tables).await?;
+    drop(other_pools);
+    reader.facts.masked_columns =
+        list_masked_columns(now, options, reader.selection.as_ref()).await?;
+    let mut ledger = Ledger::new(&steps, &reader.facts.masked_columns);
+    ledger.reversed_keys = list_reversed_keys(&ledger, now).await?;
+    (reader.facts.ledger, reader.facts.reports_progress) = (Some(ledger), true);
+    let mut last_pools = Some(pools);
     for (step_index, step) in steps.into_iter().enumerate().rev() {
-        let pools = [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));
-        let names = &reader.facts.options.tables;
-        if reader.selection.is_none() && !names.is_empty() {
-            let other_pools = [first_lsn, head].map(|lsn| SessionPool::new(snapshots, lsn));
-            reader.selection = Some(select_tables([&pools, &other_pools], names).await?);
-        }
+        let create_pools = || [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));
+        let pools = last_pools.take().unwrap_or_else(create_pools);
         reader.read_step(&pools, step, step_index as u64).await?;
     }
     reader.record_left_out_changes()?;
@@ -120,12 +103,35 @@ pub struct Facts {
     /// The OID of a partitioned table, and a step in which the halves of its moves may have different IDs.
     pub unpaired_moves: BTreeSet<(u32, u64)>,
     pub large_objects: Option<LargeObjects>,
-    /// From `sequences::list_restarted`.
+    /// From `list_restarted_sequences`.
     pub restarted_sequences: Vec<Sequence>,
     pub ledger: Option<Ledger>,
     /// For an undo, from the start of the first step to the end of the last.
     pub step_cuts: Option<Range<Cut>>,
+    /// The current table OID and `attnum` of each column that keeps its value in an updated row.
+    pub masked_columns: BTreeSet<(u32, i16)>,
     pub reports_progress: bool,
     /// The parts of the result that are known before the transaction.
     pub initial_result: UndoResult,
+}
+
+impl Facts {
+    pub fn new(options: Options) -> Result<Self> {
+        Ok(Self {
+            spool: Spool::create()?,
+            options,
+            schema_reversals: Vec::new(),
+            tables: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            role_names: BTreeSet::new(),
+            unpaired_moves: BTreeSet::new(),
+            large_objects: None,
+            restarted_sequences: Vec::new(),
+            ledger: None,
+            step_cuts: None,
+            masked_columns: BTreeSet::new(),
+            reports_progress: false,
+            initial_result: UndoResult::default(),
+        })
+    }
 }

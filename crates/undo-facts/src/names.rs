@@ -1,7 +1,8 @@
-//! Finds tables by the names that users type.
+//! Finds tables and columns by the names that users type.
 
 use outcomes::ErrorCode;
 use pg_session::Session;
+use std::collections::BTreeSet;
 use undo_plan::Result;
 use undo_plan::refusals::refuse_request;
 use undo_plan::sql::join_list;
@@ -26,6 +27,16 @@ WITH RECURSIVE descendants AS (
 SELECT pg_catalog.format('%I.%I', nspname, relname)
 FROM descendants JOIN pg_catalog.pg_class c ON c.oid = inhrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 WHERE relkind = 'r' AND relpersistence <> 't' AND NOT relispartition ORDER BY 1";
+
+/// The columns of the tables $1, or of all, that $2 names alone or with their table or one of its ancestors. NULL names all.
+const FIND_COLUMNS: &str = "
+WITH RECURSIVE tables (oid, ancestor) AS (
+  SELECT oid, oid FROM pg_catalog.pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 AND (oid = ANY ($1)) IS NOT FALSE
+  UNION SELECT oid, inhparent FROM tables JOIN pg_catalog.pg_inherits ON inhrelid = ancestor)
+SELECT DISTINCT ARRAY[attrelid::int8, attnum] FROM tables JOIN pg_catalog.pg_attribute ON attrelid = tables.oid
+JOIN pg_catalog.pg_class c ON c.oid = ancestor JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE attnum > 0 AND NOT attisdropped AND nspname <> 'information_schema' AND ($2::text IN (
+  attname::text, pg_catalog.concat_ws('.', relname, attname), pg_catalog.concat_ws('.', nspname, relname, attname))) IS NOT FALSE";
 
 /// Must be called outside a transaction, which an invalid SQL name would abort.
 pub async fn resolve_name(session: &Session, name: &str) -> Result<String> {
@@ -79,4 +90,60 @@ pub async fn list_descendants(session: &Session, name: &str) -> Result<Vec<Strin
 
 pub fn report_missing_table(session: &Session, name: &str) -> outcomes::OperationError {
     ErrorCode::NotFound.with_message(format!("branch {:?} has no table {name:?}", session.branch))
+}
+
+async fn find_columns(
+    session: &Session,
+    oids: &Option<Vec<u32>>,
+    name: Option<&str>,
+) -> Result<BTreeSet<(u32, i16)>> {
+    let columns: Vec<Vec<i64>> = session.query_values(FIND_COLUMNS, &[oids, &name]).await?;
+    Ok(columns
+        .iter()
+        .map(|it| (it[0] as u32, it[1] as i16))
+        .collect())
+}
+
+/// An exact name wins. Otherwise the text is an SQL name.
+async fn resolve_column(
+    session: &Session,
+    oids: &Option<Vec<u32>>,
+    name: &str,
+) -> Result<BTreeSet<(u32, i16)>> {
+    let mut columns = find_columns(session, oids, Some(name.trim())).await?;
+    if columns.is_empty() {
+        let query = "SELECT pg_catalog.array_to_string(pg_catalog.parse_ident($1), '.')";
+        match session.query_values::<String>(query, &[&name]).await {
+            Ok(names) => columns = find_columns(session, oids, Some(&names[0])).await?,
+            Err(error) if error.code != ErrorCode::InvalidValue => return Err(error),
+            // The text is no SQL name.
+            Err(_) => {}
+        }
+    }
+    if columns.is_empty() {
+        return Err(
+            ErrorCode::NotFound.with_message(format!("no selected table has a column {name:?}"))
+        );
+    }
+    Ok(columns)
+}
+
+/// Returns the table OID and `attnum` of each column of the tables `oids`, or of all, that `ignored_names` have
+/// or a list of `selected_names` lacks. Must be called outside a transaction.
+pub async fn find_masked_columns(
+    session: &Session,
+    [selected_names, ignored_names]: [&[String]; 2],
+    oids: Option<Vec<u32>>,
+) -> Result<BTreeSet<(u32, i16)>> {
+    let mut masked = BTreeSet::new();
+    if !selected_names.is_empty() {
+        masked = find_columns(session, &oids, None).await?;
+    }
+    for name in selected_names {
+        masked = &masked - &resolve_column(session, &oids, name).await?;
+    }
+    for name in ignored_names {
+        masked.extend(resolve_column(session, &oids, name).await?);
+    }
+    Ok(masked)
 }

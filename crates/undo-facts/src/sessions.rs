@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use pg_session::Session;
 use pg_session::session::{FORMAT_SETTINGS, SESSION_SETTINGS};
 use std::ops::{Deref, Range};
+use types::changes::Position;
 use types::changes::{ChangeQuery, ChangeSet};
 use types::sequences::SequenceExtrema;
 use types::{Lsn, RelationId};
@@ -17,11 +18,25 @@ const SCAN_SETTINGS: &str =
 /// Each rewrite or drop of a relation needs snapshot computes of its own. This many relations are read at once.
 pub const CONCURRENT_RELATION_COUNT: usize = 4;
 
+pub struct VersionQuery {
+    pub table_oid: u32,
+    /// The table has one definition here and at each of `versions`.
+    pub definition_lsn: Lsn,
+    /// Each has an LSN at which it is visible.
+    pub versions: Vec<(Position, Lsn)>,
+    /// They read the row `t`.
+    pub expressions: Vec<String>,
+}
+
+pub type VersionTexts = (u32, Vec<Option<String>>);
+
 /// The database at past positions of the log.
 pub trait Snapshots: Sync {
     /// May be called several times for one `lsn`, also concurrently.
     fn open_session(&self, lsn: Lsn) -> BoxFuture<'_, Result<Session>>;
     fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>>;
+    /// Reads row versions from their pages. Returns the `xmin` of each, and the texts of `query.expressions`.
+    fn read_versions(&self, query: VersionQuery) -> BoxFuture<'_, Result<Vec<VersionTexts>>>;
     /// Returns the end of the commits that the session of the undo's transaction can see.
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
     /// Returns a record boundary, at most `lsn`, that precedes every retained record of transaction `full_xid`.
@@ -35,8 +50,12 @@ pub trait Snapshots: Sync {
 }
 
 pub async fn open_session(snapshots: &dyn Snapshots, lsn: Lsn) -> Result<Session> {
+    configure_session(snapshots.open_session(lsn).await?).await
+}
+
+/// Fixes the text of values, and the order of scans.
+pub async fn configure_session(session: Session) -> Result<Session> {
     let settings = format!("{FORMAT_SETTINGS}{SESSION_SETTINGS}{SCAN_SETTINGS}");
-    let session = snapshots.open_session(lsn).await?;
     session
         .run_statements(&settings.replace("SET LOCAL", "SET"))
         .await?;

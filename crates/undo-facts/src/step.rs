@@ -2,8 +2,10 @@
 
 use crate::Facts;
 use crate::catalog::{list_columns, list_invalid_checks, list_role_names};
+use crate::conversions::Conversions;
 use crate::definitions::{SchemaReversal, plan_reversal};
 use crate::earlier_undos::classify_writes;
+use crate::interleaving::trace_step;
 use crate::large_objects::{CATALOGS, list_changed_objects, read_objects};
 use crate::ledger::list_earlier_undos;
 use crate::rewrites::find_relation;
@@ -17,20 +19,22 @@ use pg_session::Output;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
+use types::RelationId;
 use types::changes::{Commit, Operation};
 use types::history::WriteCounts;
-use types::{RelationId, Timestamp};
 use undo_plan::Result;
 use undo_plan::cascades::CascadeSelection;
 use undo_plan::catalog::Column;
 use undo_plan::changes::{
     Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
 };
+use undo_plan::interleaving::Row;
 use undo_plan::ledger::LEDGER;
 use undo_plan::net::{NetChange, Replacements, list_net_changes};
 use undo_plan::positions::{Cut, format_tid};
 use undo_plan::refusals::{refuse_moves, refuse_reversal};
 use undo_plan::statements::counts::add_counts;
+use undo_plan::steps::OtherCommits;
 use undo_plan::steps::{
     Step, has_unpaired_moves, list_sources_of_moved_copies, list_transient_files,
 };
@@ -73,7 +77,9 @@ pub struct StepReader<'a> {
     pub output: &'a Output,
     /// The OIDs of the selected tables, or `None` for all.
     pub selection: Option<HashSet<u32>>,
+    pub excluded_oids: HashSet<u32>,
     pub step_count: usize,
+    conversions: Conversions,
     /// By the OID of a table that is read in part: the IDs of the changes that are not read.
     pub left_out_ids: HashMap<u32, Vec<u64>>,
     /// By the OID of a table of which only the cascades are selected.
@@ -81,6 +87,17 @@ pub struct StepReader<'a> {
     /// The names under which the steps read so far recreate a table or a column.
     pub recreated_tables: HashMap<u32, String>,
     pub recreated_columns: HashMap<(u32, i16), String>,
+}
+
+/// What the log says about one table in a step.
+#[derive(Clone, Copy)]
+enum TableInput<'a> {
+    Changes {
+        changes: &'a [NetChange],
+        /// The step dropped a column that the undo recreates.
+        is_refilled: bool,
+    },
+    Runs(&'a [Row]),
 }
 
 /// A table before and after a step. It exists in at least one of them.
@@ -189,7 +206,22 @@ async fn classify_undos(
     Ok((replacements, root_oids))
 }
 
-impl StepReader<'_> {
+impl<'a> StepReader<'a> {
+    pub fn new(facts: Facts, output: &'a Output, step_count: usize) -> Self {
+        Self {
+            facts,
+            output,
+            selection: None,
+            excluded_oids: HashSet::new(),
+            step_count,
+            conversions: Conversions::default(),
+            left_out_ids: HashMap::new(),
+            cascades: HashMap::new(),
+            recreated_tables: HashMap::new(),
+            recreated_columns: HashMap::new(),
+        }
+    }
+
     /// Tells the executor which changes of a partition it lacks, so that they do not count as reversed.
     pub fn record_left_out_changes(&mut self) -> Result<()> {
         for (identity, history) in &mut self.facts.histories {
@@ -220,6 +252,7 @@ impl StepReader<'_> {
         self.selection
             .as_ref()
             .is_none_or(|oids| oids.contains(&table_oid))
+            && !self.excluded_oids.contains(&table_oid)
     }
 
     /// `pools` are at `step.before` and `step.after`.
@@ -233,13 +266,8 @@ impl StepReader<'_> {
             tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
         let (replacements, moved_root_oids) =
             classify_undos(&pools[1], &mut step, [&before_tables, &after_tables]).await?;
-        let times = || step.commits.iter().map(|commit| commit.time);
-        let [start, end] =
-            [(step.before, times().min()), (step.after, times().max())].map(|(lsn, time)| Cut {
-                lsn,
-                time: time.unwrap_or(Timestamp::ZERO),
-            });
-        let cuts = start..end;
+        let cuts = step.get_cuts();
+        let (start, end) = (cuts.start, cuts.end);
         self.facts.step_cuts.get_or_insert(cuts.clone()).start = start;
         let first_xid = step
             .commits
@@ -248,14 +276,22 @@ impl StepReader<'_> {
         let acquire_sessions =
             || async { tokio::try_join!(pools[0].acquire_session(), pools[1].acquire_session()) };
         let (mut refilled_tables, mut dropped_tables) = (HashSet::new(), HashSet::<u32>::new());
+        self.conversions.start_step();
         if step.has_catalog_changes {
             let (before, after) = acquire_sessions().await?;
-            // `--only` selects a kind of row change, and so no schema change.
-            let no_tables = self.facts.options.only.map(|_| HashSet::new());
+            let no_tables = self.facts.options.is_partial().then(HashSet::new);
             let table_oids = no_tables.as_ref().or(self.selection.as_ref());
             let reversed_keys = &self.facts.ledger.get_or_insert_default().reversed_keys;
-            let (earlier, mut reversal) =
-                plan_reversal(&before, &after, table_oids, step_index, reversed_keys).await?;
+            let (earlier, mut reversal) = plan_reversal(
+                [&before, &after],
+                (table_oids, &self.excluded_oids),
+                step_index,
+                reversed_keys,
+            )
+            .await?;
+            self.conversions
+                .add_reversal([&before, &after], &reversal, &step.commits)
+                .await?;
             reversal.read_parents(&before, cuts.end).await?;
             if step.commits.len() > 1 {
                 reversal
@@ -301,7 +337,7 @@ impl StepReader<'_> {
                 roots.insert(table.filenode, table.root_oid);
                 selected_files.extend(self.is_selected(table.oid).then_some(table.filenode));
                 if table.root_oid != table.oid
-                    && (self.facts.options.only.is_some() || !self.is_selected(table.oid))
+                    && (self.facts.options.is_partial() || !self.is_selected(table.oid))
                 {
                     partly_selected_roots.insert(table.root_oid);
                 }
@@ -328,6 +364,16 @@ impl StepReader<'_> {
                 }
                 self.facts.unpaired_moves.insert((*root_oid, step_index));
             }
+        }
+        let mut interleaving = None;
+        if step.other_commits == OtherCommits::Interleaved {
+            let changes = step.commits.iter().flat_map(|it| &it.changes);
+            let files = HashSet::<_>::from_iter(changes.map(|it| it.relation));
+            let files = files
+                .into_iter()
+                .filter(|it| selected_files.contains(&it.file_number));
+            interleaving =
+                Some(trace_step(pools[0].snapshots, &step, files.collect(), step_index > 0).await?);
         }
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
         let move_sources = list_sources_of_moved_copies(&step.commits);
@@ -385,6 +431,19 @@ impl StepReader<'_> {
                 }
             }
             let is_refilled = refilled_tables.contains(oid);
+            if let Some(interleaving) = interleaving.as_mut().filter(|_| self.is_selected(*oid)) {
+                let rows = interleaving.take_rows(table.get_file());
+                if rows.is_empty() {
+                    continue;
+                }
+                if CATALOGS.iter().any(|catalog| catalog.0 == *oid) {
+                    let subject = "large objects whose commits lie between many others; undo fewer commits at once";
+                    return Err(refuse_reversal(subject.to_owned()));
+                }
+                self.read_table(versions, TableInput::Runs(&rows), step_index, id_bases)
+                    .await?;
+                continue;
+            }
             if changes.is_empty() && !versions.has_other_file() && !is_refilled
                 || dropped_tables.contains(oid)
             {
@@ -437,8 +496,16 @@ impl StepReader<'_> {
                         .await?;
                 }
                 if is_selected || !changes.is_empty() {
-                    self.read_table(versions, &changes, is_refilled, step_index, id_bases)
-                        .await?;
+                    self.read_table(
+                        versions,
+                        TableInput::Changes {
+                            changes: &changes,
+                            is_refilled,
+                        },
+                        step_index,
+                        id_bases,
+                    )
+                    .await?;
                 }
             }
         }
@@ -567,6 +634,7 @@ impl StepReader<'_> {
         // Joining the changes of two steps needs whole rows, and so do an expression and a table without a key.
         let needs_all_values = self.step_count > 1
             || !self.facts.options.assignments.is_empty()
+            || self.facts.options.condition.is_some()
             || !columns.iter().any(|column| column.is_in_primary_key);
         let describe_column = |column: &Column| {
             let key = (table_oid, column.number);
@@ -588,11 +656,17 @@ impl StepReader<'_> {
     async fn read_table(
         &mut self,
         versions: &TableVersions<'_, impl Snapshots>,
-        net_changes: &[NetChange],
-        is_refilled: bool,
+        input: TableInput<'_>,
         step_index: u64,
         id_bases: [u64; 3],
     ) -> Result<()> {
+        let (net_changes, is_refilled) = match input {
+            TableInput::Changes {
+                changes,
+                is_refilled,
+            } => (changes, is_refilled),
+            TableInput::Runs(_) => (&[][..], false),
+        };
         let table = versions.get_first();
         let (old_columns, new_columns) =
             tokio::try_join!(versions.list_columns(0), versions.list_columns(1))?;
@@ -601,7 +675,9 @@ impl StepReader<'_> {
         } else {
             &new_columns
         };
-        let columns = self.describe_columns(table.oid, first_columns);
+        let mut columns = self.describe_columns(table.oid, first_columns);
+        self.conversions
+            .adapt_columns((table.oid, &table.name), &mut columns)?;
         let describe_source = |side: usize, present_columns| {
             let name = &versions.tables[side].as_ref().unwrap_or(table).name;
             Source::describe_table(&versions.pools[side], name, &columns, present_columns)
@@ -613,8 +689,22 @@ impl StepReader<'_> {
             old: describe_source(0, &old_columns).await?,
             new: describe_source(1, &new_columns).await?,
         };
-        let mut changes = Changes::default();
-        if versions.has_other_file() {
+        let (mut changes, mut interleaving) = (Changes::default(), None);
+        if let TableInput::Runs(rows) = input {
+            let is_compared = |it: &SourceColumn| {
+                !self
+                    .facts
+                    .masked_columns
+                    .contains(&(table.oid, it.definition.number))
+            };
+            let compared = Vec::from_iter(columns.iter().map(is_compared));
+            let compared = self.facts.options.merges_columns.then_some(&compared[..]);
+            let details;
+            (changes, details) = reader
+                .read_runs(table.oid, rows, id_bases[0], compared)
+                .await?;
+            interleaving = Some(details);
+        } else if versions.has_other_file() {
             let mut move_ids = HashMap::new();
             if versions.tables[0].is_none() {
                 let before = versions.pools[0].acquire_session().await?;
@@ -657,7 +747,10 @@ impl StepReader<'_> {
                 first_xid: versions.first_xid,
                 files: versions.list_files(),
                 is_refilled,
-                has_only_refills: net_changes.is_empty() && !versions.has_other_file(),
+                has_only_refills: is_refilled
+                    && net_changes.is_empty()
+                    && !versions.has_other_file(),
+                interleaving,
                 has_moves: net_changes.iter().any(|it| it.other_filenode.is_some()),
             });
             let entry = self.facts.tables.entry(identity).or_insert(TableChanges {

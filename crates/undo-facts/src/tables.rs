@@ -1,9 +1,12 @@
 //! Finds the tables that a request selects.
 
+use crate::ledger::list_new_oids;
+use crate::names::find_masked_columns;
 use crate::names::{report_ambiguous_table, resolve_name};
 use crate::sessions::{SessionPool, Snapshots};
 use outcomes::ErrorCode;
 use pg_session::Session;
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, HashSet};
 use types::RelationId;
 use undo_plan::Result;
@@ -116,4 +119,22 @@ async fn find_tables(
         Err(error) if error.code == ErrorCode::NotFound => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+/// Returns the columns that `options` leave out of updates. `selected_oids` may be those of an earlier time.
+pub(crate) async fn list_masked_columns(
+    now: &Session,
+    options: &Options,
+    selected_oids: Option<&HashSet<u32>>,
+) -> Result<BTreeSet<(u32, i16)>> {
+    if options.columns.is_empty() && options.ignored_columns.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let new_oids = list_new_oids(now).await?;
+    let oids = selected_oids.map(|oids| {
+        oids.iter()
+            .map(|oid| *new_oids.get(oid).unwrap_or(oid))
+            .collect()
+    });
+    find_masked_columns(now, [&options.columns, &options.ignored_columns], oids).await
 }

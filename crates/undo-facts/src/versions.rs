@@ -152,7 +152,7 @@ impl VersionStream<'_> {
 }
 
 /// Reads the next line if there is a `position`, which that line must have.
-async fn read_version(
+pub(crate) async fn read_version(
     stream: &mut Option<VersionStream<'_>>,
     position: Option<Position>,
 ) -> Result<Option<Bytes>> {

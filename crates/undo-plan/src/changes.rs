@@ -6,7 +6,9 @@
 
 use crate::catalog::{Column, InvalidCheck};
 use crate::positions::Cut;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use types::Lsn;
 use types::RelationId;
 
 /// The bits of a change ID above this one are the index of its step.
@@ -65,8 +67,30 @@ pub struct StepHistory {
     pub has_only_refills: bool,
     /// Rows moved to or from another partition.
     pub has_moves: bool,
+    /// Present if other commits within the step may have written the table.
+    pub interleaving: Option<InterleavedChanges>,
     /// The table's checks that were `NOT VALID` before the step.
     pub invalid_checks: Vec<InvalidCheck>,
+}
+
+#[derive(Default)]
+pub struct InterleavedChanges {
+    /// Lines that map the `ctid` of each new version to itself, if another commit of the step wrote that row later.
+    pub overwritten: Vec<Range<u64>>,
+    /// The same for the `ctid` at the step's start of each row that another commit updated first.
+    pub preceded: Vec<Range<u64>>,
+    /// By the ID of a change with an old version.
+    pub lifetimes: BTreeMap<u64, Lifetime>,
+}
+
+/// When a row had the old version of its change, or one that the change removed after it.
+#[derive(Clone, Copy)]
+pub struct Lifetime {
+    /// `None` if the version is older than the step.
+    pub start: Option<Lsn>,
+    /// The cut before the commit that removed the old version.
+    pub first_write: Cut,
+    pub last_write: Lsn,
 }
 
 impl StepHistory {

@@ -153,3 +153,30 @@ pub fn may_have_run(commit: &Commit, command: &str, keywords: &[&str]) -> bool {
         statements.any(|it| it.text.as_ref().is_none_or(has_keywords))
     })
 }
+
+/// Whether `commits` have converted a column only by casts that do not depend on their session's time zone. Rows that
+/// were written since then return to its earlier type by their text.
+pub fn has_only_casts(
+    commits: &[Commit],
+    (table_oid, number): (u32, i16),
+    has_time_zone: bool,
+) -> bool {
+    let is_cast = |statement: &Statement| {
+        let is_in_utc = statement
+            .settings
+            .iter()
+            .all(|(name, value)| name != "TimeZone" || value == "UTC");
+        let mut own = statement
+            .columns
+            .iter()
+            .filter(|it| (it.table_oid, it.number) == (table_oid, number));
+        own.all(|it| match &it.operation {
+            ColumnOperation::Convert { conversion, .. } => {
+                matches!(conversion, Conversion::Casts(_)) && (is_in_utc || !has_time_zone)
+            }
+            _ => true,
+        })
+    };
+    let mut commits = commits.iter().filter(|it| it.has_catalog_changes);
+    commits.all(|commit| list_statements(commit).is_some_and(|it| it.iter().all(is_cast)))
+}

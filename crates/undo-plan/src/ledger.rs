@@ -11,9 +11,11 @@ use crate::statements::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use crate::statements::counts::{format_kind, format_kind_literal};
 use crate::statements::foreign_keys::ORPHAN_REASON;
 use crate::statements::stage::{MOVES, format_is_replacement};
+use crate::steps::{OtherCommits, Step};
 use crate::target::Target;
 use outcomes::RowChangeKind;
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::collections::HashSet;
 use std::ops::Range;
 use types::Lsn;
@@ -29,8 +31,12 @@ pub const RECREATED_OBJECT: &str = "'recreated object'";
 
 #[derive(Default)]
 pub struct Ledger {
-    /// The log positions of the named commits.
+    /// The log positions of the steps.
     pub commits: Vec<Range<Lsn>>,
+    /// A step contains commits that are not named.
+    pub has_other_commits: bool,
+    /// Identifies the named commits and the columns, if `commits` does not.
+    subset_id: Option<u64>,
     /// The entries of the undos that are among the named commits.
     pub named_entry_ids: Vec<String>,
     /// The tables that the request selects, or `None` for all.
@@ -69,6 +75,30 @@ impl EarlierUndo {
 }
 
 impl Ledger {
+    /// `masked_columns` are table OIDs and column numbers.
+    pub fn new(steps: &[Step], masked_columns: &BTreeSet<(u32, i16)>) -> Self {
+        let has_other_commits = steps
+            .iter()
+            .any(|it| it.other_commits != OtherCommits::None);
+        let compute_id = || {
+            let mut hasher = blake3::Hasher::new();
+            let lsns = steps.iter().flat_map(|it| &it.commits).map(|it| it.after.0);
+            let columns = masked_columns
+                .iter()
+                .map(|(oid, number)| u64::from(*oid) << 16 | *number as u64);
+            for number in lsns.filter(|_| has_other_commits).chain(columns) {
+                hasher.update(&number.to_le_bytes());
+            }
+            u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+        };
+        Self {
+            commits: steps.iter().map(|step| step.before..step.after).collect(),
+            has_other_commits,
+            subset_id: (has_other_commits || !masked_columns.is_empty()).then(compute_id),
+            ..Self::default()
+        }
+    }
+
     /// Whether `undo` has reversed named commits, so that the rows which it has exchanged are those from before them.
     pub fn restores_replaced_rows(&self, undo: &EarlierUndo) -> bool {
         self.commits
@@ -81,7 +111,9 @@ impl Ledger {
             .commits
             .iter()
             .map(|range| format!("[{},{})", range.start.0, range.end.0));
-        format!("'{{{}}}'::nummultirange", join_list(ranges))
+        // No log position is negative, so only an undo of the same subset has this range too.
+        let subset = self.subset_id.map(|id| format!("[-{id}.9,-{id}.1)"));
+        format!("'{{{}}}'::nummultirange", join_list(ranges.chain(subset)))
     }
 
     pub fn format_is_named(&self) -> String {
@@ -194,7 +226,7 @@ INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, reversed_lsns, is_adoptab
 SELECT 'reversed undo', table_oid, xid, range,
   is_whole AND commits <@ range AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE entry_type = 'unmerged'),
   CASE WHEN is_whole THEN change_ids END
-FROM deleted, unnest(commits) range, LATERAL (SELECT entry_type = 'rows' AND change_kind IS NULL) whole (is_whole);
+FROM deleted, unnest(commits) range, LATERAL (SELECT entry_type = 'rows' AND change_kind IS NULL) whole (is_whole) WHERE lower(range) >= 0;
 INSERT INTO {LEDGER} (entry_type, commits, table_oid, positions) SELECT {marker_type}, {commits}, {table_oid}, '{{}}' WHERE {has_effect};
 INSERT INTO {LEDGER} (entry_type, commits, table_oid, change_kind, has_restored_rows, change_ids)
 SELECT 'rows', {commits}, {table_oid}, {kind}, EXISTS ({reversed} AND new_version IS NULL),
@@ -233,6 +265,6 @@ pub struct StagedSet<'a> {
     /// Its ledger entry covers the changes of this kind, except those in the SQL array `left_out_ids`.
     pub only: Option<RowChangeKind>,
     pub left_out_ids: String,
-    /// The condition under which the request does not select the change `s`.
-    pub is_left_out: Option<String>,
+    /// The request does not select the change `s` if one of these holds.
+    pub left_out_conditions: Vec<String>,
 }

@@ -10,6 +10,7 @@ pub mod column_history;
 pub mod copy_order;
 pub mod definitions;
 pub mod deparsed_sql;
+pub mod interleaving;
 pub mod ledger;
 pub mod net;
 pub mod options;

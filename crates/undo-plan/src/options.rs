@@ -7,7 +7,13 @@ use std::collections::BTreeMap;
 pub struct Options {
     /// As the user typed them. Empty selects every table.
     pub tables: Vec<String>,
+    pub excluded_tables: Vec<String>,
     pub only: Option<RowChangeKind>,
+    /// As the user typed them. Empty selects every column, and any other needs `only` to select updates.
+    pub columns: Vec<String>,
+    pub ignored_columns: Vec<String>,
+    /// SQL that must be true for the old or the new version of a row.
+    pub condition: Option<String>,
     /// Also selects what the selected deletes changed through foreign keys and triggers.
     pub includes_cascades: bool,
     /// By column name, as the user typed it: the SQL expression for its value in a restored row.
@@ -19,4 +25,11 @@ pub struct Options {
     pub operation_id: Option<u64>,
     /// A controller of format version 2 may read the ledger.
     pub packs_ledger: bool,
+}
+
+impl Options {
+    /// Whether the undo may reverse only some of a table's row changes. It then reverses no schema change.
+    pub fn is_partial(&self) -> bool {
+        self.only.is_some() || self.condition.is_some()
+    }
 }

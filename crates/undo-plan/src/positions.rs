@@ -5,7 +5,7 @@ use types::changes::{Commit, Position};
 use types::{Lsn, Timestamp};
 
 /// A record boundary, with the stamp of an adjacent commit.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Cut {
     pub lsn: Lsn,
     pub time: Timestamp,

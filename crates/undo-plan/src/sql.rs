@@ -116,3 +116,11 @@ pub fn decode_field(field: &str) -> Option<String> {
     }
     Some(value)
 }
+
+/// Whether `value`, which has `own_type`, is the same after its text has been a value of `other_type`.
+pub fn format_survives_conversion(value: &str, own_type: &str, other_type: &str) -> String {
+    format_is_identical(
+        &format!("{value}::text::{other_type}::text::{own_type}"),
+        value,
+    )
+}

@@ -1,11 +1,13 @@
 //! A table of the target database, matched with the changes to reverse in it.
 
 use crate::catalog::{Column, Index, InvalidCheck, Sequence, Table};
+use crate::changes::InterleavedChanges;
 use crate::changes::{Batch, Changes, Identity, STEP_SHIFT, TableHistory};
 use crate::positions::Cut;
 use crate::sql::{format_is_identical, format_literal, join_conditions, join_list};
 use crate::statements::wide_tables::{INLINE_BYTE_COUNT_MAX, StagedValue, unpack_plan};
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
@@ -30,6 +32,8 @@ pub struct TargetColumn {
     pub old_sequence: Option<Sequence>,
     /// It has a `generation_oid`, and that expression generated its old values.
     pub has_same_generation: bool,
+    /// It keeps its current value in an updated row.
+    pub is_masked: bool,
 }
 
 pub struct Target<'a> {
@@ -111,6 +115,36 @@ impl<'a> Target<'a> {
         self.column_numbers[index].extend(added_numbers.map(Some));
         let columns = std::mem::take(&mut self.columns).into_iter();
         self.columns = columns.map(|it| self.match_column(it.definition)).collect();
+    }
+
+    /// `masked_columns` are table OIDs and column numbers. Must follow every `replace_batch`.
+    pub fn mask_columns(&mut self, masked_columns: &BTreeSet<(u32, i16)>) {
+        let (oid, has_replacements) = (self.table.oid, self.has_replacements());
+        let is_named =
+            |column: &TargetColumn| masked_columns.contains(&(oid, column.definition.number));
+        if !self.columns.iter().any(is_named) {
+            return;
+        }
+        for column in &mut self.columns {
+            // A generated column is computed again from the resulting row.
+            let is_generated = column.definition.generation_expression.is_some();
+            column.is_masked = is_generated || is_named(column);
+            column.is_updated &= !column.is_masked || is_generated || has_replacements;
+            column.has_same_generation = false;
+        }
+    }
+
+    pub fn has_masked_columns(&self) -> bool {
+        self.columns.iter().any(|column| column.is_masked)
+    }
+
+    /// Iterates over the index of each step in which other commits may have written the table, and its details.
+    pub fn iter_interleaved_steps(&self) -> impl Iterator<Item = (u64, &InterleavedChanges)> {
+        let steps = self
+            .batches
+            .iter()
+            .zip(self.history.into_iter().flat_map(|it| &it.steps));
+        steps.filter_map(|(batch, step)| Some((batch.step_index, step.interleaving.as_ref()?)))
     }
 
     /// Whether a key and an `xmin`, or a `ctid`, may not identify the row of a change.
@@ -206,6 +240,7 @@ impl<'a> Target<'a> {
                 || definition.generation_expression.is_some(),
             is_complete: is_in_every_batch && sources.iter().all(|(source, _)| source.is_complete),
             is_in_every_batch,
+            is_masked: false,
             old_sequence: sources
                 .iter()
                 .filter_map(|(source, _)| source.definition.sequence.clone())
@@ -321,7 +356,9 @@ impl<'a> Target<'a> {
     ) -> String {
         // A generated column is computed again from the merged row.
         let columns = self.columns.iter();
-        let stored = columns.filter(|column| column.definition.generation_expression.is_none());
+        let stored = columns.filter(|column| {
+            column.definition.generation_expression.is_none() && !column.is_masked
+        });
         join_conditions(stored.map(|column| {
             let new_value = column.new.format_value(change);
             let is_intact = column.format_is_identical(&new_value, &format_later_value(column));

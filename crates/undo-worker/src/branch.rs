@@ -8,12 +8,13 @@ use rpc::ingress::ServiceSetup;
 use service_session::ServiceDatabase;
 use std::time::Duration;
 use tokio::sync::oneshot;
-use types::changes::{ChangeQuery, ChangeSet, CommitSelection};
-use types::{BranchId, Lsn};
+use types::changes::{ChangeQuery, ChangeSet};
+use types::{BranchId, Lsn, NodeAddress};
 use undo_plan::Result;
 
 /// Belongs to the superuser, so it exists at every LSN.
 pub const MAINTENANCE_DATABASE: &str = "postgres";
+const FIRST_PING_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
@@ -70,19 +71,30 @@ impl Branch {
         Ok(database.open_session().await?)
     }
 
+    pub async fn call_page_node<R: rpc::Request>(
+        &self,
+        node: &NodeAddress,
+        request: &R,
+    ) -> Result<R::Response> {
+        let call = self
+            .client
+            .call_with_timeout(&node.address, request, CALL_TIMEOUT);
+        let silence = async {
+            // Most calls end before they would need a ping.
+            tokio::time::sleep(FIRST_PING_DELAY).await;
+            node::wait_for_silence(&self.client, &node.address).await;
+        };
+        tokio::select! {
+            response = call => Ok(response.map_err(Error::from)?),
+            () = silence => Err(ErrorCode::Unavailable.with_message(format!("{} does not answer", node.name))),
+        }
+    }
+
     /// Refuses a selection that reaches outside the retention window, if the job has a lease.
     pub async fn resolve_changes(&self, query: ChangeQuery) -> Result<ChangeSet> {
-        let since = match query.selection {
-            CommitSelection::Period { since, .. } => Some(since),
-            CommitSelection::Commits(_) => None,
-        };
+        let since = query.selection.get_since();
         let (node, request) = self.call_controller(RouteChangeQuery { query }).await?;
-        let changes = tokio::select! {
-            response = self.client.call_with_timeout(&node.address, &request, CALL_TIMEOUT) => response.map_err(Error::from)?,
-            () = node::wait_for_silence(&self.client, &node.address) => {
-                return Err(ErrorCode::Unavailable.with_message(format!("{} does not answer", node.name)));
-            }
-        };
+        let changes = self.call_page_node(&node, &request).await?;
         let times = changes.commits.iter().map(|commit| commit.time);
         if let Some(time) = times.chain(since).min() {
             self.call_controller(ConfirmRetention { time }).await?;

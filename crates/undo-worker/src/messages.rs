@@ -9,9 +9,9 @@ use rpc::lineage::ResolveChanges;
 use serde::{Deserialize, Serialize};
 use service_session::ServiceRoute;
 use std::ops::Range;
-use types::changes::{ChangeQuery, CommitSelection};
+use types::changes::{ChangeQuery, CommitSelection, SessionFilter};
 use types::sequences::SequenceExtrema;
-use types::{BranchId, LogPoint, Lsn, NodeAddress, RelationId, Timestamp};
+use types::{BranchId, BranchSpec, LogPoint, Lsn, NodeAddress, RelationId, Timestamp};
 pub use undo_plan::{options::Options, positions::Cut};
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct UndoTask {
     pub branch: BranchId,
     pub database: String,
     pub selection: CommitSelection,
+    /// Applies to a period.
+    pub sessions: SessionFilter,
     pub options: Options,
     pub mode: UndoMode,
 }
@@ -68,6 +70,7 @@ rpc::define_requests! {
     OpenDatabase => (u64, ServiceRoute),
     CloseDatabase => (),
     ResolveHead => Cut,
+    GetBranchSpec => BranchSpec,
     RouteChangeQuery => (NodeAddress, ResolveChanges),
     ConfirmRetention => (),
     FindFirstRecord => Lsn,
@@ -89,6 +92,9 @@ pub struct CloseDatabase {
 
 #[derive(Serialize, Deserialize)]
 pub struct ResolveHead;
+
+#[derive(Serialize, Deserialize)]
+pub struct GetBranchSpec;
 
 /// Returns the request that covers every commit which was acknowledged before the call, and its page node.
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The past states of an undo's database.
 
 use crate::branch::{Branch, MAINTENANCE_DATABASE};
-use crate::messages::{Cut, FindFirstRecord, ReadSequenceExtrema, ResolveHead};
+use crate::messages::{Cut, FindFirstRecord, GetBranchSpec, ReadSequenceExtrema, ResolveHead};
 use futures::{FutureExt, future::BoxFuture};
 use outcomes::ErrorCode;
 use parking_lot::Mutex;
@@ -11,8 +11,8 @@ use std::{ops::Range, sync::Arc};
 use tokio::sync::OnceCell;
 use types::changes::{ChangeQuery, ChangeSet};
 use types::sequences::SequenceExtrema;
-use types::{Lsn, RelationId};
-use undo_facts::sessions::Snapshots;
+use types::{Lsn, NodeAddress, RelationId};
+use undo_facts::sessions::{Snapshots, VersionQuery, VersionTexts, configure_session};
 use undo_plan::Result;
 
 /// An undo reads two snapshots for each of up to four relations at once. Older snapshot computes are stopped.
@@ -38,11 +38,18 @@ impl SnapshotComputes<'_> {
     }
 
     /// Opens the database with `database_oid`, which may have had another name at `lsn`.
-    async fn open_database(&self, lsn: Lsn) -> Result<(ServiceDatabase, Session)> {
+    async fn open_database(
+        &self,
+        lsn: Lsn,
+        statements: &str,
+    ) -> Result<(ServiceDatabase, Session)> {
         let mut name = self.database.to_owned();
         loop {
             let open = async {
-                let database = self.branch.open_database(Some(lsn), &name, "").await?;
+                let database = self
+                    .branch
+                    .open_database(Some(lsn), &name, statements)
+                    .await?;
                 let session = database.open_session().await?;
                 Result::Ok((database, session))
             };
@@ -82,7 +89,7 @@ impl Snapshots for SnapshotComputes<'_> {
         let open = async move {
             let mut first_session = None;
             let start = async {
-                let (database, session) = self.open_database(lsn).await?;
+                let (database, session) = self.open_database(lsn, "").await?;
                 first_session = Some(session);
                 Result::Ok(database)
             };
@@ -97,6 +104,28 @@ impl Snapshots for SnapshotComputes<'_> {
 
     fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>> {
         self.branch.resolve_changes(query).boxed()
+    }
+
+    fn read_versions(&self, query: VersionQuery) -> BoxFuture<'_, Result<Vec<VersionTexts>>> {
+        let read = async move {
+            let open = row_history::Services::open_snapshot(self, query.definition_lsn);
+            let (session, spec) =
+                tokio::try_join!(open, self.branch.call_controller(GetBranchSpec))?;
+            let pages = row_history::Pages {
+                services: self,
+                spec,
+                head_lsn: self.head.lsn,
+            };
+            row_history::read_versions(
+                &pages,
+                &session,
+                query.table_oid,
+                &query.versions,
+                &query.expressions,
+            )
+            .await
+        };
+        read.boxed()
     }
 
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>> {
@@ -121,5 +150,26 @@ impl Snapshots for SnapshotComputes<'_> {
         self.branch
             .call_controller(ReadSequenceExtrema { files, lsns })
             .boxed()
+    }
+}
+
+impl row_history::Services for SnapshotComputes<'_> {
+    fn call_page_node<'a, R: rpc::Request>(
+        &'a self,
+        node: &'a NodeAddress,
+        request: R,
+    ) -> BoxFuture<'a, Result<R::Response>> {
+        async move { self.branch.call_page_node(node, &request).await }.boxed()
+    }
+
+    /// Starts a compute of its own, because the set-up's functions would count as a schema change.
+    fn open_snapshot(&self, lsn: Lsn) -> BoxFuture<'_, Result<Session>> {
+        let open = async move {
+            let (_, session) = self
+                .open_database(lsn, row_history::SETUP_STATEMENTS)
+                .await?;
+            configure_session(session).await
+        };
+        open.boxed()
     }
 }

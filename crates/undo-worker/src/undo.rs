@@ -6,13 +6,13 @@ use crate::snapshots::SnapshotComputes;
 use outcomes::{ErrorCode, OperationError, UndoMode, UndoResult};
 use pg_session::{Output, Session};
 use std::collections::HashMap;
-use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
+use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, SessionFilter};
 use types::history::WriteCounts;
 use types::{RelationId, Timestamp};
 use undo_executor::{Executor, SCRIPT_HEADER, SETUP_SQL, applied_requests::read_applied_result};
-use undo_facts::{read_facts, tables::list_unselected_files};
+use undo_facts::{read_facts, steps::list_steps, tables::list_unselected_files};
 use undo_plan::Result;
-use undo_plan::steps::{format_period_hint, group_into_steps};
+use undo_plan::steps::{Step, append_changes, format_period_hint, halve_selection};
 
 /// In a period that exceeds a limit, an unselected table with this many operations is only counted.
 const BUSY_OPERATION_COUNT: u64 = 1000;
@@ -25,11 +25,14 @@ pub struct Undo {
 impl Undo {
     pub async fn reverse_commits(self, output: &mut Output) -> Result<UndoResult> {
         output.report_progress("finding the commits", 0);
-        let (changes, target) = tokio::join!(self.resolve_changes(None), self.open_target());
+        let first_query = ChangeQuery {
+            selection: self.narrow_selection(self.task.selection.clone()),
+            relations: None,
+        };
+        let (changes, target) =
+            tokio::join!(self.branch.resolve_changes(first_query), self.open_target());
         let (changes, omitted_files) = match (changes, &target) {
-            (Err(error), Ok((session, _)))
-                if error.code == ErrorCode::LimitExceeded && self.may_omit_files() =>
-            {
+            (Err(error), Ok((session, _))) if error.code == ErrorCode::LimitExceeded => {
                 self.select_changes(session).await?
             }
             (changes, _) => (changes?, HashMap::new()),
@@ -58,25 +61,55 @@ impl Undo {
         })
     }
 
+    fn has_session_filter(&self) -> bool {
+        self.task.sessions != SessionFilter::default()
+    }
+
+    fn narrow_selection(&self, selection: CommitSelection) -> CommitSelection {
+        match selection {
+            CommitSelection::Period { since, until } if self.has_session_filter() => {
+                CommitSelection::Sessions {
+                    since,
+                    until,
+                    filter: self.task.sessions.clone(),
+                }
+            }
+            selection => selection,
+        }
+    }
+
+    /// Halves the selection until each part fits in a `ChangeSet`.
     async fn resolve_changes(&self, relations: Option<Vec<RelationId>>) -> Result<ChangeSet> {
-        let query = ChangeQuery {
-            selection: self.task.selection.clone(),
-            relations,
-        };
-        self.branch.resolve_changes(query).await
+        let (mut parts, mut all_changes) =
+            (vec![self.task.selection.clone()], ChangeSet::default());
+        while let Some(part) = parts.pop() {
+            let query = ChangeQuery {
+                selection: self.narrow_selection(part.clone()),
+                relations: relations.clone(),
+            };
+            match self.branch.resolve_changes(query).await {
+                Err(error) if error.code == ErrorCode::LimitExceeded => {
+                    parts.extend(halve_selection(&part).ok_or(error)?);
+                }
+                changes => append_changes(&mut all_changes, changes?),
+            }
+        }
+        all_changes.commits.sort_by_key(|commit| commit.after);
+        Ok(all_changes)
     }
 
-    fn may_omit_files(&self) -> bool {
-        matches!(self.task.selection, CommitSelection::Period { .. })
-            && !self.task.options.tables.is_empty()
-    }
-
-    /// Resolves a period without the changes of busy tables that are not selected, which exceed
-    /// the limits of a `ChangeSet`. Also returns their counts, by file number.
+    /// Resolves a selection that exceeds the limits of a `ChangeSet`. A period comes without the changes of
+    /// busy tables that are not selected. Also returns their counts, by file number.
     async fn select_changes(
         &self,
         session: &Session,
     ) -> Result<(ChangeSet, HashMap<u32, WriteCounts>)> {
+        if self.task.selection.get_since().is_none()
+            || self.task.options.tables.is_empty()
+            || self.has_session_filter()
+        {
+            return Ok((self.resolve_changes(None).await?, HashMap::new()));
+        }
         let unselected = list_unselected_files(session, &self.task.options).await?;
         let (mut files, mut omitted_files) = (Vec::new(), HashMap::new());
         for (file, counts) in self.resolve_changes(Some(Vec::new())).await?.counts {
@@ -113,13 +146,14 @@ impl Undo {
             head,
             databases: Default::default(),
         };
-        let mut steps = group_into_steps(commits, !omitted_files.is_empty())?;
-        if let Some(step) = steps.first_mut() {
-            step.omitted_files = omitted_files;
-        }
         let mut result = match read_applied_result(&target, &self.task.options).await? {
             Some(result) => result,
             None => {
+                let steps = if omitted_files.is_empty() {
+                    list_steps(&snapshots, &target, commits, &self.task.options).await?
+                } else {
+                    Vec::from_iter(Step::from_period(commits, omitted_files))
+                };
                 let facts = read_facts(
                     &snapshots,
                     &target,
@@ -130,15 +164,18 @@ impl Undo {
                 )
                 .await?;
                 snapshots.stop_computes();
-                Executor { facts: &facts }
-                    .execute_with_log(
-                        Some(&snapshots),
-                        &target,
-                        self.task.mode,
-                        SCRIPT_HEADER,
-                        output,
-                    )
-                    .await?
+                Executor {
+                    facts: &facts,
+                    lists_rows: self.task.mode != UndoMode::Apply,
+                }
+                .execute_with_log(
+                    Some(&snapshots),
+                    &target,
+                    self.task.mode,
+                    SCRIPT_HEADER,
+                    output,
+                )
+                .await?
             }
         };
         result.commit_count = commit_count;
@@ -202,6 +239,16 @@ impl Undo {
             commit
                 .dropped_relations
                 .retain(|file| is_selected(file.database));
+        }
+        if self.has_session_filter() {
+            commits.retain(|it| it.provenance.is_some() || !it.changes.is_empty());
+            if let Some(commit) = commits.iter().rfind(|it| it.provenance.is_none()) {
+                return Err(ErrorCode::InvalidValue.with_message(format!(
+                    "nothing was changed, because the log does not record the session of commit {}, which an earlier release \
+                     made or whose record has expired; pass --since {}, or omit --role and --application",
+                    commit.after, commit.time
+                )));
+            }
         }
         Ok(commits)
     }

@@ -21,6 +21,24 @@ pub struct DiffOptions {
     /// Compare this table's rows by primary key; may be repeated [default: the whole schema, without rows]
     #[arg(long = "table", value_name = "TABLE")]
     tables: Vec<String>,
+    /// Compare only this column, of the rows that both branches have; may be repeated
+    #[arg(long = "column", value_name = "[TABLE.]COLUMN", requires = "tables")]
+    columns: Vec<String>,
+    /// Do not count a difference in this column; may be repeated
+    #[arg(
+        long = "ignore-column",
+        value_name = "[TABLE.]COLUMN",
+        requires = "tables"
+    )]
+    ignore_columns: Vec<String>,
+    /// Compare only the rows for which this condition is true in either branch
+    #[arg(
+        long = "where",
+        value_name = "SQL",
+        requires = "tables",
+        allow_hyphen_values = true
+    )]
+    condition: Option<String>,
     /// Write a script that inserts the rows that the new branch lacks
     #[arg(long, requires = "tables")]
     sql: bool,
@@ -48,6 +66,9 @@ pub async fn compare_branches(
         old_branch,
         new_branch,
         tables,
+        columns,
+        ignore_columns,
+        condition,
         sql,
         overwrite,
         skip_conflicts,
@@ -59,6 +80,9 @@ pub async fn compare_branches(
         new_branch,
         database,
         tables,
+        columns,
+        ignore_columns,
+        condition,
         sql,
         overwrite,
         skip_conflicts,

@@ -12,9 +12,11 @@ use api::{
 use reqwest::Method;
 
 use super::Service;
-use super::diff::{format_conflict, read_lines};
+use super::diff::{format_conflict, format_values, read_lines};
 use crate::output::{Output, PrintedError, escape_controls, format_table};
 
+/// `--json` has more.
+const PRINTED_ROW_COUNT_MAX: usize = 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -35,9 +37,27 @@ pub struct UndoOptions {
     /// Reverse no commit stamped after this time; --apply needs it [default: now]
     #[arg(long, value_name = "TIME", conflicts_with = "commits")]
     until: Option<String>,
+    /// Reverse only the period's commits of sessions that logged in as this role
+    #[arg(long, conflicts_with = "commits")]
+    role: Option<String>,
+    /// Reverse only the period's commits that were made under this application_name
+    #[arg(long, value_name = "NAME", conflicts_with = "commits")]
+    application: Option<String>,
     /// Reverse only this table's changes; may be repeated [default: every changed table]
     #[arg(long = "table", value_name = "TABLE")]
     tables: Vec<String>,
+    /// Leave this table's changes out; may be repeated
+    #[arg(long = "exclude-table", value_name = "TABLE")]
+    exclude_tables: Vec<String>,
+    /// Reverse only updates, and only in this column; may be repeated
+    #[arg(long = "column", value_name = "[TABLE.]COLUMN")]
+    columns: Vec<String>,
+    /// Keep this column's current value in updated rows, and do not compare it; may be repeated
+    #[arg(long = "ignore-column", value_name = "[TABLE.]COLUMN")]
+    ignore_columns: Vec<String>,
+    /// Reverse only the rows for which this condition is true before or after the commits
+    #[arg(long = "where", value_name = "SQL", allow_hyphen_values = true)]
+    condition: Option<String>,
     /// Reverse only this kind of row change
     #[arg(long, value_name = "KIND", ignore_case = true)]
     only: Option<Kind>,
@@ -110,7 +130,13 @@ pub async fn undo_commits(
         commits: options.commits,
         since: options.since,
         until: options.until,
+        role: options.role,
+        application: options.application,
         tables: options.tables,
+        exclude_tables: options.exclude_tables,
+        columns: options.columns,
+        ignore_columns: options.ignore_columns,
+        condition: options.condition,
         only: options.only.map(|kind| match kind {
             Kind::Delete => RowChangeKind::Delete,
             Kind::Update => RowChangeKind::Update,
@@ -216,16 +242,30 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         conflicts.len(),
         result.conflict_count
     );
+    let rows = Vec::from_iter(
+        result
+            .rows
+            .iter()
+            .take(PRINTED_ROW_COUNT_MAX)
+            .map(format_row),
+    );
+    let row_count: u64 = result
+        .tables
+        .iter()
+        .map(|it| it.inserted + it.updated + it.deleted)
+        .sum();
+    let rows_title = format!("Rows ({} of {row_count})", rows.len());
     for (title, body) in [
         ("Schema changes", format_lines(&result.schema_changes)),
         ("Row changes", format_counts(&result.tables)),
+        (&rows_title, format_lines(&rows)),
         ("Columns that have changed since", format_lines(&columns)),
         (
             "Schema changes that are not reversed",
             format_lines(&result.left_out_schema_changes),
         ),
         (
-            "Row changes that --table or --only leaves out",
+            "Row changes that the options leave out",
             format_counts(&result.left_out),
         ),
         (
@@ -259,6 +299,27 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
     } else {
         text + "\nNothing was changed. Add --apply to make these changes."
     }
+}
+
+/// Describes the undo's own action.
+fn format_row(row: &api::RowDifference) -> String {
+    let action = match row.change {
+        api::Change::Missing => "insert",
+        api::Change::Changed => "update",
+        api::Change::Added => "delete",
+    };
+    let values = Vec::from_iter(
+        [&row.new, &row.old]
+            .into_iter()
+            .flatten()
+            .map(format_values),
+    );
+    format!(
+        "{action} {} {}: {}",
+        row.table,
+        format_values(&row.key),
+        values.join(" -> ")
+    )
 }
 
 fn format_column(column: &UndoColumn) -> String {

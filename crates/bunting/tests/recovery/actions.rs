@@ -368,7 +368,11 @@ async fn a_refusal_of_steps_beside_traffic_names_their_period() {
     let fixture = Fixture::start().await;
     let application = fixture.run_session("shop", &[]).await;
     let client = fixture.run_session("dbt", &[REPLACE_CARTS]).await;
-    query_rows(&application, "INSERT INTO clicks VALUES (1)").await;
+    query_rows(
+        &application,
+        "INSERT INTO clicks VALUES (1); CREATE INDEX ON clicks (id)",
+    )
+    .await;
     query_rows(&client, "DROP TABLE old_carts").await;
     let lsns = list_fields(&fixture.find_action("dbt").await["commits"], "lsn");
     let arguments = ["undo", "shop", "--apply", "--commit", &lsns[0], &lsns[1]];
@@ -383,7 +387,6 @@ async fn a_refusal_of_steps_beside_traffic_names_their_period() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a commit between the steps of an action refuses its undo")]
 async fn the_undo_of_a_replaced_table_succeeds_beside_traffic() {
     let fixture = Fixture::start().await;
     let application = fixture.run_session("shop", &[]).await;
@@ -392,12 +395,7 @@ async fn the_undo_of_a_replaced_table_succeeds_beside_traffic() {
     query_rows(&client, "DROP TABLE old_carts").await;
     let lsns = list_fields(&fixture.find_action("dbt").await["commits"], "lsn");
     let arguments = ["undo", "shop", "--apply", "--commit", &lsns[0], &lsns[1]];
-    if let Err(failure) = fixture.cluster.try_run(&arguments).await {
-        assert_eq!(failure.get_code(), "conflict");
-        panic!("known issue: a commit between the steps of an action refuses its undo");
-    }
-    assert_eq!(
-        query_text(&application, "SELECT count(*) FROM carts").await,
-        "100"
-    );
+    fixture.cluster.run_command(&arguments).await;
+    let query = "SELECT ((SELECT count(*) FROM carts), (SELECT count(*) FROM clicks))";
+    assert_eq!(query_text(&application, query).await, "(100,1)");
 }

@@ -536,3 +536,53 @@ async fn lists_a_changed_large_object_of_another_role() {
         assert_eq!(list_fields(&diff["schema"], "name"), ["70000"]);
     }
 }
+
+#[tokio::test]
+async fn filters_select_columns_and_rows() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t SELECT id, id, id FROM generate_series(1, 4) id").await;
+    cluster.create_branch(&main, "old").await;
+    run_sql(&main, "UPDATE t SET a = 0 WHERE id < 3; UPDATE t SET b = 0 WHERE id > 1; DELETE FROM t WHERE id = 4").await;
+    let build_arguments = |filters: &[&'static str]| {
+        [&["diff", "shop", "old", "main", "--table=t"], filters].concat()
+    };
+    for (filters, expected) in [
+        (&["--column=a"][..], json!([{"a": "1"}, {"a": "2"}])),
+        (
+            &["--ignore-column=a"],
+            json!([{"b": "2"}, {"b": "3"}, {"a": "4", "b": "4"}]),
+        ),
+        (&["--column=a", "--where=t.b = 0"], json!([{"a": "2"}])),
+        (&["--where=b = 4"], json!([{"a": "4", "b": "4"}])),
+    ] {
+        let diff = cluster.run_command(&build_arguments(filters)).await;
+        let actual = Value::from_iter(
+            diff["rows"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|it| it["old"].clone()),
+        );
+        assert_eq!(actual, expected, "{filters:?}");
+    }
+    for (filter, message) in [
+        ("--column=c", "has a column"),
+        ("--where=c = 1", "does not exist"),
+        ("--where=EXISTS (TABLE pg_authid)", "permission denied"),
+        (
+            "--where=set_config('role', 'none', true) = ''",
+            "cannot call",
+        ),
+    ] {
+        let failure = cluster.expect_failure(&build_arguments(&[filter])).await;
+        assert!(failure.get_message().contains(message), "{failure:?}");
+    }
+    let arguments = build_arguments(&["--column=a", "--where=id > 1", "--sql", "--overwrite"]);
+    run_sql(&main, &run_for_text(&cluster, &arguments).await).await;
+    let query = "SELECT string_agg(t::text, '' ORDER BY id) FROM t";
+    assert_eq!(
+        query_text(&main.connect_client().await, query).await,
+        "(1,0,1)(2,2,0)(3,3,0)"
+    );
+}

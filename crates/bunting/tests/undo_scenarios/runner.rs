@@ -25,8 +25,11 @@ struct CaseRunner<'a> {
 
 impl CaseRunner<'_> {
     async fn request_undo(&self, arguments: &str, flags: &str) -> Result<Value, CommandFailure> {
-        // The expression of a `--set` may have spaces.
-        let mut parts = arguments.split(" --set ");
+        // The SQL of a `--set` or a `--where` may have spaces.
+        let arguments = arguments
+            .replace(" --set ", "\n--set=")
+            .replace(" --where ", "\n--where=");
+        let mut parts = arguments.lines();
         let mut words = parts.next().unwrap().split(' ');
         let selection = words.next().unwrap();
         let get_target_commit = |index: &str| &self.mistakes[index.parse::<usize>().unwrap()];
@@ -48,7 +51,7 @@ impl CaseRunner<'_> {
                 undo.extend_from_slice(&get_target_commit(last)[6..]);
             }
         }
-        undo.extend(parts.map(|assignment| format!("--set={assignment}")));
+        undo.extend(parts.map(str::to_owned));
         let flags = Vec::from_iter(words.chain(flags.split(' ')));
         run_undo(self.cluster, &undo, &flags).await
     }

@@ -68,7 +68,8 @@ async fn compare_branches(
 ) -> HttpResult<Response> {
     let (old_branch, new_branch) = (check_name(&body.old_branch)?, check_name(&body.new_branch)?);
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
-    check_sql_names(database, &body.tables)?;
+    let names = [&body.tables, &body.columns, &body.ignore_columns];
+    check_sql_names(database, names.into_iter().flatten().chain(&body.condition))?;
     let request = idempotency.build_request(&body);
     let tenant = controller
         .read_expected_tenant(&path.tenant, &request)
@@ -89,10 +90,13 @@ async fn compare_branches(
     Ok(stream_job(context, task.branches[1], Task::Diff(task.into())).await?)
 }
 
-pub fn check_sql_names(database: &str, tables: &[String]) -> Result<()> {
-    if database.contains('\0') || tables.iter().any(|name| name.contains('\0')) {
+pub fn check_sql_names<'a>(
+    database: &str,
+    texts: impl IntoIterator<Item = &'a String>,
+) -> Result<()> {
+    if database.contains('\0') || texts.into_iter().any(|text| text.contains('\0')) {
         return Err(Error::new_invalid_value(
-            "a table or database name contains a NUL character",
+            "a name or a condition contains a NUL character",
         ));
     }
     Ok(())

@@ -83,7 +83,7 @@ async fn get_row_history(
 ) -> HttpResult<Json<api::RowHistory>> {
     require_format(&controller, FormatVersion::V3, "a row's history")?;
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
-    check_sql_names(database, std::slice::from_ref(&body.table))?;
+    check_sql_names(database, [&body.table])?;
     check_range(
         "the number of key columns",
         body.key.len(),

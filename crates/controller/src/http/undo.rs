@@ -11,7 +11,7 @@ use api::time::parse_time;
 use axum::response::Response;
 use control_protocol::ClusterView;
 use control_protocol::error::{Error, Result};
-use types::changes::CommitSelection;
+use types::changes::{CommitSelection, SessionFilter};
 use types::names::DEFAULT_DATABASE;
 use types::{CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
 use undo_worker::messages::{Options, Task, UndoTask};
@@ -32,19 +32,20 @@ async fn undo_commits(
 ) -> HttpResult<Response> {
     let branch_name = check_branch_name(body.branch.as_deref())?;
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
-    check_sql_names(database, &body.tables)?;
-    if body.cascade && (body.tables.is_empty() || body.only != Some(api::RowChangeKind::Delete)) {
-        return Err(Error::new_invalid_value("--cascade needs --table and --only delete").into());
+    check_options(database, &body)?;
+    if body.role.is_some() || body.application.is_some() {
+        crate::format_version::require_format(
+            &controller,
+            FormatVersion::V3,
+            "an undo with --role or --application",
+        )?;
     }
-    if body.set.iter().any(|(name, sql)| {
-        [name, sql]
-            .iter()
-            .any(|it| it.trim().is_empty() || it.contains('\0'))
-    }) {
-        return Err(Error::new_invalid_value(
-            "--set needs COLUMN=SQL, with both parts and without a NUL character",
-        )
-        .into());
+    if !body.columns.is_empty() || !body.ignore_columns.is_empty() {
+        crate::format_version::require_format(
+            &controller,
+            FormatVersion::V3,
+            "an undo with --column or --ignore-column",
+        )?;
     }
     let until = body.until.as_deref().unwrap_or("now");
     let times = Vec::from_iter(body.since.iter().flat_map(|since| [since, until]));
@@ -80,9 +81,19 @@ async fn undo_commits(
         branch,
         database: database.to_owned(),
         selection,
+        sessions: SessionFilter {
+            role: body.role,
+            application_name: body.application,
+        },
         options: Options {
             tables: body.tables,
-            only: body.only,
+            excluded_tables: body.exclude_tables,
+            only: body
+                .only
+                .or((!body.columns.is_empty()).then_some(api::RowChangeKind::Update)),
+            columns: body.columns,
+            ignored_columns: body.ignore_columns,
+            condition: body.condition,
             includes_cascades: body.cascade,
             assignments: body.set,
             merges_columns: body.merge_columns,
@@ -96,6 +107,47 @@ async fn undo_commits(
     let lease = HistoryLease::acquire(&controller.0, tenant.id).await;
     let context = JobContext::new(controller.0, tenant, request.authority, Some(lease));
     Ok(stream_job(context, branch, Task::Undo(task.into())).await?)
+}
+
+fn check_options(database: &str, body: &api::Undo) -> Result<()> {
+    let names = [
+        &body.tables,
+        &body.exclude_tables,
+        &body.columns,
+        &body.ignore_columns,
+    ];
+    check_sql_names(database, names.into_iter().flatten().chain(&body.condition))?;
+    let is_blank = |text: &String| text.trim().is_empty() || text.contains('\0');
+    let rules = [
+        (
+            body.cascade
+                && (body.tables.is_empty() || body.only != Some(api::RowChangeKind::Delete)),
+            "--cascade needs --table and --only delete",
+        ),
+        (
+            body.cascade && (body.condition.is_some() || !body.exclude_tables.is_empty()),
+            "--cascade cannot be combined with --where or --exclude-table",
+        ),
+        (
+            !body.columns.is_empty()
+                && body.only.is_some_and(|it| it != api::RowChangeKind::Update),
+            "--column selects updates, so --only must be update or absent",
+        ),
+        (
+            (body.role.is_some() || body.application.is_some()) && body.since.is_none(),
+            "--role and --application select among the commits of a period, so they need --since",
+        ),
+        (
+            body.set
+                .iter()
+                .any(|(name, sql)| is_blank(name) || is_blank(sql)),
+            "--set needs COLUMN=SQL, with both parts and without a NUL character",
+        ),
+    ];
+    match rules.iter().find(|(is_broken, _)| *is_broken) {
+        Some((_, message)) => Err(Error::new_invalid_value(message)),
+        None => Ok(()),
+    }
 }
 
 /// A period that has not ended would hold other commits in each attempt.

@@ -4,10 +4,9 @@ use super::{JOBS, JobBranch};
 use control_protocol::error::{Error, Result};
 use control_protocol::logs;
 use rpc::{Router, lineage::ResolveChanges};
-use types::changes::CommitSelection;
 use undo_worker::messages::{
-    CloseDatabase, ConfirmRetention, Cut, FindFirstRecord, JobCall, ListDivergedBlocks,
-    OpenDatabase, ReadSequenceExtrema, ResolveHead, RouteChangeQuery,
+    CloseDatabase, ConfirmRetention, Cut, FindFirstRecord, GetBranchSpec, JobCall,
+    ListDivergedBlocks, OpenDatabase, ReadSequenceExtrema, ResolveHead, RouteChangeQuery,
 };
 
 fn add_call<R: rpc::Request, F>(
@@ -40,6 +39,14 @@ pub fn create_router() -> Router {
     router = add_call(router, async |branch: JobBranch, _: ResolveHead| {
         resolve_head(&branch).await
     });
+    router = add_call(
+        router,
+        async |JobBranch { job, id }: JobBranch, _: GetBranchSpec| {
+            Ok(job
+                .tenant
+                .build_branch_spec(job.tenant.get_live_branch(id)?))
+        },
+    );
     router = add_call(router, route_change_query);
     router = add_call(router, confirm_retention);
     router = add_call(
@@ -109,10 +116,8 @@ async fn route_change_query(
     RouteChangeQuery { query }: RouteChangeQuery,
 ) -> Result<(types::NodeAddress, ResolveChanges)> {
     let tenant = &branch.job.tenant;
-    if let (Some(lease), CommitSelection::Period { since, .. }) =
-        (&branch.job.lease, &query.selection)
-    {
-        lease.check_time(tenant, *since)?;
+    if let (Some(lease), Some(since)) = (&branch.job.lease, query.selection.get_since()) {
+        lease.check_time(tenant, since)?;
     }
     let request = ResolveChanges {
         spec: tenant.build_branch_spec(tenant.get_live_branch(branch.id)?),

@@ -53,13 +53,17 @@ fn count_rows(change: &Change, counts: &mut RowCounts) {
     change.count_rows(&mut counts[index].1);
 }
 
-fn check_limit(count: usize, count_max: usize, name: &str) -> Result<()> {
-    if count > count_max {
-        return Err(Error::LimitExceeded(format!(
-            "the selection has more than {count_max} {name}; select fewer commits or tables"
-        )));
-    }
-    Ok(())
+pub(super) fn check_limits(commit_count: usize, change_count: usize) -> Result<()> {
+    let (count_max, name) = if commit_count > COMMIT_COUNT_MAX {
+        (COMMIT_COUNT_MAX, "commits")
+    } else if change_count > CHANGE_COUNT_MAX {
+        (CHANGE_COUNT_MAX, "ranges of rows")
+    } else {
+        return Ok(());
+    };
+    Err(Error::LimitExceeded(format!(
+        "the selection has more than {count_max} {name}; select fewer commits or tables"
+    )))
 }
 
 impl Collector {
@@ -92,7 +96,7 @@ impl Collector {
         } else if self.selected_relations.is_some() && self.commits[index].is_empty() {
             self.commits.pop();
         }
-        check_limit(self.commits.len(), COMMIT_COUNT_MAX, "commits")
+        check_limits(self.commits.len(), 0)
     }
 
     /// Collects what `full_xids` changed before `lsn`, as one commit.
@@ -138,7 +142,7 @@ impl Collector {
             self.change_count += changes.len();
             collected.parts.push((full_xid, changes));
         }
-        check_limit(self.change_count, CHANGE_COUNT_MAX, "ranges of rows")
+        check_limits(0, self.change_count)
     }
 
     pub fn mark_expired(&mut self, indexes: impl Iterator<Item = usize>) {

@@ -1,14 +1,14 @@
 //! Finds commits in the change index, and all the changes of their transactions.
 
 use super::Part;
-use super::collector::{Collector, RowCounts};
+use super::collector::{Collector, RowCounts, check_limits};
 use super::scanner::{LogSource, Scanner};
 use crate::commit_index::COMMIT_REORDERING_MAX;
 use crate::{BranchReader, Error, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
-use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection};
+use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, SessionFilter};
 use types::{Lsn, RelationId, Timestamp};
 
 const SLICE_WAL_BYTES: u64 = 16 << 20;
@@ -42,7 +42,19 @@ impl BranchReader {
         let mut collector = Collector::new(query.relations.as_deref());
         match query.selection {
             CommitSelection::Commits(ref lsns) => index.find_commits(lsns, &mut collector).await?,
-            CommitSelection::Period { since, until } if until <= since => {}
+            CommitSelection::Period { since, until }
+            | CommitSelection::Sessions { since, until, .. }
+                if until <= since => {}
+            CommitSelection::Sessions {
+                since,
+                until,
+                ref filter,
+            } => {
+                let times = since + Duration::from_micros(1)..=until;
+                return index
+                    .find_session_commits(times, query.relations.as_deref(), filter)
+                    .await;
+            }
             CommitSelection::Period { since, until } => {
                 let times = since + Duration::from_micros(1)..=until;
                 let mut next = Some(index.find_period_end(until).await?);
@@ -142,6 +154,40 @@ impl<'a> ChangeIndex<'a> {
 
     pub(super) fn open_scanner(self, part: Part) -> Scanner<'a> {
         Scanner::new(self.reader, self.log, self.head_lsn, part)
+    }
+
+    /// Holds the other sessions' commits of only one slice at a time.
+    async fn find_session_commits(
+        self,
+        times: RangeInclusive<Timestamp>,
+        relations: Option<&[RelationId]>,
+        filter: &SessionFilter,
+    ) -> Result<ChangeSet> {
+        let (mut selected, mut change_count) = (ChangeSet::default(), 0);
+        let mut next = Some(self.find_period_end(*times.end()).await?);
+        while let Some(lsn) = next {
+            let mut collector = Collector::new(relations);
+            let earlier = self.find_slice(lsn, times.clone(), &mut collector).await?;
+            self.add_earlier_changes(&mut collector).await?;
+            let mut commits = collector.build_change_set().commits;
+            self.add_provenance(commits.iter_mut().collect()).await?;
+            commits.retain(|commit| match &commit.provenance {
+                Some(provenance) => filter.matches_session(&provenance.session),
+                None => !commit.changes.is_empty(),
+            });
+            for mut commit in commits.into_iter().rev() {
+                change_count += commit.changes.len();
+                commit.trigger_writes = commit
+                    .provenance
+                    .as_ref()
+                    .map(|it| it.effects.trigger_writes.clone());
+                selected.commits.push(commit);
+            }
+            check_limits(selected.commits.len(), change_count)?;
+            next = earlier.map(|(lsn, _)| lsn);
+        }
+        selected.commits.reverse();
+        Ok(selected)
     }
 
     async fn find_commits(self, lsns: &[Lsn], collector: &mut Collector) -> Result<()> {

@@ -29,6 +29,7 @@ use undo_plan::definitions::entries::{Address, Entry};
 use undo_plan::deparsed_sql::preserve_expressions;
 use undo_plan::refusals::report_conflict;
 use undo_plan::sql::format_literal;
+use undo_plan::sql::format_survives_conversion;
 
 /// Tenant-defined code may have changed these since the transaction began.
 const DEFINITION_SETTINGS: &str =
@@ -59,6 +60,16 @@ SELECT (pg_identify_object('pg_class'::regclass, attrelid, 0)).identity AS table
 FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 WHERE attrelid = ($1::text::json ->> 0)::regclass AND attname = $1::text::json ->> 1";
 
+/// The tables with a column of an enum that this transaction has created.
+const LIST_NEW_ENUM_TABLES: &str = "
+SELECT attrelid FROM pg_attribute JOIN pg_type t ON atttypid IN (t.oid, typarray) WHERE typtype = 'e' AND t.xmin = pg_current_xact_id()::xid";
+
+/// The commands after which the undo's temporary tables no longer need the type $1.
+const RELEASE_TYPE: &str = "
+SELECT format('ALTER TABLE pg_temp.%I ALTER %I TYPE text', relname, attname)
+FROM pg_type t JOIN pg_attribute ON atttypid IN (t.oid, typarray) JOIN pg_class c ON c.oid = attrelid
+WHERE t.oid = $1 AND relnamespace = pg_my_temp_schema() AND relkind = 'r'";
+
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
 
@@ -69,6 +80,8 @@ pub(crate) struct SchemaExecution<'a> {
     final_names: Names,
     /// Restores the search path and the time zone of the rows' statements, on which a tenant's function may rely.
     restore_path: String,
+    /// The tables with a column that has got its earlier type, or an enum without its added labels.
+    pub converted_oids: Vec<u32>,
 }
 
 impl<'a> SchemaExecution<'a> {
@@ -81,6 +94,7 @@ impl<'a> SchemaExecution<'a> {
             reversals,
             final_names: Names::new(),
             restore_path: String::new(),
+            converted_oids: Vec::new(),
         };
         if reversals.is_empty() {
             return Ok(execution);
@@ -141,6 +155,17 @@ impl<'a> SchemaExecution<'a> {
                 run_creation(transaction, statements, initial_values).await?;
                 transaction.run_statement(DEFINITION_SETTINGS).await?;
             }
+            self.converted_oids
+                .extend(reversal.iter_converted_columns().map(|(oid, _)| oid));
+            if reversal.changes.iter().any(Change::adds_labels) {
+                self.converted_oids.extend(
+                    transaction
+                        .session
+                        .query_values::<u32>(LIST_NEW_ENUM_TABLES, &[])
+                        .await?,
+                );
+            }
+            drop_replaced_types(reversal, transaction).await?;
             verify_definitions(reversal, transaction).await?;
             advance_replaced_sequences(reversal, transaction).await?;
             transaction
@@ -282,7 +307,15 @@ async fn check_later_changes(
         let (entry, fields) = match change {
             Change::Drop(_) => continue,
             Change::Create(entry) => (entry, Vec::from_iter(entry.fields.keys())),
-            Change::Alter { new, fields, .. } => (new, Vec::from_iter(fields)),
+            Change::Alter { new, fields, .. } => {
+                let restored = change.list_restored_fields().concat();
+                let is_overwritten =
+                    |name: &&String| fields.contains(name) || restored.contains(&name.as_str());
+                (
+                    new,
+                    Vec::from_iter(new.fields.keys().filter(is_overwritten)),
+                )
+            }
         };
         let differs = |now: &Entry| {
             fields
@@ -336,6 +369,10 @@ async fn drop_created_objects(
         let object = find_object(session, statement.address).await?;
         let command = object.and_then(|object| match statement.kind {
             StatementKind::Attachment => object.detach_command,
+            _ if is_dropped_late(reversal, statement) => {
+                let name = format_temporary_name(statement.address);
+                object.rename_command.map(|it| format!("{it} TO {name}"))
+            }
             _ => object.drop_command,
         });
         if let Some(command) = command {
@@ -383,11 +420,15 @@ async fn verify_definitions(
                     && reversal.list_child_oids().contains(&entry.id.address.oid)
         }
         Change::Create(entry) => !current.contains_key(&entry.id),
-        Change::Alter { old, fields, .. } => current.get(&old.id).is_some_and(|now| {
-            fields
-                .iter()
-                .all(|name| now.fields[name] == old.fields[name])
-        }),
+        // A recreated type or a parsed body makes a field differ.
+        Change::Alter { old, fields, .. } => {
+            identities.contains(&get_identity(old))
+                || current.get(&old.id).is_some_and(|now| {
+                    fields
+                        .iter()
+                        .all(|name| now.fields[name] == old.fields[name])
+                })
+        }
     };
     let unreversed: Vec<_> = reversal
         .changes
@@ -398,6 +439,58 @@ async fn verify_definitions(
         return Ok(());
     }
     Err(refuse_changes(unreversed))
+}
+
+/// A column may have a type that the step created, until it gets its earlier type after the rows.
+fn is_dropped_late(reversal: &SchemaReversal, removal: &Statement) -> bool {
+    removal.kind == StatementKind::Definition
+        && removal.catalog == "pg_type"
+        && reversal.iter_converted_columns().next().is_some()
+}
+
+async fn drop_replaced_types(
+    reversal: &SchemaReversal,
+    transaction: &mut Transaction<'_>,
+) -> Result<()> {
+    for statement in reversal.removal.statements.iter().rev() {
+        if is_dropped_late(reversal, statement)
+            && let Some(command) = find_object(transaction.session, statement.address)
+                .await?
+                .and_then(|it| it.drop_command)
+        {
+            let releases = transaction
+                .session
+                .query_values(RELEASE_TYPE, &[&statement.address.oid])
+                .await?;
+            transaction.run_statements(releases).await?;
+            run_command(transaction, &command).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless the type of the `StatementKind::Conversion` `text` represents each value of its column.
+async fn check_conversion(transaction: &mut Transaction<'_>, text: &str) -> Result<()> {
+    let [table, column, old_type]: [String; 3] =
+        serde_json::from_str(text).map_err(|error| ErrorCode::Internal.with_message(error))?;
+    let query = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = $1::text::regclass AND quote_ident(attname) = $2";
+    let types: Vec<String> = transaction
+        .session
+        .query_values(query, &[&table, &column])
+        .await?;
+    transaction.run_statement(format!("LOCK {table}")).await?;
+    let is_kept = format_survives_conversion(&column, &types.concat(), &old_type);
+    let conflict = report_conflict(format!(
+        "column {table}.{column} has a later value that its earlier type {old_type} does not represent"
+    ));
+    let query = format!("SELECT FROM {table} WHERE NOT {is_kept}");
+    match transaction.refuse_rows(&query, conflict.clone()).await {
+        Err(error) if error.code == ErrorCode::InvalidValue => {
+            transaction.is_refused = true;
+            Err(conflict)
+        }
+        result => result,
+    }
 }
 
 fn format_temporary_name(address: Address) -> String {
@@ -437,6 +530,10 @@ async fn run_creation(
         .query_values(LIST_DEFAULT_GRANTEES, &[])
         .await?;
     for statement in statements {
+        if statement.kind == StatementKind::Conversion {
+            check_conversion(transaction, &statement.text).await?;
+            continue;
+        }
         if statement.kind != StatementKind::Owner {
             let mut command = statement.text.clone();
             if statement.kind == StatementKind::Revocation {
@@ -480,6 +577,11 @@ async fn list_commands(
                 .query_values(include_str!("alignment.sql"), &[&text, &initial_values])
                 .await
         }
+        StatementKind::Labels => {
+            session
+                .query_values(include_str!("labels.sql"), &[&text])
+                .await
+        }
         StatementKind::Default | StatementKind::Update => {
             let find_oid = "SELECT ($1::text::json ->> 0)::regclass::oid";
             let root_oids: Vec<u32> = session.query_values(find_oid, &[&text]).await?;
@@ -501,13 +603,20 @@ async fn list_commands(
 
 /// `command` was valid before its step, so a later commit is the usual cause of its failure.
 async fn run_command(transaction: &mut Transaction<'_>, command: &str) -> Result<()> {
-    transaction.run_statement(command).await.map_err(|error| {
+    let result = transaction.run_statement(command).await;
+    transaction.is_refused |= result
+        .as_ref()
+        .is_err_and(|it| it.code == ErrorCode::InvalidValue);
+    result.map_err(|error| {
         let first_line = command
             .lines()
             .next()
             .unwrap_or_default()
             .trim_end_matches([' ', '(']);
-        let cause = format!("`{first_line}` failed: {}", error.message);
+        let mut cause = format!("`{first_line}` failed: {}", error.message);
+        if first_line.contains(" NOT NULL") && error.code == ErrorCode::Conflict {
+            cause += ". If the undo recreates this column, --set COLUMN=SQL gives its value to the rows that were inserted since";
+        }
         match error.code {
             ErrorCode::Conflict | ErrorCode::InvalidValue => report_conflict(cause),
             ErrorCode::Forbidden => ErrorCode::Irreversible.with_message(cause),

@@ -27,9 +27,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use types::Lsn;
 use undo_plan::Result;
 use undo_plan::changes::{Identity, TableHistory};
+use undo_plan::definitions::changes::keep_replaced_schemas;
 use undo_plan::definitions::changes::{
-    Change, NOT_NULL_FIELD, describe_changes, extract_changes, list_changes, list_irreversible,
-    refuse_changes,
+    Change, describe_changes, extract_changes, list_changes, list_irreversible, refuse_changes,
 };
 use undo_plan::definitions::creation::{Creation, StatementKind};
 use undo_plan::definitions::entries::{Address, Entry};
@@ -102,15 +102,15 @@ pub struct RecreatedColumn {
     pub number: i16,
     /// Not quoted.
     pub name: String,
+    pub is_required: bool,
 }
 
-/// Plans the reversal of the catalog changes between two snapshots: those of `table_oids`, or all.
+/// Plans the reversal of the catalog changes between two snapshots: those of `table_oids` or all, except those of `excluded_oids`.
 /// Both sessions must have the search path `pg_catalog`. Returns the reversal of the changes that have
 /// `reversed_keys`, which an earlier undo has run, and that of the others.
 pub(crate) async fn plan_reversal(
-    before: &Session,
-    after: &Session,
-    table_oids: Option<&HashSet<u32>>,
+    [before, after]: [&Session; 2],
+    (table_oids, excluded_oids): (Option<&HashSet<u32>>, &HashSet<u32>),
     step_index: u64,
     reversed_keys: &HashSet<String>,
 ) -> Result<(Option<SchemaReversal>, SchemaReversal)> {
@@ -124,7 +124,13 @@ pub(crate) async fn plan_reversal(
         }
         None => std::mem::take(&mut left_out),
     };
-    left_out.extend(changes.extract_if(.., |change| change.is_maintenance()));
+    keep_replaced_schemas(&mut changes, &mut left_out);
+    let is_excluded = |change: &Change| {
+        let entry = change.get_entry();
+        excluded_oids.contains(&entry.table_oid.unwrap_or(entry.id.address.oid))
+    };
+    left_out
+        .extend(changes.extract_if(.., |change| change.is_maintenance() || is_excluded(change)));
     let format_key = |change: &Change| {
         let Address { class, oid, sub } = change.get_address();
         format!("{step_index}.{class}.{oid}.{sub}")
@@ -248,10 +254,10 @@ async fn plan_changes(
             _ if catalog == "pg_description" => dropped.push((address, catalog)),
             Change::Drop(_) => dropped.push((address, catalog)),
             Change::Create(_) => created.push((address, catalog)),
-            _ if change.alters_field(&[NOT_NULL_FIELD]) => {
-                dropped.push((address, NOT_NULL_FIELD.to_owned()))
+            Change::Alter { .. } => {
+                let groups = change.list_restored_fields().into_iter();
+                dropped.extend(groups.map(|fields| (address, fields[0].to_owned())));
             }
-            Change::Alter { .. } => {}
         }
     }
     let created_addresses: HashSet<_> = created
@@ -320,6 +326,14 @@ impl SchemaReversal {
         })
     }
 
+    /// Iterates over the table OID and `attnum` of each column that gets its earlier type.
+    pub fn iter_converted_columns(&self) -> impl Iterator<Item = (u32, i16)> {
+        let conversions = self.changes.iter().filter(|it| it.is_conversion());
+        conversions
+            .map(Change::get_address)
+            .map(|it| (it.oid, it.sub as i16))
+    }
+
     /// `histories` are those of the later steps.
     pub async fn read_later_digests(
         &mut self,
@@ -362,6 +376,7 @@ impl SchemaReversal {
         let (mut relation_oid, mut oids) = (None, Vec::new());
         // A relation's entry directly precedes those of its columns.
         for change in &self.changes {
+            oids.extend(change.adds_labels().then(|| change.get_address().oid));
             let Change::Drop(Entry { id, fields, .. }) = change else {
                 continue;
             };
@@ -385,7 +400,10 @@ impl SchemaReversal {
                 && relation_oid != Some(oid)
                 && fields["attgenerated"] == ""
             {
+                let query =
+                    "SELECT attnotnull FROM pg_attribute WHERE attrelid = $1 AND attnum = $2";
                 self.recreated_columns.push(RecreatedColumn {
+                    is_required: before.query_values(query, &[&oid, &(sub as i16)]).await?[0],
                     table_oid: oid,
                     number: sub as i16,
                     name: fields["attname"].as_str().unwrap_or_default().to_owned(),

@@ -1,5 +1,5 @@
 -- The statements that recreate the entries with the catalogs $4 and the addresses $1 to $3. Ranks
--- below 50 precede the rows. The catalog `attnotnull` stands for that field of an existing column.
+-- below 50 precede the rows. A field's name as the catalog, such as `attnotnull`, stands for that part of an existing object.
 , entries AS (
   SELECT e.*, identity, type FROM unnest($1::oid[], $2::oid[], $3::int[], $4::text[]) e (class, oid, sub, catalog),
     pg_identify_object(class, oid, sub)
@@ -137,6 +137,24 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
     ) v (entry_catalog, rank, kind, text)
   WHERE catalog IN ('pg_attribute', 'attnotnull') AND catalog = entry_catalog AND attrelid = e.oid AND attnum = e.sub
   UNION ALL
+  -- The rows return under the new type, so that no rewrite moves them first.
+  SELECT 50, v.* FROM columns JOIN pg_class c ON c.oid = attrelid, format_type(atttypid, atttypmod) old_type, LATERAL (VALUES
+      ('conversion', json_build_array(attrelid::regclass, quote_ident(attname), old_type)::text),
+      ('property', format('ALTER TABLE %s ALTER %I TYPE %s%s USING %2$I::text::%3$s', attrelid::regclass, attname, old_type, collation_clause))) v
+  WHERE catalog = 'atttypid' AND (attrelid, attnum) = (e.oid, e.sub) AND attinhcount = 0 AND relkind IN ('r', 'p')
+  UNION ALL
+  SELECT 48, 'property', pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+  WHERE catalog = 'prosrc' AND p.oid = e.oid AND prokind <> 'a' AND lanpltrusted
+  UNION ALL
+  SELECT 54, 'property', format('ALTER SEQUENCE %s AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s CYCLE', identity,
+      seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO' END)
+  FROM pg_sequence WHERE catalog = 'seqtypid' AND seqrelid = e.oid
+  UNION ALL
+  -- The labels get their names before the rows. An added one goes after them.
+  SELECT rank, 'labels', json_build_object('oid', e.oid::int8, 'removes_labels', rank = 50, 'labels', (
+      SELECT json_object_agg(oid, enumlabel) FROM pg_enum WHERE enumtypid = e.oid))::text
+  FROM unnest(ARRAY[20, 50]) rank WHERE catalog = 'labels'
+  UNION ALL
   -- An identity needs NOT NULL, so the rows that were inserted since first get a value that no other can have.
   SELECT v.* FROM columns JOIN sequence_owners ON (refobjid, refobjsubid, deptype) = (attrelid, attnum, 'i')
     JOIN pg_sequence ON seqrelid = objid, concat('pg_temp.undo_placeholder_', seqrelid) placeholder, LATERAL (VALUES
@@ -261,4 +279,4 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
 ) s
 WHERE s.text IS NOT NULL ORDER BY rank,
   (SELECT -count(*) FROM pg_constraint k, pg_partition_ancestors(conrelid) WHERE rank = 57 AND k.oid = e.oid),
-  e.oid, e.sub, s.kind <> 'revocation'
+  e.oid, e.sub, s.kind NOT IN ('revocation', 'conversion')

@@ -18,9 +18,47 @@ pub const NAMESPACE_FIELDS: [&str; 4] = [
     "typnamespace",
 ];
 
-pub const NOT_NULL_FIELD: &str = "attnotnull";
+const NOT_NULL_FIELD: &str = "attnotnull";
 pub const CLUSTER_FIELD: &str = "indisclustered";
 
+/// What `ALTER COLUMN ... TYPE` sets. The others follow from the first three.
+const TYPE_FIELDS: [&str; 8] = [
+    "atttypid",
+    "atttypmod",
+    "attcollation",
+    "attlen",
+    "attbyval",
+    "attalign",
+    "attstorage",
+    "attcompression",
+];
+/// What `CREATE OR REPLACE` and `ALTER` of a routine set.
+const ROUTINE_FIELDS: [&str; 14] = [
+    "prosrc",
+    "probin",
+    "prosqlbody",
+    "proconfig",
+    "provolatile",
+    "proisstrict",
+    "prosecdef",
+    "proleakproof",
+    "procost",
+    "prorows",
+    "proparallel",
+    "prolang",
+    "proargdefaults",
+    "pronargdefaults",
+];
+const SEQUENCE_FIELDS: [&str; 7] = [
+    "seqtypid",
+    "seqstart",
+    "seqincrement",
+    "seqmax",
+    "seqmin",
+    "seqcache",
+    "seqcycle",
+];
+const LABELS_FIELD: &str = "labels";
 /// A row of these catalogs comes and goes with its relation.
 const RELATION_PART_CATALOGS: [&str; 4] = [
     "pg_index",
@@ -73,6 +111,31 @@ impl Change {
 
     pub fn is_rename(&self) -> bool {
         self.alters_field(&NAME_FIELDS) || self.alters_field(&NAMESPACE_FIELDS)
+    }
+
+    pub fn is_conversion(&self) -> bool {
+        self.alters_field(&TYPE_FIELDS[..3])
+    }
+
+    pub fn adds_labels(&self) -> bool {
+        let count_labels = |entry: &Entry| Some(entry.fields.get(LABELS_FIELD)?.as_array()?.len());
+        matches!(self, Self::Alter { old, new, .. } if count_labels(old) != count_labels(new))
+    }
+
+    /// Returns the groups of its fields that one statement each sets back. `statements.sql` knows a group by its first field.
+    pub fn list_restored_fields(&self) -> Vec<&'static [&'static str]> {
+        let groups: [&[&str]; 4] = [
+            &[NOT_NULL_FIELD],
+            &ROUTINE_FIELDS,
+            &SEQUENCE_FIELDS,
+            &[LABELS_FIELD],
+        ];
+        let altered = groups
+            .into_iter()
+            .filter(|fields| self.alters_field(fields));
+        altered
+            .chain(self.is_conversion().then_some(&TYPE_FIELDS[..]))
+            .collect()
     }
 
     /// Describes the change, or with `is_reversed` its reversal.
@@ -207,9 +270,10 @@ pub fn list_irreversible<'a>(changes: &'a [Change], creations: [&Creation; 2]) -
         .collect();
     let is_reversible = |change: &Change| {
         if let Change::Alter { fields, .. } = change {
+            let restored = change.list_restored_fields().concat();
             return fields
                 .iter()
-                .all(|it| is_name_field(it) || it == NOT_NULL_FIELD || it == "comment");
+                .all(|it| is_name_field(it) || restored.contains(&&**it) || it == "comment");
         }
         let entry = change.get_entry();
         let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());
@@ -301,4 +365,18 @@ pub fn refuse_changes(changes: Vec<&Change>) -> OperationError {
         descriptions.push(format!("and {omitted_count} more"));
     }
     refuse_reversal(descriptions.join("; "))
+}
+
+/// Leaves out the drop of each schema whose name one that the step created still has. That one stands in for it.
+pub fn keep_replaced_schemas(selected: &mut Vec<Change>, left_out: &mut Vec<Change>) {
+    let is_schema = |entry: &Entry| entry.id.catalog == "pg_namespace";
+    let is_replaced = |old: &Entry| {
+        let mut changes = left_out.iter();
+        is_schema(old) && changes.any(|it| matches!(it, Change::Create(new) if is_schema(new) && new.description == old.description))
+    };
+    let dropped = selected
+        .iter()
+        .filter(|it| matches!(it, Change::Drop(old) if is_replaced(old)));
+    let addresses = HashSet::<_>::from_iter(dropped.map(Change::get_address));
+    left_out.extend(selected.extract_if(.., |it| addresses.contains(&it.get_address())));
 }

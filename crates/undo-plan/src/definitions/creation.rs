@@ -27,6 +27,10 @@ pub enum StatementKind {
     Update,
     /// The text is the parameter of `alignment.sql`.
     Alignment,
+    /// The text is a JSON array of a table, a column, and a type that must represent all its values.
+    Conversion,
+    /// The text is the parameter of `labels.sql`.
+    Labels,
     /// Makes columns and constraints of a child table only inherited.
     Inheritance,
     /// The text ends with a list of roles.

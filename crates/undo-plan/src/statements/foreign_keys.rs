@@ -331,6 +331,23 @@ WHERE NOT EXISTS (SELECT FROM {current} parent WHERE {is_reference})"
     ))
 }
 
+/// Records a conflict for each restored child whose restored parent may not have had the key when the child lost its
+/// old version. `lifetimes` is a table of `id`, `start`, `first_write` and `last_write`, as in `Lifetime`.
+pub fn check_restored_parents(
+    key: &ForeignKey,
+    targets: &[Target],
+    lifetimes: &str,
+) -> Option<String> {
+    let children = Side::new(&key.child, targets).select_added()?;
+    let parents = Side::new(&key.parent, targets).select_added()?;
+    let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
+    Some(format!(
+        "INSERT INTO {CONFLICTS} SELECT child.id, {ORPHAN_REASON} FROM {children} child JOIN {lifetimes} c ON c.id = child.id
+         JOIN {parents} parent ON {is_reference} JOIN {lifetimes} p ON p.id = parent.id
+         WHERE p.start > c.first_write OR c.start > p.last_write"
+    ))
+}
+
 /// Selects each restored child (`id`) whose parent is not restored, with `fields` of the row `t` that it
 /// refers to. `is_written` is true once the planned actions have been carried out.
 pub fn select_current_parents(

@@ -3,6 +3,7 @@
 use crate::changes::{REFILL_BIT, STEP_SHIFT};
 use crate::sql::{continue_list, join_conditions, join_list};
 use crate::statements::actions::{ID, select_locked_row};
+use crate::statements::wide_tables::format_assignments;
 use crate::target::{Target, TargetColumn};
 
 /// `(id, step_index)`: each update that stands for a delete and an insert, and the step of the insert.
@@ -151,5 +152,17 @@ pub fn delete_empty_changes(target: &Target) -> String {
     format!(
         "DELETE FROM {} s WHERE CASE num_nulls(old_version, new_version) WHEN 2 THEN true WHEN 0 THEN {is_kept} END",
         target.staging
+    )
+}
+
+/// Gives each update the same old and new value in the masked columns, so that its reversal leaves them alone.
+pub fn mask_updates(target: &Target) -> String {
+    let assignments = format_assignments(target, |column, _| {
+        column.is_masked.then(|| column.new.format_value("s"))
+    });
+    format!(
+        "UPDATE {} s SET {} WHERE num_nulls(old_version, new_version) = 0",
+        target.staging,
+        join_list(assignments)
     )
 }

@@ -3,6 +3,8 @@
 use crate::changes::REFILL_BIT;
 use crate::positions::Absence;
 use crate::sql::continue_list;
+use crate::statements::actions::format_is_same_row;
+use crate::statements::stage::MOVES;
 use crate::statements::wide_tables::format_assignments;
 use crate::target::Target;
 use std::collections::BTreeSet;
@@ -57,4 +59,30 @@ pub fn format_is_traced_row() -> String {
 pub fn format_is_untraceable() -> String {
     let [first, end] = [Absence::Untraceable, Absence::Deleted].map(Absence::format_tid);
     format!("s.traced_tid >= '{first}' AND s.traced_tid < '{end}'")
+}
+
+/// An inserted row that was deleted since needs no reversal. One whose key another row has may have been reloaded, and stays
+/// a conflict.
+pub fn delete_vanished_inserts(target: &Target) -> Option<String> {
+    target.has_inserts().then(|| {
+        format!(
+            "DELETE FROM {} s WHERE traced_tid = '{}' AND {}",
+            target.staging,
+            Absence::Deleted.format_tid(),
+            format_is_missing_insert(target)
+        )
+    })
+}
+
+/// The condition that the change `s` is an insert whose row the table lacks. A row that moved, also back to its
+/// partition, is a delete and an insert with one ID.
+pub fn format_is_missing_insert(target: &Target) -> String {
+    format!(
+        "old_version IS NULL AND NOT EXISTS (SELECT FROM {MOVES} m WHERE m.id = s.id)
+         AND NOT EXISTS (SELECT FROM {} half WHERE half.id = s.id AND half.old_version IS NOT NULL)
+         AND NOT EXISTS (SELECT FROM ONLY {} t WHERE {} OFFSET 0)",
+        target.staging,
+        target.table.name,
+        format_is_same_row(target)
+    )
 }

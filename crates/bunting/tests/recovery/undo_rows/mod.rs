@@ -4,6 +4,7 @@ mod concurrency;
 mod conflicts;
 mod schemas;
 mod selection;
+mod sessions;
 mod version_18;
 
 use crate::{run_for_text, run_sql};

@@ -141,6 +141,35 @@ fn is_separated_replacement(
     })
 }
 
+/// Whether the mistake inserted the row, and another commit has deleted it.
+fn is_vanished_insert(record: &Record, id: RowId) -> bool {
+    let first = record.changes[&id].iter().find(|it| it.is_target);
+    first.is_some_and(|it| it.old.is_none()) && !record.current.rows.contains_key(&id)
+}
+
+/// Whether such a row may still be a conflict: another row has its key, the log loses it, or the mistake wrote it again.
+fn may_have_returned(schema: &Schema, record: &Record, id: RowId) -> bool {
+    let (table, changes) = (
+        &schema.tables[id.table_index],
+        list_net_changes(&record.changes[&id]),
+    );
+    let key = get_key(changes[0].new.as_ref(), &table.key_columns);
+    let mut rows = record
+        .current
+        .rows
+        .iter()
+        .filter(|(other, _)| table.has_key && other.table_index == id.table_index);
+    rows.any(|(_, row)| get_key(Some(row), &table.key_columns) == key)
+        || changes[1..]
+            .iter()
+            .any(|it| it.is_target || !it.is_traceable)
+        || record.changes[&id].iter().any(|it| {
+            it.partition_oids[1].is_some()
+                && it.partition_oids[0].is_some()
+                && it.partition_oids[0] != it.partition_oids[1]
+        })
+}
+
 /// The two sets of skipped rows differ only for replacements, and where reversals exclude each
 /// other, as when two commits of the mistake each deleted a row with the same unique value.
 #[derive(Default)]
@@ -155,19 +184,25 @@ pub struct Verdict {
 }
 
 pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -> Verdict {
-    let mut verdict = Verdict::default();
+    let (mut verdict, mut doubtful_ids) = (Verdict::default(), Vec::new());
+    let replacements = &list_replacements(schema, record);
     for (id, changes) in &record.changes {
         match reverse_changes(&schema.tables[id.table_index], changes, merges_columns) {
             Ok(row) if row.as_ref() == record.current.rows.get(id) => {}
             Ok(row) => {
                 verdict.reversals.insert(*id, row);
             }
+            Err(WrittenAgain) if is_vanished_insert(record, *id) => {
+                let is_replacement = replacements.iter().any(|pair| pair.contains(id));
+                doubtful_ids.extend(
+                    (is_replacement || may_have_returned(schema, record, *id)).then_some(*id),
+                );
+            }
             Err(WrittenAgain) => {
                 verdict.written_again.insert(*id);
             }
         }
     }
-    let replacements = &list_replacements(schema, record);
     let mut outcomes = Outcomes {
         schema,
         record,
@@ -183,6 +218,7 @@ pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -
     let mut skips = verdict.written_again.clone();
     for is_certain in [true, false] {
         outcomes.is_certain = is_certain;
+        skips.extend(doubtful_ids.iter().filter(|_| !is_certain));
         loop {
             for (id, reversed) in &verdict.reversals {
                 let (current, reversed) = (record.current.rows.get(id), reversed.as_ref());

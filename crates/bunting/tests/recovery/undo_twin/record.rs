@@ -103,7 +103,7 @@ fn format_row(row: Option<&Row>) -> String {
     })
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct RowChange {
     pub is_target: bool,
     /// A change of the mistake that `separate_overwritten_changes` has left in place.

@@ -66,7 +66,8 @@ pub fn check_report(schema: &Schema, record: &Record, verdict: &Verdict, json: &
                     .conflicts
                     .iter()
                     .any(|conflict| is_conflict_of_row(schema, record, conflict, *id)),
-                "missed conflict: {id:?} is not in {json}"
+                "missed conflict: {id:?} with {:?} is not in {json}",
+                record.changes[id]
             );
         }
     }

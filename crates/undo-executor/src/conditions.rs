@@ -1,0 +1,82 @@
+//! Evaluates the condition of `--where`.
+//!
+//! **Invariant:** the condition reaches the server only as a literal, the body of a temporary function of `owner`.
+//! The shim runs such a function as its owner and read-only. A script gets the results, and not the condition.
+
+use outcomes::{ErrorCode, OperationError};
+use pg_session::Session;
+use undo_plan::Result;
+use undo_plan::catalog::Column;
+use undo_plan::sql::{format_literal, join_list};
+
+/// A function that tests one table's rows.
+pub struct Condition {
+    /// Also names its parameter's type.
+    name: String,
+    table: String,
+    base_types: Vec<String>,
+}
+
+impl Condition {
+    /// Fails if `text` is no condition on `columns` of `table`, which is a qualified name. `index` makes the
+    /// function's name unique in the session.
+    pub async fn create(
+        session: &Session,
+        index: usize,
+        table: &str,
+        columns: &[&Column],
+        text: &str,
+    ) -> Result<Self> {
+        let query = "SELECT pg_catalog.quote_ident((pg_catalog.parse_ident($1))[2])";
+        let alias: String = session.query_values(query, &[&table]).await?.remove(0);
+        let name = format!("pg_temp.bunting_condition_{index}");
+        let fields = join_list(
+            columns
+                .iter()
+                .map(|it| format!("{} {}{}", it.quoted_name, it.base_type, it.collation_clause)),
+        );
+        let body = format!(
+            "#variable_conflict use_column\nBEGIN RETURN EXISTS (
+             SELECT FROM (SELECT ($1).* WHERE num_nulls($1) = 0 OFFSET 0) {alias} WHERE (\n{text}\n)); END"
+        );
+        let statements = format!(
+            "CREATE TYPE {name}_row AS ({fields}); SET LOCAL ROLE owner; SET LOCAL check_function_bodies = off;
+             CREATE FUNCTION {name}({name}_row) RETURNS bool LANGUAGE plpgsql STABLE SET search_path = pg_catalog, public AS {};
+             SET LOCAL ROLE NONE",
+            format_literal(&body)
+        );
+        session.run_statements(&statements).await?;
+        let condition = Self {
+            name,
+            table: table.to_owned(),
+            base_types: columns.iter().map(|it| it.base_type.clone()).collect(),
+        };
+        let check = session
+            .run_statements(&format!("SELECT {}(NULL)", condition.name))
+            .await;
+        check.map_err(|error| condition.explain_error(error))?;
+        Ok(condition)
+    }
+
+    /// `values` has an expression for each of its columns.
+    pub fn format_call(&self, values: impl Iterator<Item = String>) -> String {
+        let values = join_list(
+            values
+                .zip(&self.base_types)
+                .map(|(value, name)| format!("{value}::{name}")),
+        );
+        format!("{0}(ROW({values})::{0}_row)", self.name)
+    }
+
+    /// `error` is that of a statement which called the function.
+    pub fn explain_error(&self, error: OperationError) -> OperationError {
+        match error.code {
+            ErrorCode::InvalidValue | ErrorCode::Forbidden | ErrorCode::Conflict => ErrorCode::InvalidValue.with_message(format!(
+                "nothing was changed, because --where failed for table {}: {}. It must be a condition on the columns of each \
+                 table, which --table selects",
+                self.table, error.message
+            )),
+            _ => error,
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Reads what lies between the named commits, which decides their steps.
+
+use crate::lineage::CommitPages;
+use crate::sessions::{Snapshots, open_session};
+use pg_session::Session;
+use types::RelationId;
+use types::changes::Commit;
+use undo_plan::Result;
+use undo_plan::ledger::LEDGER;
+use undo_plan::options::Options;
+use undo_plan::rewrites::list_statements;
+use undo_plan::steps::{Groups, Step};
+
+/// Returns the files of the relations `oids`, and of those that satisfy `condition`.
+async fn list_files(session: &Session, condition: &str, oids: &[u32]) -> Result<Vec<RelationId>> {
+    let query = format!(
+        "SELECT ARRAY[d.oid, relfilenode] FROM pg_catalog.pg_class c, pg_catalog.pg_database d
+         WHERE datname = pg_catalog.current_database() AND (c.oid = ANY ($1) OR {condition})"
+    );
+    let files: Vec<Vec<u32>> = session.query_values(&query, &[&oids]).await?;
+    let build_file = |file: &Vec<u32>| RelationId {
+        database: file[0],
+        file_number: file[1],
+    };
+    Ok(files.iter().map(build_file).collect())
+}
+
+/// `commits` are in log order, and `now` is the session of the undo's transaction.
+pub async fn list_steps(
+    snapshots: &dyn Snapshots,
+    now: &Session,
+    commits: Vec<Commit>,
+    options: &Options,
+) -> Result<Vec<Step>> {
+    let ledger_file = list_files(now, &format!("c.oid = '{LEDGER}'::regclass"), &[]).await?[0];
+    let mut groups = Groups::new(commits, ledger_file, !options.includes_cascades);
+    // An earlier release cannot read the ledger's entries of joined groups.
+    if options.packs_ledger {
+        groups.keep_separate();
+    }
+    if let Some(cuts) = groups.get_searched_cuts() {
+        let mut files = groups.list_searched_files();
+        if groups.joins_definitions {
+            let statements = groups.iter_commits().flat_map(list_statements).flatten();
+            let oids = Vec::from_iter(statements.flat_map(|it| &it.columns).map(|it| it.table_oid));
+            let before = open_session(snapshots, cuts.start.lsn).await?;
+            files.extend(list_files(&before, "false", &oids).await?);
+        }
+        let mut pages = CommitPages::new(snapshots, cuts, files);
+        while let Some(commits) = pages.read_page().await? {
+            commits.iter().for_each(|commit| groups.add_commit(commit));
+        }
+    }
+    groups.into_steps()
+}
