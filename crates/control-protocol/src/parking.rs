@@ -97,7 +97,9 @@ pub async fn park_log(
     if branch.log_configuration.next_members.is_some() {
         return Err(Error::new_unavailable("its members are changing"));
     }
-    assignments::release_suspended_compute(environment, tenant, branch).await?;
+    if !environment.get_topology().is_down(&branch.compute_host) {
+        assignments::release_suspended_compute(environment, tenant, branch).await?;
+    }
     let idle = branch.clone();
     let update = environment.update_logs(tenant, move |record| record.seal_log(&idle));
     let tenant = update.await?;
