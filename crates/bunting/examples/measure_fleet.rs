@@ -1,4 +1,4 @@
-//! Times repair, drain and rebalancing on a local cluster with nine log nodes in three zones.
+//! Times repair, drain and rebalancing on a local cluster with nine log nodes in three zones, and then twelve.
 //!
 //! Usage: `BUNTING_TEST_BINARY=PATH measure_fleet PARKED_TENANTS ACTIVE_TENANTS`
 //!
@@ -26,7 +26,7 @@ const COMMIT_INTERVAL: Duration = Duration::from_secs(5);
 const STEP_TIMEOUT: Duration = Duration::from_secs(600);
 const CONCURRENT_REQUESTS_MAX: usize = 256;
 const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
-const ZONE: [&str; 3] = ["log-1", "log-4", "log-7"];
+const ZONE: [&str; 4] = ["log-1", "log-4", "log-7", "log-10"];
 
 #[derive(Default)]
 struct AcknowledgedLsn(AtomicU64);
@@ -153,9 +153,10 @@ async fn run_steps(cluster: &TestCluster, catalog: &Catalog, names: &[String]) {
     let start_nodes = async |nodes: &[&str]| {
         futures::future::join_all(nodes.iter().map(|name| cluster.start_node(name))).await;
     };
-    let replace_disk = async {
-        cluster.kill_node("log-2");
-        cluster.wipe_node("log-2");
+    let reboot_node = async {
+        cluster.stop_node("log-2").await;
+        // Without this link to its restart record, the node must be confirmed for each log.
+        std::fs::remove_file(cluster.get_node("log-2").data_dir.join("journal/run")).unwrap();
         start_nodes(&["log-2"]).await;
     };
     let add_nodes = async {
@@ -164,39 +165,25 @@ async fn run_steps(cluster: &TestCluster, catalog: &Catalog, names: &[String]) {
         }
     };
     let lose_zone = async { ZONE.map(|name| cluster.kill_node(name)) };
+    let (rebalance, drain) = (["node", "rebalance"], ["node", "drain", "log-3"]);
     let no_delay = Duration::ZERO;
     time_step(cluster, "three more log nodes", no_delay, add_nodes).await;
     time_step(
         cluster,
-        "rebalancing from 9 to 12",
+        "rebalancing",
         no_delay,
-        cluster.run_command(&["node", "rebalance"]),
+        cluster.run_command(&rebalance),
     )
     .await;
+    time_step(cluster, "reboot of a log node", no_delay, reboot_node).await;
     time_step(
         cluster,
-        "restart of a log node",
+        "drain of a log node",
         no_delay,
-        cluster.restart_node("log-2"),
+        cluster.run_command(&drain),
     )
     .await;
-    time_step(
-        cluster,
-        "restart with an empty disk",
-        no_delay,
-        replace_disk,
-    )
-    .await;
-    for name in ["log-10", "log-11", "log-12"] {
-        time_step(
-            cluster,
-            "drain of a log node",
-            no_delay,
-            cluster.run_command(&["node", "drain", name]),
-        )
-        .await;
-        check_members(catalog, names, &[name]).await;
-    }
+    check_members(catalog, names, &["log-3"]).await;
     time_step(
         cluster,
         "loss of a zone, after the repair delay",

@@ -23,7 +23,7 @@ pub async fn rebalance_tenants(controller: &Arc<Controller>) -> Result<api::Reba
     let names = list_tenants_by_urgency(controller).await?;
     let (tenant_count, targets) = (
         names.len() as u64,
-        plan_targets(controller, names.clone()).await,
+        Arc::new(plan_targets(controller, names.clone()).await),
     );
     let run_pass = |names| Pass::new_rebalancing(controller, &targets).repair_tenants(names);
     let mut outcome = run_pass(names).await;

@@ -128,12 +128,18 @@ async fn complete_repair(
             record_lost_log_nodes(cluster, &topology, now);
         })
         .await?;
+    let mut finished_names = BTreeSet::new();
     if Instant::now() < propagated_at {
         let names = list_tenants_by_urgency(controller).await?;
-        Pass::new(controller).repair_tenants(names).await;
+        let outcome = Pass::new(controller).repair_tenants(names).await;
+        // A record that was read earlier can lack a branch that the previous topology has placed.
+        let repaired = outcome.repaired_tenants.into_iter();
+        finished_names
+            .extend(repaired.filter_map(|(name, time)| (time >= propagated_at).then_some(name)));
         sleep_until(propagated_at).await;
     }
     let mut names = list_tenants_by_urgency(controller).await?;
+    names.retain(|name| !finished_names.contains(name));
     let (mut retry_delay, started_at) = (RETRY_DELAY_MIN, Instant::now());
     let mut is_degraded = false;
     while started_at.elapsed() < PERIODIC_PASS_INTERVAL {

@@ -17,6 +17,7 @@ use rand::seq::SliceRandom;
 use rpc::compute::{ComputeStatus, ListComputes};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 
 /// The listing only orders a pass, so a paused host must not delay it.
 const COMPUTE_LISTING_TIMEOUT: Duration = Duration::from_millis(200);
@@ -32,21 +33,23 @@ pub struct PassOutcome {
     pub changed_tenant_count: u64,
     pub failed_tenants: Vec<String>,
     pub is_degraded: bool,
+    /// The tenants that need no further visit, each with a time before the read of its record.
+    pub repaired_tenants: Vec<(String, Instant)>,
 }
 
-pub struct Pass<'a> {
-    controller: &'a Arc<Controller>,
+pub struct Pass {
+    controller: Arc<Controller>,
     /// Present in a rebalancing, which also moves page shards and suspended computes.
-    targets: Option<&'a LogTargets>,
+    targets: Option<Arc<LogTargets>>,
     is_urgent: bool,
     topology: Mutex<(Instant, Arc<Topology>)>,
     permits: Semaphore,
 }
 
-impl<'a> Pass<'a> {
-    pub fn new(controller: &'a Arc<Controller>) -> Self {
+impl Pass {
+    pub fn new(controller: &Arc<Controller>) -> Self {
         Self {
-            controller,
+            controller: controller.clone(),
             targets: None,
             is_urgent: false,
             topology: Mutex::new((Instant::now(), Arc::new(controller.get_topology()))),
@@ -54,9 +57,9 @@ impl<'a> Pass<'a> {
         }
     }
 
-    pub fn new_rebalancing(controller: &'a Arc<Controller>, targets: &'a LogTargets) -> Self {
+    pub fn new_rebalancing(controller: &Arc<Controller>, targets: &Arc<LogTargets>) -> Self {
         Self {
-            targets: Some(targets),
+            targets: Some(targets.clone()),
             ..Self::new(controller)
         }
     }
@@ -71,17 +74,37 @@ impl<'a> Pass<'a> {
 
     pub async fn repair_tenants(self, names: Vec<String>) -> PassOutcome {
         let concurrency = self.controller.options.repair_concurrency.get() * CHANGES_PER_PERMIT;
-        let repair = async |name: String| (Box::pin(self.repair_tenant(&name)).await, name);
+        let pass = Arc::new(self);
+        // A task for each tenant, because one thread visits only about 2,000 a second.
+        let start_visit = |name: String| {
+            let (pass, started_at) = (pass.clone(), Instant::now());
+            let tenant = name.clone();
+            let task =
+                AbortOnDropHandle::new(tokio::spawn(
+                    async move { pass.repair_tenant(&name).await },
+                ));
+            async move {
+                (
+                    task.await
+                        .unwrap_or_else(|panic| Err(Error::new_unavailable(panic))),
+                    tenant,
+                    started_at,
+                )
+            }
+        };
         let mut results = futures::stream::iter(names)
-            .map(repair)
+            .map(start_visit)
             .buffer_unordered(concurrency);
         let mut outcome = PassOutcome::default();
-        while let Some((result, tenant)) = results.next().await {
+        while let Some((result, tenant, started_at)) = results.next().await {
             metrics::counter!("bunting_controller_repair_visits_total").increment(1);
             match result {
                 Ok(repair) => {
                     outcome.changed_tenant_count += u64::from(repair.is_changed);
                     outcome.is_degraded |= repair.is_degraded;
+                    if !repair.is_degraded {
+                        outcome.repaired_tenants.push((tenant, started_at));
+                    }
                 }
                 Err(error) => {
                     // A cluster-wide cause fails every tenant with the same error.
@@ -96,7 +119,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn repair_tenant(&self, name: &str) -> Result<RepairOutcome> {
-        let (controller, permit) = (self.controller, self.permits.acquire().await);
+        let (controller, permit) = (&self.controller, self.permits.acquire().await);
         let tenant = match controller.catalog.read_stored_tenant(name).await {
             Err(catalog::Error::Refused(_)) => return Ok(RepairOutcome::default()),
             tenant => tenant?,
@@ -104,7 +127,7 @@ impl<'a> Pass<'a> {
         let (topology, no_targets) = (self.get_topology(), LogTargets::new());
         let repair = Repair {
             topology: &topology,
-            targets: self.targets.unwrap_or(&no_targets),
+            targets: self.targets.as_deref().unwrap_or(&no_targets),
             is_urgent: self.is_urgent,
         };
         let move_work = async {
