@@ -22,6 +22,28 @@ const IDLE_LOG_LOAD: u64 = 16 << 10;
 const IMBALANCE_DIVISOR: u64 = 20;
 const SAMPLE_DURATION: Duration = Duration::from_secs(1);
 
+/// A log node is overloaded at a quarter and this many bytes per second above its zone's median.
+const OVERLOAD_MARGIN: u64 = 4 << 20;
+
+/// Keeps the order otherwise. At least half of each zone's nodes are not overloaded, so new logs never
+/// converge on the one that was least loaded at the last ping.
+pub(crate) fn sort_overloaded_last(nodes: &mut [&NodeView]) {
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    for &node in nodes.iter().filter(|node| node.accepts_work()) {
+        zones
+            .entry(&node.record.zone)
+            .or_default()
+            .push(node.log_bytes_per_second);
+    }
+    zones.values_mut().for_each(|rates| rates.sort_unstable());
+    nodes.sort_by_cached_key(|node| {
+        zones.get(&node.record.zone).is_some_and(|rates| {
+            let median = rates[(rates.len() - 1) / 2];
+            node.log_bytes_per_second > median + median / 4 + OVERLOAD_MARGIN
+        })
+    });
+}
+
 /// The members to which a rebalancing moves logs.
 pub type LogTargets = BTreeMap<BranchId, Vec<LogMember>>;
 
@@ -174,6 +196,21 @@ mod tests {
         assert!(moved_count <= 3000, "{moved_count} logs moved");
         assert_even(&loads, 6);
         assert_eq!(rebalance(&zones, &mut logs).0, 0);
+    }
+
+    #[test]
+    fn new_members_avoid_overloaded_nodes_but_keep_their_zones() {
+        let mut topology = create_topology(&["a", "a", "b", "b", "b", "c"]);
+        for (node, megabytes) in topology.nodes.iter_mut().zip([30, 2, 2, 5, 30, 90]) {
+            node.log_bytes_per_second = megabytes << 20;
+        }
+        let mut used_disks = BTreeSet::new();
+        for branch in (0..100).map(BranchId) {
+            let members = topology.choose_log_configuration(branch).unwrap().members;
+            let replaced = topology.choose_next_members(branch, &members[2..]).unwrap();
+            used_disks.extend(members.iter().chain(&replaced).map(|member| member.disk.0));
+        }
+        assert_eq!(Vec::from_iter(used_disks), [1, 2, 3, 5]);
     }
 
     #[test]

@@ -3,9 +3,12 @@
 //! Rendezvous hashing gives every controller the same preference order without shared state, and
 //! adding a node changes the first choice for only that node's share. Logs are the exception: the
 //! branches of one compute host share a few log nodes, so that their commits share packets. A
-//! compute host that is much busier than the others is passed over.
+//! compute host or log node that is much busier than the others is passed over.
 
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    log_balance::sort_overloaded_last,
+};
 use std::{collections::BTreeMap, time::Duration};
 use types::{
     BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, NodeRecord, PageShard,
@@ -35,6 +38,7 @@ pub struct NodeView {
     pub incarnation: Option<Incarnation>,
     pub load: u64,
     pub compute_cpu_percent: u32,
+    pub log_bytes_per_second: u64,
     /// Present on a compute host that has answered a ping.
     pub postgres_versions: Option<Vec<u32>>,
     /// Its last response to a ping shows a program below format version 3.
@@ -287,6 +291,7 @@ impl Topology {
     pub fn choose_log_configuration(&self, branch: BranchId) -> Result<LogConfiguration> {
         let mut candidates = self.rank_log_nodes(branch);
         candidates.retain(|node| !node.is_draining);
+        sort_overloaded_last(&mut candidates);
         let members = self
             .complete_members(Vec::new(), &candidates)
             .ok_or_else(|| {
@@ -342,6 +347,7 @@ impl Topology {
         // A lost node's logs are spread over all others, instead of doubling its neighbour's load.
         let mut candidates = self.rank_nodes(Role::LogNode, branch.0);
         candidates.retain(|node| node.accepts_work());
+        sort_overloaded_last(&mut candidates);
         // Where replacements are too few, current members stay.
         candidates.extend(&fallback);
         let mut members = self.complete_members(kept, &candidates)?;
@@ -441,6 +447,7 @@ pub(crate) mod tests {
             incarnation: None,
             load: 0,
             compute_cpu_percent: 0,
+            log_bytes_per_second: 0,
             postgres_versions: None,
             runs_earlier_release: false,
         });

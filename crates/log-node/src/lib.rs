@@ -27,6 +27,7 @@ mod space;
 mod store;
 mod stored_state;
 mod waiters;
+mod write_rate;
 
 pub use memory::MemoryShares;
 pub use service::{LogService, Monitor, Settings};
@@ -145,11 +146,15 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
 }
 
 async fn publish_status(node: &Node, monitor: Monitor) {
+    let mut write_rate = write_rate::WriteRate::default();
     loop {
         node.set_load(monitor.count_active_logs());
         let flush = tokio::time::timeout(DISK_STALL_TIMEOUT, monitor.flush_journal());
         let is_disk_stalled = flush.await.is_err();
+        let now = std::time::Instant::now();
+        let bytes_per_second = write_rate.record_sample(now, monitor.get_durable_sector());
         node.update_condition(|condition| {
+            condition.log_bytes_per_second = bytes_per_second;
             condition.is_disk_stalled = is_disk_stalled || monitor.is_device_too_small();
             condition.recent_tenants = monitor.list_recent_writers();
         });

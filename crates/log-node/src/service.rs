@@ -234,6 +234,10 @@ impl Monitor {
         self.0.store.lock().budget.is_device_too_small()
     }
 
+    pub fn get_durable_sector(&self) -> u64 {
+        *self.0.durable_sector.borrow()
+    }
+
     pub fn list_recent_writers(&self) -> Vec<TenantId> {
         Vec::from_iter(self.0.recent_writers.lock().iter_tenants(Instant::now()))
     }

@@ -48,6 +48,9 @@ pub struct Condition {
     pub incarnation: Option<Incarnation>,
     /// Set by a log node whose journal accepts no write.
     pub is_disk_stalled: bool,
+    /// What a log node has written to its journal in the last seconds.
+    #[serde(default)]
+    pub log_bytes_per_second: u64,
     /// Set by a compute host on whose disk no compute can start.
     #[serde(default)]
     pub is_disk_unusable: bool,

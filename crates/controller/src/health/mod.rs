@@ -144,6 +144,8 @@ impl ClusterView for Controller {
                     .status
                     .as_ref()
                     .map_or(0, |status| status.condition.compute_cpu_percent),
+                log_bytes_per_second: (node.status.as_ref())
+                    .map_or(0, |status| status.condition.log_bytes_per_second),
                 postgres_versions: node
                     .status
                     .as_ref()

@@ -62,6 +62,7 @@ impl View {
             incarnation: None,
             load: 0,
             compute_cpu_percent: 0,
+            log_bytes_per_second: 0,
             postgres_versions: None,
             runs_earlier_release: false,
         });
