@@ -17,6 +17,7 @@ pub(crate) const FILE_INDEX_BITS: u32 = 22;
 pub(crate) const FILE_COUNT_MAX: u32 = 1 << FILE_INDEX_BITS;
 const FILE_BUCKET_COUNT_MIN: usize = 1 << 14;
 const SLOT_COUNT_MAX: u32 = 1 << 30;
+const SLOTS_PER_BUCKET_MAX: u64 = 8;
 const SLOT_LIMIT_MIN: u32 = 1024;
 const TEMPORARY_LIMIT_BYTES_MIN: u64 = 16 << 20;
 const ALIGNMENT_BYTES: usize = 4096;
@@ -28,6 +29,7 @@ pub(crate) const NO_INDEX: u32 = 0;
 pub(crate) struct Header {
     slot_count: AtomicU32,
     file_bucket_count: AtomicU32,
+    bucket_count: AtomicU32,
     /// Stamped on each write. Only the host increments it.
     pub period: AtomicU32,
     /// Nonzero from the `Reclaim` message until the host has made room.
@@ -41,7 +43,7 @@ pub(crate) struct Header {
     /// The highest slot ever allocated. The cache file grows only when no freed slot is left.
     pub last_slot_index: AtomicU32,
     pub used_slot_count: AtomicU32,
-    /// The most slots that may be used. Below `slot_count` only while the host's disk is low.
+    /// The most slots that may be used. The host sets it from the free space of its disk.
     slot_limit: AtomicU32,
     /// A futex that the host increments after it frees slots.
     pub reclaim_count: AtomicU32,
@@ -99,16 +101,28 @@ pub(crate) struct Slot {
 pub struct Geometry {
     pub slot_count: u32,
     file_bucket_count: u32,
+    bucket_count: u32,
 }
 
 impl Geometry {
     pub fn new(slot_count: u64, expected_file_count: usize) -> Self {
+        let slot_count = slot_count.min(SLOT_COUNT_MAX.into()) as u32;
         Self {
-            slot_count: slot_count.min(SLOT_COUNT_MAX.into()) as u32,
+            slot_count,
+            bucket_count: slot_count,
             file_bucket_count: expected_file_count
                 .clamp(FILE_BUCKET_COUNT_MIN, FILE_COUNT_MAX as usize)
                 as u32,
         }
+    }
+
+    /// Adds slots, up to `slot_count_max`, and no buckets. An unused slot takes no memory, whereas
+    /// even a few blocks touch buckets all over their array.
+    pub fn extend_slots(self, slot_count_max: u64) -> Self {
+        let slot_count = (u64::from(self.bucket_count) * SLOTS_PER_BUCKET_MAX)
+            .min(slot_count_max)
+            .clamp(self.slot_count.into(), SLOT_COUNT_MAX.into()) as u32;
+        Self { slot_count, ..self }
     }
 
     /// Returns the offsets of the file buckets, file entries, buckets and slots, then the end.
@@ -118,7 +132,7 @@ impl Geometry {
             size_of::<Header>(),
             self.file_bucket_count as usize * size_of::<AtomicU32>(),
             FILE_COUNT_MAX as usize * size_of::<FileEntry>(),
-            self.slot_count as usize * size_of::<Bucket>(),
+            self.bucket_count as usize * size_of::<Bucket>(),
             (self.slot_count as usize + 1) * size_of::<Slot>(),
         ]
         .map(|length| {
@@ -155,6 +169,7 @@ impl BlockCache {
         header
             .file_bucket_count
             .store(geometry.file_bucket_count, SeqCst);
+        header.bucket_count.store(geometry.bucket_count, SeqCst);
         header.slot_limit.store(geometry.slot_count, SeqCst);
         header.period.store(1, SeqCst);
         Ok((cache, memory.into()))
@@ -162,12 +177,13 @@ impl BlockCache {
 
     pub fn attach(memory: OwnedFd, files: CacheFiles) -> io::Result<Self> {
         let memory = File::from(memory);
-        let mut fields = [[0; 4]; 2];
+        let mut fields = [[0; 4]; 3];
         memory.read_exact_at(fields.as_flattened_mut(), 0)?;
-        let [slot_count, file_bucket_count] = fields.map(u32::from_ne_bytes);
+        let [slot_count, file_bucket_count, bucket_count] = fields.map(u32::from_ne_bytes);
         let geometry = Geometry {
             slot_count,
             file_bucket_count,
+            bucket_count,
         };
         Self::map_memory(memory, geometry, files)
     }
@@ -218,7 +234,7 @@ impl BlockCache {
     }
 
     pub(crate) fn get_buckets(&self) -> &[Bucket] {
-        self.get_array(self.offsets[2], self.geometry.slot_count)
+        self.get_array(self.offsets[2], self.geometry.bucket_count)
     }
 
     pub(crate) fn get_slot(&self, index: u32) -> &Slot {
@@ -240,9 +256,12 @@ impl BlockCache {
             .min(self.get_slot_count())
     }
 
-    pub fn allow_growth(&self, temporary_bytes_max: u64) {
+    /// Lets the cache file grow to `slot_limit` slots. It never shrinks.
+    pub fn allow_growth(&self, slot_limit: u64, temporary_bytes_max: u64) {
         let header = self.get_header();
-        header.slot_limit.store(self.get_slot_count(), SeqCst);
+        let limits = [self.get_last_slot_index(), self.get_slot_count()].map(u64::from);
+        let slot_limit = slot_limit.clamp(limits[0], limits[1]) as u32;
+        header.slot_limit.store(slot_limit, SeqCst);
         header
             .temporary_bytes_max
             .store(temporary_bytes_max, SeqCst);

@@ -79,7 +79,7 @@ pub(crate) fn add_frequencies(first: u8, second: u8) -> u8 {
 
 /// Private to the host. It reads slots without their locks, because an error costs only a miss.
 pub struct ReplacementPolicy {
-    /// Empty until the first eviction.
+    /// Empty until the first eviction, and replaced when the cache has outgrown it.
     sketch: FrequencySketch,
     hand: u32,
     /// The number of rotations, modulo `ROTATIONS_PER_ESTIMATE`.
@@ -122,8 +122,9 @@ impl ReplacementPolicy {
     /// Visits one slot, and returns its index if it should be evicted.
     pub fn advance_hand(&mut self, cache: &BlockCache) -> Option<u32> {
         let last_index = cache.get_last_slot_index();
-        if self.sketch.lines.is_empty() {
-            let line_count = cache.get_slot_count().div_ceil(SLOTS_PER_LINE);
+        if self.sketch.lines.len() < last_index.div_ceil(SLOTS_PER_LINE) as usize {
+            let slot_count = cache.get_slot_count().min(2 * last_index);
+            let line_count = slot_count.div_ceil(SLOTS_PER_LINE);
             self.sketch.lines = vec![SketchLine([0; _]); line_count as usize];
         }
         if self.hand >= Self::count_rotation_steps(cache) {

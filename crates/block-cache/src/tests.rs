@@ -16,8 +16,11 @@ pub struct Fixture {
 }
 
 pub fn create_fixture(slot_count: u64) -> Fixture {
+    create_fixture_with(Geometry::new(slot_count, 0))
+}
+
+fn create_fixture_with(geometry: Geometry) -> Fixture {
     let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
-    let geometry = Geometry::new(slot_count, 0);
     let (host, memory) = BlockCache::create(geometry, files.try_clone().unwrap()).unwrap();
     let (host_socket, socket) = create_socket_pair().unwrap();
     let backend = Backend {
@@ -366,4 +369,25 @@ fn readahead_without_slots_restores_the_reserve_and_resumes_where_it_stopped() {
     backend.read_ahead(build_key(1), readahead, false);
     let is_requested = |block| host.claim_block(build_key(block), false).unwrap().is_some();
     assert!((1..=512).all(is_requested));
+}
+
+#[test]
+fn a_cache_grows_past_its_buckets_to_the_limit_and_never_shrinks() {
+    let Fixture { host, backend, .. } =
+        &create_fixture_with(Geometry::new(256, 0).extend_slots(4096));
+    assert_eq!(backend.cache.get_slot_count(), 2048);
+    let file = create_file(backend, 1);
+    let keys = || (0..1000).map(|block| BlockKey::new(file, block));
+    host.allow_growth(1200, 0);
+    for key in keys() {
+        write_page(backend, key, &build_page(1000, key.get_block() as u8));
+    }
+    assert_eq!(host.get_free_slot_count(), 200);
+    host.allow_growth(256, 0);
+    backend.truncate_file(file, 900).unwrap();
+    assert_eq!(host.get_free_slot_count(), 100);
+    for key in keys().take(900) {
+        let expected = build_page(1000, key.get_block() as u8);
+        assert!(read_page(backend, key) == expected, "{key:?}");
+    }
 }

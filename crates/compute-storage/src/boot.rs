@@ -8,9 +8,9 @@ use crate::{
     warmup,
     working_set::{maintain_working_set, may_load_pages},
 };
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use block_cache::{
-    BlockCache, CacheFiles, FileName, Geometry, MEMORY_VARIABLE, ReplacementPolicy, SOCKET_VARIABLE,
+    BlockCache, CacheFiles, FileName, MEMORY_VARIABLE, ReplacementPolicy, SOCKET_VARIABLE,
 };
 use futures::future::OptionFuture;
 use page_reader::{PageReader, ReadPolicy};
@@ -19,27 +19,10 @@ use saved_state::{SavedState, Terms};
 use std::{collections::HashMap, os::fd::OwnedFd, path::PathBuf, sync::Arc};
 use tokio::{net::UnixDatagram, sync::Semaphore};
 use types::boot::BootState;
-use types::{BlockRange, ComputeSpec, Lsn, PAGE_BYTES, Timestamp, UnloggedTables};
+use types::{BlockRange, ComputeSpec, Lsn, Timestamp, UnloggedTables};
 use written_pages::{Overlay, PageObjects, SpillFile};
 
-/// Twice the saved state that is loaded at start.
-const DISK_BUDGET_BYTES_MIN: u64 = 8 << 20;
-
-pub fn check_disk_budget(byte_count: u64) -> anyhow::Result<()> {
-    ensure!(
-        byte_count >= DISK_BUDGET_BYTES_MIN,
-        "the disk budget of {byte_count} bytes is below the minimum of {DISK_BUDGET_BYTES_MIN}"
-    );
-    Ok(())
-}
-
 impl HostState {
-    pub fn count_slots(&self, spec: &ComputeSpec) -> u64 {
-        let default_budget = self.options.disk_budget.as_u64();
-        let budget = spec.settings.disk_budget_bytes.unwrap_or(default_budget);
-        budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64
-    }
-
     /// The files have no names, so the kernel frees them even if this process is killed.
     pub fn create_cache_files(&self) -> anyhow::Result<CacheFiles> {
         CacheFiles::open(|_| tempfile::tempfile_in(&self.cache_directory))
@@ -178,7 +161,7 @@ impl BootRequest {
         let file = SpillFile::new(
             host.cache_directory.clone(),
             host.options.spill_budget.as_u64(),
-            host.is_disk_low.subscribe(),
+            host.disk.is_low.subscribe(),
         );
         Overlay::new(
             PageObjects::new(branch, self.end_lsn, host.objects.clone()),
@@ -194,11 +177,12 @@ impl BootRequest {
         cache_files: CacheFiles,
     ) -> anyhow::Result<(Arc<ComputeFiles>, Descriptors)> {
         let options = &self.host.options;
-        let geometry = Geometry::new(self.host.count_slots(&self.spec), files.len());
+        let geometry = self.host.choose_geometry(&self.spec, files);
+        let slot_count_min = self.host.count_slots(&self.spec);
         let (cache, memory) = BlockCache::create(geometry, cache_files)?;
         cache.set_settled_lsn(self.end_lsn);
         cache.set_prefetch_forced(options.continuous_eviction);
-        cache.allow_growth(options.temporary_file_budget.as_u64());
+        cache.allow_growth(slot_count_min, options.temporary_file_budget.as_u64());
         for (name, block_count) in files {
             let file = cache.add_file(*name, *block_count).ok().flatten();
             file.with_context(|| format!("{} files exceed the file table", files.len()))?;
@@ -210,6 +194,7 @@ impl BootRequest {
             host: self.host.clone(),
             data_directory: self.data_directory.clone(),
             cache: cache.clone(),
+            slot_count_min,
             socket: UnixDatagram::from_std(host_socket.into())?,
             overlay: self.create_overlay(cache),
             pages,

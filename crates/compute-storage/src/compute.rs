@@ -28,6 +28,8 @@ pub struct ComputeFiles {
     pub host: Arc<HostState>,
     pub data_directory: PathBuf,
     pub cache: Arc<BlockCache>,
+    /// The slots that the cache may use whenever the disk is not low.
+    pub slot_count_min: u64,
     pub socket: UnixDatagram,
     pub pages: PageReader,
     pub overlay: Overlay,

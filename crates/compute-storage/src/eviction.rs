@@ -138,7 +138,7 @@ pub async fn run_eviction(compute: Arc<ComputeFiles>) {
             compute.reclaim_request.notified().await;
         }
         // Only bursts need the full reserve. Others get its slots back as the cache turns over.
-        if dropped_count >= cache.get_slot_count() as usize {
+        if dropped_count >= cache.get_last_slot_index().max(1) as usize {
             cache.halve_reserve();
             dropped_count = 0;
         }

@@ -37,7 +37,7 @@ use std::{
 };
 use tokio::{
     runtime::{Handle, Runtime},
-    sync::{Semaphore, watch},
+    sync::Semaphore,
 };
 use tokio_util::task::AbortOnDropHandle;
 use types::{BranchKey, ComputeSpec, Lsn, MajorVersion, NodeAddress};
@@ -73,8 +73,9 @@ const WORKER_THREAD_COUNT_MAX: usize = 8;
 #[group(skip)]
 pub struct StorageOptions {
     /// Disk space for one compute's cached and written pages, unless its tenant sets another
-    #[arg(long, env = "BUNTING_DISK_BUDGET", default_value = "8GiB")]
-    pub disk_budget: ByteSize,
+    /// [default: a share of the disk's free space, and at least 8 GiB]
+    #[arg(long, env = "BUNTING_DISK_BUDGET")]
+    pub disk_budget: Option<ByteSize>,
 
     /// Disk space for one compute's temporary files, in addition to its disk budget
     #[arg(long, env = "BUNTING_TEMPORARY_FILE_BUDGET", default_value = "32GiB")]
@@ -117,7 +118,9 @@ struct HostState {
     saved_store: SavedStore,
     staged_uploads: Arc<StagedUploads>,
     preloads: working_set::Preloads,
-    is_disk_low: watch::Sender<bool>,
+    disk: disk_space::DiskStatus,
+    /// The most slots of a cache without a fixed budget.
+    slot_count_max: u64,
     handle: Handle,
     runtime: Option<Runtime>,
 }
@@ -150,7 +153,9 @@ impl StorageHost {
         name: String,
         host_directory: &Path,
     ) -> anyhow::Result<Self> {
-        boot::check_disk_budget(options.disk_budget.as_u64())?;
+        options
+            .disk_budget
+            .map_or(Ok(()), disk_space::check_disk_budget)?;
         let cache_directory = host_directory.join("cache");
         let core_count = std::thread::available_parallelism()?.get();
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -159,7 +164,7 @@ impl StorageHost {
             .enable_all()
             .build()?;
         let runtime_guard = runtime.enter();
-        let is_disk_low = watch::Sender::new(false);
+        let disk = disk_space::DiskStatus::default();
         let saved_store = SavedStore::open(cache_directory.join("saved"), objects.clone())?;
         tasks::spawn_critical_loop(
             "saved state expiry",
@@ -174,7 +179,7 @@ impl StorageHost {
         let (directory, reserve_bytes) = (cache_directory.clone(), options.disk_reserve.as_u64());
         tasks::spawn_critical_loop(
             "the disk monitor",
-            disk_space::monitor_disk(directory, reserve_bytes, is_disk_low.clone()),
+            disk_space::monitor_disk(directory, reserve_bytes, disk.clone()),
         );
         drop(runtime_guard);
         let shared = Arc::new(HostState {
@@ -193,7 +198,8 @@ impl StorageHost {
             saved_store,
             staged_uploads,
             preloads: Default::default(),
-            is_disk_low,
+            disk,
+            slot_count_max: node::read_memory_limit()? / disk_space::MEMORY_BYTES_PER_SLOT,
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
         });

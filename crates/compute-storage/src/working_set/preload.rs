@@ -241,7 +241,7 @@ pub async fn preload_branch(
         let mut loads = batches
             .map(load_batch)
             .buffer_unordered(CONCURRENT_BATCH_COUNT);
-        while !*host.is_disk_low.borrow()
+        while !*host.disk.is_low.borrow()
             && let Some(count) = loads.try_next().await?
         {
             loaded_count += count;
