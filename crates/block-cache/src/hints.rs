@@ -2,7 +2,7 @@
 
 use crate::{
     Backend, BlockCache, BlockKey, Page, Priority, ToHost,
-    slots::{FAILED, VALID},
+    slots::{EXPECTED, FAILED, REFERENCED, VALID},
 };
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -43,6 +43,8 @@ impl<'a> HintBatch<'a> {
         }
         match block.get_slot() {
             Some(slot) if slot.has_flag(VALID) => {
+                // A stream does not look at this page again, so an eviction would cause a miss.
+                slot.flags.fetch_or(EXPECTED | REFERENCED, Relaxed);
                 if let Some(content) = content {
                     backend.load_page(&block, slot, content);
                 }

@@ -8,7 +8,7 @@
 use crate::{
     BlockCache, BlockKey,
     memory::hash_to_index,
-    slots::{FAILED, PIN_PERMANENT, REFERENCED, UNATTENDED, VALID, WRITTEN},
+    slots::{EXPECTED, FAILED, PIN_PERMANENT, REFERENCED, UNATTENDED, VALID, WRITTEN},
     stripes::STRIPE_SLOT_COUNT,
 };
 use std::sync::atomic::Ordering::Relaxed;
@@ -195,9 +195,9 @@ impl ReplacementPolicy {
             slot.frequency
                 .store(self.sketch.estimate_frequency(key), Relaxed);
         }
-        // A prefetched page is about to be read, and a permanently pinned one must be spilled.
+        // A predicted page is about to be read, and a permanently pinned one must be spilled.
         let is_prefetched = slot.has_been_read.load(Relaxed) == 0 && !slot.has_flag(WRITTEN);
-        let is_protected = is_prefetched || slot.has_flag(PIN_PERMANENT);
+        let is_protected = is_prefetched || slot.has_flag(EXPECTED | PIN_PERMANENT);
         let priority = if is_protected && idle_count < TURNOVER_ROTATION_COUNT {
             PRIORITY_MAX - idle_count
         } else {

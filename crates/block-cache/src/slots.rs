@@ -29,6 +29,8 @@ const PIN_VIRTUAL: u32 = 1 << 8;
 pub(crate) const PIN_PERMANENT: u32 = 1 << 9;
 /// The cache file refused a write of the shutdown checkpoint, so the page is in memory.
 const IN_MEMORY: u32 = 1 << 10;
+/// A hint has found the page cached, and the read that it predicts has not come yet.
+pub(crate) const EXPECTED: u32 = 1 << 11;
 /// The host has not been told about this `REQUESTED` slot, which is requested on a page channel.
 pub(crate) const UNATTENDED: u32 = 1 << 15;
 
@@ -87,7 +89,8 @@ impl Slot {
         let total = add_frequencies(self.read_count.load(Relaxed), read_count);
         self.read_count.store(total, Relaxed);
         self.has_been_read.store(1, Relaxed);
-        self.flags.fetch_or(REFERENCED, Relaxed);
+        self.flags
+            .update(Relaxed, Relaxed, |flags| flags & !EXPECTED | REFERENCED);
     }
 
     /// Replaces the flags, which invalidates snapshots of the slot, and wakes its waiters.

@@ -10,6 +10,7 @@
 
 mod btree;
 pub mod compare;
+mod free_space;
 mod heap;
 mod stream;
 mod task;
@@ -17,6 +18,7 @@ mod tuple;
 mod visibility;
 
 pub use btree::{Condition, IndexScan, KeyColumn, Lookup, Operand, Output};
+pub use free_space::list_following_free_blocks;
 pub use heap::Table;
 pub use stream::Stream;
 pub use task::Task;

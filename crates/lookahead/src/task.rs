@@ -27,6 +27,7 @@ pub(crate) enum Action {
         table: Rc<Table>,
         first_item: u16,
         creator: u32,
+        end_block: u32,
     },
     Search {
         search: Rc<Search>,
@@ -69,14 +70,16 @@ impl Task {
         }
     }
 
-    /// Reads the rows that the transaction `creator` inserted from `start` on, until a page has none.
-    pub fn scan_insertions(table: Rc<Table>, start: Tid, creator: u32) -> Self {
+    /// Reads the rows that the transaction `creator` inserted from `start` to `end_block`, until a page
+    /// has none.
+    pub fn scan_insertions(table: Rc<Table>, start: Tid, end_block: u32, creator: u32) -> Self {
         Self {
             page: table.file.locate_page(start.block),
             action: Action::Insertions {
                 table,
                 first_item: start.item,
                 creator,
+                end_block,
             },
         }
     }
@@ -128,11 +131,21 @@ impl Task {
                 table,
                 first_item,
                 creator,
+                end_block,
             } => {
                 let has_rows =
                     table.expand_page(content, *first_item, Some(*creator), tasks) == Some(true);
-                let start = self.locate_next_page().filter(|_| has_rows);
-                start.map(|start| tasks.push(Self::scan_insertions(table.clone(), start, *creator)))
+                let start = self
+                    .locate_next_page()
+                    .filter(|start| has_rows && start.block < *end_block);
+                start.map(|start| {
+                    tasks.push(Self::scan_insertions(
+                        table.clone(),
+                        start,
+                        *end_block,
+                        *creator,
+                    ))
+                })
             }
             Action::Search {
                 search,

@@ -24,6 +24,10 @@ const SCHEMA: &str = "
     FROM generate_series(1, 12000) n;
     CREATE INDEX ON lines (order_id);
     ALTER TABLE lines ADD FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE;
+    CREATE TABLE reviews AS SELECT md5(n::text)::uuid AS item_id, repeat(md5(n::text), 50) AS body, n
+    FROM generate_series(1, 12000) n;
+    ALTER TABLE reviews ADD FOREIGN KEY (item_id) REFERENCES items;
+    DELETE FROM reviews WHERE n % 12 = 0;
     CREATE TABLE documents (id integer PRIMARY KEY, body text);
     ALTER TABLE documents ALTER body SET STORAGE EXTERNAL;
     INSERT INTO documents SELECT n * 769 % 2003, repeat(md5(n::text), 300) FROM generate_series(1, 2000) n;
@@ -62,6 +66,9 @@ const QUERIES: &[(&str, &str)] = &[
     ("indexscan", "CREATE TEMPORARY TABLE keys AS SELECT md5((-id)::text)::uuid, md5(id::text) AS name FROM orders;
         INSERT INTO items (id, name) SELECT * FROM keys LIMIT 500; SELECT 1"),
     ("indexscan", "INSERT INTO items (id) SELECT item_id FROM orders ON CONFLICT DO NOTHING; SELECT 1"),
+    // Each row fills the free space of another page.
+    ("indexscan", "INSERT INTO reviews SELECT item_id, repeat(md5(id::text), 50), id FROM orders WHERE id <= 900;
+        SELECT 1"),
     ("indexscan", "DELETE FROM orders WHERE id <= 300; SELECT count(*) FROM orders"),
     ("bitmapscan", "SELECT sum(hashtext(payload)) FROM events WHERE account = 7"),
     ("seqscan", "SELECT sum(hashtext(payload)) FROM events"),

@@ -1,7 +1,7 @@
 //! The searches of foreign-key triggers, which fire row by row after their statement.
 //!
-//! PostgreSQL's queue of trigger events is private. Inserted rows follow each other in their table,
-//! and deleted rows are recorded here.
+//! PostgreSQL's queue of trigger events is private. Inserted rows follow each other in their table, or
+//! in its free-space map, and deleted rows are recorded here.
 
 use super::{
     index_scans::COPIED_ROW_COUNT_MAX,
@@ -126,7 +126,23 @@ pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
             item: tid.item + 1,
             ..tid
         };
-        Some(vec![Task::scan_insertions(table, start, creator)])
+        // The process's last insertion went to the target block.
+        let storage = (*relation).rd_smgr.as_ref();
+        let end_block = storage.map_or(u32::MAX, |it| it.smgr_targblock.saturating_add(1));
+        let refilled =
+            update_state(|state| state.list_refilled_blocks(table.file, tid.block + 1..end_block));
+        let scan_rows = |start, end| Task::scan_insertions(table.clone(), start, end, creator);
+        let first_end = refilled.first().copied().unwrap_or(u32::MAX);
+        let scan_block = |block: u32| scan_rows(Tid { block, item: 1 }, block + 1);
+        let later_tasks = refilled
+            .into_iter()
+            .take(COPIED_ROW_COUNT_MAX)
+            .map(scan_block);
+        Some(
+            std::iter::once(scan_rows(start, first_end))
+                .chain(later_tasks)
+                .collect(),
+        )
     }
 }
 

@@ -8,12 +8,13 @@ use super::{
     index_scans::BtreeScan,
     plan::Plan,
     random_keys,
+    relations::describe_file,
     sources::{is_active, predict_reads, reads_file},
     state::{SourceId, has_state, reset_state, update_state},
 };
 use crate::abi::*;
 use crate::{commit::find_unique_scan, files::get_backend};
-use lookahead::PageId;
+use lookahead::{File, PageId};
 use std::{ffi::c_void, ptr};
 
 // A PostgreSQL process has one thread, and no reference to these variables is ever taken. An error
@@ -132,6 +133,13 @@ pub fn handle_miss(page: PageId) {
         for &node in &plan.nodes {
             let id = identify_source(query, node);
             extend_bitmap_advice(node, advice_distance_max);
+            if let Some(target) = find_insert_target(node, page.file) {
+                // The node itself identifies the stream of its random keys.
+                let id = identify_source(query, target.cast());
+                if count_miss(id) {
+                    update_state(|state| state.predict_free_pages(id, page));
+                }
+            }
             if let Some(input) = random_keys::find_random_input(node)
                 && count_miss(id)
             {
@@ -150,6 +158,18 @@ pub fn handle_miss(page: PageId) {
                 (*node).ExecProcNode = Some(restart_and_run_node);
             }
         }
+    }
+}
+
+/// Returns the result relation of `node`, if it inserts into `file`.
+unsafe fn find_insert_target(node: *mut PlanState, file: File) -> Option<*mut ResultRelInfo> {
+    // SAFETY: a node's tag determines its type, and a `ModifyTable` has an open result relation.
+    unsafe {
+        let node =
+            ((*node).type_ == T_ModifyTableState).then(|| node.cast::<ModifyTableState>())?;
+        let target = (*node).resultRelInfo;
+        ((*node).operation == CMD_INSERT && describe_file((*target).ri_RelationDesc) == file)
+            .then_some(target)
     }
 }
 

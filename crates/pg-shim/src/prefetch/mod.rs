@@ -116,7 +116,7 @@ impl Read {
             if is_absent || self.was_absent {
                 update_state(|state| state.record_absence(page));
             }
-            if !self.is_hinted {
+            if !self.is_hinted && update_state(|state| state.count_unpredicted_wait()) {
                 hooks::handle_miss(page);
             }
         }

@@ -4,8 +4,12 @@ use super::{is_forced, known_keys::Progress, pages::CachedPages, random_keys::Ra
 use crate::abi::FirstNormalObjectId;
 use crate::files::get_backend;
 use block_cache::{BlockKey, FileHandle, HintBatch, WindowShare};
-use lookahead::{File, PageId, Stream, Task, Tid};
-use std::{cell::RefCell, collections::BTreeMap, ops::Range};
+use lookahead::{File, PageId, Stream, Task, Tid, list_following_free_blocks};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 use types::{FileId, Fork};
 
 const SOURCE_COUNT_MAX: usize = 16;
@@ -14,6 +18,8 @@ const SHARED_WINDOW_MIN: usize = 32;
 /// A scan's first miss starts nothing, because it may be that of a `LIMIT 1`.
 const RESTART_MISS_COUNT_MIN: u32 = 2;
 const RESTART_MISS_COUNT_MAX: u32 = 1024;
+/// A transaction's first misses do not even inspect the plan, because most have no further ones.
+const IGNORED_WAIT_COUNT: u32 = 3;
 /// More first blocks than a query on a few tables reads.
 const FIRST_BLOCK_MISS_COUNT_MIN: u32 = 12;
 /// Keeps the time to list all files below that of the misses so far.
@@ -21,6 +27,7 @@ const LISTED_FILES_PER_MISS: u32 = 2000;
 const PRELOAD_MISS_COUNT_MIN: u32 = 8;
 /// A miss that a page node serves from its cache takes as long as this many pages of a scan.
 const PRELOAD_BLOCKS_PER_MISS: u32 = 32;
+const REFILLED_BLOCK_COUNT_MAX: usize = 1 << 18;
 const ADVICE_BATCH_BLOCK_COUNT: usize = 32;
 
 /// The addresses of a query and of one of its plan nodes. They are only compared.
@@ -57,7 +64,10 @@ pub struct State {
     progress: BTreeMap<usize, Progress>,
     files: BTreeMap<File, FileMisses>,
     first_block_miss_count: u32,
+    unpredicted_wait_count: u32,
     advice: Vec<BlockKey>,
+    /// The blocks that the free-space map was expected to offer to this transaction's insertions.
+    refilled_blocks: BTreeMap<File, BTreeSet<u32>>,
     pub random_keys: RandomKeys,
     /// The OID of each table and the TID of each row, in the order of their trigger events.
     pub deleted_rows: Vec<(u32, Tid)>,
@@ -153,6 +163,12 @@ impl State {
         })
     }
 
+    /// Counts a wait that no stream has predicted. Returns whether streams should react to it.
+    pub fn count_unpredicted_wait(&mut self) -> bool {
+        self.unpredicted_wait_count = self.unpredicted_wait_count.saturating_add(1);
+        self.unpredicted_wait_count > IGNORED_WAIT_COUNT
+    }
+
     /// Counts an unpredicted miss while the source is active. Returns whether to restart its stream.
     pub fn count_miss(&mut self, id: SourceId) -> bool {
         let source = self.get_source(id);
@@ -172,6 +188,26 @@ impl State {
         let source = self.get_source(id);
         source.has_lookups = has_lookups;
         source.stream.restart(tasks, &mut CachedPages::new());
+    }
+
+    /// Follows an insertion's unpredicted miss on `page` of its table.
+    pub fn predict_free_pages(&mut self, id: SourceId, page: PageId) {
+        let blocks = list_following_free_blocks(page, &mut CachedPages::new());
+        if !blocks.is_empty() {
+            let read_block = |block: &u32| Task::read_page(page.file.locate_page(*block));
+            self.restart_stream(id, blocks.iter().map(read_block).collect(), false);
+            let refilled = self.refilled_blocks.entry(page.file).or_default();
+            if refilled.len() < REFILLED_BLOCK_COUNT_MAX {
+                refilled.extend(blocks);
+            }
+        }
+    }
+
+    /// Returns the blocks of `file` in `range` that insertions have probably refilled.
+    pub fn list_refilled_blocks(&self, file: File, range: Range<u32>) -> Vec<u32> {
+        let blocks = self.refilled_blocks.get(&file).into_iter();
+        let blocks = blocks.flat_map(|blocks| blocks.range(range.start..).copied());
+        blocks.take_while(|block| *block < range.end).collect()
     }
 
     pub fn remove_query(&mut self, query: usize) {
