@@ -7,6 +7,10 @@ use types::PAGE_BYTES;
 const WINDOW_MIN: usize = 16;
 /// A used page adds this to the window, and an unused one subtracts one.
 const WINDOW_INCREMENT: usize = 2;
+/// Both apply to a query that is expected to read all of the stream, until it skips a page or finds
+/// one evicted. Each growth takes a chain of dependent round trips, of up to 100 ms each.
+const FAST_START_WINDOW: usize = 256;
+const FAST_START_INCREMENT: usize = 8;
 /// The window is refilled once this share of it is used, so that requests travel in batches.
 const REFILL_DIVISOR: usize = 8;
 /// The query may reorder its reads within this share of the window.
@@ -27,6 +31,7 @@ pub struct Stream {
     /// The pages that were not cached when a task needed them, and that the query has not read yet.
     requested: HashSet<PageId>,
     window: usize,
+    window_increment: usize,
     used_count: usize,
     unused_count: usize,
     used_count_at_refill: usize,
@@ -40,6 +45,7 @@ impl Default for Stream {
             tasks: VecDeque::new(),
             requested: HashSet::new(),
             window: WINDOW_MIN,
+            window_increment: WINDOW_INCREMENT,
             used_count: 0,
             unused_count: 0,
             used_count_at_refill: 0,
@@ -50,6 +56,15 @@ impl Default for Stream {
 }
 
 impl Stream {
+    /// Returns a stream for a query that has no reason to stop before its end.
+    pub fn with_fast_start() -> Self {
+        Self {
+            window: FAST_START_WINDOW,
+            window_increment: FAST_START_INCREMENT,
+            ..Self::default()
+        }
+    }
+
     /// Replaces the expected reads, and keeps the window.
     pub fn restart(&mut self, tasks: Vec<Task>, pages: &mut impl Pages) {
         self.tasks = tasks.into();
@@ -93,6 +108,7 @@ impl Stream {
 
     /// Records that a requested page was not in the cache when the query read it.
     pub fn record_eviction(&mut self) {
+        self.window_increment = WINDOW_INCREMENT;
         self.shrink_window(WINDOW_INCREMENT + self.window / 64);
     }
 
@@ -125,10 +141,11 @@ impl Stream {
                 && self.requested.remove(&task.page)
             {
                 self.unused_count += 1;
+                self.window_increment = WINDOW_INCREMENT;
                 self.shrink_window(1);
             }
         }
-        self.window = (self.window + WINDOW_INCREMENT).min(*pages.get_window_limits().end());
+        self.window = (self.window + self.window_increment).min(*pages.get_window_limits().end());
         if (self.used_count - self.used_count_at_refill) * REFILL_DIVISOR
             >= self.window.min(self.requested.len())
         {

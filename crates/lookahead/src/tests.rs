@@ -43,7 +43,11 @@ impl Pages for SimulatedCache {
 
 /// Predicts 100,000 blocks, of which the query reads `blocks`.
 fn simulate_reads(blocks: impl Iterator<Item = u32>) -> SimulatedCache {
-    let (mut stream, mut cache) = (Stream::default(), SimulatedCache::default());
+    simulate_stream(Stream::default(), blocks)
+}
+
+fn simulate_stream(mut stream: Stream, blocks: impl Iterator<Item = u32>) -> SimulatedCache {
+    let mut cache = SimulatedCache::default();
     let tasks = (0..100_000).map(|block| Task::read_page(FILE.locate_page(block)));
     stream.restart(tasks.collect(), &mut cache);
     for page in blocks.map(|block| FILE.locate_page(block)) {
@@ -62,6 +66,19 @@ fn the_window_grows_to_its_limit_while_its_pages_are_used() {
     let cache = simulate_reads(0..10_000);
     assert!(cache.round_trip_count <= 16, "{}", cache.round_trip_count);
     assert!(cache.in_flight_count_max <= WINDOW_MAX);
+}
+
+#[test]
+fn a_fast_start_saves_round_trips_and_ends_when_pages_are_skipped() {
+    let [slow, fast] = [Stream::default(), Stream::with_fast_start()]
+        .map(|stream| simulate_stream(stream, 0..1000).round_trip_count);
+    assert!(fast + 3 <= slow, "{fast} and {slow} round trips");
+    let cache = simulate_stream(Stream::with_fast_start(), (0..50_000).step_by(5));
+    assert!(
+        cache.in_flight_count_max < 600,
+        "{}",
+        cache.in_flight_count_max
+    );
 }
 
 #[test]

@@ -148,6 +148,9 @@ pub fn handle_miss(page: PageId) {
             if !is_active(node) || !count_miss(id) {
                 continue;
             }
+            if plan.reads_all_rows(node) {
+                update_state(|state| state.expect_completion(id));
+            }
             if is_in_scan
                 && reads_file(node, page.file)
                 && BtreeScan::find(node).is_none_or(|scan| !scan.has_transient_array())

@@ -42,6 +42,25 @@ impl Plan {
             }
         }
     }
+
+    /// Whether nothing in the plan stops the scan `node` early, or rejects its rows before a join.
+    ///
+    /// # Safety
+    ///
+    /// `node` must be one of the plan's nodes.
+    pub unsafe fn reads_all_rows(&self, node: *mut PlanState) -> bool {
+        // SAFETY: the nodes are initialized.
+        unsafe {
+            let may_stop_input = |other: &*mut PlanState| {
+                matches!((**other).type_, T_LimitState | T_MergeJoinState)
+                    || iter_list::<SubPlanState>((**other).initPlan)
+                        .any(|state| (*(*state).subplan).subLinkType == EXISTS_SUBLINK)
+            };
+            (*node).qual.is_null()
+                && (*(*node).plan).allParam.is_null()
+                && !self.nodes.iter().any(may_stop_input)
+        }
+    }
 }
 
 /// Returns `expression`, without binary-compatible casts, if it is a node with `tag`.

@@ -46,6 +46,7 @@ struct Source {
     /// Doubles with each restart that does not help.
     restart_miss_count: u32,
     has_lookups: bool,
+    has_started: bool,
     /// Held while the stream has many requests.
     share: Option<WindowShare<'static>>,
 }
@@ -184,9 +185,17 @@ impl State {
         is_due
     }
 
+    /// Records that the query will probably read all that the source's stream predicts.
+    pub fn expect_completion(&mut self, id: SourceId) {
+        let source = self.get_source(id);
+        if !std::mem::replace(&mut source.has_started, true) {
+            source.stream = Stream::with_fast_start();
+        }
+    }
+
     pub fn restart_stream(&mut self, id: SourceId, tasks: Vec<Task>, has_lookups: bool) {
         let source = self.get_source(id);
-        source.has_lookups = has_lookups;
+        (source.has_lookups, source.has_started) = (has_lookups, true);
         source.stream.restart(tasks, &mut CachedPages::new());
     }
 
