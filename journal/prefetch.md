@@ -96,3 +96,28 @@ their relation fits a quarter of the cache.
 A cold nested loop misses its 5 s when the compute's cache is only 50 MB, which limits the window to 800
 pages: 15,000 pages took 6.7 s, 7 s and over 9 s. Counting the rows that wait for one outer page once
 gave 7 s and 8 s, so that change has no gain that this machine could show.
+
+## Insertions into free space
+
+A profile found that the first undo of 10,000 deletes after a cluster restart had 6,000 misses instead of 500, and a slow `INSERT`.
+Ten restarts on the dense tenant at 2 GB gave 500 to 900 misses, and two gave about 2,000.
+
+| Guess | Result |
+|---|---|
+| The empty page node | Wrong. It makes each wait longer, and adds none |
+| The loaded working set crowds out prefetched pages | Wrong. A log of each miss showed almost no requested page that was evicted |
+| Pages that a stream found cached are evicted before their read | Small: 730 and 558 misses with their protection, against 856 and 794. Kept |
+| **The free-space map** | After a `VACUUM`, 1,230 to 1,250 misses were the table's own pages, with or without a restart |
+
+Once vacuum has freed the rows of earlier deletes, an `INSERT` puts its rows into those scattered pages, and nothing predicted them.
+The prediction of its foreign-key checks also ended at the first page without a new row. A restart probably made this likelier, because PostgreSQL
+does not store its search position in the map. The profile's own run was not repeated.
+
+The stream now lists the following pages that have at least as much free space as the missed one, so it needs neither the row's
+size nor the fill factor. The foreign-key stream visits the same pages.
+
+## The start of a window
+
+With an empty page node, a join from 1,700 parents to four children each took 3 s. It spent 0.3 s in planning, 1.6 s growing its window
+from 16 pages, 0.5 s at full speed, and 0.7 s on its last downloads. The slow start protects a `LIMIT` or a selective filter, so a plan
+with neither now starts at 256 pages, and grows ninefold in each round.
