@@ -148,6 +148,8 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
         parallel_setup_cost=0;min_parallel_index_scan_size=0";
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_POSTGRES_SETTINGS", settings)
+        // The host counts a channel's misses only at intervals, so a short query would show none.
+        .with_environment("BUNTING_PAGE_CHANNELS", "0")
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
