@@ -189,8 +189,8 @@ impl HostEnd {
     /// Lets PostgreSQL answer the requests that it has received before `time`.
     pub fn set_verified_time(&self, time: u64) {
         let verification = &self.shared.verification;
-        verification.verified_time.fetch_max(time, SeqCst);
-        verification.event.notify_all();
+        let previous_time = verification.verified_time.fetch_max(time, SeqCst);
+        verification.event.notify_range(previous_time..time);
     }
 
     /// Says that the log nodes which verified `time` are all on this machine. Must precede `set_verified_time`.
@@ -218,8 +218,13 @@ impl HostEnd {
 
     /// Returns the number of requests since the last call, and of those that needed a verification.
     pub fn take_request_counts(&self) -> [u64; 2] {
-        let counts = &self.shared.request_counts;
-        [&counts.total, &counts.verified].map(|count| count.swap(0, SeqCst))
+        let counts = self.shared.request_counts.iter();
+        counts.fold([0, 0], |[total, verified], it| {
+            [
+                total.saturating_add(it.total.swap(0, SeqCst)),
+                verified.saturating_add(it.verified.swap(0, SeqCst)),
+            ]
+        })
     }
 
     /// No request that arrives after this call is ever served.

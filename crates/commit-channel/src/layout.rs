@@ -8,6 +8,7 @@ use rustix::{
 use std::{
     cell::UnsafeCell,
     io,
+    num::NonZeroU32,
     ops::{Deref, Range},
     os::fd::AsFd,
     ptr::{self, NonNull},
@@ -36,7 +37,8 @@ pub(crate) struct Shared {
     /// A quorum of log nodes has committed the log below this position.
     pub durable_lsn: CacheLine<AtomicU64>,
     pub verification: CacheLine<Verification>,
-    pub request_counts: CacheLine<RequestCounts>,
+    /// Backends choose one by their process ID, so that few of them write to each.
+    pub request_counts: [CacheLine<RequestCounts>; 64],
     pub control: CacheLine<Control>,
     pub pacing: CacheLine<Pacing>,
     /// Indexed by backend ID.
@@ -59,7 +61,7 @@ pub(crate) struct Verification {
     pub is_client_clock_trusted: AtomicBool,
     /// The highest time that a backend needs `verified_time` to exceed.
     pub awaited_time: AtomicU64,
-    pub event: Event,
+    pub event: TimeEvent,
 }
 
 /// The host resets these whenever it reads them.
@@ -150,6 +152,45 @@ impl Event {
             notification_count,
             timeout.as_ref(),
         );
+        false
+    }
+}
+
+/// Like [`Event`], for processes that each wait for a value to exceed their own time. Several
+/// verifications are in flight, and waking every process for each would multiply their CPU time.
+#[repr(transparent)]
+pub(crate) struct TimeEvent(AtomicU32);
+
+impl TimeEvent {
+    /// The futex's 32 wake-up bits each stand for intervals of this length.
+    const INTERVAL_NANOSECONDS: u64 = 1 << 15;
+
+    fn select_bits(first_time: u64, last_time: u64) -> NonZeroU32 {
+        let [first, last] = [first_time, last_time].map(|time| time / Self::INTERVAL_NANOSECONDS);
+        let bits = u32::MAX >> 31_u64.saturating_sub(last.saturating_sub(first));
+        NonZeroU32::new(bits.rotate_left(first as u32)).expect("one bit must be left")
+    }
+
+    /// Wakes at least the processes that wait for one of `times`.
+    pub fn notify_range(&self, times: Range<u64>) {
+        self.0.fetch_add(1, SeqCst);
+        let bits = Self::select_bits(times.start, times.end);
+        // Waking fails only for an invalid address.
+        let _ = futex::wake_bitset(&self.0, futex::Flags::empty(), i32::MAX as u32, bits);
+    }
+
+    pub fn wait_once(&self, time: u64, timeout: Duration, is_ready: impl FnOnce() -> bool) -> bool {
+        let notification_count = self.0.load(SeqCst);
+        if is_ready() {
+            return true;
+        }
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        let deadline = Timespec::try_from(timeout)
+            .ok()
+            .and_then(|it| now.checked_add(it));
+        let (flags, bits) = (futex::Flags::empty(), Self::select_bits(time, time));
+        // The caller checks its condition again after every outcome.
+        let _ = futex::wait_bitset(&self.0, flags, notification_count, deadline.as_ref(), bits);
         false
     }
 }

@@ -1,7 +1,7 @@
 //! PostgreSQL's end of the channel. Nothing here allocates or calls an interposed libc function.
 
 use crate::DrainPhase;
-use crate::layout::{Mapping, RING_BYTES, get_boot_time_nanoseconds};
+use crate::layout::{Mapping, RING_BYTES, RequestCounts, get_boot_time_nanoseconds};
 use std::{
     io,
     os::fd::{AsFd, OwnedFd},
@@ -227,12 +227,21 @@ impl PostgresEnd {
             .load(SeqCst)
     }
 
-    pub fn record_request(&self) {
-        self.shared.request_counts.total.fetch_add(1, SeqCst);
+    pub fn record_request(&self, process_id: u32) {
+        self.get_request_counts(process_id)
+            .total
+            .fetch_add(1, SeqCst);
     }
 
-    pub fn record_verified_request(&self) {
-        self.shared.request_counts.verified.fetch_add(1, SeqCst);
+    pub fn record_verified_request(&self, process_id: u32) {
+        self.get_request_counts(process_id)
+            .verified
+            .fetch_add(1, SeqCst);
+    }
+
+    fn get_request_counts(&self, process_id: u32) -> &RequestCounts {
+        let counts = &self.shared.request_counts;
+        &counts[process_id as usize % counts.len()]
     }
 
     /// Returns true if no later writer had been elected at `time`. Otherwise asks the log quorum.
@@ -245,10 +254,12 @@ impl PostgresEnd {
         is_verified
     }
 
-    /// Like `request_verification`, but on failure sleeps until any verification, a signal or `timeout`.
+    /// Like `request_verification`, but on failure sleeps until a verification, a signal or `timeout`.
     pub fn wait_for_verification(&self, time: Duration, timeout: Duration) -> bool {
         let event = &self.shared.verification.event;
-        event.wait_once(Some(timeout), || self.request_verification(time))
+        event.wait_once(time.as_nanos() as u64, timeout, || {
+            self.request_verification(time)
+        })
     }
 
     pub fn is_unlogged_ephemeral(&self) -> bool {

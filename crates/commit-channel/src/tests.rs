@@ -100,3 +100,26 @@ fn lease_is_requested_on_demand_and_revocation_is_final() {
     host.set_lease(expiry);
     assert!(!postgres.check_lease());
 }
+
+#[test]
+fn verification_wakes_each_process_whose_time_it_has_passed() {
+    let (host, postgres) = create_channel();
+    let mut verified_time = 1 << 40;
+    for step in [1, 40_000, 700_000, 1 << 20, 1 << 30] {
+        host.set_verified_time(verified_time);
+        thread::scope(|scope| {
+            for time in [
+                verified_time,
+                verified_time + step / 2,
+                verified_time + step - 1,
+            ] {
+                let (postgres, time) = (&postgres, Duration::from_nanos(time));
+                scope.spawn(move || while !postgres.wait_for_verification(time, Duration::MAX) {});
+            }
+            thread::sleep(Duration::from_millis(20));
+            verified_time += step;
+            host.set_verified_time(verified_time);
+        });
+        assert!(!postgres.request_verification(Duration::from_nanos(verified_time)));
+    }
+}

@@ -235,3 +235,24 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_early_grant_acknowledges_no_frame_and_ends_with_a_vote() {
+    let (mut writer, mut acceptor) = commit_one_frame();
+    let (mut grants, commit) = (log_protocol::EarlyGrants::default(), writer.get_commit());
+    writer.request_lease(CONTEXT.now);
+    let renewal = take_request(&mut writer).unwrap();
+    assert_eq!(grants.grant_lease(&mut acceptor, &renewal, &CONTEXT), None);
+    grants.record_durable_reply(&acceptor.handle_request(renewal.clone(), &CONTEXT).reply);
+
+    writer.append_frame(Payload::from_uncompressed("record"), Timestamp::ZERO);
+    let _unwritten = acceptor.handle_request(take_request(&mut writer).unwrap(), &CONTEXT);
+    let reply = grants.grant_lease(&mut acceptor, &renewal, &CONTEXT);
+    writer.handle_reply(DISK, reply.unwrap(), CONTEXT.now);
+    assert_eq!(writer.get_commit(), commit);
+
+    let term = Term::new(2, 1);
+    let vote = Request::new(&build_spec(), DISK, Command::Vote { term });
+    let _unwritten = acceptor.handle_request(vote, &CONTEXT);
+    assert_eq!(grants.grant_lease(&mut acceptor, &renewal, &CONTEXT), None);
+}

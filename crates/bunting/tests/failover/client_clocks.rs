@@ -184,8 +184,7 @@ impl Fixture {
     /// Returns whether most of the session's reads wait for the log quorum.
     async fn is_verifying(&self, session: &Session) -> bool {
         let read_count = async |metric| self.cluster.read_metric("compute-1", metric).await;
-        // The host updates its metrics once a second.
-        sleep(Duration::from_millis(1200)).await;
+        // The host updates its metrics once a second, so the few requests of a login may count too.
         let initial_count = read_count("bunting_compute_requests_total").await;
         let initial_verified_count = read_count("bunting_compute_verified_requests_total").await;
         for _ in 0..READ_COUNT {
@@ -340,6 +339,8 @@ async fn local_client_of_local_log_nodes_skips_the_verification_unless_the_tenan
     ];
     fixture.set_verification("quorum").await;
     assert!(fixture.is_verifying(&sessions[0]).await);
+    let metric = "bunting_log_node_early_grants_total";
+    assert!(fixture.cluster.read_metric("log-2", metric).await > 0.0);
     fixture.set_verification("auto").await;
     assert!(!fixture.is_verifying(&sessions[0]).await);
     fixture.check_freeze(&sessions).await;

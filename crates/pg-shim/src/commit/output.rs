@@ -23,6 +23,7 @@ use std::{
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 thread_local! {
+    static PROCESS_ID: u32 = std::process::id();
     static SESSION: RefCell<Session> = const { RefCell::new(Session::INITIAL) };
     static CLIENT_CLOCK: RefCell<ClientClock> = RefCell::default();
     /// Whether neither output nor a commit has followed the latest input.
@@ -57,7 +58,7 @@ fn get_boot_time() -> Duration {
 fn record_input(input: &[u8], origin: InputOrigin) {
     let Some(channel) = get_channel() else { return };
     IS_INPUT_UNANSWERED.set(true);
-    channel.record_request();
+    channel.record_request(PROCESS_ID.with(|id| *id));
     let (now, lease) = (get_boot_time(), channel.get_lease(origin.is_remote));
     let is_within_lease = CLIENT_CLOCK
         .with_borrow_mut(|clock| clock.check_input(origin.timestamp, now, lease))
@@ -107,7 +108,7 @@ pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
     early_release::wait_for_pending_commits(socket, output.len())?;
     let awaited_time = SESSION.with_borrow(|session| session.get_awaited_time(output));
     if let (Some(channel), Some(time)) = (get_channel(), awaited_time) {
-        channel.record_verified_request();
+        channel.record_verified_request(PROCESS_ID.with(|id| *id));
         wait_while_connected(socket, |timeout| {
             channel.wait_for_verification(time, timeout)
         })?;
