@@ -9,7 +9,7 @@ advanced. An open session then counted no rows.
 
 **Options.** No local check works: such a machine has the same state as one that never stopped, and a passed socket
 brings no information from another node. A successor that waits for its predecessor's consent cannot replace a dead one. So a reply
-needs a message from the log quorum that is caused after the request.
+needs a message from the log quorum that is caused after the request. (The claim about the socket was wrong: see [the client's clock](../client-clock.md).)
 
 | Design | Result |
 |---|---|
