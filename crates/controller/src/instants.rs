@@ -84,13 +84,15 @@ impl Controller {
             Ok::<_, Error>((tenant, instant))
         };
         let name = &request.tenant_name;
-        let early = async { prepare(self.get_cached_tenant(name)?).await.ok() };
+        let early = async {
+            let cached = self.get_cached_tenant(name)?;
+            Some(((cached.id, cached.version), prepare(cached).await))
+        };
         let (early, current) = tokio::join!(early, self.get_current_tenant(name));
         let current = current?;
-        match early {
-            Some(early) if (early.0.id, early.0.version) == (current.id, current.version) => {
-                Ok(early)
-            }
+        match early.filter(|(version, _)| *version == (current.id, current.version)) {
+            Some((_, Ok(result))) => Ok(result),
+            Some((_, Err(error))) if error.0.code != ErrorCode::Unavailable => Err(error),
             _ => assignments::run_with_failover(self, current, None, prepare).await,
         }
     }
