@@ -59,14 +59,16 @@ impl Services for BranchServices<'_> {
     }
 
     fn open_snapshot(&self, lsn: Lsn) -> BoxFuture<'_, row_history::Result<Session>> {
+        let start = move || {
+            (self.controller).open_snapshot_database(self.tenant, self.branch, lsn, &self.setup)
+        };
         let open = async move {
-            let database = (self.controller).open_snapshot_database(
-                self.tenant,
-                self.branch,
-                lsn,
-                &self.setup,
-            );
-            database.await?.open_session().await
+            let database = match start().await {
+                // The first attempt has waited for the detection of a failed host, which the second avoids.
+                Err(error) if error.0.code == ErrorCode::Unavailable => start().await,
+                result => result,
+            };
+            database?.open_session().await
         };
         open.map_err(|error| error.0).boxed()
     }
