@@ -197,7 +197,8 @@ function renderActions(context, { database, table, condition }, version) {
     document.querySelector("dialog")?.dispatchEvent(new Event("close"));
     openDialog();
   };
-  const undo = replaceDialog(() => openUndoDialog(context, event));
+  const rowSelection = { tables: [table], where: condition };
+  const undo = replaceDialog(() => openUndoDialog(context, event, rowSelection));
   const restore = replaceDialog(() => openEventRestoreDialog(context, event));
   return createElement(
     "span",

@@ -1,6 +1,7 @@
 // The dialog that previews and applies the undo of an event.
 
 /** @import { HistoryEvent } from "./api.js" */
+/** @import { Columns } from "./differences.js" */
 /** @import { BranchContext } from "./view.js" */
 import { ApiError, hasErrorCode, isRefusal, listBranches, streamEntries } from "./api.js";
 import { Dialog } from "./dialog.js";
@@ -20,6 +21,7 @@ import { reloadView } from "./view.js";
  * @property {string[]} left_out_schema_changes
  * @property {UndoTable[]} tables
  * @property {UndoTable[]} left_out
+ * @property {{table: string, key: Columns, old: Columns | null, new: Columns | null}[]} [rows]
  * @property {{table: string, column: string, action: string, value: string | null}[]} [columns]
  * @property {{sequence: string, column: string | null, value: number}[]} [lagging_sequences]
  * @property {number} conflict_count
@@ -32,8 +34,9 @@ import { reloadView } from "./view.js";
 /**
  * @param {BranchContext} context
  * @param {HistoryEvent} event
+ * @param {object} [rowSelection] The part of the request that limits it to one row.
  */
-export function openUndoDialog(context, event) {
+export function openUndoDialog(context, event, rowSelection) {
   const report = createElement("div", {
     id: "undo-report",
     class: "report",
@@ -57,7 +60,16 @@ export function openUndoDialog(context, event) {
       "Skip the conflicting rows, and undo the others",
     ),
   );
+  const rowInput = createElement("input", { id: "undo-row", type: "checkbox", checked: "" });
+  const rowOption = createElement(
+    "label",
+    { class: "checkbox" },
+    rowInput,
+    "Only this row, and no other change of the transaction",
+  );
+  rowOption.hidden = !rowSelection;
   const path = ["tenants", context.tenant, "undo"];
+  const getSelection = () => ({ ...event.undo, ...(rowInput.checked ? rowSelection : {}) });
   let canApply = false;
   let shownConflictCount = 0;
 
@@ -71,7 +83,7 @@ export function openUndoDialog(context, event) {
   const requestUndo = async (mode) => {
     const isApply = mode === "apply";
     const body = {
-      ...event.undo,
+      ...getSelection(),
       mode,
       merge_columns: mergeInput.checked,
       skip_conflicts: skipInput.checked,
@@ -134,7 +146,7 @@ export function openUndoDialog(context, event) {
         `${context.branch} has been deleted, so no live branch has this undo. After an undelete, its preview tells whether it was applied.`,
       );
     }
-    const body = { ...event.undo, branch: branch.branch, mode: "preview" };
+    const body = { ...getSelection(), branch: branch.branch, mode: "preview" };
     const options = { body, expected: branch, signal: dialog.signal };
     /** @type {UndoResult} */
     const result = await streamEntries(path, options, "result", showProgress);
@@ -163,7 +175,8 @@ export function openUndoDialog(context, event) {
     if (!canApply) dialog.cancelButton.focus();
   };
 
-  const commits = event.group ? `the ${formatGroup(event)}` : "the whole transaction";
+  const transaction = rowSelection ? "the transaction" : "the whole transaction";
+  const commits = event.group ? `the ${formatGroup(event)}` : transaction;
   const sessionNote =
     event.group === "migration"
       ? " They are the commits of one session. If it is pooled or an application's, some may be other work, so check the row changes."
@@ -175,6 +188,7 @@ export function openUndoDialog(context, event) {
         `Reverses ${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.${sessionNote}`,
         "hint",
       ),
+      rowOption,
       conflictOptions,
       report,
     ],
@@ -183,6 +197,7 @@ export function openUndoDialog(context, event) {
     isWide: true,
   });
   conflictOptions.addEventListener("change", previewUndo);
+  rowOption.addEventListener("change", previewUndo);
   void previewUndo();
 }
 
@@ -246,6 +261,16 @@ function renderResult(result) {
   const elements = [
     renderStatus(result),
     ...renderChanges(result.schema_changes, result.tables, result.is_applied),
+    createTable(
+      "undone-rows",
+      ["Row (the first 100 at most)", "Values that the commits left", "Values after the undo"],
+      (result.rows ?? []).map((row) => [
+        `${row.table} ${formatColumns(row.key)}`,
+        ...[row.new, row.old].map((it) =>
+          createElement("code", {}, it ? formatColumns(it) : "no row"),
+        ),
+      ]),
+    ),
     createTable(
       "changed-columns",
       ["Column that changed since", "Its values are", "Value"],

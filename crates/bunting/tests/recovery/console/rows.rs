@@ -57,13 +57,12 @@ async fn finds_a_row_with_its_authors_and_undoes_one_version() {
     browser
         .wait_for_texts("#undo-report .success", &["can be applied"])
         .await;
+    let row = ["id=\"2\"", "email=NULL", "email=\"2@example.com\""];
+    browser.wait_for_texts(".undone-rows td", &row).await;
     browser.click_element("#dialog-submit").await;
     browser
         .wait_for_texts("#undo-report .success", &["is applied"])
         .await;
     let query = "SELECT array_agg(email ORDER BY id) FROM users";
-    assert_eq!(
-        query_text(&client, query).await,
-        "{1@example.com,2@example.com}"
-    );
+    assert_eq!(query_text(&client, query).await, "{NULL,2@example.com}");
 }
