@@ -1,5 +1,6 @@
 //! Finding the service, and calling it with retries.
 
+mod early_attempt;
 mod preconditions;
 
 use std::path::{Path, PathBuf};
@@ -310,13 +311,25 @@ impl Service {
         let body = serde_json::from_slice(bytes.unwrap_or(b"{}"))?;
         let target = preconditions::find_target(&call.method, call.path, &body)
             .filter(|_| call.preconditions == Preconditions::default());
-        if let Some(target) = &target {
-            call.preconditions = self.read_preconditions(call.path, target).await?;
+        let mut early_result = None;
+        match &target {
+            Some(target) if matches!(call.path, ["tenants", _, "restores"]) => {
+                let send = async |call: &mut CallState<'_>| {
+                    self.send_attempts(call, &complete, &read).await
+                };
+                early_result = self.send_early_attempt(&mut call, target, send).await?;
+            }
+            Some(target) => call.preconditions = self.read_preconditions(call.path, target).await?,
+            None => {}
         }
         let target = target.unwrap_or_default();
         let mut retry_count = 0;
         loop {
-            let error = match self.send_attempts(&mut call, &complete, &read).await {
+            let result = match early_result.take() {
+                Some(result) => result,
+                None => self.send_attempts(&mut call, &complete, &read).await,
+            };
+            let error = match result {
                 Ok(value) => return Ok(value),
                 Err(error) => error.downcast::<ApiError>()?,
             };

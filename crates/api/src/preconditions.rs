@@ -57,6 +57,8 @@ pub enum RequestKind {
     Time,
     /// A restore or a branch's creation.
     Copy,
+    /// Like `copy`, but from the controller's cache if it has the branch. The values may be outdated.
+    CachedCopy,
     Undelete,
     Restart,
     Suspend,

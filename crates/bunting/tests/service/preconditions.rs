@@ -205,3 +205,30 @@ async fn repetition_does_not_create_a_purged_branch_again() {
 async fn repetition_does_not_create_a_purged_branch_again_after_2000_calls() {
     assert_eq!(repeat_creation_after_purge(2000).await, 404);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_uses_the_current_branch_although_its_controller_has_cached_another() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--controllers", "2"])
+        .start()
+        .await;
+    let local = cluster.open_local_cluster();
+    let call_controller = async |index: usize, method, path: &[&str], body: Value| -> Value {
+        let urls = &local.get_api_urls()[index..=index];
+        let service = api_client::Service::new(urls, local.get_api_token(), None).unwrap();
+        let path = [&["tenants", "shop"], path].concat();
+        service.call_endpoint(method, &path, &body).await.unwrap()
+    };
+    let [post, delete] = [api_client::Method::POST, api_client::Method::DELETE];
+    let creation = serde_json::json!({"name": "source"});
+    cluster.create_tenant("shop").await;
+    call_controller(0, post.clone(), &["branches"], creation.clone()).await;
+    call_controller(1, delete, &["branches", "source"], serde_json::json!({})).await;
+    let source = call_controller(1, post.clone(), &["branches"], creation).await;
+    cluster
+        .inject_faults(&["--latency-ms=300", "--method=GET", "--prefix=catalog/"])
+        .await;
+    let restore = serde_json::json!({"at": "now", "from": "source"});
+    let copy = call_controller(0, post, &["restores"], restore).await;
+    assert_eq!(copy["parent_id"], source["branch_id"]);
+}

@@ -10,7 +10,7 @@ use api::{ErrorCode, RequestKind, time::parse_time};
 use axum::{Extension, Json, extract::FromRequestParts, http::request::Parts};
 use catalog::{BranchRecord, OperationId, Preconditions};
 use control_protocol::{
-    computes,
+    Storage, computes,
     error::{Error, Result},
     records,
 };
@@ -124,8 +124,14 @@ async fn read_target_state(
     let branch_name = target.branch.as_deref().map(check_name).transpose()?;
     let tenant = match (&branch_name, target.kind) {
         (_, RequestKind::Time) => return Ok(state),
+        (Some(branch), RequestKind::CachedCopy)
+            if let Some(tenant) = controller.get_cached_tenant(name)
+                && tenant.find_live_branch(branch).is_ok() =>
+        {
+            Ok(tenant)
+        }
         // These requests are served during an outage of the object store.
-        (Some(branch), RequestKind::Copy | RequestKind::Restart) => {
+        (Some(branch), RequestKind::Copy | RequestKind::CachedCopy | RequestKind::Restart) => {
             let started_at = std::time::Instant::now();
             let tenant = records::get_tenant_with_branch(controller, name, branch).await;
             let is_cached = started_at.elapsed() >= records::READ_TIMEOUT;
