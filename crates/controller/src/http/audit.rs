@@ -18,7 +18,7 @@ use axum::{
 use control_protocol::error::Error;
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, join_all, select_ok},
 };
 use std::time::Duration;
 use types::{Timestamp, envelope::Format, reports::format_time_key};
@@ -38,6 +38,8 @@ const READ_ONLY_ROUTES: [&str; 3] = [
 /// These run beside the upload of their record. Their only change is a catalog update, which calls
 /// [`wait_for_audit_record`].
 const OVERLAPPED_ROUTES: [&str; 2] = ["/{tenant}/restores", "/{tenant}/branches"];
+/// Their catalog update waits for the fastest of this many identical uploads (journal/restore-latency.md).
+const OVERLAPPED_UPLOAD_COUNT: usize = 3;
 /// These must work during an outage of the object store, so they wait only briefly for their
 /// record, which then stays on this disk until the outage ends.
 const UNBLOCKED_ROUTES: [&str; 2] = [
@@ -142,8 +144,15 @@ pub async fn run_audited(
                 .map_err(catalog::Error::from)
         }
     };
-    let upload = store_record(&record).boxed().shared();
-    tokio::spawn(upload.clone());
+    let copy_count = if OVERLAPPED_ROUTES.contains(&route) {
+        OVERLAPPED_UPLOAD_COUNT
+    } else {
+        1
+    };
+    let copies = Vec::from_iter((0..copy_count).map(|_| store_record(&record).boxed().shared()));
+    let upload = select_ok(copies.clone()).map(|result| result.map(drop));
+    let upload = upload.boxed().shared();
+    let all_copies = tokio::spawn(join_all(copies));
     let is_unblocked = UNBLOCKED_ROUTES.contains(&route);
     let mut is_pending = false;
     if is_unblocked {
@@ -171,6 +180,8 @@ pub async fn run_audited(
     record.status = Some(response.status().as_u16());
     let is_retried = is_unblocked && !response.status().is_client_error();
     tokio::spawn(async move {
+        // A slower copy would replace the outcome.
+        let _ = all_copies.await;
         let is_missing = upload.await.is_err();
         while let Err(error) = store_record(&record).await {
             tracing::info!(record.request, record.token_id, record.status, %error, "cannot store a request's outcome");
