@@ -104,7 +104,9 @@ impl BootRequest {
         }
         storage.compute.start_tasks();
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;
-        if reservations.is_some() {
+        let branch = &self.spec.branch;
+        let is_new_copy = self.end_lsn == branch.log.start.lsn && !branch.ancestors.is_empty();
+        if reservations.is_some() || is_new_copy {
             warmup::prefetch_session_catalogs(&storage.compute, &state).await;
         }
         if is_writer && may_load_pages(&self.spec) {

@@ -59,7 +59,7 @@ pub async fn prefetch_startup_blocks(
     }
 }
 
-/// For a compute whose clients are about to reconnect. Each would wait for these blocks one by one.
+/// For a compute whose clients are about to connect. Each would wait for these blocks one by one.
 pub async fn prefetch_session_catalogs(compute: &Arc<ComputeFiles>, state: &BootState) {
     let database = find_default_database(state);
     let ranges = iter_database_catalogs()
