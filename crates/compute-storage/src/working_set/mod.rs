@@ -4,6 +4,7 @@
 
 mod list;
 mod preload;
+mod tails;
 
 pub use preload::{PreloadMode, Preloads, Reservations, preload_branch};
 
@@ -12,6 +13,7 @@ use block_cache::{BlockKey, FileName, Priority};
 use futures::{StreamExt, future::ready, stream};
 use list::{ListedBlock, WorkingSet};
 use std::{
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -19,7 +21,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{sync::OnceCell, task::spawn_blocking, time::sleep};
-use types::{ComputeSpec, names::format_working_set_key};
+use types::{ComputeSpec, FileId, names::format_working_set_key};
 
 /// The computes of a database below 64 MiB neither save nor look for a list.
 const DATABASE_BLOCK_COUNT_MIN: u64 = 8192;
@@ -83,8 +85,10 @@ pub async fn maintain_working_set(compute: Arc<ComputeFiles>, reservations: Opti
             tokio::join!(load_changed_blocks, load_blocks(&compute, absent_blocks));
         } else if has_large_database(&compute) {
             consume_misses(&compute, MISS_COUNT_BEFORE_LOAD).await;
-            let list = inherited.get_list(&compute).await;
-            load_blocks(&compute, list.iter_blocks().collect()).await;
+            let listed = inherited.get_list(&compute).await.iter_blocks().collect();
+            let block_counts = count_file_blocks(&compute);
+            let blocks = spawn_blocking(move || tails::add_tails(listed, &block_counts));
+            load_blocks(&compute, blocks.await.unwrap_or_default()).await;
         }
         inherited.is_loaded.store(true, Relaxed);
     };
@@ -95,6 +99,19 @@ fn has_large_database(compute: &ComputeFiles) -> bool {
     let files = compute.cache.iter_files();
     let block_counts = files.map(|(file, _)| u64::from(compute.cache.get_block_count(file)));
     block_counts.sum::<u64>() >= DATABASE_BLOCK_COUNT_MIN
+}
+
+/// Returns the size of each relation fork and SLRU, over all its segments.
+fn count_file_blocks(compute: &ComputeFiles) -> HashMap<FileId, u32> {
+    let mut block_counts = HashMap::<FileId, u32>::new();
+    for (file, name) in compute.cache.iter_files() {
+        let end = name
+            .get_first_block()
+            .saturating_add(compute.cache.get_block_count(file));
+        let block_count = block_counts.entry(name.file).or_default();
+        *block_count = end.max(*block_count);
+    }
+    block_counts
 }
 
 async fn consume_misses(compute: &ComputeFiles, miss_count: u32) {
