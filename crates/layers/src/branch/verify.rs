@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use boot_clock::BootInstant;
+use foldhash::HashSet;
 use futures::{StreamExt, stream};
 use types::Lsn;
 
@@ -54,6 +55,8 @@ struct Pass<'a> {
     report: VerifyReport,
     /// In the order in which to rebuild them.
     runs: BTreeMap<(Lsn, bool, RunId), Arc<Run>>,
+    /// Those of the previous call of `check_runs`. Only consecutive epochs share a run.
+    checked_ids: HashSet<RunId>,
     failures: Vec<(RunId, Error)>,
     intact_runs: Vec<RunId>,
 }
@@ -87,9 +90,17 @@ impl Branch {
         loop {
             let mut pass = Pass::new(&self.core);
             pass.check_root(Lsn::ZERO).await?;
-            let epochs = pass.load_epochs(|_| true).await?;
-            let inherited = pass.manifest.inherited.clone();
-            pass.add_runs(epochs.iter().flat_map(Epoch::iter_runs).chain(&inherited));
+            let manifest = pass.manifest.clone();
+            pass.add_runs(manifest.inherited.iter());
+            // One segment at a time, so that memory does not grow with the history.
+            for reference in &manifest.segments {
+                let epochs = pass.load_segment_epochs(reference).await?;
+                pass.add_runs(epochs.iter().flat_map(Epoch::iter_runs));
+                pass.check_runs().await?;
+                pass.intact_runs.clear();
+            }
+            let epochs = manifest.sealed.iter().chain([&manifest.current]);
+            pass.add_runs(epochs.flat_map(Epoch::iter_runs));
             pass.check_runs().await?;
             if pass.failures.is_empty() || !pass.is_inherited_manifest_replaced().await? {
                 return pass.finish_report().await;
@@ -183,6 +194,7 @@ impl<'a> Pass<'a> {
             manifest: core.get_manifest(),
             report: VerifyReport::default(),
             runs: BTreeMap::new(),
+            checked_ids: HashSet::default(),
             failures: Vec::new(),
             intact_runs: Vec::new(),
         }
@@ -245,17 +257,23 @@ impl<'a> Pass<'a> {
     ) -> Result<Vec<Epoch>> {
         let mut epochs = self.manifest.sealed.clone();
         epochs.push(self.manifest.current.clone());
-        for reference in &self.manifest.segments {
+        for reference in &self.manifest.clone().segments {
             if is_needed(reference) {
-                self.report.object_count += 1;
-                match self.core.load_segment(reference, Access::Uncached).await {
-                    Ok(segment) => epochs.extend_from_slice(&segment.epochs),
-                    Err(error @ Error::Invalid(_)) => self.failures.push((reference.id, error)),
-                    Err(error) => return Err(error),
-                }
+                epochs.extend(self.load_segment_epochs(reference).await?);
             }
         }
         Ok(epochs)
+    }
+
+    /// Returns none if the segment is damaged.
+    async fn load_segment_epochs(&mut self, reference: &SegmentReference) -> Result<Vec<Epoch>> {
+        self.report.object_count += 1;
+        match self.core.load_segment(reference, Access::Uncached).await {
+            Ok(segment) => return Ok(segment.epochs.clone()),
+            Err(error @ Error::Invalid(_)) => self.failures.push((reference.id, error)),
+            Err(error) => return Err(error),
+        }
+        Ok(Vec::new())
     }
 
     fn add_runs<'r>(&mut self, runs: impl Iterator<Item = &'r Arc<Run>>) {
@@ -268,7 +286,13 @@ impl<'a> Pass<'a> {
 
     async fn check_runs(&mut self) -> Result<()> {
         let (core, mut readers) = (self.core, Vec::new());
-        for run in self.runs.values() {
+        let runs = std::mem::take(&mut self.runs);
+        if runs.is_empty() {
+            return Ok(());
+        }
+        let ids = runs.values().map(|run| run.id).collect();
+        let checked_ids = std::mem::replace(&mut self.checked_ids, ids);
+        for run in runs.values().filter(|run| !checked_ids.contains(&run.id)) {
             self.report.object_count += run.layout.get_object_count();
             self.report.byte_count += run.layout.byte_count;
             readers.push((run.id, core.create_reader(run)));
