@@ -43,12 +43,12 @@ const SWEEP_FORMAT: Format = Format {
     version: 1,
 };
 
-/// A sweep that has examined over a page of keys and found no orphan. It only saves work, so any version will do.
+/// A sweep that has examined over a page of keys. It only saves work, so any version will do.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct CleanSweep {
+struct LongSweep {
     /// It has examined every lower generation.
     generation: Generation,
-    /// Once the horizon passes it, they are examined again, for the late uploads of a paused owner.
+    /// Once the horizon passes it, they are examined again, for late uploads and lost deletions.
     durable_lsn: Lsn,
 }
 
@@ -98,14 +98,14 @@ impl BranchCore {
         format!("manifests/{}/{}-swept", self.key, self.shard)
     }
 
-    async fn read_clean_sweep(&self, manifest: &Manifest) -> Result<CleanSweep> {
+    async fn read_long_sweep(&self, manifest: &Manifest) -> Result<LongSweep> {
         let object = self
             .store
             .cache
             .objects
             .get_object(&self.get_sweep_key())
             .await?;
-        let sweep = object.and_then(|it| SWEEP_FORMAT.decode::<CleanSweep>(&it.bytes).ok());
+        let sweep = object.and_then(|it| SWEEP_FORMAT.decode::<LongSweep>(&it.bytes).ok());
         Ok(sweep
             .filter(|it| it.durable_lsn > manifest.horizon)
             .unwrap_or_default())
@@ -167,7 +167,7 @@ impl BranchCore {
         }
         let generation = self.load_manifest_once().await?;
         let manifest = self.get_manifest();
-        let previous = self.read_clean_sweep(&manifest).await?;
+        let previous = self.read_long_sweep(&manifest).await?;
         let scope = Scope {
             shard: self.shard,
             generations: previous.generation..generation,
@@ -178,8 +178,7 @@ impl BranchCore {
             ..
         } = self.list_candidates(&scope, &manifest).await?;
         let is_long = examined_count >= KEYS_PER_PAGE;
-        let is_clean = candidates.iter().all(|(id, _)| id.shard != self.shard);
-        if is_long && is_clean && manifest.writer_id == self.writer_id {
+        if is_long && manifest.writer_id == self.writer_id {
             let is_first = previous.generation == Generation::default();
             let durable_lsn = if is_first {
                 manifest.durable.lsn
@@ -187,7 +186,7 @@ impl BranchCore {
                 previous.durable_lsn
             };
             let bytes = SWEEP_FORMAT
-                .encode(&CleanSweep {
+                .encode(&LongSweep {
                     generation,
                     durable_lsn,
                 })

@@ -324,17 +324,16 @@ async fn sweep_examines_a_long_history_once_per_window() {
     };
 
     add_orphan().await;
-    let (branch, _) = sweep(2, START_LSN).await;
+    let (branch, full_read_count) = sweep(2, START_LSN).await;
     wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
-    let (_, full_read_count) = sweep(3, START_LSN).await;
     add_orphan().await;
-    let (_, read_count) = sweep(4, START_LSN).await;
+    let (_, read_count) = sweep(3, START_LSN).await;
     assert!(
         read_count < 10 && full_read_count > 20,
         "{read_count} and {full_read_count}"
     );
 
-    let (branch, _) = sweep(5, log.get_end_lsn()).await;
+    let (branch, _) = sweep(4, log.get_end_lsn()).await;
     branch.wait_for_compaction().await.unwrap();
     wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
     log.check_read(&branch, 0..KEY_COUNT, log.get_end_lsn())
