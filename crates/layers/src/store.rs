@@ -169,6 +169,11 @@ impl Store {
         Branch::open(self.shared.clone(), options)
     }
 
+    /// Tells the store that a client will wait for the next reads of `tenant`, one after another.
+    pub fn expect_restore(&self, tenant: TenantId) {
+        self.shared.cache.duplication.start_restore(tenant);
+    }
+
     /// Returns the bytes of each of `ranges` of `run` that the disk cache holds, without verifying them.
     pub async fn read_cached_ranges(
         &self,

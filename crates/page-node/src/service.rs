@@ -224,6 +224,12 @@ async fn search_cut(branch: BranchLease, request: &FindCut) -> Result<LogPoint> 
     if through_lsn <= start.lsn || time < start.max_commit_time {
         return Ok(start);
     }
+    if expects_boot {
+        branch
+            .registry
+            .store
+            .expect_restore(branch.identity.key.tenant);
+    }
     branch.request_lsn(through_lsn);
     // The log past the first commit stamped after `time` does not affect the cut.
     let lsn: Lsn = loop {

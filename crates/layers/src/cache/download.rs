@@ -271,10 +271,14 @@ impl Cache {
             .acquire_many(byte_count as u32)
             .await;
         let (objects, started_at) = (self.objects.with_hedging(group.is_hedged), Instant::now());
-        let response = reader
-            .download_range(&objects, range)
-            .await
-            .map_err(Arc::new);
+        let response = if group.is_hedged {
+            self.duplication
+                .download_range(&reader, &objects, range)
+                .await
+        } else {
+            reader.download_range(&objects, range).await
+        };
+        let response = response.map_err(Arc::new);
         tracing::debug!(run = %reader.run.id, offset, byte_count, duration = ?started_at.elapsed(), "downloaded a range");
         let mut sender = Some(sender);
         if let Ok(bytes) = response.clone() {

@@ -3,6 +3,7 @@
 mod budget;
 mod disk;
 mod download;
+mod duplication;
 mod local_read;
 mod memory;
 mod replacement;
@@ -41,6 +42,7 @@ pub(crate) struct Cache {
     pub filter_permits: Arc<Semaphore>,
     /// About as many searches of an inner node as cost one build of its filter.
     pub searches_per_filter_build: u32,
+    pub duplication: duplication::Duplication,
     downloads: Downloads,
 }
 
@@ -61,6 +63,7 @@ impl Cache {
             pool,
             filter_permits: Arc::new(Semaphore::new(1)),
             searches_per_filter_build: 2 * options.geometry.node_entries_max as u32,
+            duplication: Default::default(),
             downloads: Downloads::new(options.prefetch_buffer_size.as_u64()),
         })
     }

@@ -160,3 +160,23 @@ async fn split_shard_warms_only_its_own_blocks() {
     assert!(take_downloads(&node).1 < DATA_BYTES * 6 / 10);
     assert!(is_cached(&shard, &log, own_keys).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_sends_only_its_first_small_downloads_twice() {
+    let (bucket, log) = store_images(0..KEY_COUNT).await;
+    let mut request_counts = Vec::new();
+    for tenant in [TenantId(2), TenantId(1)] {
+        let node = bucket.start_node(1, create_options(ByteSize(0)));
+        let branch = node.open_root();
+        log.check_read(&branch, 0..1, log.get_end_lsn()).await;
+        take_downloads(&node);
+        node.store.expect_restore(tenant);
+        for key in (1..KEY_COUNT).step_by(10) {
+            log.check_read(&branch, key..key + 1, log.get_end_lsn())
+                .await;
+        }
+        request_counts.push(take_downloads(&node).0);
+    }
+    let duplicate_count = request_counts[1].saturating_sub(request_counts[0]);
+    assert!((20..280).contains(&duplicate_count), "{request_counts:?}");
+}

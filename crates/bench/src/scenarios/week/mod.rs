@@ -25,6 +25,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 #[derive(clap::Args)]
 #[group(skip)]
 #[command(mut_arg("dense_size", |argument| argument.default_value("1GB").help("The size of the database")))]
+#[command(mut_arg("compute_cache_size", |argument| argument.default_value("1GB").help("The compute's cache, which also bounds how far a query prefetches")))]
 #[command(mut_arg("duration", |argument| argument.default_value("10s").help("How long the dense workload runs, six days ago and at the end")))]
 pub(crate) struct Options {
     #[command(flatten)]
