@@ -6,7 +6,11 @@
 
 **Cause,** by reading. Every diagnosis rests on pings, which are small and use established connections.
 
-**Open.** No code was tried. A padded request from the controllers would block the pings behind it. But a controller with that fault would then mark every node down,
-and the host would be up again after each reconnection.
+**Rejected.** A padded ping from the controllers: a controller with that fault would mark every node down.
 
-**Test.** The expected failure `compute_moves_off_a_host_that_receives_no_large_packet`.
+**Fix.** A host's own pings of the storage nodes include an echo of 9 KiB, with one node in each round and with every node that has just failed.
+A failure counts as a cut link, so the existing vote among the hosts decides whether the host or the storage node is at fault.
+
+**Cost.** 37 kB a second for each compute host and page node.
+
+**Test.** `compute_moves_off_a_host_that_receives_no_large_packet`, which was an expected failure.

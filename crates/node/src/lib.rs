@@ -238,6 +238,9 @@ impl Node {
             self.telemetry.clone(),
             |telemetry, _: ReadMetrics| async move { Ok(telemetry.render_metrics()) },
         );
+        let router = router.add_route((), |(), request: record::EchoBytes| async {
+            Ok(request.bytes)
+        });
         let router = router.add_route(self.clone(), reachability::ping_peer);
         let router = store_probe::add_probe_routes(router, self);
         tasks::spawn_critical_loop(

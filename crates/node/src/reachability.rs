@@ -1,7 +1,7 @@
 //! Pings storage nodes, so that a controller which reaches both sides of a partition can tell.
 
 use crate::probe_targets::{RecentPeers, assign_targets};
-use crate::{Node, NodeRecord, Ping, PingPeer, Role};
+use crate::{Node, NodeRecord, NodeStatus, Ping, PingPeer, Role, record::EchoBytes};
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
 use types::FormatVersion;
@@ -9,6 +9,8 @@ use types::FormatVersion;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const FAILED_PINGS_UNTIL_UNREACHABLE: u32 = 2;
+/// Exceeds a jumbo frame. A link with a wrong MTU passes pings, and nothing of this size.
+static LARGE_MESSAGE: [u8; 9216] = [0; _];
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) async fn ping_peer(node: Node, PingPeer { peer }: PingPeer) -> rpc::Result<bool> {
@@ -34,6 +36,20 @@ pub async fn watch_reachability(
     tokio::join!(discover, ping_storage_nodes(&node, roles, list_used_nodes));
 }
 
+async fn ping_target(
+    client: &rpc::Client,
+    address: &str,
+    is_large: bool,
+) -> rpc::Result<NodeStatus> {
+    if is_large {
+        let bytes = LARGE_MESSAGE[..].into();
+        client
+            .call_with_timeout(address, &EchoBytes { bytes }, PING_TIMEOUT)
+            .await?;
+    }
+    client.call_with_timeout(address, &Ping, PING_TIMEOUT).await
+}
+
 async fn ping_storage_nodes(
     node: &Node,
     roles: &[Role],
@@ -42,7 +58,7 @@ async fn ping_storage_nodes(
     let (mut failure_counts, mut recent_peers) =
         (HashMap::<String, u32>::new(), RecentPeers::default());
     let (mut known_nodes, mut assigned_names) = Default::default();
-    loop {
+    for round_index in 0.. {
         let next_round_at = Instant::now() + PING_INTERVAL;
         let current_nodes = node.directory.share_known_nodes();
         if !Arc::ptr_eq(&known_nodes, &current_nodes) {
@@ -64,10 +80,13 @@ async fn ping_storage_nodes(
         let targets = Vec::from_iter(targets.cloned());
         let probed_nodes = Vec::from_iter(targets.iter().map(|it| it.node.name.clone()));
         let reachable_disks = parking_lot::Mutex::new(Vec::new());
+        // One target of each round gets a large message, and so does each that has just failed.
+        let large_target = probed_nodes.get(round_index % probed_nodes.len().max(1));
         let ping = async |NodeRecord { node: target, .. }| {
-            let response = node
-                .client
-                .call_with_timeout(&target.address, &Ping, PING_TIMEOUT);
+            let is_large = !pings_all
+                && (large_target == Some(&target.name)
+                    || failure_counts.contains_key(&target.name));
+            let response = ping_target(&node.client, &target.address, is_large);
             if let Ok(status) = response.await {
                 if !status.condition.is_disk_stalled && status.store_id == node.get_store_id() {
                     reachable_disks.lock().extend(status.record.disk);

@@ -3,13 +3,20 @@
 pub use rpc::peer::PingPeer;
 pub use types::{NodeRecord, Role};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{DiskId, FormatVersion, Incarnation, TenantId, Timestamp};
 
-rpc::define_requests! { Ping => NodeStatus, ReadMetrics => String }
+rpc::define_requests! { Ping => NodeStatus, EchoBytes => Bytes, ReadMetrics => String }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
+
+/// Returns `bytes`. Served from format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EchoBytes {
+    pub bytes: Bytes,
+}
 
 /// Returns the text of the node's `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -192,7 +192,6 @@ async fn work_moves_off_a_page_node_and_a_compute_host_whose_disks_block() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a host that receives only small packets stays up")]
 async fn compute_moves_off_a_host_that_receives_no_large_packet() {
     let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
     let cluster = &workload.cluster;
@@ -214,7 +213,7 @@ async fn compute_moves_off_a_host_that_receives_no_large_packet() {
     let connect = async { while test_cluster::try_connect(&workload.main.url).await.is_err() {} };
     tokio::time::timeout(std::time::Duration::from_secs(20), connect)
         .await
-        .expect("known issue: a host that receives only small packets stays up");
+        .expect("the compute must move to the other host");
 }
 
 #[tokio::test(flavor = "multi_thread")]
