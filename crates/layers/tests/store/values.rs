@@ -185,11 +185,11 @@ async fn deltas_beyond_the_memory_limit_are_read_from_the_disk() {
     let file = fixture.node.open_value_file();
     let image_bytes = file.metadata().unwrap().size();
     for _ in 0..3 {
-        fixture.add_run(keys.clone().cycle().take(100)).await;
+        fixture.add_run(keys.clone().cycle().take(200)).await;
         fixture.node.store.update_coverage();
     }
     let lsn = fixture.log.get_end_lsn();
-    assert!(file.metadata().unwrap().size() > image_bytes + 200 * 24);
+    assert!(file.metadata().unwrap().size() > image_bytes + 400 * 24);
     assert_eq!(fixture.log.check_local_read(&fixture.branch, keys, lsn), 20);
 }
 
