@@ -1,5 +1,7 @@
 # A read's cost must not follow the history
 
+The [value table](value-table.md) has replaced this design.
+
 **Problem.** The page node's CPU time for each commit of the dense tenant grew from 257 to 871 µs over 16 short runs.
 
 Figures are single runs of `bench dense --size 2GB`, built without LTO, on a 32-core virtual machine at a load average of
