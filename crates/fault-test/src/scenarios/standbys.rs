@@ -1,7 +1,7 @@
 //! Faults of page nodes whose shards have standbys.
 
 use anyhow::{Context, ensure};
-use local_cluster::{NodeStatus, Role, find_postgres_processes, kill_processes};
+use local_cluster::{LocalCluster, NodeStatus, Role, find_postgres_processes, kill_processes};
 
 use super::Injector;
 use crate::cluster::{Paused, find_process, kill_nodes, pause_node, start_node};
@@ -67,6 +67,7 @@ impl Injector<'_> {
             .service
             .with_variables(&build_variables("3MiB"));
         start_node(&service, &standby).await?;
+        self.wait_for_channel_reads().await?;
         for _ in 0..SHORT_PAUSE_COUNT {
             let owner = self.find_page_replica("page_nodes").await?;
             let paused = Paused::stop_processes(&owner.name, find_process(&owner))?;
@@ -75,6 +76,34 @@ impl Injector<'_> {
             self.sleep_randomly(0..200).await;
         }
         self.restart_nodes(Role::PageNode, &[]).await
+    }
+
+    /// Waits until the dense tenant, if there is one, reads on page channels, so that a fault hits those.
+    async fn wait_for_channel_reads(&self) -> anyhow::Result<()> {
+        let branch = &self.workload.loaded_branches[0];
+        if branch.ledger.is_none() {
+            return Ok(());
+        }
+        let cluster = LocalCluster::open(&self.cluster.get_directory().get_cluster_path())?;
+        let count_pages = || async {
+            let details = branch.fetch_details().await?;
+            let host = details["compute"]["host"]
+                .as_str()
+                .context("no host is listed")?;
+            cluster
+                .read_metric(host, "bunting_compute_channel_pages_total")
+                .await
+        };
+        let description = "reads on a page channel";
+        let initial_count = retry_until_success(description, RECOVERY_TIMEOUT, count_pages).await?;
+        retry_until_success(description, RECOVERY_TIMEOUT, || async {
+            ensure!(
+                count_pages().await? != initial_count,
+                "the count is still {initial_count}"
+            );
+            Ok(())
+        })
+        .await
     }
 
     /// Returns the first node that `branch show` lists under `field_name` for the dense tenant.

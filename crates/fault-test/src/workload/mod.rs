@@ -144,7 +144,7 @@ pub struct Branch {
     /// Of a copy: from its first request until it existed.
     creation: Option<Interval>,
     /// Present on the branches of the dense tenant.
-    ledger: Option<Ledger>,
+    pub ledger: Option<Ledger>,
     pub last_commit: watch::Sender<LastCommit>,
     /// The compute to which the prober holds connections.
     pub probed_compute_id: watch::Sender<Option<i64>>,
