@@ -61,3 +61,22 @@ almost every yield, and ingest then waited for its wake-up. It now yields after 
 |---|---|---|---|
 | 32 | 150 ms | 2.67 | 152 |
 | 1,024 | 52 ms | 0.31 | 64 |
+
+With that, and with the page node's [table of pages](value-table.md) and the prefetch of known keys, a run at 2 GB beside other load took
+984 µs of CPU time a commit: PostgreSQL 572, the page node 250 including compaction, and the host 59. It had 3.1 misses and 2.1 waits a commit.
+
+## What remains in the compute
+
+From a profile of that run. A backend made 21 system calls a commit: 5.3 `pwrite`, 4.8 `recv`, 4.0 `send`, 2.9 `pread`, 2.2 `futex` and
+1.0 `epoll_wait`.
+
+| Part | Share of the backends' and the host's samples |
+|---|---|
+| PostgreSQL itself, and libc | 52% |
+| The backends' sockets, to the client and the page node | 15% |
+| The shim, in which no function has a tenth | 9% |
+| The host's log thread | 8% |
+| Writes and reads of the cache files | 4% |
+| The host's eviction and remaining fetches | 4% |
+
+So the cache's second copy of a page is not worth much: all its writes take under 3%.
