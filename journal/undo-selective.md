@@ -40,3 +40,9 @@ every comparison, and of the packed form. An undo of another subset of that span
 Converting a column back before the rows would rewrite the table, and so change the positions and transaction IDs by which rows are
 identified. So the rows return under the new type, and the conversion follows. That is exact only if the new type represents every old value,
 which the snapshot before the step decides. A narrowing conversion such as `numeric` to `integer` therefore stays refused.
+
+## Measurement
+
+A period had 542,000 commits of four sessions. 2,000 of them, each an update of one row, came from one application, and 5,400 others updated other rows
+of that table. `undo --application --apply` took 1.6 s and left the other commits' rows unchanged. That is one run of a debug build with its data in memory,
+on a machine with other load.
