@@ -37,6 +37,8 @@ const MISS_COUNT_BEFORE_LOAD: u32 = 256;
 /// Each further miss allows one batch, so the load stops when the application has what it reads.
 const BATCH_BLOCK_COUNT: usize = 64;
 const CONCURRENT_BATCH_COUNT: usize = 4;
+/// Once clients wait for the blocks. A batch takes about 10 ms on a busy machine.
+const CONCURRENT_LOAD_BATCH_COUNT: usize = 16;
 /// After a move or a takeover, this many batches need no miss, so they load while PostgreSQL starts.
 const TAKEOVER_BATCH_COUNT: usize = 32;
 
@@ -159,7 +161,7 @@ async fn load_blocks(compute: &ComputeFiles, blocks: Vec<ListedBlock>) {
     };
     stream::iter(blocks.chunks(BATCH_BLOCK_COUNT))
         .take_while(|_| ready(compute.replacement.lock().get_eviction_count() == 0))
-        .for_each_concurrent(CONCURRENT_BATCH_COUNT, load_batch)
+        .for_each_concurrent(CONCURRENT_LOAD_BATCH_COUNT, load_batch)
         .await;
 }
 
