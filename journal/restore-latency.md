@@ -87,3 +87,36 @@ switches and wakes were 26% of the samples and zeroing new memory 16%; no functi
   through its buffers. The benchmark instead becomes the branch's log writer and appends one insert
   record per page, which passes through the log nodes, the archive, ingest and compaction in about
   three minutes.
+
+## Four requests in series
+
+Later features had put two more requests to the object store before a restore's two: the read of its preconditions, which the compute's
+start also waited for, and the audit record before the catalog write. A restore took 150 to 200 ms, against a target of 100.
+
+| Change | Expected gain, from the store's profile |
+|---|---|
+| The first attempt carries the controller's cached preconditions, while the current ones are read | 25 ms of the request and of the compute's start |
+| The audit record is uploaded three times at once | 12 ms of the request |
+| A new copy fetches the catalogs of statements while PostgreSQL starts | Some serial misses of the first query |
+
+Two alternating runs of 40 restores, with `bench dense --size 300MB --clients 16 --rate 1000 --duration 14s --phase commits`, beside
+other load at a load average of about 80. The later build also has the direct page channel, so the query's gain is not these changes' alone.
+
+| ms | Before | After |
+|---|---|---|
+| Mean of the request | 129, 135 | 92, 91 |
+| Mean of the connection | 29, 60 | 43, 32 |
+| Mean of the first query | 39, 75 | 24, 23 |
+| p50 | 196, 270 | 154, 137 |
+| p99 | 320, 393 | 216, 246 |
+
+**The median still misses its target, and it has not been measured on an idle machine.** Two chains of about 70 ms each now run side by side,
+and a login and the query follow. One is the client's start, the audit record or the log's upload, and the catalog write. The other is the
+compute's start. In a profile of ten restores, a postmaster spent about 17 ms of CPU time on its shared memory, two thirds of that in page faults,
+over 8 ms in the dynamic linker, and 3 ms in OpenSSL. The host's first session took 10 ms.
+
+| Option | Why not |
+|---|---|
+| Cached preconditions, read again after a refusal | A delayed restore could then apply to a branch that was promoted after the command began |
+| Two catalog writes at once | The loser's refusal can arrive first and cost a read, and S3 answers concurrent conditional writes with 409 |
+| A spare postmaster that waits after creating its shared memory | Not built. It would save about 30 ms of one chain, but its settings, its cache's geometry and its control file belong to one branch |
