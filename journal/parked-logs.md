@@ -58,6 +58,7 @@ members, and moves a log only while that lowers the busiest of the two nodes. It
 | Parking and the index | A pass reads 10,000 of 100,000 records. The loss of a zone changes 10,001 logs instead of 100,001 |
 | A rate limit of 1,000 instead of 100 a second, and 1,024 changes at once | 3,001 logs in 11.7 s, where the old limit alone allows no less than 30 s. The controller's one task was then the limit |
 | A task for each tenant, and one read of most tenants instead of two | 10,001 logs in 17.9 s, and 12,500 reads for a drain instead of 20,000. These two were not measured apart |
+| One topology for many tenants, a binary search in it, and no ranking for a healthy log | With 3,000 tenants and 11,400 logs, a log node's restart stays pending for 4.7, 5.3, 5.9 and 8.1 s at 35, 165, 500 and 1,500 registered nodes. It was 3.6, 4.6, 13 and 52 s, on another machine. The added nodes are records of nodes that are down |
 | The planner | 2,425 of 10,001 logs move, or 24%. The least possible is about 25% less the tolerance of 5% |
 
 At the rate limit, 10,000 changes take 10 s. Reading 10,000 records, 128 at a time at about 35 ms each, should take 3 s, but took over 10 s.
@@ -75,7 +76,7 @@ The drain's target needs that read to be fast, or an index for each node after a
 So parking fails every wake that a page node's disk would have served. All 20 woke once the store answered. Without an outage, the median wake took 112 ms
 parked and 122 ms otherwise, and a new branch 81 and 67 ms. One run of 20 each cannot resolve one write of 20 ms.
 
-**Checks.** Seven model checks and 2,750 seeds from 130,000 pass, with 4,523 wakes in the last 2,500. The planted bugs were tried in one build with a
+**Checks.** Seven model checks and 3,650 seeds from 130,000 and 135,000 pass; 2,500 of them had 4,523 wakes. The planted bugs were tried in one build with a
 temporary switch for each:
 
 | Bug | First caught by |
