@@ -98,5 +98,7 @@ temporary switch for each:
   Each tenant now has a task.
 - The simulation reached no head of a parked log at first: its driver waited for a completion that had happened at the start.
   Only an expected event showed that.
+- In the second large run, one of 10,000 established writers stopped as "fenced by term 1.2" after the reboot step. Its log was never parked, and
+  no controller campaigns above 1.1, so that may be its own term, after a member rejected its term map. The cause is not found.
 - `diff` wakes both branches, because it compares their present state on their own computes.
 - The first fault scenario waited 30 s for a paused host before it parked a log. A host that is down is no longer asked.
