@@ -43,6 +43,16 @@ In both versions ingest was up to 80-320 MB behind, so the compute spilled two p
 Two further stalls were found by reading the code, and their gains were not measured: a read that held the last reference to a flushed memtable freed all of it,
 and reads waited while the active one's hash table grew. Sharing one view between the reads at an LSN was not measured apart either.
 
+The final version has not run on an idle machine. `--phase warm-pages` ran three times beside other load, at load averages of 80 to 170, which also limited its rates:
+
+| Uniformly random pages | µs of the page node a page, as calls | On channels | Most pages a second |
+|---|---|---|---|
+| A new tenant of 1 GB, with the default memory | 34 to 37 | 22 to 24 | 129,000 |
+| 2 GB after minutes of commits, with a tenth of the memory, admission at the first read | 62 to 120 | 36 to 39 | 70,000 |
+| The same tenant after more commits, final version | 87 to 296 | 68 to 78 | 75,000 |
+
+Most of these reads are a page's first, so they follow the depth of the layers, and not the table. The target of 300,000 a second on 8 cores needs 27 µs, and is not shown.
+
 With `--read-disk` at 2 GB, beside other load, 84% and 96% of the reads waited for the disk. The node read 154 and 67 kB for each commit, and a hit read 1.2 records instead of 1.8.
 
 ## Tests
