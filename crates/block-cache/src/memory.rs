@@ -52,7 +52,6 @@ pub(crate) struct Header {
     pub last_file_index: AtomicU32,
     pub misses: MissTable,
     pub is_prefetch_forced: AtomicU32,
-    pub is_compressed: AtomicU32,
     pub window_share_count: AtomicU32,
     /// How often the host has halved the reserve since an allocation failed.
     pub reserve_halving_count: AtomicU32,
@@ -89,8 +88,6 @@ pub(crate) struct Slot {
     pub sequence: AtomicU32,
     pub period: AtomicU32,
     pub checksum: AtomicU32,
-    /// The length of the page's LZ4 block, or zero if the page is stored as it is.
-    pub compressed_bytes: AtomicU32,
     /// The reads since the replacement policy's last visit.
     pub read_count: AtomicU8,
     pub has_been_read: AtomicU8,

@@ -8,7 +8,6 @@ use crate::{
     page::get_logged_version,
     replacement::add_frequencies,
 };
-use page_encoding::{PageEncoding, compress_page, decode_page};
 use std::{
     cell::Cell, io, os::unix::fs::FileExt, sync::atomic::AtomicU32, sync::atomic::Ordering::*,
 };
@@ -145,7 +144,6 @@ impl<'a> LockedBlock<'a> {
         slot.key.store(self.key.0, Relaxed);
         slot.next.store(NO_INDEX, Relaxed);
         slot.read_count.store(0, Relaxed);
-        slot.compressed_bytes.store(0, Relaxed);
         slot.has_been_read.store(0, Relaxed);
         slot.change_state(REQUESTED);
         self.link.store(index, Relaxed);
@@ -172,10 +170,6 @@ impl<'a> LockedBlock<'a> {
         if slot.has_flag(IN_MEMORY) {
             let (memory, offset) = self.cache.locate_memory_page(self.get_index());
             memory.read_exact_at(page, offset)?;
-        } else if let length @ 1.. = slot.compressed_bytes.load(Relaxed) as usize {
-            let block = &mut [0; PAGE_BYTES][..length.min(PAGE_BYTES)];
-            self.cache.files.read_page(self.get_index(), block)?;
-            decode_page(PageEncoding::Lz4, block, page).map_err(io::Error::other)?;
         } else {
             self.cache.files.read_page(self.get_index(), page)?;
         }
@@ -189,15 +183,7 @@ impl<'a> LockedBlock<'a> {
     /// Makes the slot `VALID`, with `flags` added. On error the slot's state is unchanged.
     pub fn store_page(&self, slot: &'a Slot, page: &Page, pin: Pin, flags: u32) -> io::Result<()> {
         let is_zeros = *page == [0; PAGE_BYTES];
-        let mut block = Vec::new();
-        if !is_zeros
-            && self.cache.get_header().is_compressed.load(Relaxed) != 0
-            && compress_page(page, &mut block) == PageEncoding::Lz4
-        {
-            self.cache.files.write_pages(self.get_index(), &block)?;
-            slot.compressed_bytes.store(block.len() as u32, Relaxed);
-        } else if !is_zeros {
-            slot.compressed_bytes.store(0, Relaxed);
+        if !is_zeros {
             self.cache.files.write_pages(self.get_index(), page)?;
         }
         self.mark_valid(slot, page, pin, flags | (u32::from(is_zeros) * ZEROS));
@@ -229,27 +215,6 @@ impl<'a> LockedBlock<'a> {
 }
 
 impl BlockCache {
-    pub fn set_compressed(&self, is_compressed: bool) {
-        let header = self.get_header();
-        header.is_compressed.store(is_compressed.into(), Relaxed);
-    }
-
-    /// Returns the mean bytes that the valid slots take in the cache files.
-    pub fn measure_stored_bytes(&self) -> u64 {
-        let slots = (1..=self.get_last_slot_index()).map(|index| self.get_slot(index));
-        let (mut total, mut count) = (0, 0);
-        for slot in slots.filter(|slot| slot.has_flag(VALID)) {
-            let length = slot.compressed_bytes.load(Relaxed).into();
-            total += if length == 0 {
-                PAGE_BYTES as u64
-            } else {
-                length
-            };
-            count += 1;
-        }
-        total / count.max(1)
-    }
-
     fn get_bucket(&self, key: BlockKey) -> &Bucket {
         let buckets = self.get_buckets();
         let first_index = hash_to_index(key.0 / CLUSTER_BLOCK_COUNT, buckets.len());

@@ -3,6 +3,7 @@
 //! The kernel serializes the writes to one file, and a busy compute makes 200,000 a second. So the
 //! slots are striped over several files.
 
+use crate::Page;
 use std::{fs::File, io, os::unix::fs::FileExt};
 use types::PAGE_BYTES;
 
@@ -46,7 +47,7 @@ impl CacheFiles {
         (file, u64::from(position) * PAGE_BYTES as u64)
     }
 
-    pub(crate) fn read_page(&self, index: u32, page: &mut [u8]) -> io::Result<()> {
+    pub(crate) fn read_page(&self, index: u32, page: &mut Page) -> io::Result<()> {
         let (file, offset) = self.locate_slot(index);
         file.read_exact_at(page, offset)
     }

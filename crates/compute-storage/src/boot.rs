@@ -183,7 +183,6 @@ impl BootRequest {
         let slot_count_min = self.host.count_slots(&self.spec);
         let (cache, memory) = BlockCache::create(geometry, cache_files)?;
         cache.set_settled_lsn(self.end_lsn);
-        cache.set_compressed(options.cache_compression);
         cache.set_prefetch_forced(options.continuous_eviction);
         cache.allow_growth(slot_count_min, options.temporary_file_budget.as_u64());
         for (name, block_count) in files {

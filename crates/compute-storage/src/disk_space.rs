@@ -49,8 +49,7 @@ impl HostState {
     /// Returns the slots that a compute may use without a surplus.
     pub fn count_slots(&self, spec: &ComputeSpec) -> u64 {
         let budget = self.get_fixed_budget(spec).unwrap_or(GUARANTEED_BYTES);
-        budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64 * self.options.cache_slot_percent
-            / 100
+        budget.max(DISK_BUDGET_BYTES_MIN) / PAGE_BYTES as u64
     }
 
     /// `files` has the block count of each of the compute's files.

@@ -140,8 +140,6 @@ pub async fn run_eviction(compute: Arc<ComputeFiles>) {
         // Only bursts need the full reserve. Others get its slots back as the cache turns over.
         if dropped_count >= cache.get_last_slot_index().max(1) as usize {
             cache.halve_reserve();
-            metrics::gauge!("bunting_compute_stored_page_bytes")
-                .set(cache.measure_stored_bytes() as f64);
             dropped_count = 0;
         }
         let reserve = cache.get_reserve_slot_count();

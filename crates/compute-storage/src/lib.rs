@@ -99,21 +99,6 @@ pub struct StorageOptions {
     /// down: it is for tests of the page service, prefetch and the eviction rule (journal/eviction.md)
     #[arg(long, env = "BUNTING_CONTINUOUS_EVICTION")]
     pub continuous_eviction: bool,
-
-    /// Compress cached pages, without packing them. It measures what a compressed cache would cost,
-    /// and gains nothing (journal/compressed-cache.md)
-    #[arg(long, env = "BUNTING_CACHE_COMPRESSION", hide = true)]
-    pub cache_compression: bool,
-
-    /// Give a cache this many slots for each 100 of its budget, which it then exceeds. It measures
-    /// what a denser cache would gain (journal/compressed-cache.md)
-    #[arg(
-        long,
-        env = "BUNTING_CACHE_SLOT_PERCENT",
-        default_value_t = 100,
-        hide = true
-    )]
-    pub cache_slot_percent: u64,
 }
 
 /// What all computes of one host share. Cheap to clone.
