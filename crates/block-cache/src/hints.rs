@@ -25,12 +25,24 @@ pub enum BlockStatus {
 pub struct HintBatch<'a> {
     backend: &'a Backend,
     unsent: Vec<BlockKey>,
+    /// The free slots that the batch leaves to misses.
+    reserve: u32,
 }
 
 impl<'a> HintBatch<'a> {
     pub fn new(backend: &'a Backend) -> Self {
-        let unsent = Vec::new();
-        Self { backend, unsent }
+        let mut batch = Self::for_misses(backend);
+        batch.reserve = backend.cache.get_reserve_slot_count() / 4;
+        batch
+    }
+
+    /// Returns a batch that may take the last free slots, because its blocks would miss next anyway.
+    pub fn for_misses(backend: &'a Backend) -> Self {
+        Self {
+            backend,
+            unsent: Vec::new(),
+            reserve: 0,
+        }
     }
 
     /// Requests an absent block, or copies a cached one to `content`. Never waits for the host.
@@ -54,10 +66,7 @@ impl<'a> HintBatch<'a> {
             Some(_) => return BlockStatus::Requested,
             None => {}
         }
-        if block
-            .insert_slot(cache.get_reserve_slot_count() / 4)
-            .is_none()
-        {
+        if block.insert_slot(self.reserve).is_none() {
             drop(block);
             backend.request_reclaim_if_low();
             return BlockStatus::NoFreeSlot;

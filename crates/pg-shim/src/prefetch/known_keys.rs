@@ -66,7 +66,7 @@ pub fn request_known_pages(page: PageId, key: BlockKey) -> bool {
             add_later_searches(&Plan::collect_nodes(query), &mut tasks);
         }
         tasks.truncate(SEARCH_COUNT_MAX);
-        let (mut stream, mut pages) = (Stream::default(), CachedPages::new());
+        let (mut stream, mut pages) = (Stream::default(), CachedPages::for_misses());
         if !tasks.is_empty() {
             stream.restart(tasks, &mut pages);
         }
@@ -78,16 +78,19 @@ pub fn request_known_pages(page: PageId, key: BlockKey) -> bool {
     }
 }
 
-/// Whether the slot of `target`'s new row owns a tuple. Any other content may point to freed memory.
+/// Whether `target`'s new row is in its table, and its slot owns a copy. Any other content of the slot may
+/// point to freed memory. Before that, a read of a catalog may also find the list of indexes half built.
 unsafe fn is_storing_row(target: *const ResultRelInfo) -> bool {
     // SAFETY: the slot is null until the first row.
     let slot = unsafe { (*target).ri_newTupleSlot.as_ref() };
-    slot.is_some_and(|slot| u32::from(slot.tts_flags) & TTS_FLAG_SHOULDFREE != 0)
+    slot.is_some_and(|slot| {
+        u32::from(slot.tts_flags) & TTS_FLAG_SHOULDFREE != 0 && slot.tts_tid.ip_posid != 0
+    })
 }
 
 /// Returns whether `file` is one of `target`'s indexes. Remembers it, if it has an entry for each row.
 unsafe fn record_index_miss(target: *const ResultRelInfo, file: File) -> bool {
-    // SAFETY: a result relation lists its indexes once it has opened them.
+    // SAFETY: the caller has checked `is_storing_row`, so every index is open.
     unsafe {
         let indexes = borrow_array((*target).ri_IndexRelationDescs, (*target).ri_NumIndices);
         let find_index = |file| indexes.iter().position(|it| describe_file(*it) == file);

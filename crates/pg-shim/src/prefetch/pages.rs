@@ -23,6 +23,14 @@ impl CachedPages {
         }
     }
 
+    /// See [`HintBatch::for_misses`].
+    pub fn for_misses() -> Self {
+        Self {
+            batch: HintBatch::for_misses(get_backend()),
+            last_segment: None,
+        }
+    }
+
     fn locate_block(&mut self, PageId { file, block }: PageId) -> Option<BlockKey> {
         let (mut name, block) =
             FileName::locate_block(FileId::Relation(file.relation, file.fork), block);
