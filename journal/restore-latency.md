@@ -110,6 +110,9 @@ other load at a load average of about 80. The later build also has the direct pa
 | p50 | 196, 270 | 154, 137 |
 | p99 | 320, 393 | 216, 246 |
 
+At 2 GB with 15,000 commits a second offered, of which that machine reached 11,600, one run had a p50 of 203 ms and a p99 of 313. The request took
+97 ms, the connection 40 and the first query 73.
+
 **The median still misses its target, and it has not been measured on an idle machine.** Two chains of about 70 ms each now run side by side,
 and a login and the query follow. One is the client's start, the audit record or the log's upload, and the catalog write. The other is the
 compute's start. In a profile of ten restores, a postmaster spent about 17 ms of CPU time on its shared memory, two thirds of that in page faults,

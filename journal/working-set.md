@@ -54,3 +54,28 @@ One move of `bench dense` at 1 GB, with 96 clients, 2,000 tps offered and a load
 | Start; in parallel, 3,594 pages were confirmed in 13 ms | 100 |
 
 That is 0.31 s from the first ended session to the new compute, before clients reconnect.
+
+## An application that reads recent rows
+
+`bench dense --size 100MB --compute-cache 1GB --clients 16 --warm-up 12s --phase recent-promotion` reads the newest 500 MB of a table
+that replaces them every 30 s. A list that is 10 s old names a third of the wrong blocks, and for a copy of the past most of its blocks do
+not exist. So a compute also loads the present last blocks of each file whose listed blocks end with a dense range.
+
+**My mistake:** at first a range was dense with half of its blocks listed. The test whose hot pages are every second page then fetched twice
+as much. The limit is now 80%.
+
+The counters then showed the load itself as the limit: four batches at once brought 25,000 pages a second. It now runs sixteen.
+
+Each row is one run beside other load, at a load average of 30 to 90, so the source's rate varied too. The builds also differ in the direct
+page channel and the page node's read path, and no change's own gain was measured.
+
+| Share of the source's rate | Second 1 | Second 2 | Second 3 | Second 5 |
+|---|---|---|---|---|
+| 4,000 reads a second offered: before | 46% | 87% | 99% | 100% |
+| With the tails and four batches, at a higher load | 32% | 41% | 62% | 104% |
+| With the tails and sixteen | 55% | 101% | 101% | 101% |
+| Unthrottled, about 10,000 a second: before | 12% | 19% | 48% | 87% |
+| With the tails and sixteen | 8% | 26% | 97% | 169% |
+
+So the target of 90% within 2 s is missed at the full rate. In one run of the dense workload at 2 GB, on a machine that gave the source only 9,600 of
+15,000 offered commits, the copy had 46%, 74% and 71% in its first three seconds, and still 80% in the tenth.
