@@ -22,7 +22,8 @@ Each of three clusters ran the rows in this order, with a restart of the compute
 | 1.25 times the slots | 13,547; 14,545; 17,572 | 1,397; 1,417; 1,232 | 2.20; 2.45; 2.27 |
 | Plain again | 16,738; 17,540; 18,010 | 1,236; 1,234; 1,229 | 2.46; 2.52; 2.44 |
 
-The runs were short, and the rate rose with the time since the load. Neither upper bound beats the mean of the two plain runs around it.
+The runs were short, a cache this small spills at saturation, and the rate rose with the time since the load. Compression was below the mean of the two plain runs around it
+three times out of three, and the bound of an exclusive cache twice.
 
 ## Decision
 

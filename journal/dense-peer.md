@@ -22,3 +22,8 @@ the first change of every page logs that page.
 | A control group around the primary | It needs root. It would also compare a peer that reads its disk with a page node that the kernel caches |
 | Direct I/O | PostgreSQL 15 has none |
 | **`posix_fadvise(DONTNEED)` on the files, four times a second** | Chosen. It treats both systems alike, and needs no privilege. `disk_read_kb_per_txn` shows that it works |
+
+## Not measured
+
+The peer's settings are chosen by reasoning. Two runs at 4 GB, to compare LZ4 with uncompressed full-page images, gave no figure within their limit
+of 90 s. Loading the peer took about 25 s for each GB, beside other load.

@@ -36,6 +36,22 @@ with a right sibling has split, and sends the next descent to the metapage.
 The first run had a shorter history, and the change itself does not alter the number of pages. Through the host, a batch may be split between
 requests, and one run on a saturated machine had 2.66 waits.
 
+## At saturation
+
+On an otherwise idle 32-core virtual machine, at 4 GB with 96 clients, three runs each:
+
+| Load | Commits a second | Waits in series |
+|---|---|---|
+| Unthrottled, cache of a twentieth | 16,700–18,000 | 2.44–2.52 |
+| 15,000 offered, cache of 0.8%, which is only 33 MB here | 4,100–5,100 | 5.1–5.3, for 5.2–5.5 pages |
+
+So the second **misses** the target of 2.5, and its predictions had almost no effect. The likely cause is that written pages pin most of so
+small a cache, and hints had to leave a quarter of the reserve free. Known keys may now take the last free slots. That change has not been
+measured at saturation, and neither has 0.8% of a larger database.
+
+At saturation, small caches also spill. With 100 MB, a run beside other load spilled 1.8 pages for each commit, and 0.7 of its 3.7 misses were not
+fetched from the page node. The host serves spilled pages separately, so they do not share a wait with the others.
+
 ## Not solved
 
 The parent row of a foreign-key check, a cast of a parameter, and a PL/pgSQL variable outside the stored row are not predicted.

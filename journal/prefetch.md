@@ -114,10 +114,14 @@ The prediction of its foreign-key checks also ended at the first page without a 
 does not store its search position in the map. The profile's own run was not repeated.
 
 The stream now lists the following pages that have at least as much free space as the missed one, so it needs neither the row's
-size nor the fill factor. The foreign-key stream visits the same pages.
+size nor the fill factor. The foreign-key stream visits the same pages. After a `VACUUM`, an undo then had 871 and 623 misses in all,
+instead of 1,686 and 1,736.
 
 ## The start of a window
 
 With an empty page node, a join from 1,700 parents to four children each took 3 s. It spent 0.3 s in planning, 1.6 s growing its window
 from 16 pages, 0.5 s at full speed, and 0.7 s on its last downloads. The slow start protects a `LIMIT` or a selective filter, so a plan
 with neither now starts at 256 pages, and grows ninefold in each round.
+The join then took 2.1 s at 2 GB with a cache of 400 MB (one run each,
+beside other load). On an otherwise idle 32-core virtual machine at 4 GB, while the source committed, it took 3.3 to 3.5 s, which **misses** the 3 s,
+and 0.31 to 0.37 s with a warm page node.
