@@ -345,6 +345,14 @@ impl Backend {
         {
             pin = slot.get_pin();
         }
+        if !slot.has_flag(WRITTEN)
+            && key.get_block() < self.cache.get_block_count(key.get_file())
+            && header.channels.bypass.record_first_write(key.get_file())
+            && is_new
+        {
+            // The replacement policy has not seen the read that bypassed the cache.
+            slot.record_reads(1);
+        }
         let mut result = block.store_page(slot, page, pin, WRITTEN);
         // A failed shutdown loses the saved state. This takes no more memory than the buffers do.
         if result.is_err() && kind == WriteKind::Shutdown {

@@ -3,7 +3,10 @@
 //! **Invariant:** the host raises the read LSN here, and marks a patched or spilled block, before it
 //! frees the block's slot. A process reserves a slot, and then reads the mark and then the LSN.
 
-use crate::{BlockCache, BlockKey, memory::hash_to_index, running::LISTED_XID_COUNT_MAX};
+use crate::{
+    BlockCache, BlockKey, bypass::BypassScores, memory::hash_to_index,
+    running::LISTED_XID_COUNT_MAX,
+};
 use std::{
     ops::Range,
     sync::atomic::{AtomicU16, AtomicU32, AtomicU64, Ordering::SeqCst},
@@ -26,6 +29,7 @@ pub(crate) struct ChannelState {
     running_xids: [AtomicU32; LISTED_XID_COUNT_MAX],
     timeout_milliseconds: AtomicU32,
     pub counters: ChannelCounters,
+    pub bypass: BypassScores,
     /// Indexed by a hash of the block.
     mark_counts: [AtomicU16; MARK_COUNTER_COUNT],
 }

@@ -29,6 +29,8 @@ const MISS_INTERVAL: Duration = Duration::from_secs(4);
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the descriptors and buffers of one process.
 const CHANNEL_COUNT_MAX: usize = 32;
+/// One in this many pages of a bypassing file is cached, so that those that are only read get in.
+const BYPASS_SAMPLE_INTERVAL: u32 = 8;
 
 type BlockAddress = (FileId, u32);
 
@@ -41,6 +43,9 @@ struct Channel {
     pending: VecDeque<(SlotSnapshot, bool)>,
     /// Set at a timeout. The channel gets no request until its replies have arrived.
     is_late: bool,
+    /// Prefetched pages that bypass the cache. Each is valid while its slot is unchanged.
+    held_pages: VecDeque<(SlotSnapshot, Box<Page>)>,
+    fetch_count: u32,
     timeout: Duration,
 }
 
@@ -70,6 +75,17 @@ impl Channel {
         self.pending.iter().any(|(pending, _)| *pending == claim)
     }
 
+    fn hold_page(&mut self, claim: SlotSnapshot, page: Box<Page>) {
+        if self.held_pages.len() == BLOCK_COUNT_MAX {
+            self.held_pages.pop_front();
+        }
+        self.held_pages.push_back((claim, page));
+    }
+
+    fn find_held_page(&self, claim: SlotSnapshot) -> Option<usize> {
+        self.held_pages.iter().position(|(held, _)| *held == claim)
+    }
+
     fn accept_offer(control: OwnedFd, bytes: &[u8], socket: Option<OwnedFd>) -> Option<Self> {
         let ChannelOffer { shards, key } = postcard::from_bytes(bytes).ok()?;
         Some(Self {
@@ -78,6 +94,8 @@ impl Channel {
             _control: control,
             pending: VecDeque::new(),
             is_late: false,
+            held_pages: VecDeque::new(),
+            fetch_count: 0,
             timeout: Duration::ZERO,
         })
     }
@@ -200,14 +218,24 @@ impl Backend {
         may_wait: bool,
     ) -> io::Result<bool> {
         let mut reply = channel.end.receive_reply(may_wait)?;
-        let (mut other_page, mut is_served) = (None, false);
+        let state = &self.cache.get_header().channels;
+        let (mut held_pages, mut is_served) = (Vec::new(), false);
         while let Some((claim, is_last)) = channel.pending.pop_front() {
+            let mut other_page = None;
             let (page, is_demand) = match &mut demand {
                 Some((expected, page)) if *expected == claim => (&mut **page, true),
-                _ => (other_page.get_or_insert([0; PAGE_BYTES]), false),
+                _ => (&mut **other_page.insert(Box::new([0; PAGE_BYTES])), false),
             };
             if reply.take_page(page)? {
-                is_served |= self.fill_slot(claim, page, is_demand) && is_demand;
+                state.counters.page_count.fetch_add(1, Relaxed);
+                channel.fetch_count = (channel.fetch_count + 1) % BYPASS_SAMPLE_INTERVAL;
+                if !state.bypass.record_fetch(claim.key.get_file()) || channel.fetch_count == 0 {
+                    is_served |= self.fill_slot(claim, page, is_demand) && is_demand;
+                } else if let Some(page) = other_page {
+                    held_pages.push((claim, page));
+                } else {
+                    is_served = self.release_slot(claim);
+                }
             } else if !is_demand {
                 self.pass_to_host(claim);
             }
@@ -215,14 +243,15 @@ impl Backend {
                 break;
             }
         }
+        for (claim, page) in held_pages {
+            channel.hold_page(claim, page);
+        }
         channel.is_late &= !channel.pending.is_empty();
         Ok(is_served)
     }
 
     /// Returns false if the slot has changed, or the cache file has refused the page.
     fn fill_slot(&self, claim: SlotSnapshot, page: &Page, is_read: bool) -> bool {
-        let counters = &self.cache.get_header().channels.counters;
-        counters.page_count.fetch_add(1, Relaxed);
         let locked = self.retry_on_timeout(|| self.cache.lock_unchanged(claim));
         locked.is_some_and(|(block, slot)| {
             let is_stored = block.store_page(slot, page, Pin::NONE, 0).is_ok();
@@ -231,6 +260,11 @@ impl Backend {
             }
             is_stored
         })
+    }
+
+    /// Frees the slot of a page that bypasses the cache. Returns false if the slot has changed.
+    fn release_slot(&self, claim: SlotSnapshot) -> bool {
+        self.retry_on_timeout(|| self.cache.evict_slot(claim, || {}))
     }
 
     /// Makes the host prefetch the block, unless its slot has changed.
@@ -247,6 +281,9 @@ impl Backend {
     /// reply is due.
     pub(crate) fn request_on_channel(&self, claim: SlotSnapshot) -> bool {
         let set = &mut *self.lock_channels();
+        if (set.channels.iter()).any(|channel| channel.find_held_page(claim).is_some()) {
+            return true;
+        }
         let is_awaiting = |channel: &&Channel| channel.is_awaiting(claim);
         if let Some(channel) = set.channels.iter().find(is_awaiting) {
             return !channel.is_late;
@@ -269,6 +306,13 @@ impl Backend {
         let (set, mut is_served) = (&mut *self.lock_channels(), false);
         let is_awaiting = |channel: &Channel| channel.is_awaiting(claim);
         let is_miss = set.batched_miss.take() == Some(claim.key) || is_miss;
+        for channel in &mut set.channels {
+            let index = channel.find_held_page(claim);
+            if let Some((_, held_page)) = index.and_then(|index| channel.held_pages.remove(index)) {
+                *page = *held_page;
+                return self.release_slot(claim);
+            }
+        }
         // The reply to a prefetch may have arrived, and the read then does not count as waiting.
         let mut may_wait = is_miss;
         while let Some(index) = set.channels.iter().position(is_awaiting) {

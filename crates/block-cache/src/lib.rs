@@ -11,6 +11,7 @@
 //! and never waits for a lock without a timeout.
 
 mod backend;
+mod bypass;
 mod channel_state;
 mod channels;
 mod files;

@@ -3,6 +3,7 @@
 use crate::compute::ComputeFiles;
 use block_cache::ChannelOffer;
 use page_channel::{Route, find_shard};
+use page_reader::ReadPolicy;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::{
     os::fd::{AsFd, OwnedFd},
@@ -51,6 +52,9 @@ pub struct ChannelOpener {
 impl ChannelOpener {
     pub fn start(compute: &Arc<ComputeFiles>) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
+        if compute.pages.position.policy == ReadPolicy::Writer {
+            compute.cache.allow_bypass();
+        }
         compute.spawn_task(|compute| monitor_channels(compute, receiver));
         let channel_count_max = usize::from(compute.host.options.page_channels);
         let permits = Semaphore::new(channel_count_max.div_ceil(COMPUTE_SHARE_DIVISOR));

@@ -202,3 +202,35 @@ fn blocks_whose_replies_are_never_received_can_be_read_and_evicted() {
     }
     assert_eq!(cache.get_free_slot_count(), cache.get_slot_count());
 }
+
+#[test]
+fn pages_of_a_file_that_is_rewritten_bypass_the_cache_unless_they_change() {
+    let mut scene = Scene::start();
+    scene.fixture.host.allow_bypass();
+    let (file, page) = (scene.file, build_page(2000, 77));
+    let write_block = |scene: &Scene, block| {
+        write_page(&scene.fixture.backend, BlockKey::new(file, block), &page)
+    };
+    (60..90).for_each(|block| write_block(&scene, block));
+    let free_slot_count = scene.fixture.host.get_free_slot_count();
+    let request = scene.prefetch_blocks(&[4, 5, 6]);
+    assert_eq!(
+        scene.read_value(4, |_, server, _| send_reply(server, &request)),
+        4
+    );
+    write_block(&scene, 6);
+    assert_eq!(
+        [5, 6].map(|block| scene.read_value(block, |_, _, _| {})),
+        [5, 77]
+    );
+    assert_eq!(
+        scene.fixture.host.get_free_slot_count(),
+        free_slot_count - 1
+    );
+    // Fetches without writes end the bypass.
+    (10..30).for_each(|block| assert_eq!(scene.read_value(block, serve_from_channel), block as u8));
+    assert_eq!(
+        [28, 29].map(|block| scene.read_value(block, |_, _, _| {})),
+        [28, 29]
+    );
+}
