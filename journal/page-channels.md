@@ -80,3 +80,24 @@ From a profile of that run. A backend made 21 system calls a commit: 5.3 `pwrite
 | The host's eviction and remaining fetches | 4% |
 
 So the cache's second copy of a page is not worth much: all its writes take under 3%.
+It also costs slots. Pages of a file whose fetches are nearly all followed by a write now bypass the cache.
+
+## Result
+
+`bench dense --phase commits` at 8 GB with 96 clients, on an otherwise idle 32-core virtual machine, built without LTO. One cluster ran
+three rounds of 6 s for each row, in this order, and only its compute host was restarted. The bypass was turned off by a temporary edit.
+
+| Variant | tps | Wait for a page, µs | Misses a commit | Host CPU µs a commit | All CPU µs a commit |
+|---|---|---|---|---|---|
+| Channels and bypass | 21,016; 23,097; 22,984 | 554–834 | 2.73–2.78 | 53–57 | 1,020–1,092 |
+| `--page-channels 0` | 16,968; 17,492; 17,571 | 1,556–1,701 | 2.78–2.98 | 182–190 | 1,175–1,224 |
+| Channels without bypass | 19,946; 21,086; 20,517 | 683–843 | 2.91–3.08 | 63–65 | 1,168–1,245 |
+| Channels and bypass, encrypted | 20,431; 20,688; 20,012 | 687–774 | 2.83–3.00 | 59–61 | 1,154–1,271 |
+
+Channels alone gain 17 to 21%, and 24 to 32% with the bypass. The bypass's share is uncertain: the order was fixed, the page node's CPU time varied
+from 277 to 472 µs with compaction, and a later run of the first variant reached only 18,866, under a profiler. With 192 clients the rate
+was 17,729. One run with 15,000 offered had a p99 of 9.7 ms, and waited 383 µs for a page.
+
+The targets of 30,000 tps and 0.3 ms are missed. So is that of 80 µs for a miss, against the prototype's 33: the channel threads alone took
+about 80 µs a page in the profiled run. The machine is now 80% busy. PostgreSQL takes 34% of it, the channel threads 15% and compaction 11%, and
+commits wait longer for the log than for pages.
