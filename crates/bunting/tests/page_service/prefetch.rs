@@ -315,3 +315,45 @@ async fn pages_with_known_keys_are_requested_with_the_first_miss() {
         );
     }
 }
+
+/// Each statement inserts a value of variable length, while its scan has an integer key with the same
+/// column number.
+#[tokio::test(flavor = "multi_thread")]
+async fn known_key_is_not_read_as_a_value_of_another_type() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let schema = "
+        CREATE TABLE accounts AS SELECT n FROM generate_series(1, 30000) n;
+        CREATE INDEX ON accounts (abs(n));
+        CREATE TABLE audit AS SELECT n, accounts AS account FROM accounts;
+        CREATE INDEX ON audit (n, account);
+        CREATE TABLE users (name text, id integer) PARTITION BY RANGE (id);
+        CREATE TABLE old_users PARTITION OF users FOR VALUES FROM (MINVALUE) TO (1);
+        CREATE TABLE new_users AS SELECT n AS id, md5(n::text) AS name FROM accounts;
+        ALTER TABLE users ATTACH PARTITION new_users FOR VALUES FROM (1) TO (MAXVALUE);
+        CREATE INDEX ON users (id);
+        CREATE TABLE names AS SELECT name FROM users;
+        CREATE INDEX ON names (name);
+        ANALYZE";
+    let source = main.connect_client().await;
+    source.batch_execute(schema).await.unwrap();
+    // A whole row and an index's expression both have the column number 0.
+    let whole_row = "INSERT INTO audit SELECT $1::int, accounts FROM accounts WHERE abs(n) = $1";
+    // PostgreSQL 18 prunes `old_users` at the start of an execution, and keeps its `RETURNING` list.
+    let pruned_partition = "WITH removed AS (DELETE FROM users WHERE id = $1 RETURNING name)
+        INSERT INTO names SELECT name FROM removed";
+    let copy = cluster.create_branch(&main, "copy").await;
+    let client = copy.connect_client().await;
+    let settings = "SET plan_cache_mode = force_generic_plan";
+    client.batch_execute(settings).await.unwrap();
+    for sql in [whole_row, pruned_partition] {
+        let statement = client.prepare(sql).await.unwrap();
+        for id in (1..30000_i32).step_by(1500) {
+            let result = client.execute(&statement, &[&id]).await;
+            assert!(matches!(result, Ok(1)), "{result:?} for {id}: {sql}");
+        }
+    }
+}

@@ -243,15 +243,21 @@ impl BtreeScan<'_> {
         }
     }
 
-    /// Returns the value that all of the scan's rows have in the `column` of its input.
-    pub fn find_column_value(&self, column: AttrNumber) -> Option<Datum> {
+    /// Returns the value that all of the scan's rows have in the column `variable` of its input.
+    ///
+    /// Equal column numbers do not imply equal types: a whole row and an index's expression both have
+    /// the number 0, and `RETURNING` can have the numbers of another partition.
+    pub fn find_column_value(&self, variable: &Var) -> Option<Datum> {
         // SAFETY: see `find`.
         let (tag, columns) = unsafe { ((*self.node).type_, list_key_columns(self.index)) };
         let get_column = |key: &ScanKeyData| match tag {
             T_IndexOnlyScanState => key.sk_attno,
             _ => columns[key.sk_attno as usize - 1],
         };
-        let mut keys = self.keys.iter().filter(|key| get_column(key) == column);
+        let mut keys = self.keys.iter().filter(|key| {
+            get_column(key) == variable.varattno
+                && self.get_attribute(key).atttypid == variable.vartype
+        });
         keys.find_map(|key| self.find_key_value(key))
     }
 

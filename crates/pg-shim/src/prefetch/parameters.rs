@@ -62,29 +62,29 @@ unsafe fn find_output_origin(plan: &Plan, node: *mut PlanState, index: usize) ->
             (INNER_VAR, _) => (*node).righttree,
             (_, T_SubqueryScanState) => (*node.cast::<SubqueryScanState>()).subplan,
             (_, T_CteScanState) => (*node.cast::<CteScanState>()).cteplanstate,
-            (_, T_ModifyTableState) => return find_returned_origin(plan, node.cast(), column),
-            _ => return find_scanned_origin(node, column),
+            (_, T_ModifyTableState) => return find_returned_origin(plan, node.cast(), variable),
+            _ => return find_scanned_origin(node, variable),
         };
         Some(Origin::Output(child, usize::try_from(column - 1).ok()?))
     }
 }
 
 /// A scan's column is known if an index key compares it with a known value for equality.
-unsafe fn find_scanned_origin(node: *mut PlanState, column: AttrNumber) -> Option<Origin> {
+unsafe fn find_scanned_origin(node: *mut PlanState, variable: &Var) -> Option<Origin> {
     // SAFETY: the node is initialized.
     let scan = unsafe { BtreeScan::find_with_table(node) }?;
-    scan.find_column_value(column).map(Origin::Value)
+    scan.find_column_value(variable).map(Origin::Value)
 }
 
-/// `RETURNING` names the target's `column`, which the statement assigns or has scanned.
+/// `RETURNING` names a column of the target, which the statement assigns or has scanned.
 unsafe fn find_returned_origin(
     plan: &Plan,
     node: *mut ModifyTableState,
-    column: AttrNumber,
+    variable: &Var,
 ) -> Option<Origin> {
     // SAFETY: an `UPDATE` has a list of column numbers for each target. Scans start with a `Scan`.
     unsafe {
-        let input = (*node).ps.lefttree;
+        let (input, column) = ((*node).ps.lefttree, variable.varattno);
         match (*node).operation {
             CMD_INSERT => return Some(Origin::Output(input, usize::try_from(column - 1).ok()?)),
             CMD_UPDATE if (*node).mt_nrels == 1 => {
@@ -103,6 +103,6 @@ unsafe fn find_returned_origin(
                 && (*(***scan).plan.cast::<Scan>()).scanrelid
                     == (*(*node).resultRelInfo).ri_RangeTableIndex
         };
-        find_scanned_origin(*plan.nodes.iter().find(scans_target)?, column)
+        find_scanned_origin(*plan.nodes.iter().find(scans_target)?, variable)
     }
 }
