@@ -18,6 +18,8 @@ const TICK_NANOSECONDS: u64 = 1_000_000;
 const TICK_BOUND_NANOSECONDS_MAX: u64 = 2 * TICK_NANOSECONDS;
 /// How far a timestamp may be behind its clock. Some systems advance it only every 16 ms.
 const TIMESTAMP_LAG_MAX: Duration = Duration::from_millis(20);
+/// The rate tolerances of an older anchor exceed the lease, so only a client that has lost time could pass.
+const ANCHOR_AGE_MAX: Duration = Duration::from_secs(4);
 
 /// The latest lease that a quorum has granted. All host times are on the clock of `requested_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,8 +42,11 @@ struct Sample {
 enum Phase {
     #[default]
     BeforeFirstReply,
-    /// The client awaits that reply, so its next input, the *origin*, is stamped after this time.
-    AfterFirstReply(Duration),
+    /// The client awaits that reply, so its next input, the *origin*, is stamped after `replied_at`.
+    AfterFirstReply {
+        replied_at: Duration,
+        initial_lag_nanoseconds: i64,
+    },
     Running {
         replied_at: Duration,
         initial_lag_nanoseconds: i64,
@@ -63,10 +68,13 @@ pub struct ClientClock {
 }
 
 impl ClientClock {
-    /// `now` must be read before the reply leaves.
-    pub fn record_reply(&mut self, now: Duration) {
+    /// `now` and the lease's `clock_lag_nanoseconds` must be read before the reply leaves.
+    pub fn record_reply(&mut self, now: Duration, clock_lag_nanoseconds: i64) {
         if self.phase == Phase::BeforeFirstReply {
-            self.phase = Phase::AfterFirstReply(now);
+            self.phase = Phase::AfterFirstReply {
+                replied_at: now,
+                initial_lag_nanoseconds: clock_lag_nanoseconds,
+            };
         }
     }
 
@@ -78,7 +86,7 @@ impl ClientClock {
         now: Duration,
         lease: Lease,
     ) -> bool {
-        let Some(tick_count) = self.advance_ticks(timestamp, lease) else {
+        let Some(tick_count) = self.advance_ticks(timestamp) else {
             return false;
         };
         self.advance_anchor(lease);
@@ -103,18 +111,25 @@ impl ClientClock {
         // A clock that has fallen behind the host's may have stopped.
         let is_plausible = get_host_time_min(now).is_some_and(|time| time <= client_time_max);
         is_plausible
+            && now < anchor.arrived_at + ANCHOR_AGE_MAX
             && get_host_time_min(lease.requested_at)
                 .is_some_and(|time| client_time_max < time + lease.duration)
     }
 
     /// Returns the ticks since the origin.
-    fn advance_ticks(&mut self, timestamp: Option<TcpTimestamp>, lease: Lease) -> Option<u64> {
+    fn advance_ticks(&mut self, timestamp: Option<TcpTimestamp>) -> Option<u64> {
         match (&mut self.phase, timestamp) {
             (Phase::BeforeFirstReply | Phase::Invalid, _) => None,
-            (&mut Phase::AfterFirstReply(replied_at), Some(timestamp)) => {
+            (
+                &mut Phase::AfterFirstReply {
+                    replied_at,
+                    initial_lag_nanoseconds,
+                },
+                Some(timestamp),
+            ) => {
                 self.phase = Phase::Running {
                     replied_at,
-                    initial_lag_nanoseconds: lease.clock_lag_nanoseconds,
+                    initial_lag_nanoseconds,
                     ticks: timestamp.ticks,
                     tick_count: 0,
                 };

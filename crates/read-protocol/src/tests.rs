@@ -10,8 +10,8 @@ struct Exchange {
 }
 
 impl Exchange {
-    /// Runs a login, whose last message arrives at 10 ms.
-    fn log_in(tick_milliseconds: u64) -> Self {
+    /// Sends the first reply at 4 ms.
+    fn connect_client(tick_milliseconds: u64) -> Self {
         let mut exchange = Self {
             clock: ClientClock::default(),
             tick_milliseconds,
@@ -22,7 +22,13 @@ impl Exchange {
                 clock_lag_nanoseconds: 0,
             },
         };
-        exchange.clock.record_reply(Duration::from_millis(4));
+        exchange.clock.record_reply(Duration::from_millis(4), 0);
+        exchange
+    }
+
+    /// Runs a login, whose last message arrives at 10 ms.
+    fn log_in(tick_milliseconds: u64) -> Self {
+        let mut exchange = Self::connect_client(tick_milliseconds);
         assert!(!exchange.send_request(5) && !exchange.send_request(10));
         exchange
     }
@@ -68,6 +74,30 @@ fn slow_tick_is_no_evidence_even_if_a_freeze_makes_it_look_short() {
     let mut exchange = Exchange::log_in(4);
     exchange.lost_milliseconds = 300;
     assert!((320..2000).all(|time| !exchange.send_request(time)));
+}
+
+#[test]
+fn slow_tick_is_no_evidence_if_a_freeze_delays_the_answer_to_the_first_reply() {
+    let mut exchange = Exchange::connect_client(4);
+    // Another session renews the lease before the answer, which was stamped at 4 ms, is read.
+    exchange.lost_milliseconds = 300;
+    exchange.lease.clock_lag_nanoseconds = 300_000_000;
+    let (ticks, is_accepted) = (1_u32.wrapping_sub(50), true);
+    exchange.send_timestamp(305, Some(TcpTimestamp { ticks, is_accepted }));
+    exchange.send_request(310);
+    exchange.lost_milliseconds += 600;
+    assert!(!exchange.send_request(920));
+}
+
+#[test]
+fn long_stop_of_the_client_clock_does_not_hide_a_later_freeze_of_equal_length() {
+    let mut exchange = Exchange::log_in(1);
+    (11..1000).for_each(|time| _ = exchange.send_request(time));
+    // The client sleeps for 5 s, while other sessions renew the lease. Then the host loses 4.6 s.
+    exchange.lease.requested_at = Duration::from_secs(6);
+    exchange.lost_milliseconds = 4600;
+    let (ticks, is_accepted) = (5600 - 50, true);
+    assert!(!exchange.send_timestamp(10_600, Some(TcpTimestamp { ticks, is_accepted })));
 }
 
 #[test]

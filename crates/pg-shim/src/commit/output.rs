@@ -116,7 +116,10 @@ pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
     // The lease comes last, because it can expire during the other waits.
     wait_for_lease(socket)?;
     SESSION.with_borrow_mut(|session| session.record_output(output));
-    CLIENT_CLOCK.with_borrow_mut(|clock| clock.record_reply(get_boot_time()));
+    if let Some(channel) = get_channel() {
+        let lag_nanoseconds = channel.get_lease(true).clock_lag_nanoseconds;
+        CLIENT_CLOCK.with_borrow_mut(|clock| clock.record_reply(get_boot_time(), lag_nanoseconds));
+    }
     IS_INPUT_UNANSWERED.set(false);
     HAS_CANCELLATION_ERROR.set(false);
     HAS_DEFERRED_CANCEL.set(false);

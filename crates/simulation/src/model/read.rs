@@ -97,7 +97,7 @@ impl ReadState {
             renewal_count: 0,
             was_answer_current: None,
         };
-        state.clock.record_reply(Duration::ZERO);
+        state.clock.record_reply(Duration::ZERO, 0);
         state.read_request(0);
         state
     }
