@@ -226,14 +226,20 @@ impl HostedCompute {
         let Some(guard) = self.try_acquire_guard() else {
             return self.wait_until_released().await.map(|()| None);
         };
-        let (channel, settings) = (guard.get_channel(), &self.get_spec().settings);
+        self.publish_settings(&guard);
+        guard.endpoint.apply_owner_verifier(self).await?;
+        Ok(Some(guard))
+    }
+
+    /// The borrow delays a change of the spec, so that an earlier spec's settings cannot overwrite a later one's.
+    fn publish_settings(&self, guard: &ComputeGuard) {
+        let (channel, spec) = (guard.get_channel(), self.spec.borrow());
+        let settings = &spec.settings;
         channel.set_unlogged_ephemeral(settings.unlogged_tables == UnloggedTables::Ephemeral);
         let verification = settings
             .read_verification
             .unwrap_or(ReadVerification::DEFAULT);
         channel.set_client_clock_trusted(verification == ReadVerification::Auto);
-        guard.endpoint.apply_owner_verifier(self).await?;
-        Ok(Some(guard))
     }
 
     /// Like `acquire_guard`, but renews an expired lease first. An idle writer learns of a fence only
