@@ -55,6 +55,19 @@ A renewal outside the journal's loop repeats the status of an earlier durable gr
 - A TUN device with `IFF_NAPI` sets no queue ID, so the test's clients looked local. A veth with GRO does.
 - The first model, with steps of 100 ms and every event ordered, did not finish in 8 minutes. With steps of 200 ms it has 15.7 million states, and finds all four planted bugs.
 
+## The independent check
+
+It froze a host and its clocks under 42 sessions: passed and relayed, simple and prepared statements, a lone and a pipelined `BEGIN`, an open
+transaction, `COPY`, a request of many segments, and requests throughout the freeze. Only the clients whose own clock was stopped read stale data, and none with `quorum`.
+
+| Find | Change |
+|---|---|
+| The assumption said that the two clocks do not stop *together*. A client that had stopped for 3 s just before a freeze of 3 s read stale data too | The guarantees state that. An anchor expires after 4 s, by when the tolerances fail every right clock anyway, so a longer stop hides nothing |
+| The host's initial lag was read at the client's answer to the first reply, so a freeze in between was not added to the bound on the tick. A unit test with a 4 ms tick and two freezes shows it | It is read at the reply |
+
+A rule without the host's term, client time plus the lease's age below the duration, would tolerate every stop that does not overlap the freeze. It was not built,
+because each request after a pause of 400 ms would verify.
+
 ## Remaining distance
 
 - Loading the filter takes 0.6 ms for each connection (under `strace`, beside other load). For a passed socket that overlaps the fork. A pool of loaded filters would hide it.

@@ -103,7 +103,7 @@ pub enum ReadVerification {
 }
 
 impl ReadVerification {
-    pub const DEFAULT: Self = Self::Quorum;
+    pub const DEFAULT: Self = Self::Auto;
 }
 
 /// What `UNLOGGED` means for a tenant's tables and sequences.

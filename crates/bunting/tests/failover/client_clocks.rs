@@ -127,15 +127,13 @@ impl Fixture {
         let config = config.with_safe_default_protocol_versions().unwrap();
         let tls =
             MakeRustlsConnect::new(config.with_root_certificates(roots).with_no_client_auth());
-        let fixture = Self {
+        Self {
             cluster,
             main,
             network,
             clock,
             tls,
-        };
-        fixture.set_verification("auto").await;
-        fixture
+        }
     }
 
     async fn set_verification(&self, mode: &str) {
