@@ -4,6 +4,7 @@ use crate::merge::Pair;
 use crate::table::{Side, TablePair};
 use crate::{Branches, Comparison};
 use outcomes::Diff;
+use pg_session::session::SESSION_SETTINGS;
 use std::collections::{BTreeSet, HashMap};
 use undo_executor::conditions::Condition;
 use undo_facts::catalog::list_columns;
@@ -38,6 +39,10 @@ impl Filters {
             return Ok(filters);
         };
         for (side, session) in [&comparison.old, &comparison.new].into_iter().enumerate() {
+            // The calls name their types under the search path of the snapshots.
+            session
+                .run_statements(&format!("BEGIN; {SESSION_SETTINGS}"))
+                .await?;
             let oids: Vec<Option<u32>> = session.query_values(query, &[&names[side]]).await?;
             for (index, (name, oid)) in names[side].iter().zip(oids).enumerate() {
                 let Some(oid) = oid else { continue };
@@ -49,6 +54,7 @@ impl Filters {
                     condition.format_call(columns.iter().map(|it| format!("t.{}", it.quoted_name)));
                 filters.conditions[side].insert(name.clone(), call);
             }
+            session.run_statements("COMMIT").await?;
         }
         Ok(filters)
     }

@@ -3,8 +3,10 @@
 //! **Invariant:** the condition reaches the server only as a literal, the body of a temporary function of `owner`.
 //! The shim runs such a function as its owner and read-only. A script gets the results, and not the condition.
 
+use crate::evaluation::{EVALUATION_SETTINGS, set_owner_search_path};
 use outcomes::{ErrorCode, OperationError};
 use pg_session::Session;
+use types::names::TRUSTED_STATEMENT_PREFIX;
 use undo_plan::Result;
 use undo_plan::catalog::Column;
 use undo_plan::sql::{format_literal, join_list};
@@ -19,7 +21,8 @@ pub struct Condition {
 
 impl Condition {
     /// Fails if `text` is no condition on `columns` of `table`, which is a qualified name. `index` makes the
-    /// function's name unique in the session.
+    /// function's name unique in the session. Must be called in a transaction. The function keeps the search path,
+    /// the time zone and the text search configuration of `owner`.
     pub async fn create(
         session: &Session,
         index: usize,
@@ -41,11 +44,15 @@ impl Condition {
         );
         let statements = format!(
             "CREATE TYPE {name}_row AS ({fields}); SET LOCAL ROLE owner; SET LOCAL check_function_bodies = off;
-             CREATE FUNCTION {name}({name}_row) RETURNS bool LANGUAGE plpgsql STABLE SET search_path = pg_catalog, public AS {};
+             CREATE FUNCTION {name}({name}_row) RETURNS bool LANGUAGE plpgsql STABLE
+             SET TimeZone FROM CURRENT SET default_text_search_config FROM CURRENT AS {};
              SET LOCAL ROLE NONE",
             format_literal(&body)
         );
+        let settings = format!("{TRUSTED_STATEMENT_PREFIX}{EVALUATION_SETTINGS}");
+        session.run_statements(&settings).await?;
         session.run_statements(&statements).await?;
+        set_owner_search_path(session, &name).await?;
         let condition = Self {
             name,
             table: table.to_owned(),

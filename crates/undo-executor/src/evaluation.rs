@@ -3,6 +3,7 @@
 use crate::privileges::plan_row_security_bypass;
 use crate::transaction::Transaction;
 use outcomes::OperationError;
+use pg_session::Session;
 use pg_session::spool::{Extent, spool_query};
 use types::Lsn;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -27,6 +28,27 @@ SELECT FROM (SELECT set_config(name, coalesce((
         lower(translate(c.oid::regconfig::text, '\"', '')), lower(translate(cfgnamespace::regnamespace || '.' || cfgname, '\"', '')))))
   ORDER BY setrole DESC, setdatabase DESC LIMIT 1), reset_val), true)
 FROM pg_settings WHERE name IN ('TimeZone', 'default_text_search_config')) settings";
+
+/// Applies the search path that a session of `owner` gets. The undo's temporary tables come last.
+const OWNER_SEARCH_PATH: &str = "\
+SELECT FROM set_config('search_path', concat_ws(', ', nullif(btrim(coalesce((
+  SELECT substr(item, length('search_path=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
+  WHERE setrole IN (0, to_regrole('owner')) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND item ^@ 'search_path='
+  ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '\"$user\", public')), ''), 'pg_temp'), true)";
+
+/// Makes the names in the body of `function` resolve as in a session of `owner`, who must own it.
+pub(crate) async fn set_owner_search_path(session: &Session, function: &str) -> Result<()> {
+    let query = "SELECT pg_catalog.current_setting('search_path')";
+    let paths: Vec<String> = session.query_values(query, &[]).await?;
+    let statements = format!(
+        "{TRUSTED_STATEMENT_PREFIX}{OWNER_SEARCH_PATH};
+         SET LOCAL ROLE owner; ALTER FUNCTION {function} SET search_path FROM CURRENT; SET LOCAL ROLE NONE;
+         SELECT FROM pg_catalog.set_config('search_path', {}, true)",
+        format_literal(&paths[0])
+    );
+    session.run_statements(&statements).await
+}
 
 const OLD_DIGESTS: &str = "pg_temp.undo_generated_digests";
 

@@ -3,6 +3,7 @@
 //! **Invariant:** the expression reaches the server only as a literal, the body of a temporary function of `owner`.
 //! The shim runs such a function as its owner and read-only. A script gets the results, and not the expression.
 
+use crate::evaluation::set_owner_search_path;
 use crate::transaction::Transaction;
 use outcomes::{ErrorCode, OperationError};
 use pg_session::Session;
@@ -95,7 +96,11 @@ CREATE FUNCTION {FUNCTION}({ROW_TYPE}) RETURNS {} LANGUAGE plpgsql STABLE{} AS {
             String::from_iter(settings),
             format_literal(&body)
         );
-        session.run_statements(&statements).await
+        session.run_statements(&statements).await?;
+        if self.is_assignment {
+            set_owner_search_path(session, FUNCTION).await?;
+        }
+        Ok(())
     }
 
     /// Returns the text of its value for each of `records`, which have the type of the last `create_function`.

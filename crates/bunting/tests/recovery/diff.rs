@@ -586,3 +586,37 @@ async fn filters_select_columns_and_rows() {
         "(1,0,1)(2,2,0)(3,3,0)"
     );
 }
+
+#[tokio::test]
+async fn a_condition_means_what_it_does_in_a_session_of_owner() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions; CREATE TYPE priority AS ENUM ('low', 'high');
+        CREATE TABLE t (id int PRIMARY KEY, email extensions.citext, p priority, at timestamptz, n int);
+        INSERT INTO t VALUES (1, 'Ann', 'low', '2027-01-01 08:00+09', 0), (2, 'Bob', 'high', '2026-12-31 08:00+09', 0);
+        CREATE TABLE vips AS SELECT 1 AS id; CREATE SCHEMA owner; CREATE TABLE owner.vips AS SELECT 2 AS id;
+        ALTER DATABASE app SET search_path = public; ALTER DATABASE app SET TimeZone = 'Asia/Tokyo';
+        ALTER ROLE owner IN DATABASE app SET search_path = '$user', public, extensions";
+    run_sql(&main, setup).await;
+    cluster.create_branch(&main, "old").await;
+    let client = main.connect_client().await;
+    let since = query_text(&client, "SELECT clock_timestamp()::text").await;
+    run_sql(&main, "UPDATE t SET n = 1").await;
+    for (condition, expected_id) in [
+        ("email = 'ann'", "1"),
+        ("p > 'low'", "2"),
+        ("at >= '2027-01-01'", "1"),
+        ("id IN (TABLE vips)", "2"),
+    ] {
+        for command in [
+            ["undo", "shop", "--since", &since],
+            ["diff", "shop", "old", "main"],
+        ] {
+            let arguments = [&command[..], &["--table=t", "--where", condition]].concat();
+            let result = cluster.run_command(&arguments).await;
+            let rows = result["rows"].as_array().into_iter().flatten();
+            let ids = Vec::from_iter(rows.map(|row| &row["key"]["id"]));
+            assert_eq!(ids, [expected_id], "{arguments:?}");
+        }
+    }
+}
