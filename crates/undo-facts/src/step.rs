@@ -735,6 +735,16 @@ impl<'a> StepReader<'a> {
                 changes.append_changes(reader.read_dropped_values(net_changes, id_bases[0]).await?);
             }
         }
+        // The old and the new versions are compared by their text.
+        let has_moved_label = |old: &&Column| new_columns.iter().any(|it| old.has_moved_label(it));
+        if changes.insert_count + changes.update_count > 0
+            && let Some(column) = old_columns.iter().find(has_moved_label)
+        {
+            return Err(refuse_reversal(format!(
+                "the rows of {}, because the commits also gave a label of column {} to another value of its enum",
+                table.name, column.quoted_name
+            )));
+        }
         if changes.count_rows() > 0 {
             let recreated_name = self.recreated_tables.get(&table.oid).cloned();
             let identity = recreated_name.map_or(Identity::Number(table.oid), Identity::Name);

@@ -57,6 +57,16 @@ pub struct Column {
 }
 
 impl Column {
+    /// Whether `later` is this column with the same type, in which a label has passed from one enum value to another.
+    pub fn has_moved_label(&self, later: &Self) -> bool {
+        let [old_labels, new_labels] = [(self, later), (later, self)].map(|(column, other)| {
+            let parts = column.type_parts.difference(&other.type_parts);
+            BTreeSet::from_iter(parts.filter_map(|part| Some(part.split_once(':')?.1)))
+        });
+        (self.number, self.type_oid) == (later.number, later.type_oid)
+            && !old_labels.is_disjoint(&new_labels)
+    }
+
     pub fn is_integer(&self) -> bool {
         matches!(&*self.base_type, "smallint" | "integer" | "bigint")
     }

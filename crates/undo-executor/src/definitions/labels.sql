@@ -18,15 +18,19 @@ SELECT command FROM (
         (4, format('CREATE TYPE %s AS ENUM (%s)', name, (SELECT string_agg(quote_literal(old_label), ', ' ORDER BY enumsortorder) FROM labels))),
         (5, format('ALTER TYPE %s OWNER TO %s', name, typowner::regrole)),
         (6, format('COMMENT ON TYPE %s IS %L', name, obj_description(t.oid, 'pg_type'))),
-        (8, format('DROP TYPE %s.%s', typnamespace::regnamespace, temporary_name))
+        (9, format('DROP TYPE %s.%s', typnamespace::regnamespace, temporary_name))
         UNION ALL
         SELECT 7, format('ALTER TABLE pg_temp.%I ALTER %I TYPE text', relname, attname) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
         WHERE atttypid IN (t.oid, typarray) AND relnamespace = pg_my_temp_schema() AND relkind = 'r'
         UNION ALL
         SELECT 7, format('ALTER TABLE %s ALTER %2$I DROP DEFAULT, ALTER %2$I TYPE %3$s USING %2$I::text::%3$s', attrelid::regclass, attname,
                          concat(name, CASE atttypid WHEN typarray THEN '[]' END))
-                  || coalesce(format(', ALTER %I SET DEFAULT ', attname) || pg_get_expr(adbin, adrelid), '')
-        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-        WHERE atttypid IN (t.oid, typarray) AND attinhcount = 0 AND relkind IN ('r', 'p') AND relpersistence <> 't') v
+        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        WHERE atttypid IN (t.oid, typarray) AND attinhcount = 0 AND relkind IN ('r', 'p') AND relpersistence <> 't'
+        UNION ALL
+        -- That also drops the defaults of partitions and children, which may differ from their parent's.
+        SELECT 8, format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', attrelid::regclass, attname, pg_get_expr(adbin, adrelid))
+        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+        WHERE atttypid IN (t.oid, typarray) AND relkind IN ('r', 'p') AND relpersistence <> 't') v
     WHERE removes_labels AND EXISTS (SELECT FROM labels WHERE old_label IS NULL)
 ) commands (rank, command) ORDER BY rank

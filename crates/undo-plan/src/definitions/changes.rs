@@ -188,13 +188,23 @@ pub fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
         }
     }
     changes.extend(after.into_values().map(Change::Create));
-    let rebuilt_oids = list_rebuilt_indexes(&changes);
+    let rebuilt_oids = list_rebuilt_objects(&changes);
     changes.retain(|change| !rebuilt_oids.contains(&change.get_address().oid));
     changes
 }
 
-/// Returns both OIDs of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`.
-fn list_rebuilt_indexes(changes: &[Change]) -> HashSet<u32> {
+/// Returns both OIDs of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`, and of each such
+/// not-null constraint of a converted column. PostgreSQL 18 replaces that, and cannot drop the one of an identity.
+fn list_rebuilt_objects(changes: &[Change]) -> HashSet<u32> {
+    let conversions = changes.iter().filter(|it| it.is_conversion());
+    let converted_columns: HashSet<_> = conversions
+        .map(Change::get_address)
+        .map(|it| (it.oid, i64::from(it.sub)))
+        .collect();
+    let find_constrained_column = |entry: &Entry| {
+        entry.fields.get("contype").filter(|it| *it == "n")?;
+        Some((entry.table_oid?, entry.fields["conkey"][0].as_i64()?))
+    };
     // An index that was dropped with its column or constraint must be recreated with it.
     let altered_tables: HashSet<_> = changes
         .iter()
@@ -210,13 +220,16 @@ fn list_rebuilt_indexes(changes: &[Change]) -> HashSet<u32> {
             .or_default()
             .push(&entry.definition);
     }
-    let mut oids: HashMap<&[&str], Vec<u32>> = HashMap::new();
+    let mut oids: HashMap<_, Vec<u32>> = HashMap::new();
     for change in changes {
-        if let Change::Drop(entry) | Change::Create(entry) = change
-            && entry.id.catalog == "pg_index"
-            && !altered_tables.contains(&entry.table_oid)
+        let (Change::Drop(entry) | Change::Create(entry)) = change else {
+            continue;
+        };
+        let column = find_constrained_column(entry).filter(|it| converted_columns.contains(it));
+        if column.is_some()
+            || entry.id.catalog == "pg_index" && !altered_tables.contains(&entry.table_oid)
         {
-            oids.entry(&definitions[&entry.id.address.oid])
+            oids.entry((column, &definitions[&entry.id.address.oid]))
                 .or_default()
                 .push(entry.id.address.oid);
         }
