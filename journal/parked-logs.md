@@ -99,6 +99,7 @@ temporary switch for each:
 - The simulation reached no head of a parked log at first: its driver waited for a completion that had happened at the start.
   Only an expected event showed that.
 - In the second large run, one of 10,000 established writers stopped as "fenced by term 1.2" after the reboot step. Its log was never parked, and
-  no controller campaigns above 1.1, so that may be its own term, after a member rejected its term map. The cause is not found.
+  no controller seemed to campaign above 1.1, so the first guess was its own term, after a member rejected its term map. That was wrong: a controller
+  that has raised the writer generation does campaign for 1.2. See [bugs/tie-with-a-new-member.md](bugs/tie-with-a-new-member.md).
 - `diff` wakes both branches, because it compares their present state on their own computes.
 - The first fault scenario waited 30 s for a paused host before it parked a log. A host that is down is no longer asked.

@@ -73,12 +73,15 @@ impl Poll {
     }
 
     /// Returns the log with the highest rank, once a trusted quorum has reported its term map.
+    /// Of equal logs, one that has skipped to the archived position lacks the writer's term map, and
+    /// would look like an unfinished election.
     pub fn find_best_log(&self, outbox: &Outbox) -> Option<(Status, TermMap)> {
         if !self.has_trusted_quorum(outbox, |_| true) {
             return None;
         }
         let responses = self.responses.values();
-        let (status, term_map) = responses.max_by_key(|(status, _)| status.get_rank())?;
+        let (status, term_map) =
+            responses.max_by_key(|(status, _)| (status.get_rank(), status.is_synchronized))?;
         Some((*status, term_map.clone()?))
     }
 }

@@ -177,6 +177,55 @@ fn missed_fence_installs_the_mark_of_a_revocation() {
     assert_eq!(request.spec.as_deref(), Some(&spec));
 }
 
+/// The new member's rank equals the others', although it has no term map of the writer.
+#[test]
+fn new_member_that_skips_to_the_archived_position_is_no_abandoned_election() {
+    for new_disk in [DiskId(DISK.0 - 1), DiskId(DISK.0 + 1)] {
+        let (writer, mut old_member) = commit_one_frame();
+        let mut joint = build_spec();
+        let mut next_members = joint.configuration.members.clone();
+        next_members[0].disk = new_disk;
+        joint.configuration.next_members = Some(next_members);
+        joint.configuration.generation += 1;
+        let new_context = Context {
+            disk: new_disk,
+            ..CONTEXT
+        };
+        let query = Request::new(&joint, new_disk, Command::Query);
+        let mut new_member = Acceptor::create(&query, &new_context).unwrap();
+        for member in [&mut old_member, &mut new_member] {
+            member
+                .advance_archived(writer.get_commit().unwrap())
+                .unwrap();
+        }
+        let goal = Goal::SynchronizeMembers {
+            writer_generation: 1,
+        };
+        let (mut controller, mut now) = (Proposer::start(joint, goal), CONTEXT.now);
+        while controller.get_completion().is_none() {
+            assert_eq!(controller.get_stop_reason(), None, "{new_disk:?}");
+            let Some(request) = take_request(&mut controller) else {
+                now.monotonic = controller.get_deadline().unwrap();
+                controller.handle_timeout(now);
+                continue;
+            };
+            let disk = request.disk;
+            let member = if disk == DISK {
+                &mut old_member
+            } else {
+                &mut new_member
+            };
+            let context = Context {
+                disk,
+                now,
+                ..CONTEXT
+            };
+            controller.handle_reply(disk, member.handle_request(request, &context).reply, now);
+        }
+        assert_eq!(new_member.get_state().term, Term::new(1, 1));
+    }
+}
+
 fn build_position((lsn, election): (u64, u32)) -> LogPosition {
     LogPosition {
         lsn: Lsn(lsn),
