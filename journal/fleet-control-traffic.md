@@ -35,6 +35,9 @@ A restarting node still asks every peer once which store it uses. That is quadra
 Nine probers in a ring that alternates zones keep one zone from being a majority. Controllers still ping every node: that is the failure detector,
 and it took 0.24 cores for each controller at 453 nodes.
 
+At first a node's users voted too. A page node's users are in its own zone, so from six hosts in a zone they outvoted the six probers
+of the other zones, which then counted as down themselves: [bugs/users-outvote-the-probers.md](bugs/users-outvote-the-probers.md).
+
 ## Wakes
 
 The test powers off a host with 300 computes, and leaves two hosts with two cores each. One run each, beside other load:

@@ -14,23 +14,28 @@ const PROBER_COUNT: usize = 9;
 /// Outlasts the failed start of a compute, and the moves from a host that counts as down.
 const USE_MEMORY: Duration = Duration::from_secs(60);
 
-/// Returns the names of the nodes of `roles` that node `name` pings even while it is idle. `nodes` is sorted by name.
-pub(crate) fn assign_targets(nodes: &[NodeRecord], name: &str, roles: &[Role]) -> BTreeSet<String> {
-    let role = nodes
+/// Returns the names of the nodes of `roles` that `own` pings even while it is idle. `nodes` is sorted by name,
+/// and lacks `own` until a listing has followed its registration.
+pub(crate) fn assign_targets(
+    nodes: &[NodeRecord],
+    own: &NodeRecord,
+    roles: &[Role],
+) -> BTreeSet<String> {
+    let name = &own.node.name;
+    let is_listed = nodes
         .iter()
-        .find(|it| it.node.name == name)
-        .map(|it| it.role);
+        .any(|it| it.role == own.role && it.node.name == *name);
+    let peers = nodes.iter().filter(|it| it.role == own.role);
     let mut zone_sizes = HashMap::<&str, usize>::new();
     let mut probers = Vec::new();
-    for prober in nodes.iter().filter(|it| Some(it.role) == role) {
+    for prober in peers.chain((!is_listed).then_some(own)) {
         let rank = zone_sizes.entry(&prober.zone).or_default();
         *rank += 1;
         probers.push((*rank, &prober.zone, &prober.node.name));
     }
     probers.sort_unstable();
-    let Some(own_index) = probers.iter().position(|(_, _, other)| *other == name) else {
-        return BTreeSet::new();
-    };
+    let own_index = probers.iter().position(|(_, _, other)| *other == name);
+    let own_index = own_index.expect("probers must include own");
     let count = probers.len();
     let is_prober = |target_index: usize| {
         (own_index + count - target_index * PROBER_COUNT % count) % count < PROBER_COUNT
@@ -89,12 +94,19 @@ mod tests {
     }
 
     #[test]
+    fn host_has_targets_before_it_is_listed() {
+        let nodes = build_fleet(1, 3);
+        let (host, log_nodes) = nodes.split_first().unwrap();
+        assert_eq!(assign_targets(log_nodes, host, &[Role::LogNode]).len(), 3);
+    }
+
+    #[test]
     fn each_node_has_nine_probers_and_no_zone_has_a_majority_of_them() {
         for (host_count, log_node_count) in [(3, 20), (9, 3), (16, 8), (150, 75), (301, 150)] {
             let nodes = build_fleet(host_count, log_node_count);
             let mut zones_by_target = HashMap::<String, Vec<&str>>::new();
             for host in nodes.iter().filter(|it| it.role == Role::ComputeHost) {
-                let targets = assign_targets(&nodes, &host.node.name, &[Role::LogNode]);
+                let targets = assign_targets(&nodes, host, &[Role::LogNode]);
                 assert!(targets.len() <= (PROBER_COUNT * log_node_count).div_ceil(host_count));
                 for target in targets {
                     zones_by_target.entry(target).or_default().push(&host.zone);

@@ -58,11 +58,17 @@ async fn ping_storage_nodes(
     let (mut failure_counts, mut recent_peers) =
         (HashMap::<String, u32>::new(), RecentPeers::default());
     let (mut known_nodes, mut assigned_names) = Default::default();
+    let own_record = NodeRecord {
+        node: node.address.clone(),
+        role: node.role,
+        zone: node.zone.clone(),
+        disk: None,
+    };
     for round_index in 0.. {
         let next_round_at = Instant::now() + PING_INTERVAL;
         let current_nodes = node.directory.share_known_nodes();
         if !Arc::ptr_eq(&known_nodes, &current_nodes) {
-            assigned_names = assign_targets(&current_nodes, &node.address.name, roles);
+            assigned_names = assign_targets(&current_nodes, &own_record, roles);
             known_nodes = current_nodes;
         }
         let names = list_used_nodes()
@@ -109,7 +115,7 @@ async fn ping_storage_nodes(
             .lock()
             .retain(|name, _| probed_nodes.contains(name));
         node.update_condition(|condition| {
-            condition.probed_nodes = Some(probed_nodes);
+            condition.assigned_nodes = (!pings_all).then(|| assigned_names.clone());
             condition.unreachable_nodes = unreachable.collect();
             condition.reachable_disks = reachable_disks.into_inner();
         });

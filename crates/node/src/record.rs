@@ -76,10 +76,10 @@ pub struct Condition {
     /// How many have succeeded instead.
     #[serde(default)]
     pub successful_store_check_count: u32,
-    /// The names of the storage nodes that this compute host or page node pings. `None` means all.
+    /// The names of the storage nodes in whose ring of probers this node is. `None` means all.
     #[serde(default)]
-    pub probed_nodes: Option<Vec<String>>,
-    /// Those of them that do not answer.
+    pub assigned_nodes: Option<std::collections::BTreeSet<String>>,
+    /// Those of them, and of the storage nodes in use, that do not answer this compute host or page node.
     pub unreachable_nodes: Vec<String>,
     /// The log disks that answered the last ping of this compute host, page node or controller, without a fault.
     #[serde(default)]

@@ -247,23 +247,18 @@ impl Observations {
             && votes.iter().filter(|vote| is_far(**vote)).count() * 2 > votes.len()
     }
 
+    /// Only the ring of probers votes. A page node's users are in its zone, and would outvote the others.
     fn is_unreachable_for_most_hosts(&self, node: &Observation) -> bool {
         let name = &node.record.node.name;
-        let conditions = || {
-            self.iter_responsive(Role::ComputeHost)
-                .map(|(_, host)| &host.condition)
-        };
-        let report_count = conditions()
-            .filter(|it| it.unreachable_nodes.contains(name))
-            .count();
-        let probers = conditions().filter(|it| {
-            it.probed_nodes
-                .as_ref()
-                .is_none_or(|names| names.contains(name))
-        });
-        node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE
-            && report_count > 0
-            && report_count * 2 > probers.count()
+        let (mut prober_count, mut report_count) = (0, 0);
+        for (_, host) in self.iter_responsive(Role::ComputeHost) {
+            let assigned_names = host.condition.assigned_nodes.as_ref();
+            if assigned_names.is_none_or(|names| names.contains(name)) {
+                prober_count += 1;
+                report_count += usize::from(host.condition.unreachable_nodes.contains(name));
+            }
+        }
+        node.answered_ping_count >= ANSWERED_PINGS_UNTIL_STABLE && report_count * 2 > prober_count
     }
 
     fn has_stalled_disk(&self, status: &NodeStatus) -> bool {
@@ -498,13 +493,17 @@ mod tests {
     }
 
     #[test]
-    fn host_that_does_not_ping_a_node_has_no_vote_on_it() {
+    fn host_outside_the_ring_of_a_node_has_no_vote_on_it() {
         let mut nodes = observe_cluster();
         report_unreachable(&mut nodes, "compute-1", "page-1");
         assert_eq!(list_faulty(&nodes, Fault::Partition), "compute-1");
         let status = nodes.0.get_mut("compute-2").unwrap().status.as_mut();
-        status.unwrap().condition.probed_nodes = Some(vec!["page-2".into()]);
+        status.unwrap().condition.assigned_nodes = Some(["page-2".into()].into());
         assert_eq!(list_faulty(&nodes, Fault::Partition), "page-1");
+        // The ring reaches the node, so a user that does not is the faulty side.
+        report_unreachable(&mut nodes, "compute-1", "");
+        report_unreachable(&mut nodes, "compute-2", "page-1");
+        assert_eq!(list_faulty(&nodes, Fault::Partition), "compute-2");
     }
 
     #[test]
