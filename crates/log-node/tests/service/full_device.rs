@@ -64,6 +64,8 @@ async fn node_reports_a_file_system_that_fills_before_it_has_four_segments() {
     let filler = cluster.get_journal_directory(1).with_file_name("filler");
     fs::write(&filler, vec![1; 32 << 20]).unwrap_err();
     let mut log = start_random_log(&cluster, 0).await;
+    // A member that connects late skips what is archived, and might need no further segment.
+    cluster.start_outage(None).await;
     log.commit_frames(16, 64 << 10).await;
     let wait_for_report = async |expected| {
         while monitors[1].is_device_too_small() != expected {
