@@ -141,28 +141,28 @@ fn is_separated_replacement(
     })
 }
 
-/// Whether the mistake inserted the row, and another commit has deleted it.
-fn is_vanished_insert(record: &Record, id: RowId) -> bool {
+/// Whether the mistake inserted the row, another commit has deleted it, and no other row has its key.
+fn is_vanished_insert(schema: &Schema, record: &Record, id: RowId) -> bool {
+    let table = &schema.tables[id.table_index];
     let first = record.changes[&id].iter().find(|it| it.is_target);
-    first.is_some_and(|it| it.old.is_none()) && !record.current.rows.contains_key(&id)
+    let has_inserted_key = |(other, row): (&RowId, &Row)| {
+        let changes = list_net_changes(&record.changes[&id]);
+        let inserted = changes.iter().take_while(|it| it.is_target).last();
+        table.has_key
+            && other.table_index == id.table_index
+            && get_key(Some(row), &table.key_columns)
+                == get_key(inserted.and_then(|it| it.new.as_ref()), &table.key_columns)
+    };
+    first.is_some_and(|it| it.old.is_none())
+        && !record.current.rows.contains_key(&id)
+        && !record.current.rows.iter().any(has_inserted_key)
 }
 
-/// Whether such a row may still be a conflict: another row has its key, the log loses it, or the mistake wrote it again.
-fn may_have_returned(schema: &Schema, record: &Record, id: RowId) -> bool {
-    let (table, changes) = (
-        &schema.tables[id.table_index],
-        list_net_changes(&record.changes[&id]),
-    );
-    let key = get_key(changes[0].new.as_ref(), &table.key_columns);
-    let mut rows = record
-        .current
-        .rows
+/// Whether such a row may still be a conflict: the log loses it, it moved, or the mistake wrote it again.
+fn may_have_returned(record: &Record, id: RowId) -> bool {
+    list_net_changes(&record.changes[&id])[1..]
         .iter()
-        .filter(|(other, _)| table.has_key && other.table_index == id.table_index);
-    rows.any(|(_, row)| get_key(Some(row), &table.key_columns) == key)
-        || changes[1..]
-            .iter()
-            .any(|it| it.is_target || !it.is_traceable)
+        .any(|it| it.is_target || !it.is_traceable)
         || record.changes[&id].iter().any(|it| {
             it.partition_oids[1].is_some()
                 && it.partition_oids[0].is_some()
@@ -192,11 +192,10 @@ pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -
             Ok(row) => {
                 verdict.reversals.insert(*id, row);
             }
-            Err(WrittenAgain) if is_vanished_insert(record, *id) => {
+            Err(WrittenAgain) if is_vanished_insert(schema, record, *id) => {
                 let is_replacement = replacements.iter().any(|pair| pair.contains(id));
-                doubtful_ids.extend(
-                    (is_replacement || may_have_returned(schema, record, *id)).then_some(*id),
-                );
+                doubtful_ids
+                    .extend((is_replacement || may_have_returned(record, *id)).then_some(*id));
             }
             Err(WrittenAgain) => {
                 verdict.written_again.insert(*id);
