@@ -157,6 +157,9 @@ mod tests {
             "Wed Jan 06 2027 14:05:09 GMT+0100 (Central European Standard Time)",
             "[06/Jan/2027:14:05:09 +0100]",
             "2027-01-06 13:05:09 GMT",
+            "2027-01-06 13:05:09.000 +0000 UTC",
+            "2027-01-06 14:05:09 +0100 CET",
+            "2027-01-06 1:05:09 PM UTC",
             "2027-01-06 14:05:09 europe/berlin",
             "2027-01-06 14:05:09.000 CET",
             "2027-01-06 10:05:09 America/Argentina/Buenos_Aires",
@@ -169,6 +172,8 @@ mod tests {
         }
         for (text, expected) in [
             ("2026-07-01 12:00 Europe/Berlin", "2026-07-01T10:00:00"),
+            ("Jul 1, 2026, 1:05 PM UTC", "2026-07-01T13:05:00"),
+            ("Jul 1, 2026 13:05 UTC", "2026-07-01T13:05:00"),
             ("2026-10-25 02:30:00 CEST", "2026-10-25T00:30:00"),
             ("2026-10-25 02:30:00 CET", "2026-10-25T01:30:00"),
             ("2026-12-31 23:59:60 GMT", "2027-01-01T00:00:00"),
@@ -205,6 +210,7 @@ mod tests {
             ("Thu, 06 Jan 2027 13:05:09 GMT", "expected a date and time"),
             ("10 minutes", "\"10 minutes ago\""),
             ("2027-02-30T00:00:00Z", "expected a date and time"),
+            ("6 Jan 27 13:05:09 UTC", "expected a date and time"),
             ("06/01/2027 14:05", "expected a date and time"),
             ("", "expected a date and time"),
         ] {

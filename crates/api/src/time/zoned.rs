@@ -8,7 +8,7 @@ use jiff::{
 use std::collections::BTreeMap;
 
 /// Without commas and the zone. A weekday may precede each, and must agree with the date.
-const FORMATS: [&str; 9] = [
+const FORMATS: [&str; 12] = [
     "%d %b %Y %H:%M:%S%.f",
     "%d %b %Y %H:%M",
     "%d %b %Y %I:%M:%S%.f %p",
@@ -17,6 +17,9 @@ const FORMATS: [&str; 9] = [
     "%b %d %I:%M:%S%.f %p %Y",
     "%b %d %Y %H:%M:%S%.f",
     "%b %d %Y %I:%M:%S%.f %p",
+    "%b %d %Y %H:%M",
+    "%b %d %Y %I:%M %p",
+    "%Y-%m-%d %I:%M:%S%.f %p",
     "%d/%b/%Y:%H:%M:%S%.f",
 ];
 
@@ -31,7 +34,15 @@ pub fn parse_zoned_time(text: &str) -> Option<Result<Timestamp, String>> {
     // A comment follows the offset in a mail header and in JavaScript's form.
     let text = text.split_once(" (").map_or(text, |(time, _)| time);
     let separated = text.replace([',', '[', ']'], " ");
-    let words = Vec::from_iter(separated.split_whitespace());
+    let mut words = Vec::from_iter(separated.split_whitespace());
+    // Go prints the zone's abbreviation after the offset.
+    if let [.., offset, name] = words[..]
+        && offset.starts_with(['+', '-'])
+        && ABBREVIATION_LENGTHS.contains(&name.len())
+        && name.bytes().all(|it| it.is_ascii_uppercase())
+    {
+        words.pop();
+    }
     let is_rfc_zone = |word: &&str| RFC_2822_ZONES.contains(&&*word.to_ascii_uppercase());
     if text.contains(", ")
         && words.last().is_some_and(is_rfc_zone)
@@ -62,7 +73,10 @@ fn parse_civil_time(words: &[&str]) -> Option<civil::DateTime> {
     iso_time.or_else(|| {
         let formats = FORMATS.iter();
         let mut formats = formats.flat_map(|it| [format!("%a {it}"), (*it).to_owned()]);
-        formats.find_map(|format| strtime::parse(format, &text).ok()?.to_datetime().ok())
+        let time =
+            formats.find_map(|format| strtime::parse(format, &text).ok()?.to_datetime().ok());
+        // `%Y` reads the digits 27 as the year 27.
+        time.filter(|time| time.year() >= 100)
     })
 }
 
