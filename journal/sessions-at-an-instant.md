@@ -28,3 +28,5 @@ A writer's log quorum refuses a spec from before a rotation. This compute has no
 a grant from a record that is read after it arrives. That costs one object-store read, which overlaps the compute's start, and makes new connections depend on the catalog, as restores do.
 
 A deletion could have stopped these computes directly, but the catalog does not name their hosts, and recording them is the write that the feature avoids. The host polls instead.
+
+A rotation at first left open sessions alone, as on a branch. But `bunting compute restart` does not reach these computes, so a session with a leaked password could read its instant for the rest of the window. The grant now has the password, and a renewal with an old one fails.

@@ -42,12 +42,14 @@ pub async fn renew_instant(
     let RenewInstant { tenant_name, grant } = request;
     let has_branch = |tenant: &TenantRecord| {
         let branch = tenant.find_live_branch(&grant.branch_name);
-        branch.is_ok_and(|branch| tenant.get_key(branch) == grant.key)
+        branch.is_ok_and(|branch| {
+            tenant.get_key(branch) == grant.key && tenant.derive_password(branch) == grant.password
+        })
     };
     let read = async {
         match controller.get_tenant(&tenant_name, RECORD_AGE_MAX).await {
             Ok(tenant) if has_branch(&tenant) => Ok(tenant),
-            // A cached record may predate the branch.
+            // A cached record may predate the branch or its password.
             _ => controller.get_current_tenant(&tenant_name).await,
         }
     };
@@ -116,6 +118,7 @@ impl Controller {
         let grant = InstantGrant {
             key: tenant.get_key(branch),
             branch_name: branch.name.clone(),
+            password: spec.owner_password.clone(),
             lsn: cut.lsn,
             time: request.time,
             duration: self.get_grant_duration(tenant, request.time),

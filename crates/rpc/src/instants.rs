@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use types::{BranchKey, ComputeSpec, Lsn, Timestamp};
+use types::{BranchKey, ComputeSpec, Lsn, Password, Timestamp};
 
 crate::define_requests! {
     ResolveInstant => InstantSpec,
@@ -30,6 +30,8 @@ pub struct InstantSpec {
 pub struct InstantGrant {
     pub key: BranchKey,
     pub branch_name: String,
+    /// That of the branch. A rotation ends the grant, because no restart of a compute reaches its sessions.
+    pub password: Password,
     pub lsn: Lsn,
     pub time: Timestamp,
     /// Until `time` leaves the retention window.
@@ -37,7 +39,7 @@ pub struct InstantGrant {
 }
 
 /// Sent to a controller. Returns the grant's duration from now, which is zero if the branch is deleted
-/// or renamed.
+/// or renamed, or has another password.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewInstant {
     pub tenant_name: String,

@@ -113,8 +113,9 @@ async fn a_session_holds_what_a_restore_holds_and_admits_only_the_current_owner(
         .run_command(&["tenant", "rotate-password", "shop"])
         .await;
     expect_refusal(&url, "password authentication failed").await;
-    let session = connect_client(&get_url(&cluster, "main", time).await).await;
-    assert_eq!(query_i64(&session, count).await, 500);
+    let new_session = connect_client(&get_url(&cluster, "main", time).await).await;
+    wait_until("the end of the old session", async || session.is_closed()).await;
+    assert_eq!(query_i64(&new_session, count).await, 500);
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! The read-only computes on which clients read past instants.
 //!
 //! **Invariant:** a compute runs only while a controller's grant lasts, and a login is checked against
-//! the password of a catalog record that was read for that connection, or of a later one.
+//! the password of a catalog record that was read for that connection.
 
 use super::{Access, SnapshotServer};
 use crate::{
@@ -40,8 +40,8 @@ struct InstantCompute {
     state: Mutex<State>,
     server: watch::Sender<Option<rpc::Result<Arc<SnapshotServer>>>>,
     verifiers: VerifierSource,
-    /// The catalog version of the password that the server checks.
-    password_version: Mutex<Option<u64>>,
+    /// The server has the verifier of its grant's password.
+    has_verifier: Mutex<bool>,
     eviction: CancellationToken,
 }
 
@@ -102,18 +102,18 @@ pub async fn admit_client(
             }
         }
     };
-    let (compute, version) = (&guard.compute, Some(spec.branch.catalog_version));
+    let compute = &guard.compute;
     let verifier = compute.verifiers.get_scram_verifier(Arc::new(spec)).await;
     let mut receiver = compute.server.subscribe();
     let started = receiver.wait_for(Option::is_some).await;
     let server = (started.ok().and_then(|it| it.clone())).expect("the guard keeps the sender")?;
-    let mut password_version = compute.password_version.lock();
-    if *password_version < version {
+    let mut has_verifier = compute.has_verifier.lock();
+    if !*has_verifier {
         let result = server.directory.write_file(OWNER_VERIFIER_FILE, &verifier);
         result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
-        *password_version = version;
+        *has_verifier = true;
     }
-    drop(password_version);
+    drop(has_verifier);
     guard.socket_path = get_socket_path(&server);
     Ok(guard)
 }
@@ -185,7 +185,7 @@ fn start_compute(host: &Arc<Host>, spec: ComputeSpec, grant: InstantGrant) -> Ar
         }),
         server: watch::Sender::new(None),
         verifiers: VerifierSource::new(None),
-        password_version: Mutex::default(),
+        has_verifier: Mutex::default(),
         eviction: CancellationToken::new(),
     });
     let (host, running) = (host.clone(), compute.clone());
@@ -209,6 +209,7 @@ impl InstantCompute {
     fn matches_grant(&self, other: &InstantGrant) -> bool {
         let grant = &self.state.lock().grant;
         (grant.key, grant.lsn, &grant.branch_name) == (other.key, other.lsn, &other.branch_name)
+            && grant.password == other.password
     }
 
     fn has_tenant_of(&self, grant: &InstantGrant) -> bool {
