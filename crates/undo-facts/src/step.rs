@@ -735,11 +735,11 @@ impl<'a> StepReader<'a> {
                 changes.append_changes(reader.read_dropped_values(net_changes, id_bases[0]).await?);
             }
         }
-        // The old and the new versions are compared by their text.
+        // The old and the new versions are compared by their text, so `changes` may lack an update.
+        let has_new_versions = changes.insert_count + changes.update_count > 0
+            || net_changes.iter().any(|it| it.new.is_some());
         let has_moved_label = |old: &&Column| new_columns.iter().any(|it| old.has_moved_label(it));
-        if changes.insert_count + changes.update_count > 0
-            && let Some(column) = old_columns.iter().find(has_moved_label)
-        {
+        if has_new_versions && let Some(column) = old_columns.iter().find(has_moved_label) {
             return Err(refuse_reversal(format!(
                 "the rows of {}, because the commits also gave a label of column {} to another value of its enum",
                 table.name, column.quoted_name
