@@ -31,9 +31,6 @@ const SPEC_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// A start that takes longer may be waiting for a page node that has failed.
 const SLOW_START_DURATION: Duration = Duration::from_millis(400);
 const FENCE_POLL_INTERVAL: Duration = Duration::from_secs(5);
-const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// One observation is not enough: when a paused machine resumes, the host may run first.
-const PAUSED_POLLS_UNTIL_KILL: u32 = 3;
 
 #[tracing::instrument(name = "compute", skip_all, fields(branch = %compute.get_spec().branch.log.key))]
 pub async fn run_compute(host: Arc<Host>, compute: Arc<HostedCompute>, crash_count: u32) {
@@ -184,7 +181,8 @@ impl Run<'_> {
                 if error.kind == ErrorKind::Internal { Outcome::Crashed } else { Outcome::Fenced }
             }
             outcome = self.wait_for_exit_or_suspend(server) => outcome,
-            () = wait_until_paused(server) => {
+            // A paused postmaster accepts no connection, and no controller can see that.
+            () = server.postmaster.wait_for_pause() => {
                 tracing::warn!("PostgreSQL is paused");
                 Outcome::Crashed
             }
@@ -384,18 +382,5 @@ impl Run<'_> {
         self.host
             .record_spec(&response.map_err(|error| error.kind)?);
         Ok(())
-    }
-}
-
-/// A paused postmaster accepts no connection, and no controller can see that.
-async fn wait_until_paused(server: &Server) {
-    let mut paused_count = 0;
-    while paused_count < PAUSED_POLLS_UNTIL_KILL {
-        sleep(PAUSE_POLL_INTERVAL).await;
-        paused_count = if server.postmaster.is_stopped() {
-            paused_count + 1
-        } else {
-            0
-        };
     }
 }

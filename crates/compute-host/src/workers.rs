@@ -1,6 +1,6 @@
 //! Runs an undo or a comparison as a child process, under the limits of its tenant's computes.
 //!
-//! **Invariant:** the process is killed when its stream closes, or when its controller or this host fails.
+//! **Invariant:** the process is killed when it is paused, when its stream closes, or when its controller or this host fails.
 
 use crate::{host::Host, postgres::Command, server::limit_resources};
 use futures::future::OptionFuture;
@@ -61,6 +61,7 @@ pub async fn serve_worker(
             result?;
         }
         Some(()) = OptionFuture::from(silence) => {}
+        () = process.wait_for_pause() => tracing::warn!(pid, "killing a paused undo worker, which may hold locks"),
     }
     Ok(())
 }

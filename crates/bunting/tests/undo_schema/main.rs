@@ -6,6 +6,7 @@ mod earlier_release;
 mod idempotency;
 mod known_issues;
 mod limits;
+mod paused_worker;
 mod restorations;
 mod retention;
 mod service_role;

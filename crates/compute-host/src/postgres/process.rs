@@ -27,6 +27,10 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 
+const PAUSE_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
+/// One observation is not enough: when a paused machine resumes, the host may run first.
+const PAUSED_POLLS_MIN: u32 = 3;
+
 const CHILD_STACK_BYTES: usize = 64 << 10;
 const LAUNCH_QUEUE_LENGTH: usize = 256;
 
@@ -153,10 +157,23 @@ impl Process {
     }
 
     /// Returns whether a signal such as SIGSTOP has stopped the process.
-    pub fn is_stopped(&self) -> bool {
+    fn is_stopped(&self) -> bool {
         let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), options);
         status.is_ok_and(|status| status.is_some())
+    }
+
+    /// Returns once a signal has kept the process stopped for about a second.
+    pub async fn wait_for_pause(&self) {
+        let mut paused_count = 0;
+        while paused_count < PAUSED_POLLS_MIN {
+            tokio::time::sleep(PAUSE_POLL_INTERVAL).await;
+            paused_count = if self.is_stopped() {
+                paused_count + 1
+            } else {
+                0
+            };
+        }
     }
 
     /// Leaves the process a zombie, so its ID is not reused while `self` lives.
