@@ -650,3 +650,29 @@ async fn log_node_that_only_the_controller_cannot_reach_is_not_removed() {
     let failure = cluster.expect_failure(&["node", "remove", "log-1"]).await;
     assert!(failure.get_message().contains("is running"), "{failure:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_of_a_purged_branch_needs_no_quorum_for_a_removal() {
+    let cluster = configure_cluster("--retention 5s").start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.create_branch(&main, "copy").await;
+    cluster
+        .run_command(&["branch", "delete", "shop", "copy"])
+        .await;
+    let format = types::ClusterFormat::new(types::FormatVersion::NEWEST);
+    let catalog = catalog::Catalog::with_format(&cluster.connect_object_store(), format);
+    // The catalog keeps the branch for the purge's grace period.
+    wait_until("the purge begins", async || {
+        let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
+        tenant.iter_branches().any(|it| !it.has_active_log())
+    })
+    .await;
+    for name in LOST_NODES {
+        let added_name = cluster.add_node("log-node").await;
+        wait_for_node_state(&cluster, &added_name, "up").await;
+        cluster.kill_node(name);
+        wait_for_node_state(&cluster, name, "down").await;
+        cluster.run_command(&["node", "remove", name]).await;
+        wait_for_repair(&cluster).await;
+    }
+}

@@ -4,6 +4,7 @@
 //! its clocks, it can later acknowledge a commit of a replaced writer. No node can tell that from a loss.
 
 use crate::Controller;
+use catalog::BranchRecord;
 use control_protocol::{
     ClusterView,
     error::{Error, Result},
@@ -45,7 +46,9 @@ impl RemainingQuorums {
                     ));
                 }
             };
-            for branch in tenant.iter_branches() {
+            // No pass repairs the log of a purged branch, and its fence has already ended every writer.
+            let may_have_writer = |it: &&BranchRecord| it.has_active_log() || it.is_fence_pending();
+            for branch in tenant.iter_branches().filter(may_have_writer) {
                 let configuration = &branch.log_configuration;
                 let lists = configuration
                     .next_members
