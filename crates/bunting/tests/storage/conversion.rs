@@ -227,6 +227,13 @@ async fn start_waits_for_a_host_that_has_staged_the_rows_whichever_release_uploa
         cluster.add_node("compute-host").await;
         let is_down = async || cluster.read_log("controller-1").contains("node is down");
         wait_until("the killed host counts as down", is_down).await;
+        // The earlier release's controller fails over only to a host that has answered it.
+        wait_until("the controller lists the new host", async || {
+            let nodes = cluster.run_command(&["node", "list"]).await;
+            nodes.to_string().contains("compute-2")
+        })
+        .await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         let failure = cluster.expect_failure(&RESTART).await;
         let expected = "`bunting node remove compute-1`";
         assert!(failure.get_message().contains(expected), "{failure:?}");
