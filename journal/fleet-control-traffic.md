@@ -22,6 +22,9 @@ exhausted the local store's descriptors. Three causes were not in the directory 
 - Until the first summary existed, each node read everything, which kept the controller from writing it. A node now reads a few records for each
   listing, and all only after 5 s without a summary.
 
+With 16 reads for each listing, a restart of 453 nodes took 59 s and 85,000 reads, on a machine at a load of about 80. With 4, it took 12 s and
+15,000 reads, on a quieter one.
+
 A restarting node still asks every peer once which store it uses. That is quadratic in messages, and was kept: one peer on a copy of the store is the evidence.
 
 ## Pings
@@ -33,7 +36,7 @@ A restarting node still asks every peer once which store it uses. That is quadra
 | Gossip | A second failure detector beside the controllers' |
 
 Nine probers in a ring that alternates zones keep one zone from being a majority. Controllers still ping every node: that is the failure detector,
-and it took 0.24 cores for each controller at 453 nodes.
+and it took 0.24 to 0.34 cores for each controller at 453 nodes.
 
 At first a node's users voted too. A page node's users are in its own zone, so from six hosts in a zone they outvoted the six probers
 of the other zones, which then counted as down themselves: [bugs/users-outvote-the-probers.md](bugs/users-outvote-the-probers.md).
