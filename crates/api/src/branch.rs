@@ -24,6 +24,11 @@ pub struct Branch {
     pub last_inherited_commit: Option<String>,
     pub created_at: String,
     pub expires_at: Option<String>,
+    /// The branch cannot be deleted, replaced, reset or expired.
+    #[serde(default)]
+    pub is_protected: bool,
+    #[serde(default)]
+    pub is_read_only: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_at: Option<String>,
 }
@@ -141,6 +146,31 @@ pub struct Promotion {
     /// The sequences that the replaced branch has dropped or restarted, and whose past values no history has.
     /// They can repeat the values that it issued before that. Null if they were not read.
     pub reset_sequences: Option<Vec<ResetSequence>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Protect {
+    /// Also refuse writes. A change of this ends the branch's sessions.
+    #[serde(default)]
+    pub read_only: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResetBranch {
+    /// A time as for a restore. Defaults to the source's last commit.
+    pub at: Option<String>,
+    /// The branch to copy. Defaults to the parent.
+    pub from: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Reset {
+    #[serde(flatten)]
+    pub branch: Branch,
+    /// The replaced branch, which is deleted, and recoverable under its new name.
+    pub previous: Branch,
 }
 
 /// Both names are those from where the branches diverged, if the sequence existed there.

@@ -57,6 +57,10 @@ pub struct TenantSettings {
     pub page_reads_per_second: Option<u64>,
     pub idle_timeout_seconds: Option<u64>,
     pub early_lock_release: Option<bool>,
+    /// The addresses and CIDR networks from which clients and the tenant's tokens are accepted. An empty
+    /// list allows all. Applies at once to new connections.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowed_addresses: Option<Vec<String>>,
     /// Applies at once to new tables and sequences, and to existing ones at the next start.
     pub unlogged_tables: Option<UnloggedTables>,
     /// Applies at once.
@@ -95,6 +99,12 @@ pub struct SplitShards {
 pub struct CreateToken {
     #[serde(default)]
     pub scope: TokenScope,
+    /// With the scope `branches`: the only branch that the token may copy, besides its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
+    /// With `from`: the earliest instant that the token and its copies can read. Defaults to now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]

@@ -18,6 +18,11 @@ pub enum TokenScope {
     Tenant,
     /// The token creates branches, and manages only those.
     Branches,
+    /// Like `Branches`, but it copies only `source` from `start` on, and its own branches.
+    CopiesOf {
+        source: BranchId,
+        start: crate::HistoryStart,
+    },
 }
 
 /// Stores the tokens as pairs, because `Format::decode_named` accepts no array as a map's key.
@@ -82,16 +87,22 @@ impl TenantRecord {
         Password(hash.to_hex()[..PASSWORD_HEX_DIGIT_COUNT].to_owned())
     }
 
-    /// Also marks the log of each live branch, so that a writer can tell a spec from before this
-    /// write. A deleted branch needs no mark, because such a spec has a revoked writer generation.
     pub fn rotate_passwords(&mut self, password_key: &Password, format_version: FormatVersion) {
         self.password_key = password_key.clone();
         for branch in self.branches.values_mut().map(Arc::make_mut) {
             // No client learns the new key, so this seed need not be secret.
             let seed = PasswordSeed(branch.id.0.into());
             branch.password_seed.get_or_insert(seed);
+        }
+        self.mark_credentials(format_version);
+    }
+
+    /// Marks the log of each live branch, so that a writer can tell a spec from before this write.
+    /// A deleted branch needs no mark, because such a spec has a revoked writer generation.
+    pub fn mark_credentials(&mut self, format_version: FormatVersion) {
+        for branch in self.branches.values_mut() {
             if branch.state == BranchState::Live {
-                let configuration = &mut branch.log_configuration;
+                let configuration = &mut Arc::make_mut(branch).log_configuration;
                 configuration.raise_credentials_version(self.version + 1, format_version);
             }
         }
@@ -114,7 +125,7 @@ impl TenantRecord {
     pub fn find_authority(&self, hash: TokenHash) -> Option<Authority> {
         self.tokens.get(&hash).map(|scope| match scope {
             TokenScope::Tenant => Authority::Tenant,
-            TokenScope::Branches => Authority::Token(hash),
+            TokenScope::Branches | TokenScope::CopiesOf { .. } => Authority::Token(hash),
         })
     }
 

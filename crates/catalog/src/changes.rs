@@ -4,8 +4,8 @@
 //! applied again after a write whose outcome is unknown, so it is idempotent or runs in `apply_once`.
 
 use crate::{
-    Authority, BranchRecord, BranchState, Horizon, OperationId, PasswordSeed, TenantRecord,
-    access::TOKEN_COUNT_MAX,
+    Authority, BranchRecord, BranchState, HistoryStart, Horizon, OperationId, PasswordSeed,
+    Protection, TenantRecord, access::TOKEN_COUNT_MAX,
 };
 use std::sync::Arc;
 use types::{BranchId, LogConfiguration, LogPoint, NodeAddress, Timestamp};
@@ -46,6 +46,18 @@ pub enum Refusal {
     RevokedToken,
     #[error("this API token does not manage branch {branch:?}")]
     ForbiddenBranch { branch: String },
+    #[error(
+        "this API token cannot copy branch {branch:?}; it is tied to another, or to one that had this name before a reset or a promotion"
+    )]
+    ForbiddenSource { branch: String },
+    #[error(
+        "the history of this branch starts at {start}, because it descends from the copy of a restricted token"
+    )]
+    HiddenHistory { start: Timestamp },
+    #[error("branch {branch:?} is protected; run `bunting branch unprotect` first")]
+    ProtectedBranch { branch: String },
+    #[error("branch {branch:?} {reason}; name the branch to copy with --from")]
+    NoResetSource { branch: String, reason: String },
     #[error("the branch point is below the cleanup horizon")]
     BelowHorizon,
     #[error("the catalog record changed during the operation")]
@@ -89,9 +101,11 @@ impl TenantRecord {
             let tenant = self.name.clone();
             return Err(Refusal::TooManyBranches { tenant });
         }
-        if let Some(source) = new.source {
-            self.get_live_branch(source)?;
-        }
+        let history_start = match new.source {
+            Some(id) => self.find_copy_history_start(self.get_live_branch(id)?, new.manager)?,
+            None => HistoryStart::default(),
+        };
+        history_start.check_lsn(new.start.lsn)?;
         if let Some((parent, time)) = new.parent.zip(new.restored_time)
             && self
                 .find_restored_cut(parent, time)
@@ -127,6 +141,8 @@ impl TenantRecord {
             previous_names: Vec::new(),
             password_seed: Some(new.password_seed),
             manager: new.manager,
+            protection: Protection::None,
+            history_start,
             successors: Vec::new(),
         };
         self.branches.insert(branch.id, Arc::new(branch));
@@ -174,6 +190,7 @@ impl TenantRecord {
 
     /// Also revokes the branch's routes, by incrementing its writer generation.
     pub fn delete_branch(&mut self, id: BranchId, now: Timestamp) -> Result<(), Refusal> {
+        self.get_branch(id)?.check_unprotected()?;
         let branch = self.get_branch_mut(id)?;
         if branch.state == BranchState::Live {
             branch.state = BranchState::Deleted { at: now };
@@ -255,6 +272,7 @@ impl TenantRecord {
             name,
             password_seed,
             manager,
+            history_start,
             ..
         } = self.get_live_branch(replaced)?.clone();
         self.check_name_is_free(replaced_name)?;
@@ -264,6 +282,11 @@ impl TenantRecord {
         branch.promotion = Some((operation, replaced));
         branch.is_promotion_pending = true;
         branch.password_seed = password_seed;
+        if history_start.is_limited() {
+            branch.limit_history(history_start);
+        } else {
+            branch.history_start = history_start;
+        }
         // A token keeps its authority only if it had it over both branches.
         if branch.manager != manager {
             branch.manager = Authority::Tenant;
@@ -364,7 +387,10 @@ impl TenantRecord {
     }
 
     pub fn set_expiry(&mut self, id: BranchId, time: Option<Timestamp>) -> Result<(), Refusal> {
-        self.get_live_branch(id)?;
+        let branch = self.get_live_branch(id)?;
+        if time.is_some() {
+            branch.check_unprotected()?;
+        }
         self.get_branch_mut(id)?.expires_at = time;
         Ok(())
     }

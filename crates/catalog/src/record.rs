@@ -1,6 +1,6 @@
 //! A tenant's catalog record, and what is derived from it. No I/O.
 
-use crate::{Authority, PasswordSeed, Refusal, TokenHash, TokenScope};
+use crate::{Authority, HistoryStart, PasswordSeed, Protection, Refusal, TokenHash, TokenScope};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -84,6 +84,10 @@ pub struct BranchRecord {
     pub password_seed: Option<PasswordSeed>,
     /// The least authority that manages this branch.
     pub manager: Authority,
+    #[serde(default)]
+    pub protection: Protection,
+    #[serde(default)]
+    pub history_start: HistoryStart,
     /// Every process that may have campaigned above `writer_generation`, or still may, by ascending
     /// generation. One leaves only by attesting that it never will, or when a move overtakes it.
     pub successors: Vec<Successor>,
@@ -323,6 +327,7 @@ impl TenantRecord {
             writer_generation: branch.writer_generation,
             owner_password: self.derive_password(branch),
             settings: self.settings.clone(),
+            is_read_only: branch.protection == Protection::ReadOnly,
             created_at: branch.created_at,
             successors: branch.successors.clone(),
             is_fence_pending: branch.is_fence_pending(),

@@ -27,6 +27,9 @@ pub const WAKEUP_VARIABLE: &str = "BUNTING_COMMIT_WAKEUP";
 /// Set if a contended commit may release its locks before it is durable.
 pub const EARLY_RELEASE_VARIABLE: &str = "BUNTING_COMMIT_EARLY_RELEASE";
 
+/// Set if clients cannot write.
+pub const READ_ONLY_VARIABLE: &str = "BUNTING_READ_ONLY";
+
 /// Holds the limit on the private memory of each process, in bytes, if there is one.
 pub const PROCESS_MEMORY_VARIABLE: &str = "BUNTING_PROCESS_MEMORY_BYTES";
 

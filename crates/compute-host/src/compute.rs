@@ -152,6 +152,10 @@ impl HostedCompute {
         self.verifier_source.get_catalog_version(&self.get_spec())
     }
 
+    pub fn check_address(&self, client: Option<std::net::IpAddr>) -> rpc::Result<()> {
+        self.verifier_source.check_address(&self.get_spec(), client)
+    }
+
     pub fn watch_spec(&self) -> watch::Receiver<Arc<ComputeSpec>> {
         self.spec.subscribe()
     }
@@ -373,6 +377,10 @@ pub struct ComputeGuard {
 }
 
 impl ComputeGuard {
+    pub fn get_compute(&self) -> &HostedCompute {
+        &self.compute
+    }
+
     pub fn get_status(&self) -> &ComputeStatus {
         &self.endpoint.status
     }

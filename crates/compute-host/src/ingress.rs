@@ -1,6 +1,6 @@
 //! The host's side of `rpc::ingress`: admits a proxy's client to a compute.
 
-use crate::{compute::ComputeGuard, host::Host, snapshot::instants};
+use crate::{compute::ComputeGuard, host::Host, snapshot::instants, verifiers::VerifierSource};
 use client_handoff::{
     Connection, SecretRecorder, TimestampSource, TlsConnection, connect_postmaster,
 };
@@ -91,12 +91,27 @@ async fn hand_over_client(
     Ok(session.wait_for_acknowledgement().await?)
 }
 
+/// A refused client neither starts a compute nor keeps one running.
 async fn acquire_guard(host: &Arc<Host>, request: ConnectClient) -> rpc::Result<ComputeGuard> {
-    if request.may_start {
-        return host.acquire_compute(request.spec).await;
+    let (spec, client) = (request.spec, request.client_address);
+    let key = spec.branch.log.key;
+    match host.get_compute(key) {
+        Some(compute)
+            if compute.get_spec().branch.catalog_version >= spec.branch.catalog_version =>
+        {
+            compute.check_address(client)?;
+        }
+        None if !request.may_start => {}
+        _ => VerifierSource::new(host.verifiers.read_verifier(key)).check_address(&spec, client)?,
     }
-    let guard = host.find_compute(&request.spec).await?;
-    guard.ok_or_else(|| ErrorKind::NotOpen.with_message("the compute does not run"))
+    let guard = if request.may_start {
+        host.acquire_compute(spec).await?
+    } else {
+        let guard = host.find_compute(&spec).await?;
+        guard.ok_or_else(|| ErrorKind::NotOpen.with_message("the compute does not run"))?
+    };
+    guard.get_compute().check_address(client)?;
+    Ok(guard)
 }
 
 fn read_parent_pid(pid: u32) -> Option<u32> {

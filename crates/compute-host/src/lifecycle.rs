@@ -372,6 +372,7 @@ impl Run<'_> {
     async fn refresh_spec(&self) -> Result<(), ErrorKind> {
         let spec = self.compute.get_spec();
         let request = GetComputeSpec {
+            client_address: None,
             tenant_name: spec.tenant_name.clone(),
             branch: BranchSelector::Id(spec.branch.log.key.branch),
             failed_version: Some(spec.branch.catalog_version),

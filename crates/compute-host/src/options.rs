@@ -23,7 +23,7 @@ pub struct ComputeOptions {
     pub pg_config: Vec<PathBuf>,
     /// The extensions that tenants may create where installed, besides PostgreSQL's trusted ones
     #[arg(long, env = types::names::ALLOWED_EXTENSIONS_VARIABLE, value_name = "NAMES", value_delimiter = ',')]
-    #[arg(default_value = "pg_stat_statements,postgis,vector", value_parser = parse_extension_name)]
+    #[arg(default_value = "amcheck,earthdistance,moddatetime,pg_prewarm,pg_stat_statements,pgstattuple,postgis,vector", value_parser = parse_extension_name)]
     pub allowed_extensions: Vec<String>,
     /// NAME=VALUE for every compute's postgresql.conf; repeat the flag or separate with ';'
     #[arg(

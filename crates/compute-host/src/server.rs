@@ -64,8 +64,8 @@ impl Server {
         let election_time = start_time.elapsed();
         if compute.get_credentials_version() < log.get_credentials_version() {
             return Err(ErrorKind::Superseded.with_message(
-                "the cached catalog record predates a password rotation; the compute starts once a \
-                 controller has read the current record",
+                "the cached catalog record predates a password rotation or new allowed addresses; the \
+                 compute starts once a controller has read the current record",
             ));
         }
 
@@ -307,6 +307,9 @@ pub fn create_command(
     {
         let byte_count = host.load.capacity.memory_bytes / 100 * PROCESS_MEMORY_PERCENT_MAX;
         command.set_variable(PROCESS_MEMORY_VARIABLE, byte_count.to_string());
+    }
+    if spec.is_read_only {
+        command.set_variable(commit_channel::READ_ONLY_VARIABLE, "1");
     }
     let library_path = format!(
         "/proc/self/fd/{}",

@@ -217,6 +217,7 @@ async fn track_page_shards(
     loop {
         storage.wait_for_page_failure().await;
         let request = GetComputeSpec {
+            client_address: None,
             tenant_name: spec.tenant_name.clone(),
             branch: BranchSelector::Snapshot(spec.branch.log.key.branch),
             failed_version: Some(spec.branch.catalog_version),

@@ -1,4 +1,4 @@
-//! The owner's SCRAM verifier. That of each branch's latest rotation is kept across restarts.
+//! The owner's SCRAM verifier and the allowed addresses. Those of each branch's latest change are kept across restarts.
 //!
 //! While the control plane is down, a start uses a cached spec, which can predate a rotation.
 
@@ -12,12 +12,13 @@ use std::{
     collections::VecDeque,
     fs::{self, File},
     io::{self, Write},
+    net::IpAddr,
     num::NonZeroU32,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
-use types::{BranchKey, ComputeSpec, Password, envelope::Format};
+use types::{AllowedAddresses, BranchKey, ComputeSpec, Password, envelope::Format};
 
 /// The minimum of RFC 7677, and PostgreSQL's default.
 const SCRAM_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
@@ -30,11 +31,18 @@ const FORMAT: Format = Format {
     version: 1,
 };
 
+/// Adds the allowed addresses, and is written only if there are any.
+const ADDRESSES_FORMAT: Format = Format {
+    version: 2,
+    ..FORMAT
+};
+
 #[derive(Clone)]
 #[cfg_attr(test, derive(Debug, PartialEq))]
 pub struct OwnerVerifier {
     pub catalog_version: u64,
     pub scram_verifier: String,
+    pub allowed_addresses: AllowedAddresses,
 }
 
 impl OwnerVerifier {
@@ -44,6 +52,7 @@ impl OwnerVerifier {
         Self {
             catalog_version: spec.branch.catalog_version,
             scram_verifier: derive_scram_verifier(&spec.owner_password, salt.as_bytes()),
+            allowed_addresses: spec.settings.allowed_addresses.clone(),
         }
     }
 }
@@ -87,6 +96,12 @@ impl VerifierSource {
     pub fn get_catalog_version(&self, spec: &ComputeSpec) -> u64 {
         let stored = self.find_newer_verifier(spec);
         stored.map_or(spec.branch.catalog_version, |stored| stored.catalog_version)
+    }
+
+    pub fn check_address(&self, spec: &ComputeSpec, client: Option<IpAddr>) -> rpc::Result<()> {
+        let stored = self.find_newer_verifier(spec);
+        let allowed = stored.map_or(&spec.settings.allowed_addresses, |it| &it.allowed_addresses);
+        Ok(allowed.check_address(client)?)
     }
 
     pub async fn get_scram_verifier(&self, spec: Arc<ComputeSpec>) -> String {
@@ -144,7 +159,12 @@ impl VerifierStore {
             .is_none_or(|stored| stored.catalog_version < verifier.catalog_version)
         {
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            file.write_all(&FORMAT.encode(&(verifier.catalog_version, &verifier.scram_verifier)))?;
+            let fields = (verifier.catalog_version, &verifier.scram_verifier);
+            file.write_all(&if verifier.allowed_addresses.is_unrestricted() {
+                FORMAT.encode(&fields)
+            } else {
+                ADDRESSES_FORMAT.encode(&(fields, &verifier.allowed_addresses))
+            })?;
             file.as_file().sync_all()?;
             file.persist(self.get_path(key))?;
         }
@@ -168,10 +188,15 @@ impl VerifierStore {
     /// The disk is a cache, so a damaged file counts as absent.
     pub fn read_verifier(&self, key: BranchKey) -> Option<OwnerVerifier> {
         let bytes = fs::read(self.get_path(key)).ok()?;
-        let (catalog_version, scram_verifier) = FORMAT.decode(&bytes).ok()?;
+        let fields = FORMAT
+            .decode(&bytes)
+            .map(|it| (it, AllowedAddresses::default()));
+        let ((catalog_version, scram_verifier), allowed_addresses) =
+            fields.or_else(|_| ADDRESSES_FORMAT.decode(&bytes)).ok()?;
         Some(OwnerVerifier {
             catalog_version,
             scram_verifier,
+            allowed_addresses,
         })
     }
 }
@@ -208,6 +233,7 @@ mod tests {
                 OwnerVerifier {
                     catalog_version,
                     scram_verifier: text.into(),
+                    allowed_addresses: AllowedAddresses::default(),
                 }
             });
         store.store_verifier(key, &older).unwrap();
@@ -224,6 +250,7 @@ mod tests {
         let verifier = OwnerVerifier {
             catalog_version: 1,
             scram_verifier: "late".into(),
+            allowed_addresses: AllowedAddresses::parse_list(&["10.0.0.0/8 ::1".into()]).unwrap(),
         };
         let (tenant, branch) = (types::TenantId(1), types::BranchId(1));
         store

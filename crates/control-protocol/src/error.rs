@@ -53,7 +53,11 @@ impl From<Refusal> for Error {
             Refusal::TooManyBranches { .. } | Refusal::TooManyTokens { .. } => {
                 ErrorCode::LimitExceeded
             }
-            Refusal::ForbiddenBranch { .. } => ErrorCode::Forbidden,
+            Refusal::ForbiddenBranch { .. }
+            | Refusal::ForbiddenSource { .. }
+            | Refusal::HiddenHistory { .. }
+            | Refusal::ProtectedBranch { .. } => ErrorCode::Forbidden,
+            Refusal::NoResetSource { .. } => ErrorCode::InvalidValue,
             Refusal::RevokedToken => ErrorCode::Unauthorized,
             Refusal::BelowHorizon => ErrorCode::TimeOutOfRange,
             Refusal::OtherTenant { .. } | Refusal::OtherBranch { .. } => {
@@ -80,6 +84,12 @@ impl From<catalog::Error> for Error {
     }
 }
 
+impl From<types::ForbiddenAddress> for Error {
+    fn from(error: types::ForbiddenAddress) -> Self {
+        Self::new(ErrorCode::Forbidden, error)
+    }
+}
+
 impl From<object_client::Error> for Error {
     fn from(error: object_client::Error) -> Self {
         Self::new_unavailable(error)
@@ -99,6 +109,7 @@ impl From<rpc::Error> for Error {
             Kind::Unavailable | Kind::NotOpen | Kind::Superseded => ErrorCode::Unavailable,
             Kind::BelowHorizon => ErrorCode::TimeOutOfRange,
             Kind::NotFound => ErrorCode::NotFound,
+            Kind::Forbidden => ErrorCode::Forbidden,
             Kind::LimitExceeded => ErrorCode::LimitExceeded,
             Kind::InvalidRequest => ErrorCode::InvalidValue,
             Kind::Corrupt | Kind::Internal => ErrorCode::Internal,
@@ -111,6 +122,7 @@ impl From<Error> for rpc::Error {
     fn from(error: Error) -> Self {
         let kind = match error.0.code {
             ErrorCode::NotFound => rpc::ErrorKind::NotFound,
+            ErrorCode::Forbidden => rpc::ErrorKind::Forbidden,
             ErrorCode::Unavailable => rpc::ErrorKind::Unavailable,
             _ => rpc::ErrorKind::Internal,
         };

@@ -246,6 +246,15 @@ async fn get_target_range<'a>(
     source: &'a BranchRecord,
     request: &ForkRequest,
 ) -> std::result::Result<SearchRange<'a>, Failure> {
+    let start = tenant.find_copy_history_start(source, request.authority)?;
+    if let Target::Time(time) = request.target
+        && time < start.time
+    {
+        let now = request.clock.get_current_time(environment);
+        let window_start = environment.get_retention().get_suggested_start(tenant, now);
+        let reason = "is before the history that a restricted token and its copies can read";
+        return Err(refuse_time(time, reason, start.time.max(window_start)).into());
+    }
     let confirm_time = async || {
         // Without a quorum of disks, only the archive answers, and that needs no clock.
         if matches!(request.target, Target::Time(_))

@@ -21,7 +21,7 @@ use crate::{
 use catalog::{ClientRequest, Refusal, TenantRecord};
 use futures::future::try_join_all;
 use std::{result::Result as StdResult, sync::Arc};
-use types::BranchId;
+use types::{BranchId, Timestamp};
 
 /// Leaves room in a name for the suffix that a promotion adds.
 const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
@@ -55,6 +55,8 @@ pub struct Promotion {
     /// The promoted branch and the replaced one.
     pub names: [String; 2],
     pub skips_sequences: bool,
+    /// For a reset: the time of the replaced branch's deletion.
+    pub reset_time: Option<Timestamp>,
 }
 
 /// Runs steps 1 to 3 unless an earlier attempt of the request has, and fences both branches. Returns a
@@ -148,7 +150,9 @@ pub struct Exchange {
 impl Exchange {
     fn check_branches(&self, record: &TenantRecord) -> StdResult<(), Refusal> {
         for (name, id) in self.promotion.names.iter().zip(self.ids) {
-            record.find_expected_branch(name, Some(id), self.promotion.request.authority)?;
+            record
+                .find_expected_branch(name, Some(id), self.promotion.request.authority)?
+                .check_unprotected()?;
         }
         let is_pending = |id| record.has_pending_sequences(id);
         if !self.promotion.skips_sequences && self.ids.into_iter().any(is_pending) {
@@ -167,6 +171,8 @@ async fn prepare_exchange(
     let find_branch = |name, id| tenant.find_expected_branch(name, id, request.authority);
     let promoted = find_branch(promoted_name, request.expected.branch)?;
     let replaced = find_branch(replaced_name, request.expected.replaced_branch)?;
+    promoted.check_unprotected()?;
+    replaced.check_unprotected()?;
     futures::try_join!(
         logs::resolve_head(environment, tenant, promoted),
         async {
@@ -235,12 +241,17 @@ pub async fn exchange_names(
             exchange.check_branches(record)?;
             check_fences(record)?;
             let name = record.choose_free_name(&base);
+            let previous = record.get_branch(replaced)?.clone();
+            let history_start = record.get_branch(promoted)?.history_start;
             record.promote_branch(request.operation, promoted, replaced, &name, seed)?;
             if !record.has_pending_sequences(replaced) {
                 record.finish_promotion(replaced)?;
             }
             if exchange.promotion.skips_sequences {
                 record.finish_promotion(promoted)?;
+            }
+            if let Some(now) = exchange.promotion.reset_time {
+                record.finish_reset(promoted, &previous, history_start, now)?;
             }
             Ok(())
         })

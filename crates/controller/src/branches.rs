@@ -1,17 +1,21 @@
 //! Describing, deleting, recovering and promoting branches.
 
 use crate::{Controller, maintenance, promotion};
-use catalog::{Authority, BranchRecord, BranchState, ClientRequest, Refusal, TenantRecord};
+use catalog::{
+    Authority, BranchRecord, BranchState, ClientRequest, Protection, Refusal, TenantRecord,
+};
 use control_protocol::{
     ClusterView, Storage, computes,
     error::{Error, Result},
-    fences, logs,
+    fences,
+    fork::{self, ForkRequest, Target},
+    logs,
     placement::compute_hash,
     promotion::Promotion,
     records,
 };
 use futures::TryFutureExt;
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use types::Timestamp;
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
 
@@ -41,6 +45,8 @@ pub fn describe_branch(
         last_inherited_commit: last_commit.map(|time| time.to_string()),
         created_at: branch.created_at.to_string(),
         expires_at: branch.expires_at.map(|time| time.to_string()),
+        is_protected: branch.protection != Protection::None,
+        is_read_only: branch.protection == Protection::ReadOnly,
         deleted_at: match branch.state {
             BranchState::Deleted { at } => Some(at.to_string()),
             _ => None,
@@ -141,6 +147,7 @@ pub async fn show_branch(
         earliest_restorable: controller
             .get_retention()
             .get_suggested_start(&tenant, now)
+            .max(branch.history_start.time)
             .to_string(),
         latest_restorable: latest.map_or("unknown".to_owned(), |time| time.to_string()),
         log_nodes: members.map(|member| member.node.name.clone()).collect(),
@@ -153,6 +160,27 @@ pub async fn show_branch(
             .collect(),
         compute,
     })
+}
+
+/// Returns a record that has the branch of `request.operation`.
+pub async fn create_copy(
+    controller: &Arc<Controller>,
+    name: &str,
+    request: &ForkRequest,
+) -> Result<Arc<TenantRecord>> {
+    if let Target::Time(time) = request.target
+        && time <= request.clock.received_at
+    {
+        controller.wait_for_host_clocks(time).await;
+    }
+    let placement = crate::late_placement::Placement::start(controller);
+    let fork = fork::fork_branch(controller.as_ref(), name, request);
+    let tenant = maintenance::change_expiry(controller, name, request.expires_at, fork).await?;
+    let branch = tenant.find_created_branch(request.operation);
+    placement
+        .confirm_branch(controller, &tenant, branch.ok_or(Refusal::Outdated)?)
+        .await?;
+    Ok(tenant)
 }
 
 /// Returns once the branch is unreachable. A maintenance job completes a fence that fails.
@@ -255,6 +283,7 @@ pub async fn promote_branch(
         request,
         names: [promoted_name, replaced_name],
         skips_sequences,
+        reset_time: None,
     };
     let tenant = control_protocol::promotion::promote_branch(controller, tenant, steps).await?;
     let describe = |id| describe_branch(controller, &tenant, tenant.get_branch(id)?, authority);

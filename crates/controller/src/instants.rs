@@ -107,6 +107,8 @@ impl Controller {
         authority: Authority,
     ) -> Result<InstantSpec> {
         let branch = tenant.find_managed_branch(&request.branch_name, authority)?;
+        let allowed = &tenant.settings.allowed_addresses;
+        allowed.check_address(request.client_address)?;
         let (segment, cut) = fork::find_instant(self, tenant, branch, request.time, clock).await?;
         let mut spec = tenant.build_compute_spec(segment);
         spec.owner_password = tenant.derive_password(branch);

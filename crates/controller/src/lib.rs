@@ -29,6 +29,7 @@ mod missed_purges;
 mod nodes;
 mod parking;
 mod promotion;
+mod protection;
 mod purge;
 mod rebalancing;
 mod repair;

@@ -132,6 +132,10 @@ async fn resolve_spec(
 ) -> Result<ComputeSpec> {
     let name = &request.tenant_name;
     let is_wake = matches!(request.branch, BranchSelector::Name(_));
+    let check_address = |tenant: &TenantRecord| {
+        let allowed = &tenant.settings.allowed_addresses;
+        allowed.check_address(request.client_address)
+    };
     let cached = controller
         .catalog
         .get_cached_tenant(name, Duration::MAX)
@@ -140,6 +144,7 @@ async fn resolve_spec(
                 .failed_version
                 .is_none_or(|failed| tenant.version > failed)
                 && select_branch(tenant, &request.branch).is_ok()
+                && check_address(tenant).is_ok()
         });
     // The compute starts while the record is reread. If the record was outdated, the log
     // refuses the start or the newer spec replaces it before any client is admitted.
@@ -162,6 +167,7 @@ async fn resolve_spec(
         // A record from the cache may predate the branch, so it does not prove its absence.
         tenant = controller.get_current_tenant(name).await?;
     }
+    check_address(&tenant)?;
     let id = select_branch(&tenant, &request.branch)?.id;
     if is_wake {
         tenant = wake_branch(controller, tenant, id).await?;

@@ -45,6 +45,7 @@ impl Controller {
     ) -> Result<ServiceDatabase> {
         let open = |tenant: Arc<TenantRecord>| async move {
             let branch = tenant.get_branch(id)?;
+            branch.history_start.check_lsn(lsn)?;
             let mut lineage = tenant.iter_lineage(branch);
             let segment = lineage.find(|segment| segment.start.lsn <= lsn);
             let mut spec = tenant.build_compute_spec(segment.ok_or(Refusal::BelowHorizon)?);

@@ -87,6 +87,7 @@ async fn mark_deleted(
     request: ClientRequest,
 ) -> Result<()> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
+    tenant.check_no_protected_branch()?;
     let now = controller.read_deletion_time().await;
     // The job finishes the deletion if this controller stops after the next step.
     tokio::try_join!(
@@ -98,6 +99,7 @@ async fn mark_deleted(
         async { Ok(controller.catalog.announce_deletion(&tenant).await?) }
     )?;
     let update = controller.update_once(&tenant, request, None, move |record| {
+        record.check_no_protected_branch()?;
         record.delete_tenant((!is_final).then_some(now));
         Ok(())
     });

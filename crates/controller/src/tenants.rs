@@ -115,8 +115,22 @@ pub async fn update_settings(
         let subject = "--read-verification";
         crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
     }
+    let addresses = new.allowed_addresses.as_deref();
+    let addresses = addresses
+        .map(types::AllowedAddresses::parse_list)
+        .transpose();
+    let addresses = addresses.map_err(Error::new_invalid_value)?;
+    let changes_addresses = addresses.is_some();
+    if changes_addresses {
+        let subject = "--allow-address";
+        crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
+    }
     let tenant = controller.read_expected_tenant(name, &request).await?;
     let update = controller.update_once(&tenant, request, None, move |record| {
+        if let Some(addresses) = &addresses {
+            record.settings.allowed_addresses = addresses.clone();
+            record.mark_credentials(types::FormatVersion::V3);
+        }
         let settings = &mut record.settings;
         assign_setting(&mut settings.shared_buffers_bytes, new.shared_buffers_bytes);
         assign_setting(&mut settings.disk_budget_bytes, new.disk_budget_bytes);
@@ -153,7 +167,17 @@ pub async fn update_settings(
     crate::routes::call_other_controllers(controller, &request, RECORD_AGE_MAX)
         .count()
         .await;
-    computes::distribute_settings(controller, &tenant).await?;
+    if changes_addresses {
+        // Until then, another controller may answer from its cached record.
+        tokio::time::sleep(RECORD_AGE_MAX * 2).await;
+        computes::distribute_password(controller, &tenant).await.map_err(|error| {
+            Error::new_unavailable(format!(
+                "the addresses are stored, but a compute may still allow the previous ones; repeat the command: {error}"
+            ))
+        })?;
+    } else {
+        computes::distribute_settings(controller, &tenant).await?;
+    }
     Ok(tenant)
 }
 

@@ -1,13 +1,16 @@
 //! The API tokens that reach one tenant.
 
-use crate::Controller;
-use catalog::{ClientRequest, Refusal, TenantRecord, TokenHash, TokenScope};
+use crate::{Controller, changes::QUERY_TIMEOUT, format_version::require_format};
+use catalog::{ClientRequest, HistoryStart, Refusal, TenantRecord, TokenHash, TokenScope};
 use control_protocol::{
+    Storage,
     error::{Error, Result},
+    fork, logs,
     records::{READ_TIMEOUT, RECORD_AGE_MAX},
     revocations,
 };
 use std::{pin::pin, sync::Arc, time::Duration};
+use types::FormatVersion;
 
 const TOKEN_SECRET_BYTES: usize = 20;
 
@@ -17,6 +20,41 @@ pub fn hash_token(token: &str) -> blake3::Hash {
 
 pub fn format_token_id(hash: TokenHash) -> String {
     blake3::Hash::from(hash).to_hex()[..16].to_owned()
+}
+
+/// Returns the scope of a token that copies only `source_name`, as of the time `after` or later.
+/// Without that time, a copy has every commit that was acknowledged before this call.
+pub async fn find_restricted_scope(
+    controller: &Controller,
+    name: &str,
+    source_name: &str,
+    after: Option<&str>,
+) -> Result<TokenScope> {
+    require_format(controller, FormatVersion::V3, "a token with --from")?;
+    let clock = controller.start_clock_for(after.as_slice()).await?;
+    let tenant = controller.get_current_tenant(name).await?;
+    let source = tenant.find_live_branch(source_name)?;
+    let start = match after {
+        Some(text) => {
+            let time = api::time::parse_time(text, clock.received_at)?;
+            if time <= clock.received_at {
+                controller.wait_for_host_clocks(time).await;
+            }
+            let (_, cut) = fork::find_instant(controller, &tenant, source, time, clock).await?;
+            HistoryStart { time, lsn: cut.lsn }
+        }
+        None => {
+            let head = logs::resolve_head(controller, &tenant, source)
+                .await?
+                .position;
+            let time = head.max_commit_time.max(clock.received_at);
+            let cut = fork::find_cut(controller, &tenant, source, time, head.lsn, QUERY_TIMEOUT);
+            let lsn = cut.await?.lsn;
+            HistoryStart { time, lsn }
+        }
+    };
+    let source = source.id;
+    Ok(TokenScope::CopiesOf { source, start })
 }
 
 /// The secret is derived from `request.operation`, so a repeated request returns the same token.
@@ -37,9 +75,14 @@ pub async fn create_token(
                 .expose_value()
                 .as_bytes(),
         );
+        // The start of a repeated request can differ.
+        let kind = match scope {
+            TokenScope::CopiesOf { .. } => TokenScope::Branches,
+            scope => scope,
+        };
         let input = format!(
             "{:?}",
-            (tenant.id, tenant.token_generation, scope, request.operation)
+            (tenant.id, tenant.token_generation, kind, request.operation)
         );
         format!(
             "{name}.{}",

@@ -36,6 +36,7 @@ mod prefetch;
 mod privileges;
 mod process;
 mod provenance;
+mod read_only;
 mod report;
 mod self_test;
 mod sequences;
@@ -76,9 +77,10 @@ extern "C" fn _PG_init() {
     prefetch::install_hooks();
     privileges::install_hooks();
     provenance::install_hooks();
+    read_only::install_hooks();
     utility::install_hooks();
     verifiers::install_hooks();
-    settings::lock_settings();
+    settings::change_contexts();
 }
 
 /// The server refuses a library whose values differ from its own.

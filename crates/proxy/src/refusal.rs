@@ -41,6 +41,7 @@ impl From<rpc::Error> for Refusal {
     fn from(error: rpc::Error) -> Self {
         match error.kind {
             rpc::ErrorKind::NotFound => Self::new("3D000", error.message),
+            rpc::ErrorKind::Forbidden => Self::new("28000", error.message),
             rpc::ErrorKind::LimitExceeded => Self::over_limit(error.message),
             _ => Self::new("57P03", format!("the branch is unavailable: {error}")),
         }

@@ -130,7 +130,7 @@ impl Router {
         let admit_at_successor = async {
             let successor = self.takeovers.wait_for_successor(&spec).await;
             self.specs.insert(route.clone(), successor.clone());
-            self.connect_host(&successor, false).await
+            self.request_admission(&successor, false, peer, None).await
         };
         if let Some(successor) = self.takeovers.find_successor(&spec) {
             self.specs.insert(route.clone(), successor);
@@ -145,9 +145,10 @@ impl Router {
     async fn admit_by_route(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
         let mut failed_version = None;
         if let Some(spec) = self.specs.get(route) {
-            match self.connect_unless_moved(route, &spec, false).await {
+            match self.connect_unless_moved(route, &spec, false, peer).await {
                 Ok(admitted) => return Ok(admitted),
                 Err(error) if error.kind == ErrorKind::NotOpen => {}
+                Err(error) if error.kind == ErrorKind::Forbidden => return Err(error.into()),
                 Err(_) => failed_version = Some(spec.branch.catalog_version),
             }
         }
@@ -157,9 +158,9 @@ impl Router {
         let mut last_error: Option<(rpc::Error, Instant)> = None;
         loop {
             let attempt = async {
-                let spec = self.get_spec(route, failed_version).await?;
+                let spec = self.get_spec(route, failed_version, Some(peer)).await?;
                 failed_version = Some(spec.branch.catalog_version);
-                self.connect_unless_moved(route, &spec, true).await
+                self.connect_unless_moved(route, &spec, true, peer).await
             };
             let error = match tokio::time::timeout_at(deadline, attempt).await {
                 Ok(Ok(admitted)) => return Ok(admitted),
@@ -230,7 +231,7 @@ impl Router {
                 .get(route)
                 .filter(|cached| !is_same_writer(cached, spec));
             if cached.is_some()
-                || match self.get_spec(route, None).await {
+                || match self.get_spec(route, None, None).await {
                     Ok(current) => !is_same_writer(&current, spec),
                     Err(error) => error.kind == ErrorKind::NotFound,
                 }
@@ -305,11 +306,13 @@ impl Router {
         &self,
         route: &Route,
         failed_version: Option<u64>,
+        client_address: Option<IpAddr>,
     ) -> rpc::Result<Arc<ComputeSpec>> {
         let request = GetComputeSpec {
             tenant_name: route.tenant.clone(),
             branch: BranchSelector::Name(route.branch.clone()),
             failed_version,
+            client_address,
         };
         match self.node.directory.call_controller(&request).await {
             Ok(spec) => {
@@ -323,6 +326,7 @@ impl Router {
             Err(error) if error.kind == ErrorKind::Unavailable => {
                 self.specs.get(route).ok_or(error)
             }
+            Err(error) if error.kind == ErrorKind::Forbidden => Err(error),
             Err(error) => {
                 self.specs.remove(route);
                 Err(error)
@@ -336,6 +340,7 @@ impl Router {
         route: &Route,
         spec: &Arc<ComputeSpec>,
         may_start: bool,
+        peer: IpAddr,
     ) -> rpc::Result<Admitted> {
         let wait_for_move = async {
             let mut poll_count = 0;
@@ -348,7 +353,7 @@ impl Router {
                 })
                 .await;
                 poll_count += 1;
-                match self.get_spec(route, None).await {
+                match self.get_spec(route, None, Some(peer)).await {
                     Ok(current) if is_same_writer(&current, spec) => {}
                     Ok(_) => return ErrorKind::Superseded.with_message("the branch has moved"),
                     Err(error) => return error,
@@ -356,23 +361,16 @@ impl Router {
             }
         };
         tokio::select! {
-            result = self.connect_host(spec, may_start) => result,
+            result = self.request_admission(spec, may_start, peer, None) => result,
             error = wait_for_move => Err(error),
         }
-    }
-
-    async fn connect_host(
-        &self,
-        spec: &Arc<ComputeSpec>,
-        may_start: bool,
-    ) -> rpc::Result<Admitted> {
-        self.request_admission(spec, may_start, None).await
     }
 
     async fn request_admission(
         &self,
         spec: &Arc<ComputeSpec>,
         may_start: bool,
+        peer: IpAddr,
         instant: Option<rpc::instants::InstantGrant>,
     ) -> rpc::Result<Admitted> {
         let connect = async {
@@ -382,6 +380,7 @@ impl Router {
                 instant,
                 spec: ComputeSpec::clone(spec),
                 may_start,
+                client_address: Some(peer),
             };
             ingress::write_value(&mut stream, &request).await?;
             let admission = ingress::read_value::<rpc::Result<Admission>>(&mut stream).await??;

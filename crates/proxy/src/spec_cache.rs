@@ -71,6 +71,7 @@ mod tests {
             writer_generation: 1,
             owner_password: Password(String::new()),
             settings: Default::default(),
+            is_read_only: false,
             created_at: Default::default(),
             successors: Vec::new(),
             is_fence_pending: false,

@@ -27,6 +27,9 @@ pub struct GetComputeSpec {
     pub branch: BranchSelector,
     /// The catalog version of a spec that did not work. The controller then rereads the catalog.
     pub failed_version: Option<u64>,
+    /// Present if the request is for a client, whom the tenant's allowed addresses may refuse.
+    #[serde(default)]
+    pub client_address: Option<std::net::IpAddr>,
 }
 
 /// Returns a live branch's log, writer generation and successors from the object store, never from

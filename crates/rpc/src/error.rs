@@ -20,9 +20,17 @@ pub enum ErrorKind {
     InvalidRequest,
     /// Stored data is damaged or undecodable. Retrying does not help.
     Corrupt,
+    /// The tenant does not allow the client's address.
+    Forbidden,
     /// Also stands for a kind that only a later version knows.
     #[serde(other)]
     Internal,
+}
+
+impl From<types::ForbiddenAddress> for Error {
+    fn from(error: types::ForbiddenAddress) -> Self {
+        ErrorKind::Forbidden.with_message(error)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -34,6 +34,9 @@ pub struct ConnectClient {
     pub spec: ComputeSpec,
     /// If false, a compute that does not run is not started and the reply is `NotOpen`.
     pub may_start: bool,
+    /// Present if the request is for a client, whom the tenant's allowed addresses may refuse.
+    #[serde(default)]
+    pub client_address: Option<std::net::IpAddr>,
     /// Present if the client is a controller that logs in as the service role.
     pub service: Option<ServiceLogin>,
     /// Present if the client reads a past instant. Needs format version 3, because a host of an earlier

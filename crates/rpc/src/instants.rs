@@ -16,6 +16,9 @@ pub struct ResolveInstant {
     pub tenant_name: String,
     pub branch_name: String,
     pub time: Timestamp,
+    /// Present if the request is for a client, whom the tenant's allowed addresses may refuse.
+    #[serde(default)]
+    pub client_address: Option<std::net::IpAddr>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -108,6 +108,7 @@ pub async fn request_admission(
     login: ServiceLogin,
 ) -> Result<Stream> {
     let request = ConnectClient {
+        client_address: None,
         spec: spec.clone(),
         may_start: true,
         service: Some(login),

@@ -1,5 +1,6 @@
 //! Identifiers, log positions and descriptions that every role shares. No I/O.
 
+mod addresses;
 pub mod boot;
 pub mod changes;
 pub mod coverage;
@@ -25,6 +26,7 @@ pub mod template;
 mod time;
 mod transactions;
 
+pub use addresses::{AllowedAddresses, ForbiddenAddress};
 pub use format_version::{ClusterFormat, FormatVersion};
 pub use frame::{
     FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError, Payload, decompress_frames,

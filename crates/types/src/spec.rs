@@ -88,6 +88,8 @@ pub struct ComputeSettings {
     pub idle_timeout: Option<Duration>,
     pub early_lock_release: Option<bool>,
     #[serde(default)]
+    pub allowed_addresses: crate::AllowedAddresses,
+    #[serde(default)]
     pub unlogged_tables: UnloggedTables,
     #[serde(default)]
     pub read_verification: Option<ReadVerification>,
@@ -138,6 +140,9 @@ pub struct ComputeSpec {
     /// The owner role's password, which overrides the one stored in the branch.
     pub owner_password: Password,
     pub settings: ComputeSettings,
+    /// Clients cannot write. A change increases `writer_generation`.
+    #[serde(default)]
+    pub is_read_only: bool,
     /// A writer waits until its clock has passed this time, unless it is far in the future.
     #[serde(default)]
     pub created_at: Timestamp,

@@ -29,6 +29,7 @@ pub(super) async fn run_json_command(
 impl Database {
     pub(super) fn build_spec_request(&self) -> GetComputeSpec {
         GetComputeSpec {
+            client_address: None,
             tenant_name: self.source.clone(),
             branch: BranchSelector::Name(self.name.clone()),
             failed_version: None,

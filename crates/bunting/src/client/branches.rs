@@ -91,6 +91,27 @@ pub enum BranchCommand {
         #[arg(long)]
         skip_sequences: bool,
     },
+    /// Replace a branch with a copy of its parent. It keeps its URL and expiry
+    Reset {
+        #[command(flatten)]
+        branch: BranchName,
+        /// Copy the parent as of this time
+        #[arg(long, value_name = "TIME")]
+        at: Option<String>,
+        /// Copy this branch instead of the parent
+        #[arg(long, value_name = "BRANCH")]
+        from: Option<String>,
+    },
+    /// Keep a branch from being deleted, replaced, reset or expired. Removes its expiry
+    Protect {
+        #[command(flatten)]
+        branch: BranchName,
+        /// Also refuse writes. Ends the branch's sessions
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// Remove a branch's protection, and allow writes
+    Unprotect(BranchName),
     /// Set or remove the time at which a branch is deleted
     Expire {
         #[command(flatten)]
@@ -266,11 +287,41 @@ pub async fn run_branch_command(
             output.print_result(&promotion, || {
                 let (name, previous) = (&promotion.branch.branch, &promotion.previous.branch);
                 format!(
-                    "{} is now {name}, at the same URL. The previous {name} is kept as {previous}.{}",
+                    "{} is now {name}, at the same URL. The previous {name} is kept as {previous}. Neither expires.{}",
                     branch.branch,
                     format_reset_sequences(&promotion)
                 )
             })
+        }
+        BranchCommand::Reset { branch, at, from } => {
+            let (path, body) = (branch.build_path(&["reset"]), api::ResetBranch { at, from });
+            let reset: api::Reset = service.call_endpoint(Method::POST, &path, &body).await?;
+            output.print_result(&reset, || {
+                format!(
+                    "{} is now a copy of {}, at the same URL. To recover what it held: bunting branch undelete {} {}",
+                    branch.branch,
+                    reset.branch.parent.as_deref().unwrap_or_default(),
+                    branch.tenant,
+                    reset.previous.branch
+                )
+            })
+        }
+        BranchCommand::Protect { branch, read_only } => {
+            let (path, body) = (
+                branch.build_path(&["protection"]),
+                api::Protect { read_only },
+            );
+            print_branch(
+                &service.call_endpoint(Method::PUT, &path, &body).await?,
+                output,
+            )
+        }
+        BranchCommand::Unprotect(branch) => {
+            let path = branch.build_path(&["protection"]);
+            print_branch(
+                &service.call_without_body(Method::DELETE, &path).await?,
+                output,
+            )
         }
         BranchCommand::Expire { branch, at, .. } => {
             let body = api::SetExpiry { expires_at: at };
@@ -365,6 +416,17 @@ fn list_fields(branch: &api::Branch) -> Vec<(&'static str, Option<String>)> {
             branch.last_inherited_commit.clone(),
         ),
         ("Expires", branch.expires_at.clone()),
+        (
+            "Protected",
+            branch.is_protected.then(|| {
+                if branch.is_read_only {
+                    "yes, and read-only"
+                } else {
+                    "yes"
+                }
+                .to_owned()
+            }),
+        ),
         ("URL", Some(branch.url.clone())),
     ]
 }

@@ -64,6 +64,12 @@ pub enum TenantCommand {
         /// What the token may do
         #[arg(long, value_enum, ignore_case = true, default_value_t)]
         scope: api::TokenScope,
+        /// With --scope branches: the only branch that it may copy, besides its own
+        #[arg(long, value_name = "BRANCH")]
+        from: Option<String>,
+        /// With --from: the earliest instant that it and its copies can read [default: now]
+        #[arg(long, value_name = "TIME", requires = "from")]
+        after: Option<String>,
     },
     /// Revoke all of a tenant's API tokens
     RevokeTokens { name: String },
@@ -101,6 +107,9 @@ pub struct SettingOptions {
     /// Release row locks before a commit is durable
     #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     early_lock_release: Option<bool>,
+    /// Accept clients and the tenant's tokens only from these addresses or networks. Replaces the list; "any" removes it
+    #[arg(long, value_name = "CIDR", num_args = 1..)]
+    allow_address: Option<Vec<String>>,
     /// What UNLOGGED means for tables and sequences
     #[arg(long, value_name = "MODE", ignore_case = true)]
     unlogged_tables: Option<api::UnloggedTables>,
@@ -124,6 +133,7 @@ impl From<SettingOptions> for api::TenantSettings {
                 .idle_timeout
                 .map(|timeout| timeout.as_secs_f64().ceil() as u64),
             early_lock_release: options.early_lock_release,
+            allowed_addresses: options.allow_address,
             unlogged_tables: options.unlogged_tables,
             read_verification: options.read_verification,
         }
@@ -195,12 +205,21 @@ pub async fn run_tenant_command(
         }
         TenantCommand::Set { name, settings } => {
             let body = api::TenantSettings::from(settings);
-            print_tenant(
-                &service
-                    .call_endpoint(Method::PATCH, &["tenants", &name, "settings"], &body)
-                    .await?,
-                output,
-            )
+            let path = ["tenants", &name, "settings"];
+            let tenant = service.call_endpoint(Method::PATCH, &path, &body).await?;
+            let sizes = [
+                body.shared_buffers_bytes,
+                body.disk_budget_bytes,
+                body.memory_limit_bytes,
+            ];
+            if sizes.iter().any(Option::is_some)
+                || body.max_connections.or(body.cpu_limit_millicores).is_some()
+            {
+                eprintln!(
+                    "note: a running compute takes its new size at its next start: bunting compute restart {name} BRANCH"
+                );
+            }
+            print_tenant(&tenant, output)
         }
         TenantCommand::Split { name, shards } => {
             let body = api::SplitShards {
@@ -213,9 +232,14 @@ pub async fn run_tenant_command(
                 output,
             )
         }
-        TenantCommand::CreateToken { name, scope } => {
+        TenantCommand::CreateToken {
+            name,
+            scope,
+            from,
+            after,
+        } => {
             let path = ["tenants", &name, "tokens"];
-            let body = api::CreateToken { scope };
+            let body = api::CreateToken { scope, from, after };
             let token: api::TenantToken = service.call_endpoint(Method::POST, &path, &body).await?;
             output.print_result(&token, || token.token.clone())
         }
@@ -296,6 +320,12 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
         (
             "Early lock release",
             settings.early_lock_release.map(|value| value.to_string()),
+        ),
+        (
+            "Allowed addresses",
+            (settings.allowed_addresses.as_ref())
+                .filter(|networks| !networks.is_empty())
+                .map(|networks| networks.join(", ")),
         ),
         (
             "Unlogged tables",

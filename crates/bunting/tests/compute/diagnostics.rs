@@ -80,3 +80,60 @@ async fn owner_uses_statement_statistics_plans_and_the_replica_role() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn owner_uses_the_usual_extensions_and_settings_of_an_administrator() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let owner = main.connect_client().await;
+    let setup = "CREATE EXTENSION earthdistance CASCADE; CREATE EXTENSION moddatetime; CREATE EXTENSION amcheck;
+        CREATE EXTENSION pgstattuple VERSION '1.4'; ALTER EXTENSION pgstattuple UPDATE;
+        CREATE EXTENSION pg_prewarm VERSION '1.1'; ALTER EXTENSION pg_prewarm UPDATE;
+        CREATE TABLE shops (id int PRIMARY KEY, changed_at timestamptz); INSERT INTO shops SELECT generate_series(1, 1000);
+        CREATE TRIGGER touch BEFORE UPDATE ON shops FOR EACH ROW EXECUTE FUNCTION moddatetime(changed_at);
+        UPDATE shops SET id = 0 WHERE id = 1; CREATE ROLE web LOGIN PASSWORD 'secret';
+        ALTER DATABASE app SET log_lock_waits = on; ALTER ROLE web SET log_temp_files = 0; ALTER DATABASE app SET track_io_timing = on";
+    owner.batch_execute(setup).await.unwrap();
+    let owner = cluster
+        .create_branch(&main, "copy")
+        .await
+        .connect_client()
+        .await;
+    for (sql, expected) in [
+        (
+            "SELECT sum(pg_prewarm('shops', mode)) FROM unnest('{prefetch,read,buffer}'::text[]) mode",
+            "15",
+        ),
+        (
+            "SELECT round(earth_distance(ll_to_earth(0, 0), ll_to_earth(0, 1)) / 1000)",
+            "111",
+        ),
+        ("SELECT count(changed_at) FROM shops", "1"),
+        ("SELECT tuple_count FROM pgstattuple('shops')", "1000"),
+        (
+            "SELECT count(*) FROM verify_heapam('shops'), bt_index_check('shops_pkey', true)",
+            "0",
+        ),
+        (
+            "SELECT count(*) FROM bt_index_parent_check('shops_pkey', true)",
+            "1",
+        ),
+        (
+            "SELECT current_setting('log_lock_waits') || current_setting('track_io_timing')",
+            "onon",
+        ),
+    ] {
+        assert_eq!(query_text(&owner, sql).await, expected, "{sql}");
+    }
+    let web = connect_client(&main.format_role_url("web", "secret")).await;
+    assert_eq!(query_text(&web, "SHOW log_temp_files").await, "0");
+    for (client, sql) in [
+        (&owner, "SELECT autoprewarm_start_worker()"),
+        (&owner, "SELECT autoprewarm_dump_now()"),
+        (&web, "SELECT pgstattuple('shops')"),
+        (&web, "SELECT verify_heapam('shops')"),
+    ] {
+        let message = get_error_message(client, sql).await;
+        assert!(message.contains("permission denied"), "{sql}: {message}");
+    }
+}

@@ -20,6 +20,7 @@ pub async fn get_spec(
         .unwrap()
         .get_internal_address();
     let request = GetComputeSpec {
+        client_address: None,
         tenant_name: tenant_name.into(),
         branch,
         failed_version: None,

@@ -27,6 +27,7 @@ async fn stall_host(cluster: &TestCluster, fault: &[&str]) -> bool {
     let controller = nodes.get_node("controller-1").unwrap();
     let address = controller.get_internal_address().to_string();
     let request = GetComputeSpec {
+        client_address: None,
         tenant_name: "shop".into(),
         branch: BranchSelector::Name("main".into()),
         failed_version: None,

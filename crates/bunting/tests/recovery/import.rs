@@ -159,14 +159,14 @@ async fn lists_unsupported_objects_and_omits_essential_ones_only_on_request() {
          UPDATE pg_extension SET extconfig = ARRAY['jobs'::regclass], extcondition = ARRAY[''] WHERE extname = 'file_fdw';
          CREATE ACCESS METHOD columnar TYPE TABLE HANDLER heap_tableam_handler; ALTER TABLE orders SET ACCESS METHOD columnar;
          CREATE EXTENSION bloom; CREATE INDEX signature ON orders USING bloom (id);
-         CREATE EXTENSION earthdistance CASCADE; CREATE TABLE zones AS SELECT NULL::earth, repeat('x', 4000000)",
+         CREATE EXTENSION dblink; CREATE TABLE zones AS SELECT NULL::dblink_pkey_results, repeat('x', 4000000)",
     );
     let expected_lines = [
         "VIEW public buffers: depends on EXTENSION pg_buffercache",
         "FUNCTION public get_one(): only superuser",
         "TABLE DATA public jobs: depends on EXTENSION file_fdw",
         "INDEX public signature: depends on EXTENSION bloom",
-        "TABLE public zones: depends on EXTENSION earthdistance",
+        "TABLE public zones: depends on EXTENSION dblink",
     ];
     expect_refusal(&cluster, &["--from", &url], &expected_lines).await;
     let arguments = ["--from", &url, "--skip-unsupported"];

@@ -127,6 +127,7 @@ async fn many_logs_slow_readers_and_backlogs_stay_within_the_budget() {
     let client = rpc::Client::new(credentials.unwrap());
     let controller = local_cluster.get_node("controller-1").unwrap();
     let request = GetComputeSpec {
+        client_address: None,
         tenant_name: "shop".into(),
         branch: BranchSelector::Name("main".into()),
         failed_version: None,

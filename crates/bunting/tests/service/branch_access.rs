@@ -98,22 +98,32 @@ async fn password_opens_one_branch_and_follows_its_name_in_a_promotion() {
     }
 }
 
-struct TokenClient<'a> {
+pub struct TokenClient<'a> {
     cluster: &'a TestCluster,
     token: String,
 }
 
 impl<'a> TokenClient<'a> {
-    async fn create_token(cluster: &'a TestCluster, scope: &str) -> Self {
+    pub async fn create_token(cluster: &'a TestCluster, scope: &str) -> Self {
         let command = ["tenant", "create-token", "shop", "--scope", scope];
         let response = cluster.run_command(&command).await;
         assert_eq!(response["scope"], scope);
+        Self::from_response(cluster, &response)
+    }
+
+    pub fn from_response(cluster: &'a TestCluster, response: &Value) -> Self {
         let token = response["token"].as_str().unwrap().to_owned();
         Self { cluster, token }
     }
 
     /// Every request has the same idempotency key, so an equal request is a retry.
-    async fn expect_status(&self, expected: u16, method: &str, path: &str, body: Value) -> Value {
+    pub async fn expect_status(
+        &self,
+        expected: u16,
+        method: &str,
+        path: &str,
+        body: Value,
+    ) -> Value {
         let path = format!("/v1/tenants/shop/{path}");
         let request = build_request(self.cluster, method, &path, Some(&self.token));
         let request = request.header("idempotency-key", "key").json(&body);
@@ -122,7 +132,7 @@ impl<'a> TokenClient<'a> {
         response
     }
 
-    async fn read_stream(&self, operation: &str, body: Value) -> String {
+    pub async fn read_stream(&self, operation: &str, body: Value) -> String {
         let path = format!("/v1/tenants/shop/{operation}");
         let request = build_request(self.cluster, "POST", &path, Some(&self.token));
         let response = request.json(&body).send().await.unwrap();

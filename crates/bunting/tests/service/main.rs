@@ -2,6 +2,7 @@
 
 mod access;
 mod access_limits;
+mod addresses;
 mod api_proxy;
 mod branch_access;
 mod branch_limit;
@@ -17,6 +18,7 @@ mod late_requests;
 mod neighbours;
 mod operations;
 mod preconditions;
+mod protection;
 mod refusals;
 mod reports;
 mod rest_api;

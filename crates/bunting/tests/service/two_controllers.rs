@@ -231,6 +231,7 @@ async fn resumed_controller_does_not_fence_a_host_that_has_returned_meanwhile() 
         .get_internal_address()
         .to_string();
     let request = GetComputeSpec {
+        client_address: None,
         tenant_name: "shop".to_owned(),
         branch: BranchSelector::Name("main".to_owned()),
         failed_version: None,

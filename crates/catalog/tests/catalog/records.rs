@@ -57,6 +57,8 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         writer_generation: 21,
         fenced_generation: 9,
         successors: Vec::new(),
+        protection: Default::default(),
+        history_start: Default::default(),
         password_seed: None,
         manager: Authority::Tenant,
         previous_names: vec!["copy".to_owned()],
@@ -82,6 +84,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
             (OperationId(42), Some(BranchId(2))),
         ],
         settings: ComputeSettings {
+            allowed_addresses: Default::default(),
             read_verification: None,
             shared_buffers_bytes: Some(27),
             disk_budget_bytes: Some(28),

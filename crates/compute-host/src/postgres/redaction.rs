@@ -63,7 +63,7 @@ impl Redactor {
         };
         self.is_rest_omitted = result.is_err();
         let (Ok(mut line) | Err(mut line)) = result;
-        if let Some(offset) = find_secret(&line) {
+        if let Some(offset) = find_secret(&line, !matches!(self.content, Content::Text)) {
             line.truncate(offset);
             self.omit_rest();
         }
@@ -98,8 +98,22 @@ fn remove_quoted_literals(mut line: &str) -> Result<String, String> {
     Ok(output + line)
 }
 
+/// Whether `rest`, which follows the word "password" in SQL without literals, shows that the word names a column.
+fn follows_column_name(rest: &str) -> bool {
+    let rest = rest.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || it == '_');
+    let rest = rest.strip_prefix(['"', '\\']).unwrap_or(rest);
+    let rest = rest.strip_prefix('"').unwrap_or(rest).trim_start();
+    let value = rest.trim_start_matches(['=', ' ']);
+    rest.starts_with([',', ')'])
+        || rest.starts_with("from ")
+        || value.starts_with("'?'")
+        || value
+            .strip_prefix('$')
+            .is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()))
+}
+
 /// Returns the offset from which `line` may hold a secret.
-fn find_secret(line: &str) -> Option<usize> {
+fn find_secret(line: &str, is_sql: bool) -> Option<usize> {
     let message = line.split_once("] ").map_or("", |(_, message)| message);
     if line.starts_with("28P01") && message.starts_with("FATAL:  password authentication failed") {
         return None;
@@ -107,7 +121,12 @@ fn find_secret(line: &str) -> Option<usize> {
     let line = line.to_ascii_lowercase();
     SECRET_MARKERS
         .iter()
-        .filter_map(|marker| Some(line.find(marker)? + marker.len()))
+        .flat_map(|marker| line.match_indices(marker))
+        .map(|(offset, marker)| (offset + marker.len(), marker))
+        .filter(|&(end, marker)| {
+            !(is_sql && marker == "password" && follows_column_name(&line[end..]))
+        })
+        .map(|(end, _)| end)
         .min()
 }
 
@@ -135,6 +154,15 @@ mod tests {
             (r"f('\' key')", "f('?' [redacted]"),
             ("f($a$key $$ ' $a$, a$b$, $$key$$)", "f('?', a$b$, '?')"),
             ("/* /* */\n\t' */ f('key')", "/* /* */\n\t' */ f('?')"),
+            (
+                "SELECT u.\"password\", password_hash FROM u WHERE password = $1 OR password = 'key'",
+                "SELECT u.\"password\", password_hash FROM u WHERE password = $1 OR password = '?'",
+            ),
+            (
+                "ALTER ROLE a PASSWORD \"key\", b",
+                "ALTER ROLE a PASSWORD [redacted]",
+            ),
+            ("/* password=key, a */", "/* password [redacted]"),
             ("-- '\n\tf('key')", "-- '\n\tf('?')"),
             ("\"'\"('kéy', é)", "\"'\"('?', é)"),
         ] {

@@ -49,6 +49,7 @@ const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
     "PUT /v1/tenants/{tenant}/branches/{branch}/expiry",
     "POST /v1/tenants/{tenant}/branches/{branch}/undelete",
     "POST /v1/tenants/{tenant}/branches/{branch}/promote",
+    "POST /v1/tenants/{tenant}/branches/{branch}/reset",
     "POST /v1/tenants/{tenant}/branches/{branch}/compute/restart",
     "POST /v1/tenants/{tenant}/branches/{branch}/compute/suspend",
 ];
@@ -214,11 +215,16 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
     };
     let token_hash = *hash.as_bytes();
     match result {
-        Ok(tenant) => Ok(Caller::Tenant {
-            name,
-            token_hash,
-            authority: tenant.find_authority(token_hash).ok_or_else(refusal)?,
-        }),
+        Ok(tenant) => {
+            let authority = tenant.find_authority(token_hash).ok_or_else(refusal)?;
+            let allowed = &tenant.settings.allowed_addresses;
+            allowed.check_address(Some(address))?;
+            Ok(Caller::Tenant {
+                name,
+                token_hash,
+                authority,
+            })
+        }
         Err(catalog::Error::Refused(_)) => Err(refusal()),
         Err(error) => Err(error.into()),
     }

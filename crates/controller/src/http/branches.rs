@@ -9,14 +9,14 @@ use super::{
         check_name, require_operator,
     },
 };
-use crate::{branches, maintenance};
+use crate::branches;
 use api::time::{parse_expiry, parse_time};
 use axum::{Extension, Json};
 use catalog::{ClientRequest, Refusal};
 use control_protocol::{
     Storage, computes,
     error::{Error, Result},
-    fork::{self, ForkRequest, Target},
+    fork::{ForkRequest, Target},
     records,
 };
 use rpc::compute::StopMode;
@@ -60,21 +60,10 @@ async fn run_fork(
     path: TenantPath,
     request: ForkRequest,
 ) -> Result<Json<api::Branch>> {
-    if let Target::Time(time) = request.target
-        && time <= request.clock.received_at
-    {
-        controller.wait_for_host_clocks(time).await;
-    }
-    let placement = crate::late_placement::Placement::start(&controller);
-    let fork = fork::fork_branch(controller.as_ref(), &path.tenant, &request);
-    let tenant =
-        maintenance::change_expiry(&controller, &path.tenant, request.expires_at, fork).await?;
+    let tenant = branches::create_copy(&controller, &path.tenant, &request).await?;
     let branch = tenant
         .find_created_branch(request.operation)
         .ok_or(Refusal::Outdated)?;
-    placement
-        .confirm_branch(&controller, &tenant, branch)
-        .await?;
     branches::describe_branch(&controller, &tenant, branch, request.authority).map(Json)
 }
 

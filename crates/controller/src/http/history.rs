@@ -67,6 +67,7 @@ impl Controller {
         let tenant = assignments::fail_over(self, tenant, None).await?;
         let branch = tenant.find_managed_branch(&path.branch, caller.get_authority())?;
         let start = self.get_retention().get_start(&tenant, now);
+        let start = start.max(branch.history_start.time);
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
         Ok(Scope {
             spec: tenant.build_branch_spec(branch),

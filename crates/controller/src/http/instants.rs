@@ -28,6 +28,7 @@ async fn get_instant(
 ) -> HttpResult<Json<api::BranchInstant>> {
     let clock = controller.start_clock_for(&[&parameters.at]).await?;
     let request = ResolveInstant {
+        client_address: None,
         tenant_name: path.tenant,
         branch_name: path.branch,
         time: parse_time(&parameters.at, clock.received_at)?,

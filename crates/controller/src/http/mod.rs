@@ -11,6 +11,7 @@ mod history;
 mod instants;
 mod nodes;
 mod preconditions;
+mod protection;
 mod reports;
 mod retention;
 mod row_history;
@@ -102,6 +103,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(undo::build_routes())
         .merge(nodes::build_routes())
         .merge(preconditions::build_routes())
+        .merge(protection::build_routes())
         .merge(reports::build_routes())
         .merge(retention::build_routes())
         .route_layer(middleware::map_request_with_state(

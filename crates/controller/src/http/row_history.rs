@@ -172,8 +172,13 @@ impl Controller {
             (_, Some(until)) if until < start => {
                 return Err(retention.refuse_early_time(tenant, until, now));
             }
+            (_, Some(until)) if until < branch.history_start.time => {
+                let start = branch.history_start.time;
+                return Err(catalog::Refusal::HiddenHistory { start }.into());
+            }
             _ => {}
         }
+        let start = start.max(branch.history_start.time);
         let find_cut = |time: Timestamp| {
             let segment = tenant.find_segment(branch, time);
             let through_lsn = segment.end.unwrap_or(head_lsn);

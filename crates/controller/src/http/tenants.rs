@@ -52,6 +52,7 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
             page_reads_per_second: settings.page_reads_per_second,
             idle_timeout_seconds: settings.idle_timeout.map(|timeout| timeout.as_secs()),
             early_lock_release: settings.early_lock_release,
+            allowed_addresses: Some(settings.allowed_addresses.format_networks()),
             unlogged_tables: Some(match settings.unlogged_tables {
                 types::UnloggedTables::Logged => api::UnloggedTables::Logged,
                 types::UnloggedTables::Ephemeral => api::UnloggedTables::Ephemeral,
@@ -203,9 +204,17 @@ async fn create_token(
     idempotency: Idempotency,
     Body(body): Body<api::CreateToken>,
 ) -> HttpResult<Json<api::TenantToken>> {
-    let scope = match body.scope {
-        api::TokenScope::Tenant => TokenScope::Tenant,
-        api::TokenScope::Branches => TokenScope::Branches,
+    let scope = match (body.scope, &body.from, body.after.as_deref()) {
+        (api::TokenScope::Tenant, None, None) => TokenScope::Tenant,
+        (api::TokenScope::Branches, None, None) => TokenScope::Branches,
+        (api::TokenScope::Branches, Some(source), after) => {
+            let source = check_name(source)?;
+            tokens::find_restricted_scope(&controller, &path.tenant, &source, after).await?
+        }
+        _ => {
+            let message = "--from needs --scope branches, and --after needs --from";
+            return Err(Error::new_invalid_value(message).into());
+        }
     };
     let token = tokens::create_token(
         &controller,

@@ -9,6 +9,7 @@ use super::{
 use crate::{history_leases::HistoryLease, jobs::JobContext};
 use api::time::parse_time;
 use axum::response::Response;
+use catalog::{HistoryStart, Refusal};
 use control_protocol::ClusterView;
 use control_protocol::error::{Error, Result};
 use types::changes::{CommitSelection, SessionFilter};
@@ -67,6 +68,7 @@ async fn undo_commits(
         .read_expected_tenant(&path.tenant, &request)
         .await?;
     let branch = tenant.resolve_live_branch(&branch_name, &request)?;
+    check_history_start(tenant.get_live_branch(branch)?.history_start, &selection)?;
     let is_repeatable = idempotency.has_key() && body.mode == api::UndoMode::Apply;
     // A repetition must reach this branch's ledger, also once another branch has the name.
     if is_repeatable && request.expected.branch.is_none() {
@@ -107,6 +109,17 @@ async fn undo_commits(
     let lease = HistoryLease::acquire(&controller.0, tenant.id).await;
     let context = JobContext::new(controller.0, tenant, request.authority, Some(lease));
     Ok(stream_job(context, branch, Task::Undo(task.into())).await?)
+}
+
+fn check_history_start(start: HistoryStart, selection: &CommitSelection) -> Result<()> {
+    let is_hidden = match selection {
+        CommitSelection::Commits(lsns) => lsns.iter().any(|lsn| *lsn <= start.lsn),
+        _ => selection.get_since().is_none_or(|since| since < start.time),
+    };
+    if is_hidden && start.is_limited() {
+        return Err(Refusal::HiddenHistory { start: start.time }.into());
+    }
+    Ok(())
 }
 
 fn check_options(database: &str, body: &api::Undo) -> Result<()> {

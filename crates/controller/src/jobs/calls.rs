@@ -97,6 +97,10 @@ async fn open_database(
                 .await?
         }
     };
+    if job.is_write && lsn.is_none() && database.route.spec.is_read_only {
+        let message = "the branch is read-only; run `bunting branch unprotect` first";
+        return Err(Error::new(api::ErrorCode::Forbidden, message));
+    }
     let (database_id, route) = (rand::random(), database.route.clone());
     job.databases.lock().insert(database_id, database);
     Ok((database_id, route))

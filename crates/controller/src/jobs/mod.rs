@@ -38,6 +38,8 @@ pub struct JobContext {
     pub tenant: Arc<TenantRecord>,
     authority: Authority,
     lease: Option<HistoryLease>,
+    /// The job commits changes on its branch.
+    is_write: bool,
     databases: Mutex<HashMap<u64, ServiceDatabase>>,
 }
 
@@ -68,6 +70,7 @@ impl JobContext {
             tenant,
             authority,
             lease,
+            is_write: false,
             databases: Mutex::default(),
         }
     }
@@ -97,11 +100,12 @@ impl JobContext {
 
     /// Returns chunks of whole JSON lines. Dropping the receiver cancels the job, whose end drops `permit`.
     pub async fn start_job(
-        self,
+        mut self,
         branch: BranchId,
         task: Task,
         permit: impl Send + 'static,
     ) -> Result<mpsc::Receiver<Bytes>> {
+        self.is_write = matches!(&task, Task::Undo(undo) if undo.mode == api::UndoMode::Apply);
         let context = Arc::new(self);
         let registration = Registration(rand::random());
         JOBS.lock().insert(registration.0, context.clone());

@@ -11,7 +11,8 @@ BEGIN
             UNION ALL
             SELECT 'FUNCTION ' || oid::regprocedure, proacl
             FROM pg_proc JOIN pg_depend ON (classid, objid) = (pg_proc.tableoid, oid)
-            WHERE proname = 'pg_stat_statements_reset' AND refobjid = pg_extension.oid AND deptype = 'e'
+            WHERE (proname = 'pg_stat_statements_reset' OR extname IN ('amcheck', 'pgstattuple'))
+                AND refobjid = pg_extension.oid AND deptype = 'e'
         ) objects (object, privileges), aclexplode(privileges)
         WHERE grantee = ANY (ARRAY{oids}::oid[]) AND grantor = current_user::regrole
     LOOP

@@ -23,6 +23,7 @@ impl Router {
             tenant_name: route.tenant.clone(),
             branch_name: route.branch.clone(),
             time,
+            client_address: Some(peer),
         };
         let deadline = Instant::now() + REPEATED_ERROR_TIMEOUT;
         loop {
@@ -31,7 +32,7 @@ impl Router {
                     self.node.directory.call_controller(&request).await?;
                 let spec = Arc::new(spec);
                 tokio::select! {
-                    result = self.request_admission(&spec, true, Some(grant)) => result,
+                    result = self.request_admission(&spec, true, peer, Some(grant)) => result,
                     () = self.wait_for_long_silence(&spec) => {
                         Err(ErrorKind::Unavailable.with_message("its compute host does not answer"))
                     }

@@ -70,6 +70,7 @@ impl Controller {
         ids: [BranchId; 2],
     ) -> Result<()> {
         let promotion = Promotion {
+            reset_time: None,
             request: ClientRequest {
                 operation,
                 authority: Authority::Tenant,
