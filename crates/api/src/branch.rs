@@ -18,6 +18,9 @@ pub struct Branch {
     /// The log position at which the branch starts.
     pub lsn: String,
     pub url: String,
+    /// Its clients share a few backends, one transaction at a time.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub pooled_url: String,
     #[serde(default)]
     pub postgres_major_version: u32,
     /// The time of the last commit that the branch inherited.

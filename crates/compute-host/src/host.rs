@@ -47,6 +47,7 @@ pub struct Host {
     pub copy_starts: StartLimit,
     pub wakes: StartLimit,
     pub snapshots: Snapshots,
+    pub poolers: crate::pooling::Poolers,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
     pub succession: Succession,
@@ -103,6 +104,7 @@ impl Host {
             copy_starts: StartLimit::for_copies(options.concurrent_copy_starts),
             wakes: StartLimit::for_wakes(),
             snapshots: Snapshots::default(),
+            poolers: Default::default(),
             log_threads: start_log_threads(
                 &node.client,
                 options.log_threads,

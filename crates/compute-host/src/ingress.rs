@@ -22,7 +22,7 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
     let (acceptor, secrets) = SecretRecorder::create_acceptor(incoming.get_tls_acceptor().config());
     *incoming.get_tls_acceptor() = acceptor;
     let mut stream = incoming.authenticate_peer().await?;
-    let request: ConnectClient = ingress::read_value(&mut stream).await?;
+    let mut request: ConnectClient = ingress::read_value(&mut stream).await?;
     if let Some(login) = request.service {
         return crate::service_sessions::serve_session(host, stream, request.spec, login).await;
     }
@@ -37,13 +37,42 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
         let socket_path = guard.as_ref().map(|guard| &*guard.socket_path);
         return hand_over_client(stream, secrets, socket_path, None).await;
     }
+    let pooled_branch = request.pooled_branch.take();
     let guard = acquire_guard(host, request).await;
     if let Ok(guard) = &guard {
         guard.record_client();
     }
+    let guard = match (guard, pooled_branch) {
+        (Ok(guard), Some(name)) => {
+            return Box::pin(serve_pooled_client(host, stream, secrets, guard, name)).await;
+        }
+        (guard, _) => guard,
+    };
     let socket_path = guard.as_ref().map(|guard| guard.get_socket_path());
     let session_socket_path = host.session_socket_path.as_deref();
     hand_over_client(stream, secrets, socket_path, session_socket_path).await
+}
+
+async fn serve_pooled_client(
+    host: &Arc<Host>,
+    mut stream: Stream,
+    secrets: Arc<SecretRecorder>,
+    guard: ComputeGuard,
+    branch_name: String,
+) -> anyhow::Result<()> {
+    let admission = Admission {
+        socket_path: None,
+        session_socket_path: None,
+        accepts_timestamps: false,
+    };
+    ingress::write_value(&mut stream, &rpc::Result::Ok(admission)).await?;
+    let (relay, startup) = ingress::accept_relay(&mut stream).await?;
+    match crate::pooling::serve_client(host, guard, branch_name, stream, &startup).await? {
+        Some((guard, stream)) => {
+            pass_relayed_client(stream, secrets, guard.get_socket_path(), relay, &startup).await
+        }
+        None => Ok(()),
+    }
 }
 
 /// Sends the admission or the refusal, and passes a relayed client to the postmaster at `socket_path`.
@@ -67,6 +96,16 @@ async fn hand_over_client(
     let Ok((relay, startup)) = ingress::accept_relay(&mut stream).await else {
         return Ok(());
     };
+    pass_relayed_client(stream, secrets, socket_path, relay, &startup).await
+}
+
+async fn pass_relayed_client(
+    stream: Stream,
+    secrets: Arc<SecretRecorder>,
+    socket_path: &Path,
+    relay: ingress::RelaySession,
+    startup: &[u8],
+) -> anyhow::Result<()> {
     let connection = match stream {
         Either::Left(socket) => Connection::Cleartext(socket),
         Either::Right(tls) => match *tls {
@@ -86,7 +125,7 @@ async fn hand_over_client(
     };
     let postmaster = connect_postmaster(socket_path).await?;
     let mut session = connection
-        .pass_socket(&startup, relay.client_address, timestamps, postmaster)
+        .pass_socket(startup, relay.client_address, timestamps, postmaster)
         .await?;
     Ok(session.wait_for_acknowledgement().await?)
 }
@@ -122,6 +161,9 @@ fn read_parent_pid(pid: u32) -> Option<u32> {
 
 /// Returns once the postmaster has handled the packet, as libpq expects.
 pub async fn cancel_query(host: &Host, request: CancelQuery) -> rpc::Result<()> {
+    if let Some(result) = host.poolers.cancel_query(&request).await {
+        return result.map_err(|error| ErrorKind::Unavailable.with_message(error));
+    }
     let refuse_backend =
         || ErrorKind::NotFound.with_message(format!("no backend has ID {}", request.backend_pid));
     let postmaster_pid = read_parent_pid(request.backend_pid).ok_or_else(refuse_backend)?;

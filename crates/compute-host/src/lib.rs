@@ -17,6 +17,7 @@ mod metering;
 mod moves;
 mod options;
 mod passed_sessions;
+mod pooling;
 mod postgres;
 mod readiness;
 mod server;

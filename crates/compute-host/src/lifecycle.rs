@@ -206,6 +206,8 @@ impl Run<'_> {
             }
             () = self.compute.wait_for_stop_request(StopMode::Suspend) => {}
         }
+        let key = self.compute.get_spec().branch.log.key;
+        let _pause = self.host.poolers.pause_pools(key).await;
         self.run_shutdown_step(server.shut_down(&self.log)).await
     }
 

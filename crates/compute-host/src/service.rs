@@ -97,6 +97,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.load.apply_reservation(&request.reservation))
         })
         .add_route(host.clone(), |host, request: PurgeBranches| async move {
+            host.poolers.end_pools(|key| request.covers_branch(key));
             let result = host
                 .storage
                 .purge_branches(|key| request.covers_branch(key));

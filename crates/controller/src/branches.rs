@@ -17,7 +17,7 @@ use control_protocol::{
 use futures::TryFutureExt;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use types::Timestamp;
-use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
+use types::names::{DEFAULT_DATABASE, INSTANT_SEPARATOR, OWNER_ROLE, POOLED_SUFFIX};
 
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,7 +40,13 @@ pub fn describe_branch(
         parent: source.map(|source| source.name.clone()),
         parent_id: branch.source.map(|id| id.to_string()),
         lsn: branch.start.lsn.to_string(),
-        url: build_url(controller, tenant, branch),
+        url: build_url(controller, tenant, branch, ""),
+        pooled_url: build_url(
+            controller,
+            tenant,
+            branch,
+            &format!("{INSTANT_SEPARATOR}{POOLED_SUFFIX}"),
+        ),
         postgres_major_version: tenant.postgres_major_version.into(),
         last_inherited_commit: last_commit.map(|time| time.to_string()),
         created_at: branch.created_at.to_string(),
@@ -78,7 +84,12 @@ pub fn describe_branches(
 }
 
 /// The route is part of the user name, which every client and pooler can send.
-fn build_url(controller: &Controller, tenant: &TenantRecord, branch: &BranchRecord) -> String {
+fn build_url(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    suffix: &str,
+) -> String {
     let addresses = controller.options.proxy_addresses.iter();
     let address = addresses.min_by_key(|address| compute_hash(tenant.id.0, address));
     let address = crate::dns::issue_address(controller, &tenant.name, &branch.name)
@@ -89,7 +100,7 @@ fn build_url(controller: &Controller, tenant: &TenantRecord, branch: &BranchReco
             .parse()
             .is_ok_and(|address: SocketAddr| address.ip().is_loopback());
     format!(
-        "postgresql://{OWNER_ROLE}.{}.{}:{}@{address}/{DEFAULT_DATABASE}{}",
+        "postgresql://{OWNER_ROLE}.{}.{}{suffix}:{}@{address}/{DEFAULT_DATABASE}{}",
         tenant.name,
         branch.name,
         tenant.derive_password(branch).0,

@@ -3,6 +3,7 @@
 //! `tests/mutations.rs` runs each target on seeded mutations, and `scripts/fuzz` runs it under
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
 
+mod addresses;
 mod frames;
 mod page;
 mod page_channel;
@@ -40,7 +41,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 13] = [
+const TARGETS: [Target; 14] = [
     Target {
         name: "page",
         check_properties: page::check_page,
@@ -70,6 +71,12 @@ const TARGETS: [Target; 13] = [
         check_properties: tuples::check_page,
         fixed_allocation_bytes: PAGE_BUFFER_BYTES,
         build_seeds: tuples::build_seeds,
+    },
+    Target {
+        name: "addresses",
+        check_properties: addresses::check_list,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: addresses::build_seeds,
     },
     Target {
         name: "time",

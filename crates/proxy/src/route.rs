@@ -2,12 +2,14 @@
 //!
 //! The route is the suffix of the user name `ROLE.TENANT.BRANCH`, the value of the setting
 //! `bunting.route`, or that of the TLS server name. Tenant and branch names contain no dot,
-//! so a role's name may contain any. `BRANCH~TIME` names a past instant of the branch.
+//! so a role's name may contain any. `BRANCH~TIME` names a past instant of the branch, and `BRANCH~pooled` its pool.
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
 use types::Timestamp;
-use types::names::{INSTANT_SEPARATOR, OWNER_ROLE, ROUTE_PARAMETER, parse_instant_suffix};
+use types::names::{
+    INSTANT_SEPARATOR, OWNER_ROLE, POOLED_SUFFIX, ROUTE_PARAMETER, parse_instant_suffix,
+};
 
 /// The length and the protocol version.
 const HEADER_BYTES: usize = 8;
@@ -24,6 +26,7 @@ pub struct Route {
     pub branch: String,
     /// The instant of a read-only session.
     pub time: Option<Timestamp>,
+    pub is_pooled: bool,
 }
 
 impl Route {
@@ -32,6 +35,7 @@ impl Route {
             tenant,
             branch,
             time: None,
+            is_pooled: false,
         }
     }
 
@@ -46,8 +50,10 @@ impl Route {
                 ))
             })
         };
+        let is_pooled = suffix.is_some_and(|it| it.eq_ignore_ascii_case(POOLED_SUFFIX));
         Ok(Self {
-            time: suffix.map(parse_time).transpose()?,
+            is_pooled,
+            time: suffix.filter(|_| !is_pooled).map(parse_time).transpose()?,
             tenant: node::parse_name(tenant).map_err(Refusal::new_rejection)?,
             branch: node::parse_name(branch).map_err(Refusal::new_rejection)?,
         })
@@ -123,7 +129,8 @@ fn resolve_user<'a>(
         (Ok((role, route)), Some(setting))
             if route == setting || setting.time.is_none() && route.has_same_branch(&setting) =>
         {
-            Ok((role, route))
+            let is_pooled = route.is_pooled || setting.is_pooled;
+            Ok((role, Route { is_pooled, ..route }))
         }
         (Ok((role, route)), Some(setting))
             if role == OWNER_ROLE.as_bytes() || route.tenant == setting.tenant =>

@@ -130,7 +130,8 @@ impl Router {
         let admit_at_successor = async {
             let successor = self.takeovers.wait_for_successor(&spec).await;
             self.specs.insert(route.clone(), successor.clone());
-            self.request_admission(&successor, false, peer, None).await
+            self.request_admission(route, &successor, false, peer, None)
+                .await
         };
         if let Some(successor) = self.takeovers.find_successor(&spec) {
             self.specs.insert(route.clone(), successor);
@@ -361,13 +362,14 @@ impl Router {
             }
         };
         tokio::select! {
-            result = self.request_admission(spec, may_start, peer, None) => result,
+            result = self.request_admission(route, spec, may_start, peer, None) => result,
             error = wait_for_move => Err(error),
         }
     }
 
     async fn request_admission(
         &self,
+        route: &Route,
         spec: &Arc<ComputeSpec>,
         may_start: bool,
         peer: IpAddr,
@@ -377,6 +379,7 @@ impl Router {
             let mut stream = self.node.client.open_stream(&spec.host.address).await?;
             let request = ConnectClient {
                 service: None,
+                pooled_branch: route.is_pooled.then(|| route.branch.clone()),
                 instant,
                 spec: ComputeSpec::clone(spec),
                 may_start,

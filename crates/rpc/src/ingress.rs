@@ -34,6 +34,9 @@ pub struct ConnectClient {
     pub spec: ComputeSpec,
     /// If false, a compute that does not run is not started and the reply is `NotOpen`.
     pub may_start: bool,
+    /// For the pooled URL: the branch's name. A host of an earlier release gives the client a session of its own.
+    #[serde(default)]
+    pub pooled_branch: Option<String>,
     /// Present if the request is for a client, whom the tenant's allowed addresses may refuse.
     #[serde(default)]
     pub client_address: Option<std::net::IpAddr>,

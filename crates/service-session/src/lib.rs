@@ -108,6 +108,7 @@ pub async fn request_admission(
     login: ServiceLogin,
 ) -> Result<Stream> {
     let request = ConnectClient {
+        pooled_branch: None,
         client_address: None,
         spec: spec.clone(),
         may_start: true,

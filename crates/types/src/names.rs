@@ -17,6 +17,8 @@ pub const SERVICE_ROLE: &str = "pg_bunting_service";
 pub const ROUTE_PARAMETER: &str = "bunting.route";
 /// In a route, separates the branch from the instant of a read-only session. No name contains it.
 pub const INSTANT_SEPARATOR: char = '~';
+/// Follows that separator in the pooled URL.
+pub const POOLED_SUFFIX: &str = "pooled";
 
 /// Returns `main~20270106T130509_120000Z`, which needs no escaping in a URL and has no dot.
 pub fn format_instant_name(branch: &str, time: crate::Timestamp) -> String {

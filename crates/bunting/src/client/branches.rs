@@ -59,6 +59,9 @@ pub enum BranchCommand {
         tenant: String,
         #[arg(default_value = api::DEFAULT_BRANCH)]
         branch: String,
+        /// Print the URL whose clients share a few backends, one transaction at a time
+        #[arg(long, conflicts_with = "at")]
+        pooled: bool,
         /// Read the branch as of this time, with no restore
         #[arg(long, value_name = "TIME")]
         at: Option<String>,
@@ -231,10 +234,19 @@ pub async fn run_branch_command(
             &service.get_resource(&branch.build_path(&[])).await?,
             output,
         ),
-        BranchCommand::Url { tenant, branch, at } => {
+        BranchCommand::Url {
+            tenant,
+            branch,
+            at,
+            pooled,
+        } => {
             let name = BranchName { tenant, branch };
             let Some(at) = at else {
-                let branch: api::Branch = service.get_resource(&name.build_path(&["url"])).await?;
+                let mut branch: api::Branch =
+                    service.get_resource(&name.build_path(&["url"])).await?;
+                if pooled {
+                    branch.url.clone_from(&branch.pooled_url);
+                }
                 return output.print_result(&branch, || branch.url.clone());
             };
             let instant: api::BranchInstant = service

@@ -3,6 +3,7 @@
 
 mod drivers;
 mod migrations;
+mod pooled_url;
 mod pooler;
 mod programs;
 mod psql_command;

@@ -189,6 +189,12 @@ impl TransactionMonitor {
     }
 }
 
+pub async fn connect_to_fallback_database(
+    socket_directory: &Path,
+) -> Result<Client, tokio_postgres::Error> {
+    connect_as_admin(socket_directory, FALLBACK_DATABASE).await
+}
+
 pub(super) async fn connect_as_admin(
     socket_directory: &Path,
     database: &str,

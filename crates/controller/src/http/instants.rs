@@ -40,6 +40,7 @@ async fn get_instant(
     // The user name ends at the colon before the password.
     let [live_end, instant_end] =
         [name, &format_instant_name(name, request.time)].map(|name| format!(".{name}:"));
+    branch.pooled_url.clear();
     branch.url = branch.url.replacen(&live_end, &instant_end, 1);
     Ok(Json(api::BranchInstant {
         branch,

@@ -32,7 +32,7 @@ impl Router {
                     self.node.directory.call_controller(&request).await?;
                 let spec = Arc::new(spec);
                 tokio::select! {
-                    result = self.request_admission(&spec, true, peer, Some(grant)) => result,
+                    result = self.request_admission(route, &spec, true, peer, Some(grant)) => result,
                     () = self.wait_for_long_silence(&spec) => {
                         Err(ErrorKind::Unavailable.with_message("its compute host does not answer"))
                     }
