@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use pooler::Pooler;
 use roles::RoleReader;
 use rpc::{Stream, ingress::CancelQuery};
-use rustix::process::Signal;
+use rustix::process::{Resource, Signal, getrlimit};
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
@@ -24,11 +24,14 @@ use std::{
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    sync::OnceCell,
+    sync::{OnceCell, Semaphore},
 };
 use types::BranchKey;
 
 const BRANCH_POOL_COUNT_MAX: usize = 32;
+/// The rest of the host's descriptors stay available to its computes.
+const DESCRIPTOR_PERCENT_MAX: u64 = 90;
+const DESCRIPTORS_PER_CLIENT: u64 = 2;
 /// A pool stays for this long after a client, for applications that connect for each request.
 const LINGER_DURATION: Duration = Duration::from_secs(10);
 /// A transaction that stays open for longer is aborted by a clean stop.
@@ -67,10 +70,24 @@ struct BranchPools {
     pools: Vec<Weak<Pool>>,
 }
 
-#[derive(Default)]
 pub struct Poolers {
+    client_permits: Semaphore,
     branches: Mutex<HashMap<BranchKey, BranchPools>>,
     by_cancel_key: Mutex<HashMap<CancelKey, Arc<Pooler>>>,
+}
+
+impl Default for Poolers {
+    fn default() -> Self {
+        let descriptor_limit = getrlimit(Resource::Nofile)
+            .current
+            .unwrap_or(u32::MAX.into());
+        let client_count = descriptor_limit / 100 * DESCRIPTOR_PERCENT_MAX / DESCRIPTORS_PER_CLIENT;
+        Self {
+            client_permits: Semaphore::new(client_count as usize),
+            branches: Mutex::default(),
+            by_cancel_key: Mutex::default(),
+        }
+    }
 }
 
 /// The pools hold new transactions until this is dropped.
@@ -174,6 +191,10 @@ pub async fn serve_client(
         );
         return refuse(client, "08004", message).await;
     }
+    let Ok(permit) = host.poolers.client_permits.try_acquire() else {
+        let message = "the compute host's limit of open files allows no more pooled clients";
+        return refuse(client, "53300", message.to_owned()).await;
+    };
     let branch = guard.get_status().key;
     let roles = host.poolers.get_role_reader(branch);
     let verifier = roles.read_verifier(&guard, &login.role, Some(&login.database));
@@ -211,6 +232,7 @@ pub async fn serve_client(
     };
     let relay = clients::relay_client(&host.poolers, pooler, client, startup);
     let result = pooler.ended.run_until_cancelled(relay).await;
+    drop(permit);
     let linger = tokio::time::sleep(LINGER_DURATION);
     pooler.ended.run_until_cancelled(linger).await;
     result.transpose()?;
