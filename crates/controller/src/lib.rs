@@ -192,6 +192,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
             .run_until_cancelled(prepare)
             .await
             .transpose()?;
+        dns::wait_for_label_key(&controller).await;
         tasks::spawn_critical_loop("node discovery", health::watch_nodes(controller.clone()));
         tasks::spawn_critical_loop(
             "the template builder",
@@ -215,6 +216,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         node.serve_requests(router, None).await
     };
     let api = async {
+        dns::wait_for_label_key(&controller).await;
         wait_for_discovery(&controller).await;
         http::serve_api(controller.clone(), listener, tls).await
     };

@@ -65,16 +65,8 @@ pub async fn create_token(
     request: ClientRequest,
 ) -> Result<String> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
-    let token = {
-        let key = blake3::derive_key(
-            "bunting tenant token",
-            controller
-                .options
-                .node
-                .cluster_secret
-                .expose_value()
-                .as_bytes(),
-        );
+    let derive_token = |secret: &str| {
+        let key = blake3::derive_key("bunting tenant token", secret.as_bytes());
         // The start of a repeated request can differ.
         let kind = match scope {
             TokenScope::CopiesOf { .. } => TokenScope::Branches,
@@ -89,14 +81,21 @@ pub async fn create_token(
             &blake3::keyed_hash(&key, input.as_bytes()).to_hex()[..2 * TOKEN_SECRET_BYTES]
         )
     };
-    let (hash, generation) = (*hash_token(&token).as_bytes(), tenant.token_generation);
+    let (secret, accepted_secret) = controller.options.node.get_secrets();
+    // During a rotation, a controller with the other secret may have run an earlier attempt.
+    let tokens = Vec::from_iter(
+        std::iter::once(secret)
+            .chain(accepted_secret)
+            .map(derive_token),
+    );
+    let (hash, generation) = (*hash_token(&tokens[0]).as_bytes(), tenant.token_generation);
     let update = controller.update_once(&tenant, request, None, move |record| {
         record.add_token(hash, scope, generation)
     });
-    if !update.await?.tokens.contains_key(&hash) {
-        return Err(Refusal::RemovedResult { subject: "token" }.into());
-    }
-    Ok(token)
+    let record = update.await?;
+    let is_stored = |token: &String| record.tokens.contains_key(hash_token(token).as_bytes());
+    let token = tokens.into_iter().find(is_stored);
+    Ok(token.ok_or(Refusal::RemovedResult { subject: "token" })?)
 }
 
 /// Returns once no controller accepts any of the tenant's tokens.

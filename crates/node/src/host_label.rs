@@ -1,10 +1,11 @@
 //! The first label of a branch's DNS name. No I/O.
 //!
 //! Tenant and branch names are case-sensitive and too long for one label, so the label holds keyed
-//! hashes of both, and a tag. Without the cluster secret, nobody can derive or forge one.
+//! hashes of both, and a tag. Without the key, nobody can derive or forge one.
 
 use data_encoding::BASE32_DNSSEC;
 use std::fmt;
+use tokio::sync::watch;
 
 pub type TenantHash = [u8; 8];
 
@@ -22,15 +23,38 @@ impl fmt::Display for HostLabel {
     }
 }
 
+/// Clones share the key.
 #[derive(Clone)]
-pub struct HostLabelKey([u8; 32]);
+pub struct HostLabelKey(watch::Sender<KeyState>);
+
+struct KeyState {
+    bytes: [u8; 32],
+    is_loaded: bool,
+}
 
 impl HostLabelKey {
+    /// Returns the key of a cluster that has stored none yet.
     pub fn from_secret(cluster_secret: &str) -> Self {
-        Self(blake3::derive_key(
-            "bunting host label 1",
-            cluster_secret.as_bytes(),
-        ))
+        Self(watch::Sender::new(KeyState {
+            bytes: blake3::derive_key("bunting host label 1", cluster_secret.as_bytes()),
+            is_loaded: false,
+        }))
+    }
+
+    pub(crate) fn get_bytes(&self) -> [u8; 32] {
+        self.0.borrow().bytes
+    }
+
+    pub(crate) fn install_stored_key(&self, bytes: [u8; 32]) {
+        self.0.send_replace(KeyState {
+            bytes,
+            is_loaded: true,
+        });
+    }
+
+    /// Until this returns, the key is wrong if the cluster secret has ever changed.
+    pub async fn wait_until_loaded(&self) {
+        drop(self.0.subscribe().wait_for(|state| state.is_loaded).await);
     }
 
     pub fn hash_tenant(&self, tenant_name: &str) -> TenantHash {
@@ -62,7 +86,7 @@ impl HostLabelKey {
     }
 
     fn compute_hash<const LENGTH: usize>(&self, parts: &[&[u8]]) -> [u8; LENGTH] {
-        blake3::keyed_hash(&self.0, &parts.concat())
+        blake3::keyed_hash(&self.get_bytes(), &parts.concat())
             .as_bytes()
             .as_chunks()
             .0[0]

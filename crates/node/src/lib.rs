@@ -4,6 +4,7 @@ mod directory;
 mod format_upgrade;
 mod heartbeat_history;
 mod host_label;
+mod host_label_object;
 mod identity_object;
 mod memory;
 mod options;
@@ -103,7 +104,10 @@ impl Node {
     pub async fn start(role: Role, options: NodeOptions) -> anyhow::Result<Self> {
         init_logging(options.log_format);
         let format = ClusterFormat::new(FormatVersion::V2);
-        let credentials = rpc::Credentials::from_secret(options.cluster_secret.expose_value())?
+        let (secret, accepted_secret) = options.get_secrets();
+        let claim = store_claim::StoreClaim::from_secrets(secret, accepted_secret);
+        let host_labels = HostLabelKey::from_secret(secret);
+        let credentials = rpc::Credentials::from_secrets(secret, accepted_secret)?
             .with_loopback_encryption(options.encrypt_loopback)
             .with_format(format.clone())
             .with_zone(&options.zone);
@@ -126,7 +130,6 @@ impl Node {
             client: client.clone(),
             own_address: address.clone(),
         };
-        let claim = store_claim::StoreClaim::from_secret(options.cluster_secret.expose_value());
         let (objects, store_id, store_gates) =
             store_identity::connect_store(prober, claim, role, &data_directory, &format)?;
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
@@ -152,7 +155,7 @@ impl Node {
             client,
             credentials,
             format,
-            host_labels: HostLabelKey::from_secret(options.cluster_secret.expose_value()),
+            host_labels,
             objects,
             timeouts: if options.short_timeouts {
                 Timeouts::SHORT
@@ -175,6 +178,7 @@ impl Node {
             tasks::spawn_critical_loop("the store's clock", node.clone().watch_store_clock());
             tasks::spawn_critical_task("the format upgrade", node.clone().upgrade_format());
         }
+        node.load_host_label_key();
         node.resume_pending_uploads();
         Ok(node)
     }

@@ -32,6 +32,9 @@ pub struct NodeOptions {
     /// The random secret, at least 16 bytes, that authenticates and encrypts traffic between nodes
     #[arg(long, env = "BUNTING_CLUSTER_SECRET", hide_env_values = true)]
     pub cluster_secret: Secret,
+    /// Another secret that peers may use, while the cluster secret is rotated
+    #[arg(long, env = "BUNTING_ACCEPTED_CLUSTER_SECRET", hide_env_values = true)]
+    pub accepted_cluster_secret: Option<Secret>,
     /// Use TLS between nodes on loopback too, as on every other address. It is off because it costs
     /// CPU time; turn it on to test or measure the path between machines on one (journal/socket-passing.md)
     #[arg(long, env = "BUNTING_ENCRYPT_LOOPBACK")]
@@ -45,6 +48,20 @@ pub struct NodeOptions {
     pub log_format: LogFormat,
     #[command(flatten)]
     pub object_store: ObjectStoreOptions,
+}
+
+impl NodeOptions {
+    /// Returns the cluster secret, and the accepted one. An empty variable counts as unset.
+    pub fn get_secrets(&self) -> (&str, Option<&str>) {
+        let accepted = self
+            .accepted_cluster_secret
+            .as_ref()
+            .map(Secret::expose_value);
+        (
+            self.cluster_secret.expose_value(),
+            accepted.filter(|secret| !secret.is_empty()),
+        )
+    }
 }
 
 /// A string that `Debug` does not print.

@@ -16,8 +16,8 @@ const ED25519_PKCS8_HEADER: &[u8] =
 /// Every node derives the same TLS key from the secret, so there are no certificates to distribute.
 #[derive(Clone)]
 pub struct Credentials {
-    pub(crate) challenge_key: [u8; 32],
-    tls_seed: [u8; 32],
+    /// This node proves the first, and accepts a peer that proves any.
+    pub(crate) secrets: Vec<SecretKeys>,
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) encrypts_loopback: bool,
@@ -26,26 +26,46 @@ pub struct Credentials {
     pub(crate) format: ClusterFormat,
 }
 
+/// What one secret yields.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub(crate) struct SecretKeys {
+    pub challenge_key: [u8; 32],
+    tls_seed: [u8; 32],
+}
+
 /// What a node passes to a child process that calls other nodes.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct CredentialKeys {
-    challenge_key: [u8; 32],
-    tls_seed: [u8; 32],
+    secrets: Vec<SecretKeys>,
     encrypts_loopback: bool,
     zone_id: [u8; 8],
 }
 
-impl Credentials {
-    pub fn from_secret(secret: &str) -> Result<Self> {
+impl SecretKeys {
+    fn derive(secret: &str) -> Result<Self> {
         if secret.len() < SECRET_BYTES_MIN {
             return Err(ErrorKind::InvalidRequest.with_message(format!(
                 "the cluster secret has {} bytes, but needs at least {SECRET_BYTES_MIN}",
                 secret.len()
             )));
         }
-        Self::from_keys(CredentialKeys {
+        Ok(Self {
             challenge_key: blake3::derive_key("bunting rpc 1 challenge", secret.as_bytes()),
             tls_seed: blake3::derive_key("bunting rpc 1 tls key", secret.as_bytes()),
+        })
+    }
+}
+
+impl Credentials {
+    pub fn from_secret(secret: &str) -> Result<Self> {
+        Self::from_secrets(secret, None)
+    }
+
+    /// Proves `secret`, and also accepts a peer that proves `accepted_secret`.
+    pub fn from_secrets(secret: &str, accepted_secret: Option<&str>) -> Result<Self> {
+        let secrets = std::iter::once(secret).chain(accepted_secret);
+        Self::from_keys(CredentialKeys {
+            secrets: secrets.map(SecretKeys::derive).collect::<Result<_>>()?,
             encrypts_loopback: false,
             zone_id: [0; 8],
         })
@@ -53,10 +73,9 @@ impl Credentials {
 
     pub fn from_keys(keys: CredentialKeys) -> Result<Self> {
         let (connector, acceptor) =
-            build_tls(&keys.tls_seed).map_err(|error| ErrorKind::Internal.with_message(error))?;
+            build_tls(&keys.secrets).map_err(|error| ErrorKind::Internal.with_message(error))?;
         Ok(Self {
-            challenge_key: keys.challenge_key,
-            tls_seed: keys.tls_seed,
+            secrets: keys.secrets,
             connector,
             acceptor,
             encrypts_loopback: keys.encrypts_loopback,
@@ -67,8 +86,7 @@ impl Credentials {
 
     pub fn export_keys(&self) -> CredentialKeys {
         CredentialKeys {
-            challenge_key: self.challenge_key,
-            tls_seed: self.tls_seed,
+            secrets: self.secrets.clone(),
             encrypts_loopback: self.encrypts_loopback,
             zone_id: self.zone_id,
         }
@@ -97,15 +115,20 @@ impl Credentials {
     }
 }
 
+/// The server presents the certificate of the first secret, and the client trusts that of each.
 fn build_tls(
-    seed: &[u8; 32],
+    secrets: &[SecretKeys],
 ) -> std::result::Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error>> {
-    let key = PrivatePkcs8KeyDer::from([ED25519_PKCS8_HEADER, seed].concat());
-    let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
-    let certificate =
-        rcgen::CertificateParams::new([TLS_SERVER_NAME.to_owned()])?.self_signed(&key_pair)?;
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(certificate.der().clone())?;
+    let (mut roots, mut identity) = (rustls::RootCertStore::empty(), None);
+    for secret in secrets {
+        let key = PrivatePkcs8KeyDer::from([ED25519_PKCS8_HEADER, &secret.tls_seed].concat());
+        let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
+        let certificate =
+            rcgen::CertificateParams::new([TLS_SERVER_NAME.to_owned()])?.self_signed(&key_pair)?;
+        roots.add(certificate.der().clone())?;
+        identity.get_or_insert((certificate, key));
+    }
+    let (certificate, key) = identity.ok_or("secrets must not be empty")?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?

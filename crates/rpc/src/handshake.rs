@@ -1,6 +1,6 @@
 //! Connection set-up: a cleartext preamble, TLS unless on loopback, then a mutual challenge.
 
-use crate::{Credentials, traffic::PeerZone};
+use crate::{Credentials, credentials::SecretKeys, traffic::PeerZone};
 use std::{io, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -138,19 +138,22 @@ async fn exchange_proofs(
     peer_role: &[u8; 6],
 ) -> io::Result<PeerZone> {
     let binding = export_channel_binding(stream).map_err(io::Error::other)?;
-    let compute_proof = |role: &[u8], prover_nonce: &[u8], verifier_nonce: &[u8]| {
-        let input = [role, prover_nonce, verifier_nonce, &binding].concat();
-        blake3::keyed_hash(&credentials.challenge_key, &input)
-    };
+    let compute_proof =
+        |secret: &SecretKeys, role: &[u8], prover_nonce: &[u8], verifier_nonce: &[u8]| {
+            let input = [role, prover_nonce, verifier_nonce, &binding].concat();
+            blake3::keyed_hash(&secret.challenge_key, &input)
+        };
     let mut own_nonce: [u8; 32] = rand::random();
     let own_version = FormatVersion::NEWEST.0.to_le_bytes();
     let prefix = [&credentials.zone_id[..], &FORMAT_MARKER, &own_version].concat();
     own_nonce[..prefix.len()].copy_from_slice(&prefix);
     let peer_nonce = exchange_values(stream, &own_nonce).await?;
-    let own_proof = compute_proof(own_role, &own_nonce, &peer_nonce);
+    let own_proof = compute_proof(&credentials.secrets[0], own_role, &own_nonce, &peer_nonce);
     let peer_proof = exchange_values(stream, own_proof.as_bytes()).await?;
     // `blake3::Hash` compares in constant time.
-    if compute_proof(peer_role, &peer_nonce, &own_nonce) != peer_proof {
+    let is_proven =
+        |secret| compute_proof(secret, peer_role, &peer_nonce, &own_nonce) == peer_proof;
+    if !credentials.secrets.iter().any(is_proven) {
         return Err(io::Error::other("the peer has a different cluster secret"));
     }
     let peer_version = peer_nonce[credentials.zone_id.len()..]

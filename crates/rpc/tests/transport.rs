@@ -228,3 +228,35 @@ async fn peer_below_the_format_version_of_the_cluster_is_refused() {
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn adjacent_steps_of_a_rotation_accept_each_other() {
+    const NEW: &str = "the secret after a rotation";
+    let steps = [
+        (SECRET, None),
+        (SECRET, Some(NEW)),
+        (NEW, Some(SECRET)),
+        (NEW, None),
+    ];
+    let steps =
+        steps.map(|(secret, accepted)| Credentials::from_secrets(secret, accepted).unwrap());
+    for (server_index, server) in steps.iter().enumerate() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let router = Router::default().add_route((), async |(), Echo(bytes)| Ok(bytes));
+        tokio::spawn(router.serve_connections(listener, server.clone()));
+        for (client_index, client) in steps.iter().enumerate() {
+            for uses_tls in [false, true] {
+                let exported = Credentials::from_keys(client.export_keys()).unwrap();
+                let client = Client::new(exported.with_loopback_encryption(uses_tls));
+                let result = client.send_request(&address, &Echo(Bytes::new())).await;
+                let expected = server_index.abs_diff(client_index) <= 1;
+                assert_eq!(
+                    result.is_ok(),
+                    expected,
+                    "{client_index} to {server_index}: {result:?}"
+                );
+            }
+        }
+    }
+}

@@ -7,7 +7,7 @@ use hickory_proto::rr::{Name, RecordType};
 use test_cluster::{Branch, TestCluster, wait_for_value, wait_until};
 use tokio::net::UdpSocket;
 
-const DOMAIN: &str = "db.bunting.test";
+pub const DOMAIN: &str = "db.bunting.test";
 
 async fn send_query(server: &str, name: &str, record_type: RecordType) -> Message {
     let mut query = Message::query();
@@ -40,8 +40,18 @@ fn get_host_name(branch: &Branch) -> &str {
     address.split_once(':').unwrap().0
 }
 
+/// Returns the paths of the certificate and of its key.
+pub fn create_wildcard_certificate(cluster: &TestCluster) -> [String; 2] {
+    let certified = rcgen::generate_simple_self_signed([format!("*.{DOMAIN}")]).unwrap();
+    let directory = cluster.get_scratch_directory().display();
+    let [certificate, key] = ["pem", "key"].map(|suffix| format!("{directory}/wildcard.{suffix}"));
+    std::fs::write(&certificate, certified.cert.pem()).unwrap();
+    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    [certificate, key]
+}
+
 /// Connects to the first proxy with the branch's host name, and returns psql's output or error.
-async fn run_psql(cluster: &TestCluster, branch: &Branch, user: &str) -> String {
+pub async fn run_psql(cluster: &TestCluster, branch: &Branch, user: &str) -> String {
     let parameters = format!(
         "host={} hostaddr=127.0.0.1 port={} user={user} password={} dbname=app sslmode=verify-full sslrootcert={}",
         get_host_name(branch),
@@ -71,11 +81,7 @@ async fn branch_name_resolves_to_the_proxy_beside_its_compute() {
         .with_environment("BUNTING_SUCCESSOR_CPU_MILLICORES", 0)
         .start()
         .await;
-    let certified = rcgen::generate_simple_self_signed([format!("*.{DOMAIN}")]).unwrap();
-    let [certificate, key] =
-        ["wildcard.pem", "wildcard.key"].map(|name| cluster.get_scratch_directory().join(name));
-    std::fs::write(&certificate, certified.cert.pem()).unwrap();
-    std::fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    let [certificate, key] = create_wildcard_certificate(&cluster);
     for node in
         (1..=3).flat_map(|number| ["compute", "proxy"].map(|role| format!("{role}-{number}")))
     {
@@ -83,8 +89,8 @@ async fn branch_name_resolves_to_the_proxy_beside_its_compute() {
         let environment = [
             ("BUNTING_MACHINE", address),
             ("BUNTING_PUBLIC_ADDRESS", address),
-            ("BUNTING_TLS_CERTIFICATE", certificate.to_str().unwrap()),
-            ("BUNTING_TLS_KEY", key.to_str().unwrap()),
+            ("BUNTING_TLS_CERTIFICATE", &certificate),
+            ("BUNTING_TLS_KEY", &key),
         ];
         cluster.stop_node(&node).await;
         cluster

@@ -31,6 +31,7 @@ mod partial_failures;
 mod partitioned_controllers;
 mod provenance;
 mod repair_order;
+mod secret_rotation;
 mod self_checks;
 mod sessions;
 mod slow_links;

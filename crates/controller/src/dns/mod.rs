@@ -78,12 +78,23 @@ pub fn issue_address(
     ))
 }
 
+/// Returns once this controller derives the host names that the others do, or at shutdown.
+pub async fn wait_for_label_key(controller: &Controller) {
+    let node = &controller.node;
+    if controller.options.dns.branch_domain.is_some() {
+        node.shutdown
+            .run_until_cancelled(node.host_labels.wait_until_loaded())
+            .await;
+    }
+}
+
 /// Returns at shutdown, or at once without `--dns-listen`.
 pub async fn serve_zone(controller: Arc<Controller>) -> anyhow::Result<()> {
     let options = &controller.options.dns;
     let (Some(address), Some(domain)) = (options.dns_listen, &options.branch_domain) else {
         return Ok(());
     };
+    wait_for_label_key(&controller).await;
     let mut server = Server::new(zone::Zone {
         origin: domain.origin.clone(),
         controller: controller.clone(),
