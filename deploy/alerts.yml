@@ -14,11 +14,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds {{ $value | humanize1024 }}B of log that is not archived."
       - alert: BuntingLogDiskFilling
-        expr: bunting_log_node_journal_bytes / bunting_log_node_disk_budget_bytes > 0.8
+        expr: bunting_log_node_journal_bytes / bunting_log_node_disk_budget_bytes > 0.5
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The journal of {{ $labels.instance }} is nearly full. Commits stall when two are full."
+          summary: "The journal of {{ $labels.instance }} is half full. Commits stall when two are full."
+      - alert: BuntingLogIndexFilling
+        expr: bunting_log_node_index_bytes / bunting_log_node_index_budget_bytes > 0.5
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The frame indexes of {{ $labels.instance }} use half of their memory. Busy logs stall when it is used up."
+      - alert: BuntingLayerSpillFilling
+        expr: bunting_page_spilled_layer_bytes / bunting_page_spill_budget_bytes > 0.5
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Layers that {{ $labels.instance }} cannot upload use half of their disk space. Commits stall when it is used up."
       - alert: BuntingLogRedundancyLost
         expr: max by (node) (bunting_controller_node_up{role="log-node"}) == 0
         for: 2m

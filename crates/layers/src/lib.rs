@@ -30,6 +30,7 @@ mod options;
 mod point_read;
 mod readahead;
 mod run;
+mod spill;
 mod store;
 mod tombstones;
 mod value_table;

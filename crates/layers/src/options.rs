@@ -30,9 +30,10 @@ pub struct StoreOptions {
     /// Disk space for cached parts of layers [default: 80% of the space that other files leave]
     #[arg(long, env = "BUNTING_DISK_CACHE_SIZE")]
     pub disk_cache_size: Option<ByteSize>,
-    /// Disk space for layers that await upload in an object-store outage
-    #[arg(long, env = "BUNTING_LAYER_SPILL_SIZE", default_value = "8GiB")]
-    pub layer_spill_size: ByteSize,
+    /// Disk space for layers that await upload in an object-store outage [default: what the active
+    /// tenants' current pages leave, from 10% to 80% of the disk]
+    #[arg(long, env = "BUNTING_LAYER_SPILL_SIZE")]
+    pub layer_spill_size: Option<ByteSize>,
     /// Time between the manifest update that drops a layer and the layer's deletion
     #[arg(
         long,

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use types::coverage::CacheUsage;
@@ -20,6 +19,7 @@ use crate::branch::{BranchCore, FROZEN_MEMTABLES_MAX, RunCheck};
 use crate::cache::Cache;
 use crate::compaction::plan::{LINEAGE_BRANCHES_MAX, SUMMARY_COUNT_MAX};
 use crate::coverage::CurrentRun;
+use crate::spill::Spill;
 use crate::value_table::ValueBudget;
 use crate::view::ReadMetrics;
 use crate::workers::Workers;
@@ -40,8 +40,8 @@ const FLUSH_NICE_INCREMENT: i32 = 5;
 const COMPACTION_NICE_INCREMENT: i32 = 10;
 /// Each upload of a spilled object reads it into memory outside the write buffer.
 const SPILLED_UPLOADS_MAX: u64 = 4;
-/// Spill files take one in this many of the process's file descriptors.
-const SPILL_DESCRIPTOR_DIVISOR: u64 = 4;
+/// A long merge of spilled runs must leave room for the short ones.
+const SPILL_MERGES_MAX: usize = 4;
 const READAHEAD_TASKS_MAX: usize = 16;
 /// Enough to fill the background budget while most batches wait for their index nodes.
 pub(crate) const VERIFICATION_BATCHES_MAX: usize = 16;
@@ -69,10 +69,8 @@ pub(crate) struct StoreCore {
     pub spilled_upload_permits: Semaphore,
     pub memtable_usage: Usage,
     pub staged_memory_usage: Usage,
-    pub spill_usage: Usage,
-    /// Each spill file holds a clone.
-    pub spill_file_counter: Arc<()>,
-    spill_file_count_max: u64,
+    pub spill: Spill,
+    pub spill_merge_permits: Arc<Semaphore>,
     /// Separate limits, so that compaction neither delays flushes nor takes every core from reads.
     pub flush_workers: Workers,
     pub compaction_workers: Workers,
@@ -128,7 +126,10 @@ impl Store {
         metrics::gauge!("bunting_page_read_branches_bound").set(LINEAGE_BRANCHES_MAX as f64);
         metrics::gauge!("bunting_page_read_deltas_per_layer_bound")
             .set(geometry.chain_deltas_max as f64);
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let spill = Spill::new(
+            directory.to_owned(),
+            options.layer_spill_size.map(|it| it.as_u64()),
+        );
         let cache = Arc::new(Cache::new(objects, directory, &options)?);
         let shared = Arc::new(StoreCore {
             directory: directory.to_owned(),
@@ -141,9 +142,8 @@ impl Store {
             spilled_upload_permits: Semaphore::new((SPILLED_UPLOADS_MAX * object_bytes) as usize),
             memtable_usage: Usage::new("bunting_page_memtable_bytes"),
             staged_memory_usage: Usage::new("bunting_page_staged_layer_bytes"),
-            spill_usage: Usage::new("bunting_page_spilled_layer_bytes"),
-            spill_file_counter: Arc::default(),
-            spill_file_count_max: descriptor_limit / SPILL_DESCRIPTOR_DIVISOR,
+            spill,
+            spill_merge_permits: Arc::new(Semaphore::new(SPILL_MERGES_MAX)),
             flush_workers: create_workers("flush", FLUSH_NICE_INCREMENT, write_bytes),
             compaction_workers: create_workers(
                 "compaction",
@@ -216,7 +216,13 @@ impl Store {
 
     /// Decides which runs the disk cache keeps whole, until the next call. Blocks on the disk.
     pub fn update_coverage(&self) -> CacheUsage {
-        self.shared.update_coverage()
+        let (usage, disk) = (self.shared.update_coverage(), &self.shared.cache.disk);
+        let current_bytes: u64 = usage.shards.iter().map(|shard| shard.current_bytes).sum();
+        self.shared.spill.update_limit(
+            disk.get_byte_count(),
+            current_bytes.min(disk.get_byte_count()),
+        );
+        usage
     }
 
     /// Downloads a bounded part of each run that [`Self::update_coverage`] found incomplete.
@@ -297,16 +303,6 @@ impl StoreCore {
         self.write_buffer_bytes.load(Ordering::Relaxed) / 4
     }
 
-    /// Returns the bytes that count against `layer_spill_size`: the size of the spill files, or
-    /// the same share of it as they use of their descriptors, whichever is more.
-    pub fn get_charged_spill_bytes(&self) -> u64 {
-        let file_count = Arc::strong_count(&self.spill_file_counter) as u64 - 1;
-        let spill_bytes_max = self.options.layer_spill_size.as_u64();
-        let bytes_per_file = spill_bytes_max.div_ceil(self.spill_file_count_max);
-        let charged_bytes = file_count.saturating_mul(bytes_per_file);
-        charged_bytes.max(self.spill_usage.get_byte_count())
-    }
-
     /// Returns false if memtables fit their budget. Otherwise freezes the largest, until those that
     /// still grow fill at most half of it. Closed branches do not count: no flush can free their
     /// memtables, so an append that waited for them would wait until their handles are dropped.
@@ -353,7 +349,7 @@ pub(crate) struct Reservation {
 }
 
 impl Usage {
-    fn new(metric_name: &'static str) -> Self {
+    pub fn new(metric_name: &'static str) -> Self {
         Self(Arc::new((AtomicU64::new(0), metrics::gauge!(metric_name))))
     }
 

@@ -245,7 +245,8 @@ impl Launcher {
         };
         let mut command = Command::new(binary);
         command
-            // The default assumes that a page node has the machine to itself.
+            // The defaults assume that a node has its machine and its disk to itself.
+            .env("BUNTING_LOG_DISK_BUDGET", "32GiB")
             .env("BUNTING_PAGE_MEMORY_BUDGET", "3GiB")
             .envs(&configuration.environment)
             .envs(&self.environment)

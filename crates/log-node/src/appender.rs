@@ -12,11 +12,21 @@ use types::{BranchKey, Frame, Lsn};
 /// An entry ends once it holds this much WAL, which bounds what a read fetches in vain.
 pub const ENTRY_WAL_BYTES_TARGET: u64 = 256 << 10;
 
-/// The batches that start in one segment, or in a part of it. They are reclaimed together.
+/// Each time the segments' contents grow by this much, later ones span four times as many segments.
+const USAGE_STEP_BYTES: u64 = 8 << 20;
+const USAGE_STEP_COUNT_MAX: u64 = 4;
+
+/// The batches that start in one segment, in a part of it, or in several during a long outage. They are reclaimed together.
 pub struct SegmentContents {
     pub first_sector: u64,
     /// The logs with a state or frames in these batches, each with the highest LSN of its frames.
     pub end_lsns: HashMap<BranchKey, Lsn>,
+}
+
+impl SegmentContents {
+    fn get_memory_bytes(&self) -> u64 {
+        (self.end_lsns.capacity() * size_of::<(BranchKey, Lsn)>()) as u64
+    }
 }
 
 /// The contents of the journal's segments, oldest first.
@@ -27,6 +37,7 @@ pub struct SegmentUsage {
     popped_end_sector: u64,
     /// The first sector of the last batch with a recorded entry.
     last_batch_sector: u64,
+    memory_bytes: u64,
 }
 
 impl SegmentUsage {
@@ -36,6 +47,7 @@ impl SegmentUsage {
             segments: VecDeque::new(),
             popped_end_sector: 0,
             last_batch_sector: 0,
+            memory_bytes: 0,
         }
     }
 
@@ -45,7 +57,12 @@ impl SegmentUsage {
             .segments
             .back()
             .map(|last| get_segment(last.first_sector));
-        if last_segment != Some(get_segment(batch_first_sector)) {
+        let span = 1 << (2 * (self.memory_bytes / USAGE_STEP_BYTES).min(USAGE_STEP_COUNT_MAX));
+        // The span can shrink at any time, and one batch must not be divided.
+        if last_segment.is_none_or(|last| {
+            last + span <= get_segment(batch_first_sector)
+                && self.last_batch_sector < batch_first_sector
+        }) {
             self.segments.push_back(SegmentContents {
                 first_sector: batch_first_sector,
                 end_lsns: HashMap::new(),
@@ -53,19 +70,23 @@ impl SegmentUsage {
         }
         self.last_batch_sector = batch_first_sector;
         let last_index = self.segments.len() - 1;
-        let highest = self.segments[last_index].end_lsns.entry(key).or_default();
+        let contents = &mut self.segments[last_index];
+        let previous_bytes = contents.get_memory_bytes();
+        let highest = contents.end_lsns.entry(key).or_default();
         *highest = end_lsn.max(*highest);
+        self.memory_bytes += contents.get_memory_bytes() - previous_bytes;
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
-        let capacities = self.segments.iter().map(|it| it.end_lsns.capacity());
-        (capacities.sum::<usize>() * size_of::<(BranchKey, Lsn)>()) as u64
+        self.memory_bytes
     }
 
     /// Removes the oldest segment unless it is the only one, and returns it with its end sector.
     pub fn pop_oldest(&mut self) -> Option<(SegmentContents, u64)> {
         self.popped_end_sector = self.segments.get(1)?.first_sector;
-        Some((self.segments.pop_front()?, self.popped_end_sector))
+        let contents = self.segments.pop_front()?;
+        self.memory_bytes -= contents.get_memory_bytes();
+        Some((contents, self.popped_end_sector))
     }
 
     /// Returns a sector above all frames of `keys`, up to which `pop_oldest` can go. Returns `None` if
@@ -166,4 +187,32 @@ impl Appender {
 
 fn get_encoded_length(frames: &[Frame]) -> u32 {
     frames.iter().map(Frame::get_encoded_length).sum::<usize>() as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use types::{BranchId, TenantId};
+
+    #[test]
+    fn usage_of_a_terabyte_with_many_logs_stays_small_and_complete() {
+        const SEGMENT_COUNT: u64 = 1 << 16;
+        const LOG_COUNT: u64 = 100;
+        let mut usage = SegmentUsage::new(8);
+        for (segment, id) in
+            (0..SEGMENT_COUNT).flat_map(|it| (0..LOG_COUNT).map(move |id| (it, id)))
+        {
+            let (tenant, branch) = (TenantId(id), BranchId(id));
+            usage.record_entry(8 * segment, BranchKey { tenant, branch }, Lsn(segment));
+        }
+        assert!(usage.get_memory_bytes() < 3 * USAGE_STEP_BYTES);
+        while let Some((contents, end_sector)) = usage.pop_oldest() {
+            let expected = [Lsn(end_sector / 8 - 1); LOG_COUNT as usize];
+            assert!(contents.end_lsns.into_values().eq(expected));
+        }
+        assert_eq!(
+            usage.get_memory_bytes(),
+            usage.segments[0].get_memory_bytes()
+        );
+    }
 }

@@ -2,7 +2,7 @@
 //! unarchived WAL goes first, so that it cannot take the last space from the others.
 
 use crate::{index::FrameIndex, journal::SECTOR_BYTES};
-use std::time::Duration;
+use std::{fs, io, path::Path, time::Duration};
 use types::Lsn;
 
 pub const BUDGET_BYTES_MIN: u64 = 32 << 20;
@@ -17,8 +17,25 @@ const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 const RETAINED_BYTES_MAX: u64 = 128 << 20;
 /// A slowed log may write at the rate that would use up its headroom in this time.
 const SLOWDOWN_PERIOD: Duration = Duration::from_secs(2);
+/// A log that fills the journal leaves a fifth of it to the others, but not much more than this.
+const NEIGHBOUR_RESERVE_BYTES_MAX: u64 = 8 << 30;
+/// Without a configured budget, the journal takes this share of the space that no other file uses.
+/// The rest is for the index file and the node's log.
+const DEFAULT_BUDGET_PERCENT: u64 = 90;
 /// A log with fewer extents is admitted even when the indexes have used up their memory.
 const GUARANTEED_EXTENTS: usize = 256;
+
+pub fn compute_default_budget(data_directory: &Path) -> io::Result<u64> {
+    let status = rustix::fs::statvfs(data_directory)?;
+    let entries = fs::read_dir(data_directory.join(crate::recovery::JOURNAL_DIRECTORY));
+    let sizes = entries
+        .into_iter()
+        .flatten()
+        .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
+    let usable_bytes = status.f_bavail * status.f_frsize + sizes.sum::<u64>();
+    // A full disk must not refuse the start of a journal that has the largest segments.
+    Ok((usable_bytes / 100 * DEFAULT_BUDGET_PERCENT).max(BUDGET_SEGMENTS_MIN * SEGMENT_BYTES_MAX))
+}
 
 pub fn select_segment_sectors(budget_bytes: u64) -> u64 {
     (1 << (budget_bytes / 64).min(SEGMENT_BYTES_MAX).ilog2()) / SECTOR_BYTES as u64
@@ -94,7 +111,8 @@ impl Budget {
             return Some(Duration::ZERO);
         }
         let unarchived_bytes = log.index.estimate_bytes_above(log.archived_lsn);
-        let headroom = usable_bytes.checked_sub(journal_bytes + unarchived_bytes / 4)?;
+        let reserve_bytes = unarchived_bytes / (usable_bytes / NEIGHBOUR_RESERVE_BYTES_MAX).max(4);
+        let headroom = usable_bytes.checked_sub(journal_bytes + reserve_bytes)?;
         match headroom {
             _ if headroom <= byte_count => None,
             _ if headroom > usable_bytes / 8 => Some(Duration::ZERO),

@@ -10,6 +10,7 @@ mod budget;
 mod destroyed_disks;
 mod erasure;
 mod index;
+mod index_file;
 mod journal;
 mod lease_streams;
 mod maintenance;
@@ -50,14 +51,9 @@ pub struct Options {
     pub node: NodeOptions,
 
     /// The most disk space that the journal uses. Writers slow down and then stop as unarchived log
-    /// approaches it.
-    #[arg(
-        long,
-        env = "BUNTING_LOG_DISK_BUDGET",
-        default_value = "32GiB",
-        value_name = "SIZE"
-    )]
-    pub log_disk_budget: ByteSize,
+    /// approaches it [default: 90% of the space that other files leave at the start]
+    #[arg(long, env = "BUNTING_LOG_DISK_BUDGET", value_name = "SIZE")]
+    pub log_disk_budget: Option<ByteSize>,
 
     /// The most resident memory that the node uses, at least 256MiB. It sizes the cache and bounds
     /// the indexes, uploads, reads and receive buffers.
@@ -114,7 +110,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let settings = Settings {
         node_name: node.address.name.clone(),
         data_directory: node.data_directory.clone(),
-        disk_budget_bytes: options.log_disk_budget.as_u64(),
+        disk_budget_bytes: match options.log_disk_budget {
+            Some(size) => size.as_u64(),
+            None => budget::compute_default_budget(&node.data_directory)?,
+        },
         memory,
         archive_interval: options.archive_interval,
         scrub_interval: options.scrub_interval,

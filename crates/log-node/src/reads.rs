@@ -205,7 +205,7 @@ fn find_extents(
     let reads = extents
         .take_while(|extent| extent.start_lsn < end_lsn)
         .take(EXTENTS_PER_STEP_MAX)
-        .map(|&extent| ExtentRead {
+        .map(|extent| ExtentRead {
             key,
             extent,
             body: store.appender.tail.get_cached_body(extent.location),

@@ -137,7 +137,7 @@ impl StoredLogs for Store {
 
     fn iter_extents(&self, key: BranchKey, lsn: Lsn) -> impl Iterator<Item = Extent> {
         let log = self.active.get(&key).into_iter();
-        log.flat_map(move |log| log.index.iter_from(lsn).copied())
+        log.flat_map(move |log| log.index.iter_from(lsn))
     }
 
     fn trim_extents(&mut self, key: BranchKey, lsn: Lsn) {
@@ -215,7 +215,7 @@ fn relocate_group(store: &mut Store, group: &[ExtentRead], frames: &[Frame]) {
     let (key, start_lsn) = (group[0].key, group[0].extent.start_lsn);
     if let Some(log) = store.active.get_mut(&key)
         && let current = log.index.iter_from(start_lsn).take(group.len())
-        && current.eq(group.iter().map(|read| &read.extent))
+        && current.eq(group.iter().map(|read| read.extent))
     {
         store.appender.relocate_frames(key, frames, &mut log.index);
         let byte_count: usize = frames.iter().map(Frame::get_encoded_length).sum();

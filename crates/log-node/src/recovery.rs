@@ -5,6 +5,7 @@ use crate::{
     appender::{Appender, SegmentUsage},
     budget::{BUDGET_SEGMENTS_MIN, Budget, select_segment_sectors},
     index::{Extent, FrameIndex},
+    index_file::IndexFile,
     journal::{
         Control, ControlFile, Entry, Error, Location, Result, SECTOR_BYTES, Segments, Tail,
         decode_entries, is_device_full, scan_journal, sync_directory,
@@ -14,10 +15,10 @@ use crate::{
     stored_state::decode_state,
 };
 use log_protocol::{Acceptor, AcceptorState, Confirmation};
-use std::{collections::HashMap, fs, io, path::Path, time::Duration};
+use std::{collections::HashMap, fs, io, path::Path, sync::Arc, time::Duration};
 use types::{BranchKey, DiskId, Incarnation, Lsn};
 
-const JOURNAL_DIRECTORY: &str = "journal";
+pub const JOURNAL_DIRECTORY: &str = "journal";
 /// The last journal that lost its identity. Never read; kept for an operator to examine, until
 /// the next purge of a tenant.
 pub const RETIRED_DIRECTORY: &str = "journal.retired";
@@ -26,6 +27,7 @@ const TEMPORARY_DIRECTORY: &str = "journal.tmp";
 pub struct Disk {
     pub store: Store,
     pub segments: Segments,
+    pub index_file: Arc<IndexFile>,
     pub control_file: ControlFile,
     pub restart_record: RestartRecord,
 }
@@ -139,7 +141,9 @@ fn recover_journal(
         ))));
     }
     let segments = Segments::open(directory, segment_sectors, start_sector)?;
+    let index_file = IndexFile::create(&settings.data_directory)?;
     let mut replay = Replay::new(segment_sectors);
+    replay.index_file = Some(index_file.clone());
     let replay_batch = |first_sector, payload: &[u8]| replay.apply_batch(first_sector, payload);
     let end_sector = scan_journal(
         &segments,
@@ -192,6 +196,7 @@ fn recover_journal(
     Ok(Disk {
         store,
         segments,
+        index_file,
         control_file,
         restart_record: RestartRecord::create(&journal, state)?,
     })
@@ -229,6 +234,7 @@ impl ReplayedLog {
 pub struct Replay {
     logs: HashMap<BranchKey, ReplayedLog>,
     usage: SegmentUsage,
+    index_file: Option<Arc<IndexFile>>,
 }
 
 impl Replay {
@@ -236,6 +242,7 @@ impl Replay {
         Self {
             logs: HashMap::new(),
             usage: SegmentUsage::new(segment_sectors),
+            index_file: None,
         }
     }
 
@@ -299,15 +306,15 @@ impl Replay {
         };
         (start_lsn <= end_lsn).then_some(())?;
         self.usage.record_entry(sector, key, end_lsn);
-        self.logs
-            .entry(key)
-            .or_default()
-            .index
-            .insert_extent(Extent {
-                start_lsn,
-                end_lsn,
-                location,
-            });
+        let index = &mut self.logs.entry(key).or_default().index;
+        index.insert_extent(Extent {
+            start_lsn,
+            end_lsn,
+            location,
+        });
+        if let Some(file) = &self.index_file {
+            index.page_out_previous_chunk(file);
+        }
         Some(())
     }
 

@@ -114,7 +114,7 @@ impl LogService {
         background_tasks.spawn(reclaim::reclaim_segments(shared.clone(), disk.control_file));
         background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
-        background_tasks.spawn(maintenance::sweep_logs(shared.clone()));
+        background_tasks.spawn(maintenance::sweep_logs(shared.clone(), disk.index_file));
         background_tasks.spawn(erasure::erase_pending_logs(shared.clone()));
         background_tasks.spawn(scrub::scrub_journal(shared.clone()));
         background_tasks.spawn(crate::removal::watch_removal(

@@ -9,13 +9,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use super::{Branch, BranchCore, FrozenMemtable, RETRY_DELAY, StagedRun, State};
+use crate::chain::LsnRange;
 use crate::compaction::{Input, Retention, Rewrite, RunKind};
 use crate::memtable::Memtable;
 use crate::run::{Run, StagedObjects};
+use crate::tombstones::Tombstone;
 use crate::{Error, Result};
 
 /// Further runs wait, unless the upload is stalled, in which case they are spilled.
-const STAGED_RUNS_MAX: usize = 8;
+pub(super) const STAGED_RUNS_MAX: usize = 8;
 const UPLOAD_STALL_DURATION: Duration = Duration::from_secs(3);
 /// One request transfers about 100 MB/s.
 const PARALLEL_UPLOADS_MAX: usize = 16;
@@ -74,7 +76,13 @@ impl BranchCore {
                 Ok(run) => self.update_state(|state| {
                     state.frozen.pop_front();
                     let end = frozen.end.clone();
-                    state.staged.push_back(StagedRun { run, end });
+                    state.staged.push_back(StagedRun {
+                        run,
+                        end,
+                        merge_count: 0,
+                        is_merging: false,
+                    });
+                    self.start_spill_merges(state);
                     if state.upload_start.is_none() {
                         state.upload_start = Some(Instant::now());
                         self.spawn_task(self.clone().upload_staged_runs());
@@ -105,8 +113,7 @@ impl BranchCore {
     /// enforced only while a short job is about to reduce it, because ingest matters more.
     fn can_stage(&self, state: &State) -> bool {
         if state.is_upload_stalled() {
-            return self.store.get_charged_spill_bytes()
-                < self.store.options.layer_spill_size.as_u64();
+            return self.store.spill.get_byte_count() < self.store.spill.get_limit_bytes();
         }
         let depth = state.manifest.current.history.len() + state.staged.len();
         let is_compacting = state.job_errors.is_empty()
@@ -126,14 +133,25 @@ impl BranchCore {
             key_groups: memtable.partition_keys(),
             memtable,
         });
-        let base_view = tokio::time::timeout(RETRY_DELAY, self.build_internal_view(frozen.floor));
+        self.stage_run(input.await?, frozen.get_lsns(), tombstones)
+            .await
+    }
+
+    /// Writes a run that stays on this node until it is uploaded.
+    pub(super) async fn stage_run(
+        self: &Arc<Self>,
+        input: Input,
+        lsns: LsnRange,
+        tombstones: Vec<Tombstone>,
+    ) -> Result<(Arc<Run>, Arc<StagedObjects>)> {
+        let base_view = tokio::time::timeout(RETRY_DELAY, self.build_internal_view(lsns.floor));
         let base_view = base_view
             .await
             .map_err(|error| Error::Unavailable(error.to_string()));
         let rewrite = Rewrite {
             kind: RunKind::Flush,
-            input: input.await?,
-            lsns: frozen.get_lsns(),
+            input,
+            lsns,
             retention: Retention::All,
             tombstones,
             base_view: base_view.flatten(),
@@ -150,8 +168,8 @@ impl BranchCore {
             {
                 staged.push_in_memory(object, store.staged_memory_usage.create_reservation());
             } else {
-                let spill = move || staged.push_spilled(&object, &store).map(|()| staged);
-                staged = self.store.cache.pool.spawn_task(spill).await??;
+                let spill = move || store.spill.write_object(&object);
+                staged.push_spilled(self.store.cache.pool.spawn_task(spill).await??);
             }
         }
         Ok((Arc::new(output.into_run()), Arc::new(staged)))

@@ -19,6 +19,7 @@ mod publish;
 mod read;
 mod rebuild;
 mod run_upload;
+mod spill_merge;
 mod standby;
 mod verify;
 
@@ -160,6 +161,9 @@ struct FrozenMemtable {
 struct StagedRun {
     run: Option<(Arc<Run>, Arc<StagedObjects>)>,
     end: Checkpoint,
+    /// How often its versions were merged while they waited for their upload.
+    merge_count: u8,
+    is_merging: bool,
 }
 
 impl FrozenMemtable {

@@ -159,7 +159,7 @@ impl BranchCore {
         let (state, store) = (self.state.lock(), &self.store);
         state.ingested.lsn < durable_lsn
             || state.staged.len() >= self.get_geometry().history_runs_max
-            || store.get_charged_spill_bytes() > store.options.layer_spill_size.as_u64() / 2
+            || store.spill.get_byte_count() > store.spill.get_limit_bytes() / 2
     }
 
     /// Frees the disk space of the current runs that `next` drops, once reads have left them.

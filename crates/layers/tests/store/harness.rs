@@ -299,7 +299,7 @@ pub fn create_small_options() -> StoreOptions {
         compaction_buffer_size: ByteSize::mib(1),
         prefetch_buffer_size: ByteSize::mib(2),
         disk_cache_size: Some(ByteSize::mib(16)),
-        layer_spill_size: ByteSize::mib(64),
+        layer_spill_size: Some(ByteSize::mib(64)),
         layer_deletion_grace: Duration::ZERO,
         compaction_checkpoint_interval: Duration::from_secs(20),
         geometry: Geometry::SMALL,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use layers::Error;
 use types::ShardId;
 
-use crate::faults::create_history;
+use crate::faults::{KEY_COUNT, create_history, extend_log};
 use crate::harness::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -45,4 +45,34 @@ async fn branch_without_a_manifest_opens_in_an_outage_and_is_fenced_if_one_exist
         matches!(branch.get_checkpoint().await, Err(Error::Fenced { .. }))
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn depth_of_a_read_stays_logarithmic_in_the_flushes_of_an_outage() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let mut options = create_small_options();
+    options.memtable_size = bytesize::ByteSize::kib(2);
+    let node = bucket.start_node(1, options);
+    let branch = node.open_root();
+    branch.get_checkpoint().await.unwrap();
+    node.connection.faults.lock().error_rate = 1.0;
+    extend_log(&mut log, 10_000);
+    log.ingest_records(&branch, 10).await.unwrap();
+    wait_until("the spilled runs are merged", async || {
+        branch.get_statistics().layer_count < 30
+    })
+    .await;
+    log.check_history(&branch, 0..KEY_COUNT, START_LSN, 701)
+        .await;
+    assert_eq!(branch.get_durable_lsn(), START_LSN);
+
+    // Merges race with the uploads.
+    extend_log(&mut log, 3000);
+    node.connection.faults.lock().error_rate = 0.0;
+    log.ingest_records(&branch, 10).await.unwrap();
+    flush_and_compact(&branch).await;
+    branch.close().await;
+    let node = bucket.start_node(1, create_small_options());
+    log.check_history(&node.open_root(), 0..KEY_COUNT, START_LSN, 301)
+        .await;
 }
