@@ -1001,18 +1001,30 @@ pub const XLOG_INVALIDATIONS: u32 = 32;
 pub const F_OIDEQ: u32 = 184;
 pub const F_OIDNE: u32 = 185;
 pub const F_NEXTVAL: u32 = 1574;
+pub const F_PG_CURRENT_WAL_LSN: u32 = 2849;
+pub const F_PG_CURRENT_WAL_INSERT_LSN: u32 = 2852;
 pub const F_PG_EXTENSION_CONFIG_DUMP: u32 = 3086;
+pub const F_PG_CURRENT_WAL_FLUSH_LSN: u32 = 3330;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
 pub const F_PG_COLLATION_ACTUAL_VERSION: u32 = 3448;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL: u32 = 3578;
+pub const F_PG_CREATE_PHYSICAL_REPLICATION_SLOT: u32 = 3779;
+pub const F_PG_CREATE_LOGICAL_REPLICATION_SLOT: u32 = 3786;
 pub const F_REGCOLLATIONIN: u32 = 4193;
+pub const F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL: u32 = 4220;
+pub const F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME: u32 = 4221;
+pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME: u32 = 4222;
+pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL: u32 = 4223;
+pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME: u32 = 4224;
 pub const F_PG_DATABASE_COLLATION_ACTUAL_VERSION: u32 = 6249;
 pub const F_UUIDV4: u32 = 6428;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
+pub type __off_t = ffi::c_long;
 pub type __pid_t = ffi::c_int;
 pub type __socklen_t = ffi::c_uint;
 pub type __sig_atomic_t = ffi::c_int;
+pub type off_t = __off_t;
 pub type pid_t = __pid_t;
 pub type Oid = ffi::c_uint;
 pub type int8 = i8;
@@ -2988,6 +3000,16 @@ pub struct xlhp_freeze_plans {
     pub nplans: uint16,
     pub plans: __IncompleteArrayField<xlhp_freeze_plan>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_heap_rewrite_mapping {
+    pub mapped_xid: TransactionId,
+    pub mapped_db: Oid,
+    pub mapped_rel: Oid,
+    pub offset: off_t,
+    pub num_mappings: uint32,
+    pub start_lsn: XLogRecPtr,
+}
 pub type slock_t = ffi::c_uchar;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -3837,6 +3859,58 @@ pub struct DropOwnedStmt {
     pub type_: NodeTag,
     pub roles: *mut List,
     pub behavior: DropBehavior,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PublicationTable {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub whereClause: *mut Node,
+    pub columns: *mut List,
+}
+pub const PUBLICATIONOBJ_TABLE: PublicationObjSpecType = 0;
+pub const PUBLICATIONOBJ_TABLES_IN_SCHEMA: PublicationObjSpecType = 1;
+pub const PUBLICATIONOBJ_TABLES_IN_CUR_SCHEMA: PublicationObjSpecType = 2;
+pub const PUBLICATIONOBJ_CONTINUATION: PublicationObjSpecType = 3;
+pub type PublicationObjSpecType = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PublicationObjSpec {
+    pub type_: NodeTag,
+    pub pubobjtype: PublicationObjSpecType,
+    pub name: *mut ffi::c_char,
+    pub pubtable: *mut PublicationTable,
+    pub location: ParseLoc,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreatePublicationStmt {
+    pub type_: NodeTag,
+    pub pubname: *mut ffi::c_char,
+    pub options: *mut List,
+    pub pubobjects: *mut List,
+    pub for_all_tables: bool,
+}
+pub const AP_AddObjects: AlterPublicationAction = 0;
+pub const AP_DropObjects: AlterPublicationAction = 1;
+pub const AP_SetObjects: AlterPublicationAction = 2;
+pub type AlterPublicationAction = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterPublicationStmt {
+    pub type_: NodeTag,
+    pub pubname: *mut ffi::c_char,
+    pub options: *mut List,
+    pub pubobjects: *mut List,
+    pub for_all_tables: bool,
+    pub action: AlterPublicationAction,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ObjectAddress {
+    pub classId: Oid,
+    pub objectId: Oid,
+    pub objectSubId: int32,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7372,6 +7446,59 @@ pub struct JumbleState {
 pub type post_parse_analyze_hook_type = ::std::option::Option<
     unsafe extern "C" fn(pstate: *mut ParseState, query: *mut Query, jstate: *mut JumbleState),
 >;
+pub const RS_PERSISTENT: ReplicationSlotPersistency = 0;
+pub const RS_EPHEMERAL: ReplicationSlotPersistency = 1;
+pub const RS_TEMPORARY: ReplicationSlotPersistency = 2;
+pub type ReplicationSlotPersistency = ffi::c_uint;
+pub const RS_INVAL_NONE: ReplicationSlotInvalidationCause = 0;
+pub const RS_INVAL_WAL_REMOVED: ReplicationSlotInvalidationCause = 1;
+pub const RS_INVAL_HORIZON: ReplicationSlotInvalidationCause = 2;
+pub const RS_INVAL_WAL_LEVEL: ReplicationSlotInvalidationCause = 4;
+pub const RS_INVAL_IDLE_TIMEOUT: ReplicationSlotInvalidationCause = 8;
+pub type ReplicationSlotInvalidationCause = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ReplicationSlotPersistentData {
+    pub name: NameData,
+    pub database: Oid,
+    pub persistency: ReplicationSlotPersistency,
+    pub xmin: TransactionId,
+    pub catalog_xmin: TransactionId,
+    pub restart_lsn: XLogRecPtr,
+    pub invalidated: ReplicationSlotInvalidationCause,
+    pub confirmed_flush: XLogRecPtr,
+    pub two_phase_at: XLogRecPtr,
+    pub two_phase: bool,
+    pub plugin: NameData,
+    pub synced: ffi::c_char,
+    pub failover: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ReplicationSlot {
+    pub mutex: slock_t,
+    pub in_use: bool,
+    pub active_pid: pid_t,
+    pub just_dirtied: bool,
+    pub dirty: bool,
+    pub effective_xmin: TransactionId,
+    pub effective_catalog_xmin: TransactionId,
+    pub data: ReplicationSlotPersistentData,
+    pub io_in_progress_lock: LWLock,
+    pub active_cv: ConditionVariable,
+    pub candidate_catalog_xmin: TransactionId,
+    pub candidate_xmin_lsn: XLogRecPtr,
+    pub candidate_restart_valid: XLogRecPtr,
+    pub candidate_restart_lsn: XLogRecPtr,
+    pub last_saved_confirmed_flush: XLogRecPtr,
+    pub inactive_since: TimestampTz,
+    pub last_saved_restart_lsn: XLogRecPtr,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ReplicationSlotCtlData {
+    pub replication_slots: [ReplicationSlot; 1usize],
+}
 pub type PgStat_Counter = int64;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7441,6 +7568,16 @@ pub struct BufferDesc {
 pub union BufferDescPadded {
     pub bufferdesc: BufferDesc,
     pub pad: [ffi::c_char; 64usize],
+}
+#[repr(C)]
+pub struct xl_running_xacts {
+    pub xcnt: ffi::c_int,
+    pub subxcnt: ffi::c_int,
+    pub subxid_overflow: bool,
+    pub nextXid: TransactionId,
+    pub oldestRunningXid: TransactionId,
+    pub latestCompletedXid: TransactionId,
+    pub xids: __IncompleteArrayField<TransactionId>,
 }
 pub const SUBXIDS_IN_ARRAY: subxids_array_status = 0;
 pub const SUBXIDS_MISSING: subxids_array_status = 1;
@@ -7905,6 +8042,7 @@ unsafe extern "C" {
     pub static mut XactLastCommitEnd: XLogRecPtr;
     pub fn XLogFlush(record: XLogRecPtr);
     pub fn GetXLogInsertRecPtr() -> XLogRecPtr;
+    pub fn GetSystemIdentifier() -> uint64;
     pub fn GetFlushRecPtr(insertTLI: *mut TimeLineID) -> XLogRecPtr;
     pub fn RegisterResourceReleaseCallback(
         callback: ResourceReleaseCallback,
@@ -8020,6 +8158,7 @@ unsafe extern "C" {
         wait_event_info: uint32,
     ) -> ffi::c_int;
     pub static mut MainLWLockArray: *mut LWLockPadded;
+    pub fn LWLockAcquire(lock: *mut LWLock, mode: LWLockMode) -> bool;
     pub fn LWLockConditionalAcquire(lock: *mut LWLock, mode: LWLockMode) -> bool;
     pub fn LWLockRelease(lock: *mut LWLock);
     pub fn LWLockReleaseAll();
@@ -8028,6 +8167,7 @@ unsafe extern "C" {
     pub static mut MyProc: *mut PGPROC;
     pub static mut ParallelWorkerNumber: ffi::c_int;
     pub fn XLogBeginInsert();
+    pub fn XLogSetRecordFlags(flags: uint8);
     pub fn XLogInsert(rmid: RmgrId, info: uint8) -> XLogRecPtr;
     pub fn XLogRegisterData(data: *const ffi::c_void, len: uint32);
     pub fn log_newpage(
@@ -8097,6 +8237,8 @@ unsafe extern "C" {
     pub fn defGetString(def: *mut DefElem) -> *mut ffi::c_char;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;
+    pub fn InvalidateSystemCaches();
+    pub fn AlterPublicationOwner(name: *const ffi::c_char, newOwnerId: Oid) -> ObjectAddress;
     pub static mut pgWalUsage: WalUsage;
     pub fn InstrStartNode(instr: *mut Instrumentation);
     pub fn InstrStopNode(instr: *mut Instrumentation, nTuples: f64);
@@ -8182,6 +8324,7 @@ unsafe extern "C" {
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
+    pub fn has_rolreplication(roleid: Oid) -> bool;
     pub fn makeVar(
         varno: ffi::c_int,
         varattno: AttrNumber,
@@ -8226,6 +8369,26 @@ unsafe extern "C" {
     pub static mut ShutdownRequestPending: sig_atomic_t;
     pub fn SignalHandlerForShutdownRequest(postgres_signal_arg: ffi::c_int);
     pub static mut MyClientSocket: *mut ClientSocket;
+    pub static mut am_walsender: bool;
+    pub static mut ReplicationSlotCtl: *mut ReplicationSlotCtlData;
+    pub static mut MyReplicationSlot: *mut ReplicationSlot;
+    pub static mut max_replication_slots: ffi::c_int;
+    pub fn ReplicationSlotCreate(
+        name: *const ffi::c_char,
+        db_specific: bool,
+        persistency: ReplicationSlotPersistency,
+        two_phase: bool,
+        failover: bool,
+        synced: bool,
+    );
+    pub fn ReplicationSlotPersist();
+    pub fn ReplicationSlotAcquire(name: *const ffi::c_char, nowait: bool, error_if_invalid: bool);
+    pub fn ReplicationSlotRelease();
+    pub fn ReplicationSlotSave();
+    pub fn ReplicationSlotMarkDirty();
+    pub fn ReplicationSlotsComputeRequiredXmin(already_locked: bool);
+    pub fn ReplicationSlotsComputeRequiredLSN();
+    pub fn ReplicationSlotsComputeLogicalRestartLSN() -> XLogRecPtr;
     pub fn SyncRepCleanupAtProcExit();
     pub static mut BufferDescriptors: *mut BufferDescPadded;
     pub static mut LocalBufferDescriptors: *mut BufferDesc;
@@ -8275,7 +8438,6 @@ unsafe extern "C" {
     pub fn get_guc_variables(num_vars: *mut ffi::c_int) -> *mut *mut config_generic;
     pub fn pg_trigger_depth(fcinfo: FunctionCallInfo) -> Datum;
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
-    pub fn InvalidateSystemCaches();
     pub fn get_attname(relid: Oid, attnum: AttrNumber, missing_ok: bool) -> *mut ffi::c_char;
     pub fn get_attnum(relid: Oid, attname: *const ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
