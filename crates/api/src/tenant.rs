@@ -65,6 +65,9 @@ pub struct TenantSettings {
     pub unlogged_tables: Option<UnloggedTables>,
     /// Applies at once.
     pub read_verification: Option<ReadVerification>,
+    /// Whether the owner can create logical replication slots and stream changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logical_replication: Option<bool>,
 }
 
 /// What keeps a compute host that was frozen together with its clock from answering a stale read.

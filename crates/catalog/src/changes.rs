@@ -70,6 +70,10 @@ pub enum Refusal {
         "nothing is promoted, because the log with the replaced branch's sequence values cannot be archived: {reason}"
     )]
     FailedArchive { reason: String },
+    #[error(
+        "nothing is promoted, because the replaced branch's replication slots cannot be read: {reason}"
+    )]
+    UnreadableSlots { reason: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -140,6 +144,7 @@ impl TenantRecord {
             fenced_generation: 1,
             previous_names: Vec::new(),
             password_seed: Some(new.password_seed),
+            lost_slots: Default::default(),
             manager: new.manager,
             protection: Protection::None,
             history_start,
@@ -299,6 +304,18 @@ impl TenantRecord {
             branch.expires_at = None;
             branch.revoke_writers();
         }
+        Ok(())
+    }
+
+    /// Makes the branch's next start show `slots` as invalid, which `None` does for all that it has.
+    pub fn invalidate_slots(
+        &mut self,
+        id: BranchId,
+        operation: OperationId,
+        slots: Option<Vec<(String, u32, String)>>,
+    ) -> Result<(), Refusal> {
+        let event_id = operation.0 | 1;
+        self.get_branch_mut(id)?.lost_slots = types::LostSlots { event_id, slots };
         Ok(())
     }
 

@@ -85,6 +85,8 @@ pub struct BranchRecord {
     /// The least authority that manages this branch.
     pub manager: Authority,
     #[serde(default)]
+    pub lost_slots: types::LostSlots,
+    #[serde(default)]
     pub protection: Protection,
     #[serde(default)]
     pub history_start: HistoryStart,
@@ -328,6 +330,8 @@ impl TenantRecord {
             owner_password: self.derive_password(branch),
             settings: self.settings.clone(),
             is_read_only: branch.protection == Protection::ReadOnly,
+            lost_slots: branch.lost_slots.clone(),
+            horizon_lsn: branch.horizon.cut.lsn,
             created_at: branch.created_at,
             successors: branch.successors.clone(),
             is_fence_pending: branch.is_fence_pending(),

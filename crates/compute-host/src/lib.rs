@@ -5,6 +5,7 @@
 //! - [`log`] is the commit path.
 
 mod compute;
+mod decoding;
 mod earlier_hosts;
 mod host;
 mod ingress;

@@ -162,7 +162,7 @@ impl Run<'_> {
             sleep(SLOW_START_DURATION).await;
             loop {
                 // The catalog may not have the branch yet, if a restore started its compute early.
-                let _ = self.refresh_spec().await;
+                let _ = self.refresh_spec(true).await;
                 sleep(SPEC_REFRESH_INTERVAL).await;
             }
         };
@@ -189,6 +189,7 @@ impl Run<'_> {
             never = self.watch_idleness() => match never {},
             never = self.watch_for_fence() => match never {},
             never = self.share_host(server) => match never {},
+            never = self.serve_decoders(server) => match never {},
             never = maintain_successor(self.host, self.compute, self.log.get_lease()) => match never {},
             never = self.track_spec(Some(server)) => match never {},
         }
@@ -266,6 +267,23 @@ impl Run<'_> {
             if lease.get_channel().get_activity().client_count > 0 && !lease.is_valid() {
                 lease.request_renewal();
             }
+        }
+    }
+
+    async fn serve_decoders(&self, server: &Server) -> Infallible {
+        let Some(decoding) = &server.decoding else {
+            return std::future::pending().await;
+        };
+        let refresh = async {
+            loop {
+                // A failure only delays the invalidation of a slot.
+                let _ = self.refresh_spec(false).await;
+                decoding.wait_for_refresh().await;
+            }
+        };
+        tokio::select! {
+            never = decoding.serve_decoders(self.host, self.compute) => never,
+            never = refresh => never,
         }
     }
 
@@ -358,7 +376,7 @@ impl Run<'_> {
                         self.log.confirm_members(self.host, self.compute).await;
                     }
                 }
-                if self.refresh_spec().await == Err(ErrorKind::NotFound) {
+                if self.refresh_spec(true).await == Err(ErrorKind::NotFound) {
                     self.compute.request_stop(StopMode::Kill);
                 }
                 sleep(SPEC_REFRESH_INTERVAL).await;
@@ -370,14 +388,14 @@ impl Run<'_> {
         }
     }
 
-    /// The failing nodes may have been replaced, or the branch moved or deleted.
-    async fn refresh_spec(&self) -> Result<(), ErrorKind> {
+    /// After a failure, the nodes may have been replaced, or the branch moved or deleted.
+    async fn refresh_spec(&self, has_failed: bool) -> Result<(), ErrorKind> {
         let spec = self.compute.get_spec();
         let request = GetComputeSpec {
             client_address: None,
             tenant_name: spec.tenant_name.clone(),
             branch: BranchSelector::Id(spec.branch.log.key.branch),
-            failed_version: Some(spec.branch.catalog_version),
+            failed_version: has_failed.then_some(spec.branch.catalog_version),
         };
         let response = self.host.node.directory.call_controller(&request).await;
         let response =

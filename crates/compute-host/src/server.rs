@@ -2,6 +2,7 @@
 
 use crate::{
     compute::{Endpoint, HostedCompute},
+    decoding::Decoding,
     host::Host,
     log::LogSender,
     postgres::{
@@ -35,6 +36,7 @@ pub struct Server {
     pub postmaster: Process,
     pub storage: Arc<ComputeStorage>,
     pub endpoint: Arc<Endpoint>,
+    pub decoding: Option<Decoding>,
     first_session: FirstSession,
     output: ServerLog,
     pub control_groups: Arc<ControlGroups>,
@@ -117,6 +119,12 @@ impl Server {
         let (mut command, buffers) = command
             .context("cannot configure PostgreSQL")
             .map_err(internal)?;
+        let directory = Arc::new(directory);
+        let decoding = (spec.settings.logical_replication || prepared.has_slots)
+            .then(|| Decoding::configure_server(&spec, &directory, &mut command));
+        let decoding = decoding
+            .transpose()
+            .map_err(|error| internal(error.into()))?;
         let control_groups = limit_resources(host, &spec, &mut command);
         let (postmaster, pipe) = host
             .launcher
@@ -137,7 +145,6 @@ impl Server {
         let root = spec.branch.ancestors.last();
         let is_template =
             start.end.lsn == root.map_or(spec.branch.log.start, |root| root.start).lsn;
-        let directory = Arc::new(directory);
         let first_session = FirstSession {
             directory: directory.clone(),
             build,
@@ -175,6 +182,7 @@ impl Server {
             postmaster,
             storage,
             endpoint,
+            decoding,
             first_session,
             output,
             control_groups: Arc::new(control_groups),
@@ -210,6 +218,11 @@ impl Server {
             .await
             .map_err(unavailable)?;
         installation.record_self_test(build);
+        if self.decoding.is_some() {
+            crate::postgres::grant_replication(directory)
+                .await
+                .map_err(unavailable)?;
+        }
         if log.get_channel().is_converting() {
             crate::postgres::convert_unlogged_relations(directory)
                 .await

@@ -73,6 +73,9 @@ impl BootRequest {
         created?;
         let state = state.context("cannot get the boot state")?;
         let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
+        let slots =
+            is_writer.then(|| pg_boot::BootSlots::build(&state, &self.spec, &mut checkpoint));
+        let slots = slots.transpose()?.unwrap_or_default();
         let unlogged_relations = pg_boot::list_unlogged_relations(&state);
         let needs_conversion = is_writer
             && !unlogged_relations.is_empty()
@@ -116,13 +119,15 @@ impl BootRequest {
         }
         tokio::task::block_in_place(|| {
             directory.write_databases(checkpoint.control_file.get_version(), &state.databases)?;
+            slots.write_files(&directory, checkpoint.control_file.get_version())?;
             directory.write_checkpoint(&checkpoint)
         })?;
         Ok(Prepared {
             storage,
-            checkpoint_wal: checkpoint.wal,
+            checkpoint_wal: [&slots.wal, &checkpoint.wal[..]].concat().into(),
             descriptors,
             needs_conversion,
+            has_slots: !slots.is_empty(),
         })
     }
 

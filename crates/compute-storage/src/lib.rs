@@ -141,6 +141,7 @@ pub struct Prepared {
     pub descriptors: Vec<(&'static str, OwnedFd)>,
     /// Whether the branch has unlogged relations that must be logged before a client is served.
     pub needs_conversion: bool,
+    pub has_slots: bool,
 }
 
 impl StorageHost {

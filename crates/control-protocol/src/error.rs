@@ -67,6 +67,7 @@ impl From<Refusal> for Error {
             | Refusal::Overdue
             | Refusal::FailedFence { .. }
             | Refusal::FailedArchive { .. }
+            | Refusal::UnreadableSlots { .. }
             | Refusal::DeletedDuringWrite => ErrorCode::Unavailable,
         };
         Self::new(code, refusal)

@@ -43,6 +43,15 @@ pub trait PromotionEnvironment: Environment + 'static {
     /// Lets the next compute of `promoted` load the blocks that the application read on `replaced`.
     fn copy_working_set(&self, tenant: &TenantRecord, replaced: BranchId, promoted: BranchId);
 
+    /// Returns the name, database and plugin of each replication slot of the fenced branch `id`.
+    async fn list_slots(
+        &self,
+        _tenant: &TenantRecord,
+        _id: BranchId,
+    ) -> Result<Vec<(String, u32, String)>> {
+        Ok(Vec::new())
+    }
+
     /// The simulation checks the moment from which this write can take effect.
     async fn write_names(&self, tenant: &TenantRecord, change: impl RecordChange) -> Write {
         self.update_tenant(tenant, change).await
@@ -229,6 +238,17 @@ pub async fn exchange_names(
     if exchange.archives_log && !tenant.is_applied(request.operation) {
         archive_log(environment, &tenant, replaced).await?;
     }
+    let is_forced = exchange.promotion.skips_sequences && exchange.promotion.reset_time.is_none();
+    let mut lost_slots = None;
+    if tenant.settings.may_have_slots && !tenant.is_applied(request.operation) {
+        lost_slots = match environment.list_slots(&tenant, replaced).await {
+            Err(error) if !is_forced => {
+                let reason = error.to_string();
+                return Err(Refusal::UnreadableSlots { reason }.into());
+            }
+            result => Some(result.ok()),
+        };
+    }
     let name = &exchange.promotion.names[1];
     let prefix = &name[..name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
     let time = format_compact_time(environment.get_wall_time());
@@ -244,6 +264,9 @@ pub async fn exchange_names(
             let previous = record.get_branch(replaced)?.clone();
             let history_start = record.get_branch(promoted)?.history_start;
             record.promote_branch(request.operation, promoted, replaced, &name, seed)?;
+            if let Some(slots) = &lost_slots {
+                record.invalidate_slots(promoted, request.operation, slots.clone())?;
+            }
             if !record.has_pending_sequences(replaced) {
                 record.finish_promotion(replaced)?;
             }

@@ -111,6 +111,10 @@ pub async fn update_settings(
         let subject = "--unlogged-tables ephemeral";
         crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
     }
+    if new.logical_replication == Some(true) {
+        let subject = "--logical-replication";
+        crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
+    }
     if new.read_verification.is_some() {
         let subject = "--read-verification";
         crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
@@ -147,6 +151,9 @@ pub async fn update_settings(
             new.idle_timeout_seconds.map(Duration::from_secs),
         );
         settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
+        settings.logical_replication =
+            (new.logical_replication).unwrap_or(settings.logical_replication);
+        settings.may_have_slots |= settings.logical_replication;
         settings.unlogged_tables = match new.unlogged_tables {
             None => settings.unlogged_tables,
             Some(api::UnloggedTables::Logged) => UnloggedTables::Logged,

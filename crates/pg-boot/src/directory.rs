@@ -68,7 +68,7 @@ impl DataDirectory<'_> {
         self.modify_file(relative_path, |file| file.write_all_at(bytes, 0))
     }
 
-    fn modify_file(
+    pub(crate) fn modify_file(
         &self,
         relative_path: &str,
         modify: impl FnOnce(&File) -> io::Result<()>,
@@ -85,7 +85,7 @@ impl DataDirectory<'_> {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn create_directory(&self, relative_path: &str) -> anyhow::Result<()> {
+    pub(crate) fn create_directory(&self, relative_path: &str) -> anyhow::Result<()> {
         let path = self.path.join(relative_path);
         let (user, group) = self.owner.unzip();
         DirBuilder::new()

@@ -5,8 +5,10 @@ mod checkpoint;
 mod control;
 mod directory;
 mod forks;
+mod slot_files;
 
 pub use checkpoint::{BootCheckpoint, ends_with_checkpoint};
 pub use control::ControlFile;
 pub use directory::{DataDirectory, Owner};
 pub use forks::{list_current_slru_blocks, list_file_extents, list_unlogged_relations};
+pub use slot_files::BootSlots;

@@ -10,10 +10,11 @@ use types::boot::{BootState, DatabaseFiles, ForkSize};
 impl BranchReader {
     /// `lsn` must be a record boundary. Only shard 0 can answer. All reads are concurrent.
     pub async fn read_boot_state(&self, lsn: Lsn) -> Result<BootState> {
-        let (cursor, databases, mut forks) = tokio::try_join!(
+        let (cursor, databases, mut forks, slots) = tokio::try_join!(
             self.read_cursor(lsn),
             self.read_databases(lsn),
-            self.read_directory(lsn)
+            self.read_directory(lsn),
+            self.read_value(key::SLOTS, lsn)
         )?;
         if cursor.point.lsn != lsn {
             let boundary = cursor.point.lsn;
@@ -45,6 +46,8 @@ impl BranchReader {
             control_file: self.template.control_file.clone(),
             checkpoint: Bytes::copy_from_slice(&checkpoint.encode()),
             databases: files_by_database.into_values().collect(),
+            slots,
+            last_commit_lsn: cursor.last_commit.lsn,
             slru_segments: slru::list_segments(&cursor.counters),
         })
     }

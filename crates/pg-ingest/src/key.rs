@@ -48,6 +48,8 @@ impl Kind {
 }
 
 pub(crate) const DATABASES: Key = Kind::Databases.build_key(0);
+/// Only shard 0 writes it.
+pub(crate) const SLOTS: Key = Kind::Databases.build_key(1);
 pub(crate) const RECORD_INDEX: Key = Kind::RecordIndex.build_key(0);
 
 pub(crate) fn decode_fork(fork_number: u32) -> Option<Fork> {

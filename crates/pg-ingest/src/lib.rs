@@ -25,6 +25,7 @@ mod reader;
 mod rebuild;
 mod record_index;
 mod records;
+mod slot_table;
 mod slru;
 mod template;
 mod translator;

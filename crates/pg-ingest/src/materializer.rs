@@ -30,6 +30,7 @@ impl Materializer for PostgresMaterializer {
             Some(Kind::SlruPage) => fold_page(base, deltas, |page, delta| {
                 slru::apply_delta(page, delta.value)
             })?,
+            _ if key == key::SLOTS => crate::slot_table::apply_deltas(base, values)?,
             Some(Kind::Directory) => directory::apply_deltas(base, values)?,
             Some(Kind::Activity) => history::merge_activity([base].into_iter().chain(values))?,
             Some(Kind::History) => history::merge_history(

@@ -27,6 +27,7 @@ mod closed_databases;
 mod collations;
 mod commit;
 mod confined_transactions;
+mod decoding;
 mod executor;
 mod extensions;
 mod files;
@@ -80,6 +81,7 @@ extern "C" fn _PG_init() {
     read_only::install_hooks();
     utility::install_hooks();
     verifiers::install_hooks();
+    decoding::install_hooks();
     settings::change_contexts();
 }
 

@@ -37,7 +37,7 @@ const LOGICAL_MESSAGE: Report = Report {
     level: Level::Error,
     sqlstate: *b"42501",
     message: c"permission denied for function pg_logical_emit_message",
-    hint: c"Bunting does not support logical decoding.",
+    hint: c"Insert the message into a published table instead.",
 };
 const TABLESPACE_CREATION: Report = Report {
     level: Level::Error,

@@ -26,3 +26,6 @@ pub use record::{
     ResourceManager, xlog_info,
 };
 pub use scanner::{Scan, scan_records};
+
+/// The first byte of a slot's `XLOG_NOOP` record. No provenance record starts with it.
+pub const SLOT_RECORD_MARKER: u8 = 0xF0;

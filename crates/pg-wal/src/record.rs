@@ -137,6 +137,17 @@ impl<'a> Record<'a> {
     pub fn is_provenance(&self) -> bool {
         (self.resource_manager, self.info) == (ResourceManager::Xlog, xlog_info::NOOP)
             && self.xid != 0
+            && self.get_slot_change().is_none()
+    }
+
+    /// Returns the encoded change, if the shim wrote this record for a replication slot.
+    #[inline]
+    pub fn get_slot_change(&self) -> Option<&[u8]> {
+        let is_noop =
+            (self.resource_manager, self.info) == (ResourceManager::Xlog, xlog_info::NOOP);
+        is_noop
+            .then_some(self.main_data)?
+            .strip_prefix(&[crate::SLOT_RECORD_MARKER])
     }
 
     /// Returns the timestamp of a commit record, and `None` for any other record.

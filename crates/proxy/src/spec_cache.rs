@@ -72,6 +72,8 @@ mod tests {
             owner_password: Password(String::new()),
             settings: Default::default(),
             is_read_only: false,
+            lost_slots: Default::default(),
+            horizon_lsn: Default::default(),
             created_at: Default::default(),
             successors: Vec::new(),
             is_fence_pending: false,

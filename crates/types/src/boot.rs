@@ -17,6 +17,12 @@ pub struct BootState {
     /// Includes database 0, the shared catalogs.
     pub databases: Vec<DatabaseFiles>,
     pub slru_segments: Vec<SlruSegment>,
+    /// The encoded table of replication slots, which may be an ancestor's.
+    #[serde(default)]
+    pub slots: Bytes,
+    /// The end of the last commit record.
+    #[serde(default)]
+    pub last_commit_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

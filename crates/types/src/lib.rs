@@ -43,8 +43,8 @@ pub use positional_log::PositionalLogSpec;
 pub use provenance;
 pub use rate::RateSchedule;
 pub use spec::{
-    Ancestor, BranchSpec, ComputeSettings, ComputeSpec, PageShard, Password, ReadVerification,
-    Replica, TemplateInfo, UnloggedTables,
+    Ancestor, BranchSpec, ComputeSettings, ComputeSpec, LostSlots, PageShard, Password,
+    ReadVerification, Replica, TemplateInfo, UnloggedTables,
 };
 pub use successor::{Attestation, DesignationId, Successor};
 pub use time::{CLOCK_SKEW_MAX, Clock, SystemClock, Timestamp, check_duration_units};

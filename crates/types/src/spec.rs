@@ -93,6 +93,11 @@ pub struct ComputeSettings {
     pub unlogged_tables: UnloggedTables,
     #[serde(default)]
     pub read_verification: Option<ReadVerification>,
+    #[serde(default)]
+    pub logical_replication: bool,
+    /// Whether `logical_replication` has ever been set. Branches keep their slots without it.
+    #[serde(default)]
+    pub may_have_slots: bool,
 }
 
 /// What shows that a request was sent before any later writer started.
@@ -116,6 +121,16 @@ pub enum UnloggedTables {
     Logged,
     /// They stay out of the log, and every stop empties them.
     Ephemeral,
+}
+
+/// The replication slots that cannot continue since a branch has taken another one's place. Their
+/// consumers know positions that mean other changes in this branch's log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LostSlots {
+    /// Differs for each such event, so that a start applies it once. Zero if there was none.
+    pub event_id: u64,
+    /// Each slot's name, database and plugin. `None` stands for all that the branch has or inherits.
+    pub slots: Option<Vec<(String, u32, String)>>,
 }
 
 /// A secret that `Debug` does not print.
@@ -143,6 +158,11 @@ pub struct ComputeSpec {
     /// Clients cannot write. A change increases `writer_generation`.
     #[serde(default)]
     pub is_read_only: bool,
+    #[serde(default)]
+    pub lost_slots: LostSlots,
+    /// Cleanup may delete the log below this position.
+    #[serde(default)]
+    pub horizon_lsn: crate::Lsn,
     /// A writer waits until its clock has passed this time, unless it is far in the future.
     #[serde(default)]
     pub created_at: Timestamp,

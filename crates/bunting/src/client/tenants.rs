@@ -107,6 +107,9 @@ pub struct SettingOptions {
     /// Release row locks before a commit is durable
     #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     early_lock_release: Option<bool>,
+    /// Let the owner create logical replication slots and stream changes, from a compute's next start
+    #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    logical_replication: Option<bool>,
     /// Accept clients and the tenant's tokens only from these addresses or networks. Replaces the list; "any" removes it
     #[arg(long, value_name = "CIDR", num_args = 1..)]
     allow_address: Option<Vec<String>>,
@@ -133,6 +136,7 @@ impl From<SettingOptions> for api::TenantSettings {
                 .idle_timeout
                 .map(|timeout| timeout.as_secs_f64().ceil() as u64),
             early_lock_release: options.early_lock_release,
+            logical_replication: options.logical_replication,
             allowed_addresses: options.allow_address,
             unlogged_tables: options.unlogged_tables,
             read_verification: options.read_verification,
@@ -320,6 +324,10 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
         (
             "Early lock release",
             settings.early_lock_release.map(|value| value.to_string()),
+        ),
+        (
+            "Logical replication",
+            settings.logical_replication.map(|value| value.to_string()),
         ),
         (
             "Allowed addresses",

@@ -1,6 +1,7 @@
 //! A compute as its tenant sees it: commits, connections, privileges, limits and its life cycle.
 
 mod connections;
+mod decoding;
 mod diagnostics;
 mod early_release;
 mod isolation;

@@ -60,6 +60,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         protection: Default::default(),
         history_start: Default::default(),
         password_seed: None,
+        lost_slots: Default::default(),
         manager: Authority::Tenant,
         previous_names: vec!["copy".to_owned()],
     };
@@ -95,6 +96,8 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
             page_reads_per_second: Some(33),
             idle_timeout: Some(Duration::from_secs(34)),
             early_lock_release: Some(false),
+            logical_replication: false,
+            may_have_slots: false,
             unlogged_tables: Default::default(),
         },
         page_shards: vec![PageShard {

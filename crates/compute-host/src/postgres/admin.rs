@@ -57,6 +57,19 @@ pub async fn run_first_session(
     attempts.await.context("the compute's first session failed")
 }
 
+/// Gives the owner the REPLICATION attribute, unless it has it.
+pub async fn grant_replication(directory: &DataDirectory) -> anyhow::Result<()> {
+    let socket_directory = directory.get_short_path().join(OPERATOR_SOCKET_DIRECTORY);
+    let client = connect_as_admin(&socket_directory, FALLBACK_DATABASE).await?;
+    let query =
+        format!("SELECT FROM pg_authid WHERE rolname = '{OWNER_ROLE}' AND NOT rolreplication");
+    if !client.query_typed(&query, &[]).await?.is_empty() {
+        let statement = format!("ALTER ROLE {OWNER_ROLE} REPLICATION");
+        client.batch_execute(&statement).await?;
+    }
+    Ok(())
+}
+
 /// Returns once the unlogged relations of every database are logged, and that is durable.
 pub async fn convert_unlogged_relations(directory: &DataDirectory) -> anyhow::Result<()> {
     let socket_directory = directory.get_short_path().join(OPERATOR_SOCKET_DIRECTORY);

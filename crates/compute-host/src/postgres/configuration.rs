@@ -55,11 +55,15 @@ const DEFAULT_SETTINGS: &[(&str, &str)] = &[
 const FIXED_SETTINGS: &[(&str, &str)] = &[
     // Every commit waits for a standby that cannot connect; the shim completes the wait.
     ("synchronous_commit", "on"),
-    ("synchronous_standby_names", "bunting_log_quorum"),
+    // An `application_name` has at most 63 bytes, so no consumer can have this name.
+    (
+        "synchronous_standby_names",
+        "bunting_log_quorum_whose_name_is_longer_than_any_application_name",
+    ),
     ("max_wal_senders", "1"),
     // The shim learns from a warning that PostgreSQL is about to abandon that wait.
     ("log_min_messages", "warning"),
-    // Prepared transactions and logical decoding expose state before it is durable.
+    // Prepared transactions expose state before it is durable. `decoding.rs` adds slots.
     ("max_prepared_transactions", "0"),
     ("max_replication_slots", "0"),
     ("max_logical_replication_workers", "0"),
@@ -189,8 +193,8 @@ impl Configuration<'_> {
     }
 
     /// Formats `pg_hba.conf`. The shim refuses the service role and every superuser outside the
-    /// operator socket, and itself runs the SCRAM exchange of the owner. No line admits a replication
-    /// connection.
+    /// operator socket, and itself runs the SCRAM exchange of the owner. No line admits a physical
+    /// replication connection.
     pub fn format_authentication_rules() -> String {
         format!(
             "local all {ADMIN_ROLE},{SERVICE_ROLE},{OWNER_ROLE} trust\n\

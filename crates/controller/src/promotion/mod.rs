@@ -13,7 +13,7 @@ use api::ErrorCode;
 use catalog::TenantRecord;
 use control_protocol::{
     Storage, assignments,
-    calls::wait_until_down,
+    calls::{call_while_up, wait_until_down},
     closed_branches::{find_closed_branch, wait_for_archive},
     error::{Error, Result},
     fences,
@@ -28,6 +28,7 @@ use types::{BranchId, BranchKey, names::format_working_set_key};
 
 const ATTEMPT_COUNT_MAX: u32 = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(600);
+const SLOT_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const TRACKED_PROMOTIONS_MAX: usize = 1000;
 
@@ -108,6 +109,31 @@ impl PromotionEnvironment for Controller {
             })
         });
         update.await
+    }
+
+    async fn list_slots(
+        &self,
+        tenant: &TenantRecord,
+        id: BranchId,
+    ) -> Result<Vec<(String, u32, String)>> {
+        let branch = tenant.get_branch(id)?;
+        let request = rpc::page::GetBootState {
+            spec: tenant.build_branch_spec(branch),
+            lsn: merge::find_head(self, tenant, branch).await?,
+        };
+        let state = call_while_up(
+            self,
+            &tenant.page_shards[0].node,
+            &request,
+            SLOT_READ_TIMEOUT,
+        )
+        .await?;
+        let mut table = slots::SlotTable::decode(&state.slots).map_err(Error::new_unavailable)?;
+        table.select_branch(id, &branch.lost_slots);
+        let slots = table.slots.into_iter();
+        Ok(slots
+            .map(|(name, slot)| (name, slot.database, slot.plugin))
+            .collect())
     }
 
     fn copy_working_set(&self, tenant: &TenantRecord, replaced: BranchId, promoted: BranchId) {

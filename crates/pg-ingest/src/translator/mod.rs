@@ -12,7 +12,7 @@ use crate::history::{Recorder, RecorderState, push_action_entry};
 use crate::record_index::ChunkWriter;
 use crate::records::{STORAGE_CREATE, check_consumed, check_tablespace, read_relation};
 use crate::slru::SlruWriter;
-use crate::{BranchReader, Error, key};
+use crate::{BranchReader, Error, key, slot_table};
 use anyhow::{Context, Result, bail};
 use layers::{Batch, VersionKind};
 use pg_abi::MajorVersion;
@@ -128,6 +128,9 @@ impl Translator {
             self.translate_pages(record, batch)?;
         }
         match record.resource_manager {
+            _ if slot_table::is_slot_change(record) && self.shard.index == 0 => {
+                slot_table::push_change(record, batch)?;
+            }
             ResourceManager::Heap | ResourceManager::Heap2 => {
                 if let Some(history) = &mut self.history {
                     pg_redo::visit_row_changes(record, |change| {

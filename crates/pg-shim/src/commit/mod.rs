@@ -22,7 +22,9 @@ pub use drain::end_session_if_draining;
 pub use early_release::{
     find_unique_scan, record_function_call, record_plan, record_utility_command,
 };
-pub use output::{InputOrigin, SessionEnd, deliver_deferred_cancel, hold_input, hold_output};
+pub use output::{
+    InputOrigin, SessionEnd, deliver_deferred_cancel, hold_input, hold_output, wait_while_connected,
+};
 pub use pacing::{pace_bulk_writer, pace_if_unlocked, pace_rows};
 
 static CHANNEL: OnceLock<PostgresEnd> = OnceLock::new();
@@ -56,7 +58,7 @@ pub fn get_channel() -> Option<&'static PostgresEnd> {
 }
 
 /// Only a backend that is connected to a database has one.
-fn find_waiter_index() -> Option<usize> {
+pub fn find_waiter_index() -> Option<usize> {
     // SAFETY: reads a variable of this process.
     usize::try_from(unsafe { get_backend_number() }.cast_signed()).ok()
 }

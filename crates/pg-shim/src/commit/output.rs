@@ -105,6 +105,10 @@ pub fn signal_deferred_cancel() -> bool {
 
 /// Waits until `output` may leave.
 pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
+    if crate::decoding::is_streaming() {
+        return wait_for_lease(socket);
+    }
+    crate::decoding::hold_output(socket)?;
     early_release::wait_for_pending_commits(socket, output.len())?;
     let awaited_time = SESSION.with_borrow(|session| session.get_awaited_time(output));
     if let (Some(channel), Some(time)) = (get_channel(), awaited_time) {

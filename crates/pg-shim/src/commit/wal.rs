@@ -32,7 +32,7 @@ pub(super) fn has_unpublished_writes() -> bool {
 
 /// Must not run inside `write` or `sync`: `GetFlushRecPtr` overwrites the process-local position
 /// that `XLogWrite` is using.
-pub(super) fn publish_flushed() {
+pub fn publish_flushed() {
     if let Some(channel) = get_channel() {
         HAS_UNPUBLISHED_WRITES.store(false, Relaxed);
         // SAFETY: shared memory is attached in every child of the postmaster.

@@ -32,7 +32,12 @@ const WAKE_EVENTS: u32 = WL_LATCH_SET | WL_SOCKET_READABLE | WL_TIMEOUT | WL_EXI
 type VirtualTransactionId = (u32, LocalTransactionId);
 
 pub fn register_worker() {
-    let name = pad_name(c"bunting eviction barrier");
+    register_background_worker(c"bunting eviction barrier", c"run_barrier_worker");
+}
+
+/// `function` must be exported by this library.
+pub fn register_background_worker(name: &CStr, function: &CStr) {
+    let name = pad_name(name);
     let mut worker = BackgroundWorker {
         bgw_name: name,
         bgw_type: name,
@@ -40,7 +45,7 @@ pub fn register_worker() {
         bgw_start_time: crate::abi::BgWorkerStart_ConsistentState,
         bgw_restart_time: WORKER_RESTART_SECONDS,
         bgw_library_name: pad_name(get_library_path()),
-        bgw_function_name: pad_name(c"run_barrier_worker"),
+        bgw_function_name: pad_name(function),
         bgw_main_arg: 0,
         bgw_extra: [0; _],
         bgw_notify_pid: 0,

@@ -53,6 +53,13 @@ unsafe extern "C" fn pread(
             };
             return read_segment(number, segment, &[vector], offset);
         }
+        if crate::decoding::is_decoding()
+            && let Some(Descriptor::Wal { start_lsn }) = get_descriptor(number)
+        {
+            let output = slice::from_raw_parts_mut(buffer.cast(), length);
+            crate::decoding::read_log(types::Lsn(start_lsn + offset as u64), output);
+            return length as ssize_t;
+        }
         call_next!(pread(number: c_int, buffer: *mut c_void, length: size_t, offset: off_t) -> ssize_t)
     }
 }

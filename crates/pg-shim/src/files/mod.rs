@@ -25,7 +25,7 @@ use block_cache::{Backend, BlockCache, CacheFiles, MEMORY_VARIABLE, SOCKET_VARIA
 use rustix::io::Errno;
 use std::sync::OnceLock;
 
-pub use barrier::get_library_path;
+pub use barrier::{get_insert_boundary, get_library_path, register_background_worker};
 pub use budget::open_stream;
 pub use database_copy::{begin_database_copy, finish_database_copy};
 

@@ -52,6 +52,7 @@ unsafe fn classify_path(path: *const c_char) -> PathKind {
     } else if TEMPORARY_DIRECTORIES
         .iter()
         .any(|directory| path.starts_with(directory))
+        || path.starts_with("pg_replslot/") && path.ends_with(".spill")
     {
         PathKind::Temporary
     } else if path.starts_with(SNAPSHOT_DIRECTORY) {
@@ -76,6 +77,11 @@ pub(super) unsafe fn apply_to_segment(
     Some(convert_result(result.map(|()| 0)))
 }
 
+/// The descriptor only reserves a number.
+fn open_placeholder() -> Result<std::os::fd::OwnedFd, Errno> {
+    rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+}
+
 fn open_segment(name: FileName, flags: c_int) -> Result<(c_int, Descriptor), Errno> {
     let backend = get_backend();
     let file = match backend.find_file(name) {
@@ -84,8 +90,8 @@ fn open_segment(name: FileName, flags: c_int) -> Result<(c_int, Descriptor), Err
         result if flags & libc::O_CREAT == 0 => result.map(Some),
         result => Ok(result.ok()),
     }?;
-    // The descriptor only reserves a number. It comes first, because PostgreSQL retries on EMFILE.
-    let placeholder = rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    // This comes first, because PostgreSQL retries on EMFILE.
+    let placeholder = open_placeholder()?;
     let record_file = |file: &FileHandle| super::init_forks::record_new_file(name.file, *file);
     let file = file.map_or_else(|| backend.create_file(name).inspect(record_file), Ok)?;
     if flags & libc::O_TRUNC != 0 {
@@ -111,6 +117,11 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: mode_t) -> c_
             PathKind::QueryTexts => Ok((open_real(), Descriptor::QueryTexts)),
             PathKind::NewWal => Ok((open_real(), Descriptor::NewWal)),
             PathKind::Segment(name) => open_segment(name, flags),
+            PathKind::Wal { start_lsn }
+                if flags & libc::O_ACCMODE == libc::O_RDONLY && crate::decoding::is_decoding() =>
+            {
+                open_placeholder().map(|file| (file.into_raw_fd(), Descriptor::Wal { start_lsn }))
+            }
             PathKind::Wal { start_lsn } => Ok((open_real(), Descriptor::Wal { start_lsn })),
             PathKind::Temporary => {
                 if flags & libc::O_TRUNC != 0 {

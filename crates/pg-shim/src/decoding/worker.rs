@@ -1,0 +1,120 @@
+//! The background worker that logs consumers' progress, invalidates the slots that cannot continue,
+//! and ends the consumers before a clean stop.
+
+use super::shared_slots::{self, SlotCopy, iter_slots};
+use crate::abi::{self, *};
+use std::{collections::HashMap, ffi::c_int, time::Duration};
+
+const INTERVAL_MILLISECONDS: i64 = 1000;
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const RELEASE_POLL_COUNT_MAX: u32 = 1000;
+/// A slot keeps the catalogs from being frozen, and PostgreSQL stops writes at an age of 2 billion.
+const XID_AGE_MAX: i32 = 500_000_000;
+
+pub fn register_worker() {
+    crate::files::register_background_worker(c"bunting slots", c"run_slot_worker");
+}
+
+/// PostgreSQL saves a confirmed position only together with another change.
+#[derive(Default)]
+struct ProgressLogger {
+    /// The confirmed position of each slot, by name, in this worker's latest record.
+    logged_lsns: HashMap<Vec<u8>, u64>,
+    completion_count: u64,
+    /// No commit that has been counted follows this position.
+    activity_lsn: u64,
+}
+
+impl ProgressLogger {
+    /// A consumer confirms these records too, so progress past no commit is not logged.
+    unsafe fn log_progress(&mut self) {
+        // SAFETY: the worker is attached to shared memory, and holds no other lock.
+        unsafe {
+            let count = (&raw const (*TransamVariables).xactCompletionCount).read_volatile();
+            if std::mem::replace(&mut self.completion_count, count) != count {
+                self.activity_lsn = crate::files::get_insert_boundary().0;
+            }
+            shared_slots::lock_allocation();
+            let (mut changes, mut logged_lsns) = (Vec::new(), HashMap::new());
+            for copy in iter_slots().filter(SlotCopy::is_persistent) {
+                let (name, confirmed_lsn) = (copy.get_name().to_bytes(), copy.data.confirmed_flush);
+                let mut logged_lsn = self.logged_lsns.get(name).copied();
+                if logged_lsn.is_none_or(|lsn| lsn != confirmed_lsn && lsn < self.activity_lsn) {
+                    copy.lock_io();
+                    if let Ok(change) = copy.read_change() {
+                        changes.push(change);
+                        logged_lsn = Some(confirmed_lsn);
+                    }
+                }
+                logged_lsns.extend(logged_lsn.map(|lsn| (name.to_vec(), lsn)));
+            }
+            self.logged_lsns = logged_lsns;
+            if !changes.is_empty() {
+                super::records::log_changes(changes);
+            }
+            LWLockReleaseAll();
+        }
+    }
+}
+
+/// Returns whether a process held the slot.
+fn terminate_holder(copy: &SlotCopy) -> bool {
+    // SAFETY: the function has no preconditions.
+    copy.active_pid != 0 && unsafe { libc::kill(copy.active_pid, libc::SIGTERM) } == 0
+}
+
+/// Below the horizon, a connected consumer continues: it needs the log from its own position only.
+unsafe fn invalidate_outdated_slots() {
+    let horizon = std::fs::read_to_string(slots::HORIZON_FILE).ok();
+    let horizon_lsn: u64 = horizon.and_then(|text| text.parse().ok()).unwrap_or(0);
+    for copy in iter_slots().filter(|copy| copy.data.restart_lsn != 0) {
+        // SAFETY: the worker is attached to shared memory. An error restarts it.
+        unsafe {
+            let next_xid = ReadNextFullTransactionId().value as u32;
+            let xmin = copy.data.catalog_xmin;
+            let is_too_old = xmin != 0 && next_xid.wrapping_sub(xmin) as i32 > XID_AGE_MAX;
+            if is_too_old && terminate_holder(&copy) || copy.active_pid != 0 {
+                continue;
+            }
+            if is_too_old || copy.data.restart_lsn < horizon_lsn {
+                shared_slots::acquire_slot(copy.get_name());
+                shared_slots::invalidate_own_slot();
+                let name = copy.get_name();
+                eprintln!("bunting: slot {name:?} is invalid, because it is too far behind");
+            }
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn run_slot_worker(_argument: usize) {
+    let mut logger = ProgressLogger::default();
+    // SAFETY: PostgreSQL calls this function in a background worker, where an error ends the process.
+    unsafe {
+        pqsignal(libc::SIGTERM, Some(SignalHandlerForShutdownRequest));
+        BackgroundWorkerUnblockSignals();
+        while (&raw const ShutdownRequestPending).read_volatile() == 0 {
+            invalidate_outdated_slots();
+            logger.log_progress();
+            let events = (WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH) as c_int;
+            WaitLatchOrSocket(
+                MyLatch,
+                events,
+                -1,
+                INTERVAL_MILLISECONDS,
+                PG_WAIT_EXTENSION,
+            );
+            ResetLatch(MyLatch);
+        }
+        // PostgreSQL would wait until each consumer has confirmed the whole log.
+        for _ in 0..RELEASE_POLL_COUNT_MAX {
+            if iter_slots().filter(terminate_holder).count() == 0 {
+                break;
+            }
+            std::thread::sleep(RELEASE_POLL_INTERVAL);
+        }
+        logger.log_progress();
+        // After status 0, the postmaster would not replace a worker that only got a stray SIGTERM.
+        abi::proc_exit(1);
+    }
+}
