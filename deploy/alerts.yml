@@ -54,6 +54,28 @@ groups:
         labels: { severity: page }
         annotations:
           summary: bunting verify found a gap in an archive, or a missing or damaged object.
+      - alert: BuntingScrubFoundDamage
+        expr: max(bunting_controller_scrub_damaged_tenants) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} tenants have an object that the scrubber cannot check or repair. bunting scrub status names them."
+      - alert: BuntingScrubRepaired
+        expr: increase(bunting_controller_scrub_repairs_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The object store has damaged or lost an object, which the scrubber has replaced.
+      - alert: BuntingScrubOverdue
+        expr: max(bunting_controller_scrub_overdue_seconds) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A pass of the scrubber takes longer than its interval. Raise --store-scrub-rate.
+      - alert: BuntingCleanupHeld
+        # A held tenant is maintained hourly.
+        expr: sum(increase(bunting_controller_held_cleanups_total[150m])) > 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: A hold has stopped a tenant's cleanup for a day, so its storage grows. The controllers' logs name it.
       - alert: BuntingLayerDamaged
         expr: increase(bunting_page_layer_damage_total[1h]) > 0
         labels: { severity: ticket }

@@ -3,6 +3,7 @@
 mod branch;
 mod error;
 mod history;
+mod integrity;
 mod node;
 mod preconditions;
 mod reports;
@@ -14,6 +15,7 @@ pub mod time;
 pub use branch::*;
 pub use error::{ApiError, ErrorBody, get_http_status};
 pub use history::*;
+pub use integrity::*;
 pub use node::*;
 pub use outcomes::*;
 pub use preconditions::*;

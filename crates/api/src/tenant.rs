@@ -40,6 +40,9 @@ pub struct Tenant {
     pub branch_count: usize,
     /// The page node of each shard.
     pub page_nodes: Vec<String>,
+    /// No history is deleted until the hold is released.
+    #[serde(default)]
+    pub is_cleanup_held: bool,
     pub settings: TenantSettings,
 }
 

@@ -45,6 +45,12 @@ pub struct TenantRecord {
     pub branches: BTreeMap<BranchId, Arc<BranchRecord>>,
     /// The latest requests that changed the record, oldest first, each with the branch that it named.
     pub recent_operations: Vec<(OperationId, Option<BranchId>)>,
+    /// While it is set, no horizon advances and no branch's purge starts.
+    #[serde(default)]
+    pub cleanup_hold: Option<crate::CleanupHold>,
+    /// How often the layers were rewound. A page that was read at a lower count may be wrong.
+    #[serde(default)]
+    pub reingest_count: u32,
 }
 
 /// Identifies one client request across its retries.

@@ -212,6 +212,9 @@ async fn publish_horizons(
         if record.page_shards.len() != shard_count {
             return Err(Refusal::Outdated);
         }
+        if record.cleanup_hold.is_some() {
+            return Ok(());
+        }
         for (id, horizon) in &horizons {
             // A branch that another controller has purged needs no horizon.
             let _ = record.advance_horizon(*id, *horizon);

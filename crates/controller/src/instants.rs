@@ -43,7 +43,9 @@ pub async fn renew_instant(
     let has_branch = |tenant: &TenantRecord| {
         let branch = tenant.find_live_branch(&grant.branch_name);
         branch.is_ok_and(|branch| {
-            tenant.get_key(branch) == grant.key && tenant.derive_password(branch) == grant.password
+            tenant.get_key(branch) == grant.key
+                && tenant.derive_password(branch) == grant.password
+                && tenant.reingest_count == grant.reingest_count
         })
     };
     let read = async {
@@ -121,6 +123,7 @@ impl Controller {
             key: tenant.get_key(branch),
             branch_name: branch.name.clone(),
             password: spec.owner_password.clone(),
+            reingest_count: tenant.reingest_count,
             lsn: cut.lsn,
             time: request.time,
             duration: self.get_grant_duration(tenant, request.time),

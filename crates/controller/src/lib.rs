@@ -32,11 +32,13 @@ mod promotion;
 mod protection;
 mod purge;
 mod rebalancing;
+mod reingest;
 mod repair;
 mod repair_pass;
 mod repair_status;
 mod request_clock;
 mod routes;
+mod scrub;
 mod service_sessions;
 mod shared_state;
 mod shedding;
@@ -109,6 +111,8 @@ pub struct Options {
     pub park_after: Duration,
     #[command(flatten)]
     pub balancing: balancing::BalancingOptions,
+    #[command(flatten)]
+    pub scrub: scrub::ScrubOptions,
 }
 
 /// The clients and caches of this process. Each job is a module of functions that take it.
@@ -204,6 +208,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         );
         tasks::spawn_critical_loop("shedding", shedding::shed_computes(controller.clone()));
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
+        tasks::spawn_critical_loop("the scrubber", scrub::scrub_store(controller.clone()));
         tasks::spawn_critical_loop("parking", parking::park_idle_logs(controller.clone()));
         tasks::spawn_critical_loop(
             "the scan of all tenants",

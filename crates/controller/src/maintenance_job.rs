@@ -96,6 +96,11 @@ pub async fn apply_retention(
     controller: &Controller,
     tenant: Arc<TenantRecord>,
 ) -> Result<Option<Duration>> {
+    if tenant.cleanup_hold.is_some() {
+        metrics::counter!("bunting_controller_held_cleanups_total").increment(1);
+        tracing::info!(tenant = tenant.name, "a hold stops the cleanup");
+        return Ok(Some(controller.get_retention().get_cleanup_interval()));
+    }
     let mut time = retention::read_cleanup_time(controller).await?;
     // A lease that is written after this listing keeps only later history than `time` removes.
     if let Some(kept) = history_leases::find_kept_time(controller, tenant.id, time.now).await? {

@@ -56,6 +56,8 @@ pub async fn create_tenant(
         horizon_time: Timestamp::ZERO,
         branches: Default::default(),
         recent_operations: Vec::new(),
+        cleanup_hold: None,
+        reingest_count: 0,
     };
     record.add_branch(NewBranch {
         id: branch_id,

@@ -70,7 +70,10 @@ pub async fn verify_by_name(
 }
 
 /// Returns what is wrong with the template, which holds every page that the log never changed.
-async fn verify_template(controller: &Controller, tenant: &TenantRecord) -> Result<Option<String>> {
+pub async fn verify_template(
+    controller: &Controller,
+    tenant: &TenantRecord,
+) -> Result<Option<String>> {
     let key = tenant.template.get_object_key();
     let Some(object) = controller.node.objects.get_object(&key).await? else {
         return Ok(Some(format!("object {key} is missing")));
@@ -192,6 +195,22 @@ async fn verify_remaining_shards(
     outcome
 }
 
+/// Returns the position up to which the archive must have no gap.
+pub async fn find_archive_end(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Result<types::Lsn> {
+    let start = branch.horizon.cut.lsn;
+    // Without a quorum, the archived position is by definition the first gap.
+    if logs::is_quorum_destroyed(controller, branch) {
+        let archive = Archive::new(controller.node.objects.clone(), tenant.get_key(branch));
+        return Ok(archive.find_last_end(start).await?);
+    }
+    let archived = logs::get_archived_position(controller, tenant, branch).await?;
+    Ok(archived.lsn.max(start))
+}
+
 /// Cleanup may delete objects during the check, so a problem counts only above the new horizon.
 async fn verify_archive(
     controller: &Controller,
@@ -199,14 +218,10 @@ async fn verify_archive(
     branch: &BranchRecord,
 ) -> Result<VerifyReport> {
     let archive = Archive::new(controller.node.objects.clone(), tenant.get_key(branch));
-    let start = branch.horizon.cut.lsn;
-    // Without a quorum, the archived position is by definition the first gap.
-    let end = if logs::is_quorum_destroyed(controller, branch) {
-        archive.find_last_end(start).await?
-    } else {
-        let archived = logs::get_archived_position(controller, tenant, branch).await?;
-        archived.lsn.max(start)
-    };
+    let (start, end) = (
+        branch.horizon.cut.lsn,
+        find_archive_end(controller, tenant, branch).await?,
+    );
     let mut report = archive.verify_range(start..end).await?;
     if !report.problems.is_empty() {
         let current = controller.get_current_tenant(&tenant.name).await?;

@@ -40,7 +40,8 @@ mod workers;
 
 pub use batch::Batch;
 pub use branch::{
-    Branch, BranchOptions, BranchStatistics, JoinOutcome, MissPolicy, Rebuild, VerifyReport,
+    Branch, BranchOptions, BranchStatistics, JoinOutcome, MissPolicy, Rebuild, RewindOutcome,
+    ScrubCursor, VerifyReport,
 };
 pub use chain::VersionKind;
 pub use coverage::WarmingOutcome;

@@ -169,6 +169,28 @@ impl Store {
         Branch::open(self.shared.clone(), options)
     }
 
+    /// Drops the runs that were stored at or after `since`, or without it all, as far as they lie above
+    /// `horizon`, and all that follow them. Fences every handle of the branch. The log from `horizon`
+    /// must be kept until a handle of a later assignment has taken over.
+    pub async fn rewind_branch(
+        &self,
+        options: BranchOptions,
+        horizon: crate::Checkpoint,
+        since: Option<std::time::SystemTime>,
+    ) -> crate::Result<crate::RewindOutcome> {
+        crate::branch::rewind_branch(self.shared.clone(), options, horizon, since).await
+    }
+
+    /// Replaces a damaged or missing manifest with this assignment's copy on disk, if that reaches
+    /// `horizon`. Returns whether it has. That fences every handle of the branch.
+    pub async fn restore_manifest(
+        &self,
+        options: BranchOptions,
+        horizon: types::Lsn,
+    ) -> crate::Result<bool> {
+        crate::branch::restore_manifest(self.shared.clone(), options, horizon).await
+    }
+
     /// Tells the store that a client will wait for the next reads of `tenant`, one after another.
     pub fn expect_restore(&self, tenant: TenantId) {
         self.shared.cache.duplication.start_restore(tenant);

@@ -19,21 +19,21 @@ pub struct VerifyReport {
     pub byte_count: u64,
     /// Each entry names a gap or a damaged object.
     pub problems: Vec<String>,
-    /// Where each entry of `problems` ends.
-    problem_end_lsns: Vec<Lsn>,
+    /// The log that each entry of `problems` concerns.
+    pub problem_ranges: Vec<Range<Lsn>>,
 }
 
 impl VerifyReport {
     /// Omits the problems that end at or below `horizon`, which cleanup may have caused.
     pub fn list_problems_above(&self, horizon: Lsn) -> Vec<String> {
-        let problems = self.problems.iter().zip(&self.problem_end_lsns);
-        let retained = problems.filter(|(_, end_lsn)| **end_lsn > horizon);
+        let problems = self.problems.iter().zip(&self.problem_ranges);
+        let retained = problems.filter(|(_, range)| range.end > horizon);
         retained.map(|(problem, _)| problem.clone()).collect()
     }
 
-    fn add_problem(&mut self, end_lsn: Lsn, problem: String) {
+    fn add_problem(&mut self, range: Range<Lsn>, problem: String) {
         self.problems.push(problem);
-        self.problem_end_lsns.push(end_lsn);
+        self.problem_ranges.push(range);
     }
 }
 
@@ -42,6 +42,24 @@ impl Archive {
     pub async fn find_last_end(&self, lsn: Lsn) -> Result<Lsn> {
         let take_end = |_, object: ArchivedObject| ready(Ok(object.end_lsn));
         self.list_objects(lsn).try_fold(lsn, take_end).await
+    }
+
+    /// Returns the end of the objects after `lsn` that hold about `byte_count` of WAL, or of the first
+    /// `object_count_max`. Returns `None` if fewer follow.
+    pub async fn find_step_end(
+        &self,
+        lsn: Lsn,
+        byte_count: u64,
+        object_count_max: usize,
+    ) -> Result<Option<Lsn>> {
+        let (mut objects, mut object_count) = (pin!(self.list_objects(lsn)), 0);
+        while let Some(object) = objects.try_next().await? {
+            object_count += 1;
+            if object.end_lsn.bytes_since(lsn) >= byte_count || object_count == object_count_max {
+                return Ok(Some(object.end_lsn));
+            }
+        }
+        Ok(None)
     }
 
     /// Reads and checks every object that overlaps `range`. `Err` means that the store failed.
@@ -71,7 +89,7 @@ impl Archive {
                 }
                 Err(error @ Error::Store(_)) => return Err(error),
                 Err(error @ Error::Corrupt { .. }) => {
-                    report.add_problem(object.end_lsn, error.to_string())
+                    report.add_problem(object.start_lsn..object.end_lsn, error.to_string())
                 }
                 Err(Error::Missing { .. }) => {}
             }
@@ -80,7 +98,7 @@ impl Archive {
             let (key, start, end) = (self.key, gap.start, gap.end);
             let problem =
                 format!("the log archive of branch {key} has a gap from {start} to {end}");
-            report.add_problem(end, problem);
+            report.add_problem(gap, problem);
         }
         Ok(report)
     }

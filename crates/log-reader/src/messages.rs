@@ -82,7 +82,7 @@ impl EncodedFrames {
     }
 
     /// Returns consecutive frames, of which one contains `start_lsn`.
-    pub(crate) fn decode_frames(mut self, start_lsn: Lsn) -> rpc::Result<Vec<Frame>> {
+    pub fn decode_frames(mut self, start_lsn: Lsn) -> rpc::Result<Vec<Frame>> {
         let convert_error = |error| ErrorKind::Corrupt.with_message(error);
         let mut frames = vec![Frame::decode(&mut self.0).map_err(convert_error)?];
         while !self.0.is_empty() {

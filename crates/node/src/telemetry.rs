@@ -57,7 +57,9 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
             "bunting_controller_maintenance_failures_total",
             "bunting_controller_missing_confirmations_total",
             "bunting_controller_purge_failures_total",
+            "bunting_controller_held_cleanups_total",
             "bunting_controller_held_horizons_total",
+            "bunting_controller_scrub_repairs_total",
             "bunting_controller_verification_problems_total",
         ],
         Role::ComputeHost => &[

@@ -13,6 +13,7 @@ mod error;
 mod hint_bits;
 mod history;
 mod ingest;
+mod integrity;
 mod listing_queue;
 mod local_read;
 mod memory;

@@ -14,7 +14,7 @@ use node::Node;
 use parking_lot::Mutex;
 use pg_ingest::TemplateState;
 use rpc::ErrorKind;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -45,6 +45,8 @@ pub(crate) struct BranchRegistry {
     /// The branches, and with `None` the tenants, whose objects are being deleted.
     tombstones: quick_cache::sync::Cache<(TenantId, Option<BranchId>), ()>,
     active_branch_count: AtomicU64,
+    /// These cannot be opened. Locked after `tenants`.
+    pub rewound_shards: Mutex<BTreeSet<(TenantId, ShardId)>>,
 }
 
 /// A node that takes over from being a standby has both replicas for a moment.
@@ -99,6 +101,7 @@ impl BranchRegistry {
             tenants: Mutex::default(),
             tombstones: quick_cache::sync::Cache::new(TOMBSTONES_MAX),
             active_branch_count: AtomicU64::new(0),
+            rewound_shards: Mutex::default(),
         })
     }
 
@@ -201,7 +204,11 @@ impl BranchRegistry {
     }
 
     /// Returns what this node is for `shard`, and the assignment generation.
-    fn check_assignment(&self, spec: &BranchSpec, shard: ShardId) -> rpc::Result<(Replica, u32)> {
+    pub fn check_assignment(
+        &self,
+        spec: &BranchSpec,
+        shard: ShardId,
+    ) -> rpc::Result<(Replica, u32)> {
         let (key, name) = (spec.log.key, &self.node.address.name);
         if shard.count.is_power_of_two()
             && spec.page_shards.len() == usize::from(shard.count)
@@ -237,6 +244,11 @@ impl BranchRegistry {
             return Err(
                 ErrorKind::NotFound.with_message(format!("branch {} is deleted", spec.log.key))
             );
+        }
+        if self.rewound_shards.lock().contains(&(tenant, shard)) {
+            let message =
+                format!("shard {shard} of tenant {tenant} is being prepared for a reingest");
+            return Err(ErrorKind::Unavailable.with_message(message));
         }
         let shards = tenants.entry(tenant).or_default();
         if let (Replica::Standby, _) = self.check_assignment(spec, shard)?
@@ -321,6 +333,22 @@ impl BranchRegistry {
             shard.close_branches();
             shard.fenced_until = (!may_reopen).then(|| Instant::now() + FENCED_RETENTION);
         }
+    }
+
+    /// Closes both replicas of a shard, and returns once they write no more objects.
+    pub async fn close_shard(&self, tenant: TenantId, shard: ShardId) {
+        let mut instances = Vec::new();
+        for replica in [Replica::Owner, Replica::Standby] {
+            let mut tenants = self.tenants.lock();
+            if let Some(entry) = tenants
+                .get_mut(&tenant)
+                .and_then(|it| it.get_mut(&(shard, replica)))
+            {
+                instances.extend(entry.iter_branches());
+                entry.close_branches();
+            }
+        }
+        join_all(instances.iter().map(|instance| instance.layers.close())).await;
     }
 
     /// Returns once the branches write no more objects. They cannot be opened again.

@@ -50,7 +50,10 @@ pub(crate) async fn verify_horizon(
 }
 
 /// Returns whether it has rebuilt a run.
-async fn rebuild_damaged_runs(branch: &Arc<Branch>, report: &layers::VerifyReport) -> bool {
+pub(crate) async fn rebuild_damaged_runs(
+    branch: &Arc<Branch>,
+    report: &layers::VerifyReport,
+) -> bool {
     let (key, mut has_rebuilt) = (branch.identity.key, false);
     for problem in &report.problems {
         tracing::warn!(%key, problem, "a verification has failed");
@@ -65,7 +68,7 @@ async fn rebuild_damaged_runs(branch: &Arc<Branch>, report: &layers::VerifyRepor
     has_rebuilt
 }
 
-fn convert_report(report: layers::VerifyReport) -> VerifyReport {
+pub(crate) fn convert_report(report: layers::VerifyReport) -> VerifyReport {
     VerifyReport {
         object_count: report.object_count,
         byte_count: report.byte_count,

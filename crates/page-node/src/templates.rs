@@ -53,6 +53,17 @@ impl Templates {
         }
     }
 
+    /// Returns the object as it was downloaded, if the disk has an intact copy.
+    pub async fn read_local_object(&self, id: TemplateId) -> Option<Vec<u8>> {
+        let path = self.get_path(id);
+        let read = move || {
+            std::fs::read(path)
+                .ok()
+                .filter(|bytes| decode_template(bytes).is_ok())
+        };
+        tokio::task::spawn_blocking(read).await.ok()?
+    }
+
     fn get_path(&self, id: TemplateId) -> PathBuf {
         self.directory.join(format!("template-{id}"))
     }

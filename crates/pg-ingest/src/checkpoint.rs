@@ -45,6 +45,16 @@ pub(crate) fn encode_checkpoint(
     CHECKPOINT_FORMAT.encode(&(point, state))
 }
 
+/// Returns the checkpoint from which ingest resumes at any commit of a branch. As at a branch point,
+/// the history's counts then lack what open transactions did before `point`.
+pub fn build_restart_checkpoint(format: FormatVersion, point: LogPoint) -> layers::Checkpoint {
+    let state = encode_checkpoint(format, point, &RecorderState::default());
+    layers::Checkpoint {
+        lsn: point.lsn,
+        state: Some(state.into()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -31,6 +31,7 @@ mod template;
 mod translator;
 
 pub use changes::LogSource;
+pub use checkpoint::build_restart_checkpoint;
 pub use error::{Error, Result};
 pub use hint_bits::{is_heap_page, set_hint_bits};
 pub use history::PageSource;

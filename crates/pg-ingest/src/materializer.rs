@@ -42,6 +42,8 @@ impl Materializer for PostgresMaterializer {
             }
             Some(Kind::Databases | Kind::RecordIndex) | None => bail!("the key has no deltas"),
         };
+        #[cfg(debug_assertions)]
+        let image = apply_planted_bug(image);
         Ok(image.into())
     }
 
@@ -63,6 +65,22 @@ impl Materializer for PostgresMaterializer {
     fn retains_key(&self, key: Key) -> bool {
         key::is_owned(key, self.shard)
     }
+}
+
+/// Makes a debug build act as a release with a redo bug, which zeroes the text in
+/// `BUNTING_PLANTED_REDO_BUG` wherever a replayed page has it.
+#[cfg(debug_assertions)]
+fn apply_planted_bug(mut image: Vec<u8>) -> Vec<u8> {
+    static TEXT: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("BUNTING_PLANTED_REDO_BUG").unwrap_or_default());
+    while !TEXT.is_empty()
+        && let Some(offset) = image
+            .windows(TEXT.len())
+            .position(|it| it == TEXT.as_bytes())
+    {
+        image[offset..][..TEXT.len()].fill(0);
+    }
+    image
 }
 
 /// An empty `base` is a page of zeros.

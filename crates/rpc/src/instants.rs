@@ -35,6 +35,9 @@ pub struct InstantGrant {
     pub branch_name: String,
     /// That of the branch. A rotation ends the grant, because no restart of a compute reaches its sessions.
     pub password: Password,
+    /// That of the tenant. A reingest ends the grant, because the compute may have cached wrong pages.
+    #[serde(default)]
+    pub reingest_count: u32,
     pub lsn: Lsn,
     pub time: Timestamp,
     /// Until `time` leaves the retention window.

@@ -13,6 +13,7 @@ mod error;
 mod handshake;
 pub mod ingress;
 pub mod instants;
+pub mod integrity;
 pub mod lineage;
 pub mod log;
 pub mod log_stream;

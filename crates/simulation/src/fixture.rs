@@ -97,6 +97,8 @@ pub fn build_tenant() -> TenantRecord {
         tokens: Default::default(),
         token_generation: 0,
         recent_operations: Vec::new(),
+        cleanup_hold: None,
+        reingest_count: 0,
         settings: Default::default(),
         page_shards: vec![PageShard {
             node: build_address(),

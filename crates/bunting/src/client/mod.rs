@@ -4,6 +4,7 @@ mod branches;
 mod diff;
 mod history;
 mod import;
+mod integrity;
 mod nodes;
 mod psql;
 mod psql_arguments;
@@ -54,6 +55,10 @@ pub enum Command {
     Psql(Call<psql::PsqlOptions>),
     /// Check that a tenant's archive has no gap and that its objects are intact
     Verify(Call<tenants::VerifyOptions>),
+    /// Show the periodic check of all stored objects
+    Scrub(Call<Group<integrity::ScrubCommand>>),
+    /// Rebuild a tenant's layers from its log, after a faulty release. Ends its sessions
+    Reingest(Call<integrity::ReingestOptions>),
     /// Show or set how far back a restore reaches
     Retention(Call<Group<retention::RetentionCommand>>),
 }
@@ -82,6 +87,8 @@ pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()>
         }
         Command::Psql(call) => call.run_command(output, psql::open_psql).await,
         Command::Verify(call) => call.run_command(output, tenants::verify_tenant).await,
+        Command::Scrub(call) => call.run_command(output, integrity::run_scrub_command).await,
+        Command::Reingest(call) => call.run_command(output, integrity::reingest_tenant).await,
         Command::Retention(call) => {
             call.run_command(output, retention::run_retention_command)
                 .await

@@ -33,6 +33,10 @@ pub enum TenantCommand {
     },
     /// Recover a deleted tenant with its history, URLs and tokens
     Undelete { name: String },
+    /// Keep all of a tenant's history from being deleted, for example until a faulty release is replaced
+    Hold { name: String },
+    /// End a hold, so that history outside the retention window is deleted
+    Release { name: String },
     /// Show compute time, log written, current size and stored bytes
     Usage {
         name: String,
@@ -201,6 +205,12 @@ pub async fn run_tenant_command(
                 output,
             )
         }
+        TenantCommand::Hold { name } => {
+            super::integrity::set_hold(service, &name, Method::PUT, output).await
+        }
+        TenantCommand::Release { name } => {
+            super::integrity::set_hold(service, &name, Method::DELETE, output).await
+        }
         TenantCommand::Usage { name, query } => {
             super::reports::print_usage(service, &name, query, output).await
         }
@@ -297,6 +307,7 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
         ),
         ("Branches", Some(tenant.branch_count.to_string())),
         ("Page nodes", Some(tenant.page_nodes.join(", "))),
+        ("Cleanup", tenant.is_cleanup_held.then(|| "held".to_owned())),
         ("Shared buffers", format_size(settings.shared_buffers_bytes)),
         ("Disk budget", format_size(settings.disk_budget_bytes)),
         ("Memory limit", format_size(settings.memory_limit_bytes)),

@@ -19,6 +19,8 @@ mod page_memory;
 mod promotion;
 mod purge;
 mod races;
+mod reingest;
+mod scrub;
 mod settings;
 mod space;
 mod spill_files;

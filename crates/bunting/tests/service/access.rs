@@ -12,7 +12,11 @@ use test_cluster::{TestCluster, get_current_time, try_connect};
 use crate::branch_access::{assert_password_is_refused, rotate_passwords};
 use crate::rest_api::send_request;
 
-const OPERATOR_ONLY_OPERATIONS: [&str; 6] = [
+const OPERATOR_ONLY_OPERATIONS: [&str; 10] = [
+    "show_scrub",
+    "hold_cleanup",
+    "release_cleanup",
+    "reingest_tenant",
     "undelete_tenant",
     "move_compute",
     "create_tenant",

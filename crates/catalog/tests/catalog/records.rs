@@ -80,6 +80,8 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         password_key: Password("password".into()),
         tokens: [([25; 32], TokenScope::Tenant)].into(),
         token_generation: 26,
+        cleanup_hold: None,
+        reingest_count: 0,
         recent_operations: vec![
             (OperationId(41), None),
             (OperationId(42), Some(BranchId(2))),

@@ -209,7 +209,7 @@ impl InstantCompute {
     fn matches_grant(&self, other: &InstantGrant) -> bool {
         let grant = &self.state.lock().grant;
         (grant.key, grant.lsn, &grant.branch_name) == (other.key, other.lsn, &other.branch_name)
-            && grant.password == other.password
+            && (&grant.password, grant.reingest_count) == (&other.password, other.reingest_count)
     }
 
     fn has_tenant_of(&self, grant: &InstantGrant) -> bool {

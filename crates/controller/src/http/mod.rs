@@ -9,6 +9,7 @@ mod error;
 mod extract;
 mod history;
 mod instants;
+mod integrity;
 mod nodes;
 mod preconditions;
 mod protection;
@@ -101,6 +102,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(row_history::build_routes())
         .merge(diff::build_routes())
         .merge(undo::build_routes())
+        .merge(integrity::build_routes())
         .merge(nodes::build_routes())
         .merge(preconditions::build_routes())
         .merge(protection::build_routes())

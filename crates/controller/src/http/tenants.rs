@@ -42,6 +42,7 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
             .filter(|branch| branch.state == BranchState::Live)
             .count(),
         page_nodes: get_page_node_names(tenant),
+        is_cleanup_held: tenant.cleanup_hold.is_some(),
         settings: api::TenantSettings {
             shared_buffers_bytes: settings.shared_buffers_bytes,
             disk_budget_bytes: settings.disk_budget_bytes,

@@ -100,7 +100,7 @@ impl BranchCore {
     }
 
     /// The inner `None` is a recorded absence.
-    fn read_local_manifest(&self) -> Option<Option<StoredManifest>> {
+    pub(super) fn read_local_manifest(&self) -> Option<Option<StoredManifest>> {
         let bytes = std::fs::read(self.get_local_manifest_path()).ok()?;
         if ABSENCE_FORMAT.decode(&bytes).ok() == Some(self.assignment_generation) {
             return Some(None);

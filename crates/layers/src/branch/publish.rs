@@ -117,7 +117,7 @@ impl BranchCore {
     }
 
     /// Fences the shards that this one was split from, and returns the nearest one's final state.
-    async fn adopt_parent_shard(&self) -> Result<Option<Manifest>> {
+    pub(super) async fn adopt_parent_shard(&self) -> Result<Option<Manifest>> {
         let shards: Vec<ShardId> = list_parent_shards(self.shard).collect();
         'attempts: loop {
             let mut fetches = Vec::new();

@@ -152,7 +152,7 @@ impl BranchCore {
     }
 
     /// Returns every epoch of `manifest`, oldest first.
-    async fn load_epochs(&self, manifest: &Manifest) -> Result<Vec<Epoch>> {
+    pub(super) async fn load_epochs(&self, manifest: &Manifest) -> Result<Vec<Epoch>> {
         let segments = self.load_segments(&manifest.segments).await?;
         let packed = segments.iter().flat_map(|segment| &segment.epochs);
         let epochs = packed.chain(&manifest.sealed).chain([&manifest.current]);

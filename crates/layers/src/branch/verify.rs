@@ -124,6 +124,19 @@ impl Branch {
         Ok(report)
     }
 
+    /// Checks only the root of the manifest, whose runs must reach `lsn`.
+    pub(super) async fn verify_root(&self, lsn: Lsn) -> Result<VerifyReport> {
+        let mut pass = Pass::new(&self.core);
+        // A branch that has never flushed has no manifest to check.
+        pass.check_root(if lsn > self.core.start_lsn {
+            lsn
+        } else {
+            Lsn::ZERO
+        })
+        .await?;
+        pass.finish_report().await
+    }
+
     /// Verifies what loses its source when [`Self::collect_garbage`] gets `horizon` and `pins`, and
     /// the log below `horizon` is deleted. That is safe only after a report without problems.
     ///
@@ -167,7 +180,7 @@ impl Branch {
 
 impl VerifyReport {
     /// Fails with an error that says nothing about the stored objects, such as a timeout.
-    fn record_problem(&mut self, error: Error) -> Result<()> {
+    pub(super) fn record_problem(&mut self, error: Error) -> Result<()> {
         match &error {
             Error::Damaged { run, .. } => self.damaged_runs.push(*run),
             Error::Invalid(_) => {}

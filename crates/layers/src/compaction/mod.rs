@@ -13,4 +13,4 @@ pub(crate) use batches::{check_digest, compute_batch_digests, map_batches};
 pub(crate) use checkpoint::{JobCheckpoint, JobKey};
 pub(crate) use images::Retention;
 pub(crate) use pipeline::{Input, Rewrite, RewriteJob, RunKind, WriteProgress};
-pub(crate) use verification::verify_run;
+pub(crate) use verification::{VerifiedPrefix, verify_part, verify_run};

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batches::{check_digest, plan_batches};
@@ -14,26 +15,66 @@ use crate::chain::Position;
 use crate::run::{Access, Extent, RunReader, Selection, group_by_block};
 use crate::store::{StoreCore, VERIFICATION_BATCHES_MAX};
 
+/// How far a run is verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VerifiedPrefix {
+    end: Position,
+    digest: u64,
+}
+
 /// Reads all of a run from the object store, and compares its chains with its digest.
 pub(crate) async fn verify_run(store: &Arc<StoreCore>, reader: RunReader) -> Result<()> {
+    verify_part(store, reader, None, u64::MAX).await.map(drop)
+}
+
+/// Continues after `prefix` for about `byte_count` stored bytes. Returns the bytes that it has read,
+/// and the longer prefix unless the run is complete.
+pub(crate) async fn verify_part(
+    store: &Arc<StoreCore>,
+    reader: RunReader,
+    prefix: Option<VerifiedPrefix>,
+    byte_count: u64,
+) -> Result<(u64, Option<VerifiedPrefix>)> {
     let permit = store.verification_permits.acquire().await;
     let batch_bytes = store.options.geometry.batch_bytes;
-    let starts = plan_batches(std::slice::from_ref(&reader), batch_bytes, Access::Uncached).await?;
+    let mut starts =
+        plan_batches(std::slice::from_ref(&reader), batch_bytes, Access::Uncached).await?;
     reader.load_tombstones(Access::Uncached).await?;
     drop(permit);
+    let stored_batch_bytes = reader
+        .run
+        .layout
+        .byte_count
+        .div_ceil(starts.len() as u64)
+        .max(1);
+    let mut digest = 0u64;
+    if let Some(prefix) = prefix {
+        // Another node may have divided the run into other batches.
+        starts.retain(|start| *start > prefix.end);
+        starts.insert(0, prefix.end);
+        digest = prefix.digest;
+    }
+    let batch_count = byte_count
+        .div_ceil(stored_batch_bytes)
+        .clamp(1, starts.len() as u64);
     let spawn_batch = |index: usize| {
         let end = starts.get(index + 1).copied();
         let task = compute_stored_digest(store.clone(), reader.clone(), starts[index], end);
         AbortOnDropHandle::new(store.runtime.spawn(task))
     };
-    let mut results = stream::iter(0..starts.len())
+    let mut results = stream::iter(0..batch_count as usize)
         .map(spawn_batch)
         .buffer_unordered(VERIFICATION_BATCHES_MAX);
-    let mut digest = 0u64;
     while let Some(result) = results.try_next().await? {
         digest = digest.wrapping_add(result?);
     }
-    check_digest(&reader, digest)
+    let prefix = starts
+        .get(batch_count as usize)
+        .map(|&end| VerifiedPrefix { end, digest });
+    if prefix.is_none() {
+        check_digest(&reader, digest)?;
+    }
+    Ok((batch_count * stored_batch_bytes, prefix))
 }
 
 /// Returns the sum of the digests of the chains from `start` to `end`.

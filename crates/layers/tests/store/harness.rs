@@ -423,8 +423,19 @@ impl Node {
         start_lsn: Lsn,
         parent: Option<Branch>,
     ) -> Branch {
+        self.store
+            .open_branch(self.describe_shard(id, shard, start_lsn, parent))
+    }
+
+    pub fn describe_shard(
+        &self,
+        id: u64,
+        shard: ShardId,
+        start_lsn: Lsn,
+        parent: Option<Branch>,
+    ) -> BranchOptions {
         let delta_count_max = self.delta_count_max.clone();
-        self.store.open_branch(BranchOptions {
+        BranchOptions {
             key: BranchKey {
                 tenant: TenantId(1),
                 branch: BranchId(id),
@@ -439,7 +450,7 @@ impl Node {
                 delta_count_max,
                 key_hook: self.key_hook.clone(),
             }),
-        })
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod faulty_store;
 mod fixture;
 mod harness;
 mod horizon;
+mod integrity;
 mod model;
 mod outage;
 mod retention;

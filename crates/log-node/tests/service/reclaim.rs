@@ -190,3 +190,29 @@ async fn votes_of_114_000_idle_logs_survive_reclaim_and_a_restart() {
     println!("the restart took {:?}", start.elapsed());
     assert_eq!(count_granted_votes(&cluster).await, 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn outage_with_more_appends_than_the_index_memory_holds_loses_nothing() {
+    const INDEX_BYTES: u64 = 64 << 10;
+    let mut cluster = LogCluster::start(|settings| {
+        (settings.disk_budget_bytes, settings.memory.index_bytes) = (256 << 20, INDEX_BYTES);
+    })
+    .await;
+    let mut log = start_random_log(&cluster, 0).await;
+    cluster.start_outage(None).await;
+    let commit = async {
+        // An append takes 32 bytes of the index.
+        for _ in 0..2 * INDEX_BYTES / 32 {
+            log.commit_frames(1, 80).await;
+        }
+    };
+    crate::harness::wait_for("all frames are committed", commit).await;
+    log.check_log(&cluster).await;
+    for index in 0..3 {
+        cluster.restart_node(index).await;
+    }
+    log.check_log(&cluster).await;
+    cluster.store_admin.clear_faults().await.unwrap();
+    log.wait_until_archived(&cluster, 0).await;
+    log.check_archive(&cluster).await;
+}

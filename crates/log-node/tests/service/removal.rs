@@ -28,6 +28,8 @@ fn build_deleted_tenant(spec: &LogSpec) -> TenantRecord {
         horizon_time: Timestamp::ZERO,
         branches: Default::default(),
         recent_operations: Vec::new(),
+        cleanup_hold: None,
+        reingest_count: 0,
     };
     let branch = NewBranch {
         id: spec.key.branch,

@@ -1,0 +1,176 @@
+//! A page node with a planted redo bug stores wrong pages, and `bunting reingest` replaces them.
+
+use std::time::Duration;
+
+use test_cluster::{Branch, Client, TestCluster, get_current_time, query_i64, wait_until};
+
+use crate::support::*;
+
+const MARKER: &str = "an intact value";
+const ROW_COUNT: i64 = 200;
+const PAGE_NODES: [&str; 2] = ["page-1", "page-2"];
+
+/// Each page gets so many updates that a flush stores an image of it.
+async fn write_table(client: &Client, name: &str) {
+    let sql = format!(
+        "CREATE TABLE {name} (id int, counter int, body text) WITH (fillfactor = 50);
+         INSERT INTO {name} SELECT id, 0, '{MARKER}' FROM generate_series(1, {ROW_COUNT}) id"
+    );
+    client.batch_execute(&sql).await.unwrap();
+    for _ in 0..20 {
+        let sql = format!("UPDATE {name} SET counter = counter + 1");
+        client.batch_execute(&sql).await.unwrap();
+    }
+}
+
+async fn count_intact_rows(branch: &Branch, table: &str) -> i64 {
+    let sql = format!("SELECT count(*) FROM {table} WHERE counter = 20 AND body = '{MARKER}'");
+    query_i64(&branch.wait_for_connection().await, &sql).await
+}
+
+async fn restart_page_nodes(cluster: &TestCluster, planted_text: &str) {
+    for name in PAGE_NODES {
+        cluster.stop_node(name).await;
+        let environment = [("BUNTING_PLANTED_REDO_BUG", planted_text)];
+        cluster
+            .start_node_with_environment(name, &environment)
+            .await;
+    }
+}
+
+async fn open_instant(cluster: &TestCluster, main: &Branch, time: jiff::Timestamp) -> Branch {
+    let arguments = ["branch", "url", "shop", "main", "--at", &time.to_string()];
+    let url = cluster.run_command(&arguments).await["url"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    Branch {
+        url,
+        ..main.clone()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(
+    not(debug_assertions),
+    ignore = "only a debug build has the planted bug"
+)]
+async fn reingest_replaces_the_wrong_pages_of_all_branches_and_caches() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--page-nodes=2"])
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .with_environment("BUNTING_STANDBY_SIZE_MIN", "1KiB")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    cluster
+        .run_command(&["tenant", "split", "shop", "--shards=2"])
+        .await;
+    write_table(&main.connect_client().await, "earlier").await;
+    cluster.suspend_compute(&main).await;
+    restart_page_nodes(&cluster, "").await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let since = get_current_time().to_string();
+    restart_page_nodes(&cluster, MARKER).await;
+    write_table(&main.wait_for_connection().await, "orders").await;
+    let time = get_current_time();
+    let child = cluster.create_branch(&main, "child").await;
+    write_table(&child.connect_client().await, "items").await;
+    for (branch, table) in [(&main, "orders"), (&child, "items")] {
+        // A read from the page nodes waits for their ingest.
+        cluster.suspend_compute(branch).await;
+        assert_eq!(count_intact_rows(branch, table).await, 0);
+        cluster.suspend_compute(branch).await;
+    }
+    restart_page_nodes(&cluster, "").await;
+    let instant = open_instant(&cluster, &main, time).await;
+    let tables = [
+        (&main, "orders"),
+        (&child, "orders"),
+        (&child, "items"),
+        (&instant, "orders"),
+    ];
+    // This also fills the computes' caches with wrong pages.
+    for (branch, table) in tables {
+        assert!(
+            count_intact_rows(branch, table).await < ROW_COUNT,
+            "{table} of {}",
+            branch.url
+        );
+    }
+    write_table(&main.connect_client().await, "later").await;
+
+    let result = cluster
+        .run_command(&["reingest", "shop", "--since", &since])
+        .await;
+    assert_eq!(
+        (&result["kept_layer_count"], &result["is_cleanup_held"]),
+        (&0.into(), &false.into())
+    );
+    assert!(
+        parse_lsn(&result["branches"][0]["start_lsn"]) > parse_lsn(&main.json["lsn"]),
+        "{result}"
+    );
+    for is_cold in [false, true] {
+        if is_cold {
+            wipe_caches(&cluster).await;
+        }
+        for (branch, table) in tables
+            .into_iter()
+            .chain([(&main, "earlier"), (&main, "later")])
+        {
+            assert_eq!(
+                count_intact_rows(branch, table).await,
+                ROW_COUNT,
+                "{table} of {}",
+                branch.url
+            );
+        }
+    }
+    cluster.run_command(&["verify", "shop"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_keeps_the_log_for_a_reingest_from_the_horizon_under_load() {
+    const RETENTION: Duration = Duration::from_secs(5);
+    let cluster = configure_cleanup(RETENTION).start().await;
+    let database = Database::create(&cluster, 1000, 4).await;
+    let load = database.start_load(0.3 * MEGABYTE).await;
+    database.wait_for_log(0.5 * MEGABYTE).await;
+    database.wait_for_expiry(&cluster).await;
+    let hold = cluster.run_command(&["tenant", "hold", "ledger"]).await;
+    assert_eq!(hold["is_cleanup_held"], true);
+    let count_cleanups = async || {
+        cluster
+            .read_metric("controller-1", "bunting_controller_held_cleanups_total")
+            .await
+    };
+    wait_until("a cleanup is held", async || count_cleanups().await > 0.0).await;
+    let first_range = database.list_log_ranges(&cluster).await[0];
+    tokio::time::sleep(RETENTION).await;
+
+    let result = cluster.run_command(&["reingest", "ledger"]).await;
+    load.stop_writers().await.unwrap_err();
+    let start_lsn = parse_lsn(&result["branches"][0]["start_lsn"]);
+    assert!(
+        (first_range.0..=first_range.1).contains(&start_lsn),
+        "{result} {first_range:?}"
+    );
+    assert_eq!(result["is_cleanup_held"], true);
+    database.check_head().await;
+    database.write_log(0.3 * MEGABYTE).await;
+    database
+        .check_restores(&cluster, vec![get_current_time()])
+        .await;
+    cluster
+        .run_command(&["history", "ledger", "--all-commits"])
+        .await;
+    assert_eq!(database.list_log_ranges(&cluster).await[0], first_range);
+
+    cluster.run_command(&["tenant", "release", "ledger"]).await;
+    database.wait_for_expiry(&cluster).await;
+    wipe_caches(&cluster).await;
+    database.check_head().await;
+    cluster.run_command(&["verify", "ledger"]).await;
+}

@@ -1,0 +1,121 @@
+//! The scrubber finds and repairs damage that no read and no cleanup meets.
+
+use serde_json::Value;
+use test_cluster::{TestCluster, wait_for_value, wait_until};
+
+use crate::damage::flip_bit;
+use crate::support::*;
+
+/// Returns the status after a whole pass that started after the call.
+async fn wait_for_pass(cluster: &TestCluster) -> Value {
+    let start_time = test_cluster::get_current_time();
+    wait_for_value("a pass is complete", LONG_TIMEOUT, async || {
+        let status = cluster.run_command(&["scrub", "status"]).await;
+        let time: jiff::Timestamp = status["checked_since"].as_str()?.parse().unwrap();
+        (time > start_time).then_some(status)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scrubber_repairs_each_kind_of_object_and_lists_the_rest() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
+        .with_environment("BUNTING_MEMTABLE_SIZE", "1MiB")
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 2000, 4).await;
+    database.write_log(3.0 * MEGABYTE).await;
+    cluster.suspend_compute(&database.branch).await;
+    let status = wait_for_pass(&cluster).await;
+    assert_eq!(status["problems"], serde_json::json!([]));
+
+    cluster.stop_node("controller-1").await;
+    // The shard flushes as it stops, and then has only its disk.
+    cluster.stop_node("page-1").await;
+    let (layers, log) = (
+        database.list_objects(&cluster, "layers").await,
+        database.list_objects(&cluster, "log").await,
+    );
+    let manifests = database.list_objects(&cluster, "manifests").await;
+    let templates = list_objects(&cluster, "templates").await;
+    let layer = layers.iter().max_by_key(|it| it.size).unwrap();
+    for object in [layer, &log[0], &manifests[0], &templates[0]] {
+        flip_bit(&cluster, &object.key);
+    }
+    let lost_key = &log[log.len() / 2].key;
+    cluster
+        .connect_object_store()
+        .delete_object(lost_key)
+        .await
+        .unwrap();
+    cluster.start_all_nodes().await;
+    assert_eq!(
+        wait_for_pass(&cluster).await["problems"],
+        serde_json::json!([])
+    );
+    let repair_count = cluster
+        .read_metric("controller-1", "bunting_controller_scrub_repairs_total")
+        .await;
+    assert_eq!(repair_count, 5.0);
+    stop_and_wipe_caches(&cluster);
+    cluster.start_all_nodes().await;
+    cluster.run_command(&["verify", "ledger"]).await;
+
+    let record_key = "catalog/tenants/ledger";
+    let record = std::fs::read(cluster.get_object_path(record_key)).unwrap();
+    cluster.stop_node("controller-1").await;
+    flip_bit(&cluster, record_key);
+    cluster.start_node("controller-1").await;
+    let problem = wait_for_pass(&cluster).await["problems"][0].take();
+    assert!(
+        problem["problem"].as_str().unwrap().contains(record_key),
+        "{problem}"
+    );
+    let count_damaged = async || {
+        cluster
+            .read_metric("controller-1", "bunting_controller_scrub_damaged_tenants")
+            .await
+    };
+    wait_until("the alert fires", async || count_damaged().await == 1.0).await;
+    std::fs::write(cluster.get_object_path(record_key), record).unwrap();
+    wait_until("the alert ends", async || count_damaged().await == 0.0).await;
+    database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_controller_continues_a_pass_within_the_byte_budget() {
+    const RATE: f64 = 4.0 * MEGABYTE;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_MEMTABLE_SIZE", "1MiB")
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "2s")
+        .with_environment("BUNTING_STORE_SCRUB_RATE", RATE)
+        .start()
+        .await;
+    let database = Database::create(&cluster, 2000, 4).await;
+    database.write_log(16.0 * MEGABYTE).await;
+    let restart_controller = async || {
+        cluster.kill_node("controller-1");
+        cluster.wipe_node("controller-1");
+        let environment = [("BUNTING_STORE_SCRUB_INTERVAL", "2s")];
+        cluster
+            .start_node_with_environment("controller-1", &environment)
+            .await;
+    };
+    restart_controller().await;
+    let partial = wait_for_value("a part is checked", LONG_TIMEOUT, async || {
+        let status = cluster.run_command(&["scrub", "status"]).await;
+        (status["byte_count"].as_f64() > Some(RATE)).then_some(status)
+    })
+    .await;
+    assert_eq!(partial["checked_since"], Value::Null);
+    restart_controller().await;
+    let complete = wait_for_value("the pass is complete", LONG_TIMEOUT, async || {
+        let status = cluster.run_command(&["scrub", "status"]).await;
+        status["checked_since"].is_string().then_some(status)
+    })
+    .await;
+    assert_eq!(complete["checked_since"], partial["pass_started_at"]);
+    assert_eq!(complete["problems"], serde_json::json!([]));
+}

@@ -1,0 +1,59 @@
+//! The changes of a record that a hold of cleanup and a reingest make. No I/O.
+//!
+//! Invariant: the end of a hold raises every shard's assignment. A cleanup takes over the manifests
+//! before it deletes log, so a rewind that was requested under the hold cannot follow that deletion.
+
+use crate::{BranchState, Refusal, TenantRecord};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use types::PageShard;
+
+/// Who releases a hold. A stronger one replaces a weaker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CleanupHold {
+    /// The reingest that completes.
+    Reingest,
+    Operator,
+}
+
+impl TenantRecord {
+    pub fn hold_cleanup(&mut self, hold: CleanupHold) {
+        self.cleanup_hold = self.cleanup_hold.max(Some(hold));
+    }
+
+    /// Ends a hold that is no stronger than `hold`.
+    pub fn release_cleanup(&mut self, hold: CleanupHold) {
+        if self
+            .cleanup_hold
+            .take_if(|current| *current <= hold)
+            .is_some()
+        {
+            self.raise_assignments();
+        }
+    }
+
+    /// Records that the owners of `rewound_shards` have rewound their layers, and revokes every
+    /// standby and compute that may hold a page from before. The caller completes the fences.
+    pub fn record_rewind(&mut self, rewound_shards: &[PageShard]) -> Result<(), Refusal> {
+        if self.page_shards != rewound_shards {
+            return Err(Refusal::Outdated);
+        }
+        self.reingest_count += 1;
+        self.raise_assignments();
+        self.page_shards
+            .iter_mut()
+            .for_each(|shard| shard.standby = None);
+        for branch in self.branches.values_mut() {
+            if branch.state == BranchState::Live && branch.has_active_log() {
+                Arc::make_mut(branch).revoke_writers();
+            }
+        }
+        Ok(())
+    }
+
+    fn raise_assignments(&mut self) {
+        for shard in &mut self.page_shards {
+            shard.assignment_generation += 1;
+        }
+    }
+}

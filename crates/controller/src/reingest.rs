@@ -1,0 +1,259 @@
+//! Holds a tenant's cleanup, and rebuilds its layers from the log. `docs/integrity.md` has the steps.
+//!
+//! A reingest that is interrupted leaves its hold, and is completed by another.
+
+use crate::{Controller, format_version::require_format, maintenance};
+use api::ErrorCode;
+use boot_clock::BootInstant;
+use catalog::{BranchRecord, BranchState, CleanupHold, ClientRequest, Refusal, TenantRecord};
+use control_protocol::{
+    Storage, assignments,
+    calls::call_while_up,
+    computes,
+    error::{Error, Result},
+    fences, logs,
+    records::{is_purging, iter_shards, map_branches},
+};
+use futures::future::try_join_all;
+use rpc::{
+    compute::StopMode,
+    integrity::{RewindShard, RewoundShard},
+    page::{FlushBranch, OpenBranch, WaitForIngest},
+};
+use std::{sync::Arc, time::Duration};
+use types::{BranchId, FormatVersion, Lsn, NodeAddress, ShardId, Timestamp};
+
+/// A rewind lists the layers of a busy week.
+const REWIND_TIMEOUT: Duration = Duration::from_secs(1800);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const STALLED_INGEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Each further attempt follows a change of the page nodes.
+const ATTEMPT_COUNT_MAX: usize = 5;
+
+pub async fn set_hold(
+    controller: &Controller,
+    name: &str,
+    is_held: bool,
+    request: ClientRequest,
+) -> Result<Arc<TenantRecord>> {
+    require_format(controller, FormatVersion::V3, "a hold of cleanup")?;
+    let tenant = controller.read_expected_tenant(name, &request).await?;
+    // The job repeats itself for as long as the hold lasts, and resumes cleanup afterwards.
+    maintenance::schedule_cleanup(controller, name).await;
+    let update = controller.update_once(&tenant, request, None, move |record| {
+        if is_held {
+            record.hold_cleanup(CleanupHold::Operator);
+        } else {
+            record.release_cleanup(CleanupHold::Operator);
+        }
+        Ok(())
+    });
+    Ok(update.await?)
+}
+
+/// Returns once every branch has layers up to its archived position again.
+pub async fn reingest_tenant(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    since: Option<Timestamp>,
+) -> Result<api::Reingested> {
+    require_format(controller, FormatVersion::V3, "a reingest")?;
+    let name = &tenant.name.clone();
+    maintenance::schedule_cleanup(controller, name).await;
+    let reingest = async {
+        let rewind = rewind_layers(controller, tenant, since).await?;
+        fences::complete_fences(controller, &rewind.tenant).await?;
+        let mut branches = Vec::new();
+        for (id, start_lsn) in rewind.restarts {
+            let catch_up = |tenant| ingest_branch(controller, tenant, id);
+            let tenant = controller.get_current_tenant(name).await?;
+            let end_lsn =
+                assignments::run_with_failover(controller, tenant, None, catch_up).await?;
+            branches.push(api::ReingestedBranch {
+                branch: rewind.tenant.get_branch(id)?.name.clone(),
+                start_lsn: start_lsn.to_string(),
+                log_bytes: end_lsn.bytes_since(start_lsn),
+            });
+        }
+        let count = rewind.tenant.reingest_count;
+        let release = controller.update_tenant(&rewind.tenant, move |record| {
+            // A later reingest releases the hold itself.
+            if record.reingest_count == count {
+                record.release_cleanup(CleanupHold::Reingest);
+            }
+            Ok(())
+        });
+        Ok(api::Reingested {
+            tenant: name.to_owned(),
+            branches,
+            kept_layer_count: since.map(|_| rewind.kept_layer_count),
+            is_cleanup_held: release.await?.cleanup_hold.is_some(),
+        })
+    };
+    reingest.await.map_err(|error: Error| {
+        let message = format!("the reingest is incomplete, and cleanup stays held: {error}. Correct that, and repeat `bunting reingest`");
+        Error::new(error.0.code, message)
+    })
+}
+
+struct Rewind {
+    /// The record that shows it.
+    tenant: Arc<TenantRecord>,
+    /// The lowest position at which a shard resumes each branch, parents first.
+    restarts: Vec<(BranchId, Lsn)>,
+    kept_layer_count: u64,
+}
+
+async fn rewind_layers(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    since: Option<Timestamp>,
+) -> Result<Rewind> {
+    for _ in 0..ATTEMPT_COUNT_MAX {
+        let hold = controller.update_tenant(&tenant, |record| {
+            record.hold_cleanup(CleanupHold::Reingest);
+            Ok(())
+        });
+        let held = assignments::fail_over(controller, hold.await?, None).await?;
+        if held.cleanup_hold.is_some()
+            && let Some(rewind) = try_rewind(controller, &held, since).await?
+        {
+            return Ok(rewind);
+        }
+    }
+    Err(Error::new_unavailable(
+        "the tenant's page nodes keep changing",
+    ))
+}
+
+/// Returns `None` if a shard has been reassigned, because its new owner may have read an earlier manifest.
+async fn try_rewind(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    since: Option<Timestamp>,
+) -> Result<Option<Rewind>> {
+    let mut branches = Vec::from_iter(tenant.iter_branches().filter(|branch| !is_purging(branch)));
+    branches.sort_by_cached_key(|branch| tenant.iter_lineage(branch).count());
+    let describe_branch =
+        |branch: &&BranchRecord| (tenant.build_branch_spec(branch), branch.horizon.cut);
+    let rewinds =
+        iter_shards(tenant)
+            .zip(&tenant.page_shards)
+            .map(|((shard, owner), assignment)| {
+                let request = RewindShard {
+                    branches: branches.iter().map(describe_branch).collect(),
+                    shard,
+                    since,
+                };
+                async move {
+                    let outcome =
+                        call_while_up(controller, owner, &request, REWIND_TIMEOUT).await?;
+                    if let Some(standby) = &assignment.standby {
+                        // The record drops the standby, and one that misses this closes when it is idle.
+                        let _ = call_while_up(controller, standby, &request, REQUEST_TIMEOUT).await;
+                    }
+                    Ok::<_, rpc::Error>(outcome)
+                }
+            });
+    let outcomes: Vec<RewoundShard> = match try_join_all(rewinds).await {
+        Err(error) if error.kind == rpc::ErrorKind::Superseded => return Ok(None),
+        result => result?,
+    };
+    // A clean stop would wait for pages, and log wrong ones. The fence ends a compute that this misses.
+    let running = branches
+        .iter()
+        .copied()
+        .filter(|it| it.state == BranchState::Live && it.has_active_log());
+    map_branches(running, |branch| {
+        computes::stop_compute(controller, tenant, branch, StopMode::Kill)
+    })
+    .await;
+    let update = maintenance::change_before_job(controller, &tenant.name, |deadline| {
+        let rewound = tenant.clone();
+        controller.update_tenant(tenant, move |record| {
+            deadline.check_attempt()?;
+            // A branch that was added meanwhile may have ingested on top of wrong pages.
+            if !record
+                .branches
+                .keys()
+                .all(|id| rewound.branches.contains_key(id))
+            {
+                return Err(Refusal::Outdated);
+            }
+            record.record_rewind(&rewound.page_shards)
+        })
+    });
+    let updated = match update.await {
+        Ok(updated) => updated,
+        Err(error) if error.0.code == ErrorCode::Unavailable => return Ok(None),
+        Err(error) => return Err(error),
+    };
+    let find_restart = |(index, branch): (usize, &&BranchRecord)| {
+        let lsns = outcomes
+            .iter()
+            .filter_map(|outcome| outcome.lsns.get(index).copied());
+        (branch.id, lsns.min().unwrap_or(branch.start.lsn))
+    };
+    Ok(Some(Rewind {
+        tenant: updated,
+        restarts: branches.iter().enumerate().map(find_restart).collect(),
+        kept_layer_count: outcomes
+            .iter()
+            .map(|outcome| outcome.kept_layer_count)
+            .sum(),
+    }))
+}
+
+/// Returns the archived position, once every shard has flushed through it.
+async fn ingest_branch(
+    controller: &Controller,
+    tenant: Arc<TenantRecord>,
+    id: BranchId,
+) -> Result<Lsn> {
+    let branch = tenant.get_branch(id)?;
+    let archived = logs::get_archived_position(controller, &tenant, branch).await?;
+    let (spec, lsn) = (
+        tenant.build_branch_spec(branch),
+        archived.lsn.max(branch.start.lsn),
+    );
+    let ingests =
+        iter_shards(&tenant).map(|(shard, node)| ingest_shard(controller, node, &spec, shard, lsn));
+    try_join_all(ingests).await?;
+    Ok(lsn)
+}
+
+async fn ingest_shard(
+    controller: &Controller,
+    node: &NodeAddress,
+    spec: &types::BranchSpec,
+    shard: ShardId,
+    lsn: Lsn,
+) -> Result<()> {
+    let (key, spec) = (spec.log.key, spec.clone());
+    let open = OpenBranch {
+        spec: spec.clone(),
+        shard,
+    };
+    let (mut ingested_lsn, mut advanced_at) = (Lsn::ZERO, BootInstant::now());
+    while ingested_lsn < lsn {
+        call_while_up(controller, node, &open, REQUEST_TIMEOUT).await?;
+        let wait = WaitForIngest { key, shard, lsn };
+        let status = call_while_up(controller, node, &wait, REQUEST_TIMEOUT).await?;
+        if std::mem::replace(&mut ingested_lsn, status.ingested_lsn) != ingested_lsn {
+            advanced_at = BootInstant::now();
+        } else if advanced_at.elapsed() > STALLED_INGEST_TIMEOUT {
+            return Err(Error::new_unavailable(format!(
+                "shard {shard} of branch {key} stays at {ingested_lsn}, before {lsn}; the log of {} has the cause",
+                node.name
+            )));
+        }
+    }
+    call_while_up(
+        controller,
+        node,
+        &FlushBranch { spec, shard, lsn },
+        REQUEST_TIMEOUT,
+    )
+    .await?;
+    Ok(())
+}

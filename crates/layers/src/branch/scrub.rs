@@ -1,0 +1,212 @@
+//! Verifies a shard's objects in bounded steps, which any later owner can continue.
+//!
+//! A pass visits the epochs in order, and each one's runs by ID. A run that enters the manifest behind
+//! the cursor is skipped, because it was written during the pass.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use object_client::CasOutcome;
+use serde::{Deserialize, Serialize};
+use types::Lsn;
+
+use super::{Branch, BranchCore, BranchOptions, VerifyReport};
+use crate::compaction::{VerifiedPrefix, verify_part};
+use crate::manifest::{
+    Epoch, Manifest, SEGMENT_FORMAT, SegmentReference, get_manifest_key, get_segment_key,
+};
+use crate::run::{Access, Run, RunId};
+use crate::store::StoreCore;
+use crate::{Error, Result};
+
+const RUNS_PER_STEP_MAX: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubCursor {
+    /// The durable LSN at the start of the pass, which bounds it.
+    end_lsn: Lsn,
+    epoch_start_lsn: Lsn,
+    /// The last run of that epoch that is verified: completely, or up to `prefix`.
+    run: Option<RunId>,
+    prefix: Option<VerifiedPrefix>,
+}
+
+impl Branch {
+    /// Reads about `byte_count` bytes after `cursor`. Returns the next cursor, unless the pass is complete.
+    /// Its first step checks the manifest's root, whose runs must reach `horizon`.
+    pub async fn scrub_runs(
+        &self,
+        cursor: Option<ScrubCursor>,
+        horizon: Lsn,
+        byte_count: u64,
+    ) -> Result<(VerifyReport, Option<ScrubCursor>)> {
+        let (core, mut report) = (&self.core, VerifyReport::default());
+        if let Err(error) = core.load_manifest_once().await {
+            return report.record_problem(error).map(|()| (report, None));
+        }
+        // Until then, an earlier handle may delete the runs that this one reads.
+        core.fence_earlier_assignments().await?;
+        if cursor.is_none() {
+            report = self.verify_root(horizon).await?;
+        }
+        // Keeps this handle from deleting the objects.
+        let manifest = core.get_manifest();
+        let mut cursor = cursor.unwrap_or(ScrubCursor {
+            end_lsn: manifest.durable.lsn,
+            epoch_start_lsn: Lsn::ZERO,
+            run: None,
+            prefix: None,
+        });
+        let (runs, next_cursor) = core
+            .select_runs(&manifest, &mut cursor, &mut report)
+            .await?;
+        let mut remaining_bytes = byte_count.max(1);
+        let mut checks = Vec::new();
+        for run in runs.iter().take(RUNS_PER_STEP_MAX) {
+            // Only the first run of a step may be left incomplete.
+            if !checks.is_empty() && run.layout.byte_count > remaining_bytes {
+                break;
+            }
+            let prefix = cursor.prefix.filter(|_| cursor.run == Some(run.id));
+            let is_whole = run.layout.byte_count <= remaining_bytes;
+            let limit_bytes = if is_whole { u64::MAX } else { remaining_bytes };
+            checks.push(verify_part(
+                &core.store,
+                core.create_reader(run),
+                prefix,
+                limit_bytes,
+            ));
+            remaining_bytes = remaining_bytes.saturating_sub(run.layout.byte_count);
+        }
+        let checked_count = checks.len();
+        for (run, result) in runs.iter().zip(join_all(checks).await) {
+            (cursor.run, cursor.prefix) = (Some(run.id), None);
+            match result {
+                Ok((byte_count, prefix)) => {
+                    report.byte_count += byte_count;
+                    report.object_count += prefix.map_or(run.layout.get_object_count(), |_| 0);
+                    cursor.prefix = prefix;
+                }
+                Err(error) => report.record_problem(error)?,
+            }
+        }
+        if !report.problems.is_empty() {
+            core.check_ownership().await?;
+        }
+        let is_epoch_complete = checked_count == runs.len() && cursor.prefix.is_none();
+        Ok((
+            report,
+            if is_epoch_complete {
+                next_cursor
+            } else {
+                Some(cursor)
+            },
+        ))
+    }
+}
+
+impl ScrubCursor {
+    fn move_to(self, epoch_start_lsn: Lsn) -> Self {
+        Self {
+            epoch_start_lsn,
+            run: None,
+            prefix: None,
+            ..self
+        }
+    }
+}
+
+impl BranchCore {
+    /// Moves `cursor` to the first epoch that still exists, and returns the runs that remain to be
+    /// verified there, and the cursor that follows them.
+    async fn select_runs(
+        &self,
+        manifest: &Manifest,
+        cursor: &mut ScrubCursor,
+        report: &mut VerifyReport,
+    ) -> Result<(Vec<Arc<Run>>, Option<ScrubCursor>)> {
+        let mut segments = manifest.segments.iter();
+        let epochs = match segments.find(|it| it.end_lsn > cursor.epoch_start_lsn) {
+            Some(reference) => match self.scrub_segment(reference).await {
+                Ok(epochs) => epochs,
+                Err(error) => {
+                    report.record_problem(error)?;
+                    return Ok((Vec::new(), Some(cursor.move_to(reference.end_lsn))));
+                }
+            },
+            None => Vec::from_iter(manifest.sealed.iter().chain([&manifest.current]).cloned()),
+        };
+        let index = epochs.partition_point(|epoch| epoch.end_lsn <= cursor.epoch_start_lsn);
+        let epoch = &epochs[index];
+        if epoch.start_lsn != cursor.epoch_start_lsn {
+            *cursor = cursor.move_to(epoch.start_lsn);
+        }
+        let is_last = epoch.end_lsn > cursor.end_lsn;
+        let inherited = manifest.inherited.iter().filter(|_| is_last);
+        let previous_runs = Vec::from_iter(
+            epochs[..index]
+                .last()
+                .into_iter()
+                .flat_map(Epoch::iter_runs),
+        );
+        let mut runs = Vec::from_iter(epoch.iter_runs().chain(inherited).cloned());
+        runs.retain(|run| {
+            (Some(run.id) > cursor.run || Some(run.id) == cursor.run && cursor.prefix.is_some())
+                && previous_runs.iter().all(|previous| previous.id != run.id)
+                && run.lsns.floor < cursor.end_lsn
+        });
+        runs.sort_by_key(|run| run.id);
+        Ok((runs, (!is_last).then(|| cursor.move_to(epoch.end_lsn))))
+    }
+
+    /// Replaces a damaged segment with the copy in memory, if there is one.
+    async fn scrub_segment(&self, reference: &SegmentReference) -> Result<Vec<Epoch>> {
+        let segment = match self.load_segment(reference, Access::Uncached).await {
+            Err(error @ Error::Invalid(_)) => {
+                let cached = self.load_segment(reference, Access::CacheOnly).await;
+                let segment = cached.map_err(|_| error)?;
+                let key = get_segment_key(self.key, reference.id);
+                tracing::warn!(key, "replacing a damaged object with a cached copy");
+                let bytes = SEGMENT_FORMAT.encode(&segment).into();
+                self.store.cache.objects.put_object(&key, bytes).await?;
+                segment
+            }
+            result => result?,
+        };
+        Ok(segment.epochs.clone())
+    }
+}
+
+/// See [`crate::Store::restore_manifest`]. A crash may have left the copy outdated. The log from
+/// `horizon` then replaces the runs that it lacks, and those that it names in vain are rebuilt.
+pub(crate) async fn restore_manifest(
+    store: Arc<StoreCore>,
+    options: BranchOptions,
+    horizon: Lsn,
+) -> Result<bool> {
+    let branch = Branch::create(store, options, None);
+    let core = &branch.core;
+    let Some((mut manifest, _)) = core.read_local_manifest().flatten() else {
+        return Ok(false);
+    };
+    let (objects, key) = (
+        &core.store.cache.objects,
+        get_manifest_key(core.key, core.shard),
+    );
+    let object = objects.get_object(&key).await?;
+    let is_damaged = |bytes: &[u8]| match Manifest::decode(bytes) {
+        Ok(_) | Err(types::envelope::EnvelopeError::UnsupportedVersion { .. }) => false,
+        Err(_) => true,
+    };
+    if manifest.durable.lsn < horizon || object.as_ref().is_some_and(|it| !is_damaged(&it.bytes)) {
+        return Ok(false);
+    }
+    // An open handle must not take this write for one of its own.
+    (manifest.version, manifest.writer_id) = (manifest.version + 1, core.writer_id);
+    manifest.generation.takeover_count = manifest.generation.takeover_count.saturating_add(1);
+    manifest.job_checkpoints.clear();
+    tracing::warn!(key, "replacing a damaged object with a cached copy");
+    let expected = object.as_ref().map(|object| &object.version);
+    let write = objects.compare_and_swap(&key, expected, manifest.encode().into());
+    Ok(matches!(write.await?, CasOutcome::Written(_)))
+}

@@ -1,0 +1,22 @@
+# The scrubber
+
+## Problem
+Cleanup verifies a layer once, before its log expires. Nothing read it again unless an operator ran `bunting verify`, which has no cursor and no rate limit.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Call `verify` from each tenant's maintenance job | Idle tenants have no job, and a 30 TB check starts again after each failure |
+| List the bucket, and check each object by itself | A layer's checksums are in its run's index, and a listing shows neither a missing object nor which are needed |
+| A cursor for each tenant | 100,000 objects to poll |
+| One cursor, with the positions of eight tenants | Chosen. An idle controller reads one object in ten minutes |
+
+A run can hold terabytes, so the cursor has a position and a partial digest within it. The digest is a sum over chains, so another node can continue with other batches.
+
+## What is not repaired
+A catalog record is only reported. A controller's cached copy may lack another controller's last write, and storing it would undo an acknowledged change.
+An outdated manifest is safe, because the log above the horizon replaces what it lacks.
+
+## Limit
+One controller reads the archive, 8 objects at once. At 25 ms each that is 770 million objects in 28 days (calculated), or the weeks of 12,000 tenants that always write.
+Beyond that, divide the cursor between the controllers.
