@@ -81,3 +81,21 @@ async fn log_node_in_a_crash_loop_is_replaced() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_that_cannot_list_the_nodes_refuses_a_move_as_unavailable() {
+    let cluster = configure_cluster("--compute-hosts 2").start().await;
+    cluster.create_tenant("shop").await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=nodes/"])
+        .await;
+    cluster.restart_node("controller-1").await;
+    let arguments = ["compute", "move", "shop", "main"];
+    let failure = cluster.expect_failure(&arguments).await;
+    assert_eq!(failure.get_code(), "unavailable", "{failure:?}");
+    cluster.clear_faults().await;
+    test_cluster::wait_until("the move succeeds", async || {
+        cluster.try_run(&arguments).await.is_ok()
+    })
+    .await;
+}

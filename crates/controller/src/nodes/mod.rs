@@ -170,7 +170,20 @@ pub async fn check_topology<T>(
     if let Ok(value) = check(controller.get_topology()) {
         return Ok(value);
     }
-    tokio::time::sleep(DISCOVERY_TIME).await;
+    // Without a current listing, a refusal could be false.
+    let listing = controller
+        .node
+        .directory
+        .discover_node(&controller.node.address.name);
+    let (listing, ()) = tokio::join!(listing, tokio::time::sleep(DISCOVERY_TIME));
+    let result = check(controller.get_topology());
+    if result.is_ok() {
+        return result;
+    }
+    listing.map_err(Error::new_unavailable)?;
+    if let Some(controller) = controller.weak_self.upgrade() {
+        crate::health::update_observations(&controller);
+    }
     check(controller.get_topology())
 }
 
