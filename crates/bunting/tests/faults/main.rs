@@ -82,6 +82,7 @@ fn promises_hold_while_computes_move_and_shards_split() {
         "shed-computes",
         "split-by-load",
         "split-shards",
+        "interrupt-reingest",
         "park-logs",
     ]);
 }

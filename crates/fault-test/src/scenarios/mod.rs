@@ -9,6 +9,7 @@ mod operations;
 mod overlap;
 mod parking;
 mod reboots;
+mod reingest;
 mod standbys;
 mod storage;
 
@@ -100,6 +101,8 @@ pub enum Scenario {
     SplitByLoad,
     /// Split a tenant's pages over two shards, and lose a page node meanwhile
     SplitShards,
+    /// Run `reingest`, lose a page node or a controller meanwhile, and repeat it
+    InterruptReingest,
     /// Pause a page node during compaction, then during cleanup, until its successor has moved on
     PausePageNode,
     /// Kill the page nodes, let their flushes take effect late, and restore around those flushes
@@ -217,6 +220,7 @@ impl<'a> Injector<'a> {
             RepeatOperations => self.repeat_operations().await,
             ObstructFences => self.obstruct_fences().await,
             SplitShards => self.split_shards().await,
+            InterruptReingest => self.interrupt_reingest().await,
             PausePageNode => self.pause_page_node().await,
             DelayFlushes => self.delay_flushes().await,
             LosePageReplicas => self.lose_page_replicas().await,
