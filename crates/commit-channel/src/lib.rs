@@ -24,6 +24,9 @@ pub use postgres::{PostgresEnd, ProcessKind};
 pub const MEMORY_VARIABLE: &str = "BUNTING_COMMIT_MEMORY";
 pub const WAKEUP_VARIABLE: &str = "BUNTING_COMMIT_WAKEUP";
 
+/// Holds the number of the socket on which a paused postmaster receives its branch's descriptors.
+pub const ASSIGNMENT_VARIABLE: &str = "BUNTING_ASSIGNMENT_SOCKET";
+
 /// Set if a contended commit may release its locks before it is durable.
 pub const EARLY_RELEASE_VARIABLE: &str = "BUNTING_COMMIT_EARLY_RELEASE";
 

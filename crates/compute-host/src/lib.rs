@@ -20,6 +20,7 @@ mod options;
 mod passed_sessions;
 mod pooling;
 mod postgres;
+mod postmasters;
 mod readiness;
 mod server;
 mod service;
@@ -77,6 +78,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     tasks::spawn_critical_task(
         "the report of staged states",
         host.clone().report_staged_states(),
+    );
+    tasks::spawn_critical_task(
+        "the launch of spare postmasters",
+        postmasters::Spares::maintain_spares(host.clone()),
     );
     node.serve_requests(router, None).await?;
     tokio::join!(host.suspend_all(), host.succession.wait_for_retirements());

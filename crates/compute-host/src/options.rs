@@ -77,6 +77,9 @@ pub struct ComputeOptions {
     /// How many new branches and restored copies may start at once [default: one per eight cores]
     #[arg(long, env = "BUNTING_CONCURRENT_COPY_STARTS")]
     pub concurrent_copy_starts: Option<std::num::NonZeroUsize>,
+    /// How many postmasters, each with other settings, may wait for a compute's start
+    #[arg(long, env = "BUNTING_SPARE_POSTMASTERS", default_value_t = 4)]
+    pub spare_postmasters: usize,
     /// The CPU time, in thousandths of a core, that placement counts as a load of 100% [default: all cores]
     #[arg(long, env = "BUNTING_CPU_CAPACITY_MILLICORES")]
     pub cpu_capacity_millicores: Option<std::num::NonZeroU32>,

@@ -5,31 +5,20 @@ use crate::{
     decoding::Decoding,
     host::Host,
     log::LogSender,
-    postgres::{
-        Build, CLIENT_SOCKET_DIRECTORY, Command, Configuration, ControlGroups, DataDirectory,
-        Process, ServerLog,
-    },
+    options::Limits,
+    postgres::{Build, Command, ControlGroups, DataDirectory, Process, ServerLog},
+    postmasters::PendingServer,
     shared_buffers::BufferAllocation,
 };
 use anyhow::{Context, ensure};
-use commit_channel::{
-    EARLY_RELEASE_VARIABLE, HostEnd, MEMORY_VARIABLE, OPERATOR_SOCKET_DIRECTORY,
-    PROCESS_MEMORY_VARIABLE, WAKEUP_VARIABLE,
-};
 use compute_storage::{ComputeRole, ComputeStorage, Terms};
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
 use std::{
-    ffi::OsString,
-    io,
-    os::fd::{AsFd, OwnedFd},
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Instant,
 };
 use types::{ComputeSpec, Lsn};
-
-/// Without a memory limit, a process gets an error past this share of the host's memory.
-const PROCESS_MEMORY_PERCENT_MAX: u64 = 75;
 
 /// Dropping it kills the processes.
 pub struct Server {
@@ -61,7 +50,8 @@ impl Server {
         let installation = host.get_installation(compute.get_spec().postgres_version);
         let installation = installation.map_err(|error| unavailable(error.into()))?;
         let build = installation.check_build().map_err(internal)?;
-        let directory = create_directory(host, &compute.get_spec()).map_err(internal)?;
+        let initial_spec = compute.get_spec();
+        let mut pending = PendingServer::reserve(host, &initial_spec, build).map_err(internal)?;
         let start = log.wait_until_elected().await?;
         let election_time = start_time.elapsed();
         if compute.get_credentials_version() < log.get_credentials_version() {
@@ -72,6 +62,12 @@ impl Server {
         }
 
         let (spec, term) = (compute.get_spec(), start.term);
+        if spec.settings != initial_spec.settings || spec.is_read_only != initial_spec.is_read_only
+        {
+            drop(pending);
+            pending = PendingServer::reserve(host, &spec, build).map_err(internal)?;
+        }
+        let directory = pending.directory.clone();
         let is_new_copy =
             start.end.lsn == spec.branch.log.start.lsn && !spec.branch.ancestors.is_empty();
         let limit = if is_new_copy {
@@ -109,33 +105,19 @@ impl Server {
         let lag_max = host.options.ingest_lag_max.as_u64();
         let checkpoint_end =
             log.start_shipping(&start, prepared.checkpoint_wal, storage.clone(), lag_max);
-        let command = create_command(
-            host,
-            &spec,
-            &directory,
-            log.get_channel(),
-            &prepared.descriptors,
-        );
-        let (mut command, buffers) = command
-            .context("cannot configure PostgreSQL")
-            .map_err(internal)?;
-        let directory = Arc::new(directory);
-        let decoding = (spec.settings.logical_replication || prepared.has_slots)
-            .then(|| Decoding::configure_server(&spec, &directory, &mut command));
+        let decoding = (spec.settings.logical_replication || prepared.has_slots).then(|| {
+            Decoding::configure_server(&spec, &directory, pending.customize_command(host)?)
+        });
         let decoding = decoding
             .transpose()
             .map_err(|error| internal(error.into()))?;
-        let control_groups = limit_resources(host, &spec, &mut command);
-        let (postmaster, pipe) = host
-            .launcher
-            .launch_process(command)
-            .await
-            .map_err(|error| internal(error.into()))?;
+        let started = pending.start_server(host, &spec, log.get_channel(), &prepared.descriptors);
+        let started = started.await.map_err(internal)?;
         let capture = crate::log_capture::LogCapture::start(
             host.node.objects.clone(),
             compute.get_spec().branch.log.key,
         );
-        let output = ServerLog::start_with_capture(pipe, Some(capture));
+        let output = ServerLog::start_with_capture(started.output, Some(capture));
         // The key derivation overlaps PostgreSQL's start.
         let (readiness, _) = tokio::join!(output.wait_until_ready(), compute.get_owner_verifier());
         readiness.map_err(unavailable)?;
@@ -150,7 +132,7 @@ impl Server {
             build,
             is_template,
         };
-        let pid = postmaster.get_id();
+        let pid = started.postmaster.get_id();
         let status = ComputeStatus {
             key: spec.branch.log.key,
             tenant_name: spec.tenant_name.clone(),
@@ -179,14 +161,14 @@ impl Server {
             ended.clone(),
         ));
         Ok(Self {
-            postmaster,
+            postmaster: started.postmaster,
             storage,
             endpoint,
             decoding,
             first_session,
             output,
-            control_groups: Arc::new(control_groups),
-            _buffers: buffers,
+            control_groups: Arc::new(started.control_groups),
+            _buffers: started.buffers,
             _metering: ended.drop_guard(),
         })
     }
@@ -259,17 +241,20 @@ impl Server {
     }
 }
 
-pub fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirectory> {
+pub fn format_directory_prefix(spec: &ComputeSpec) -> String {
     let key = spec.branch.log.key;
-    let prefix = format!("{}-{}", key.tenant, key.branch);
+    format!("{}-{}", key.tenant, key.branch)
+}
+
+pub fn create_directory(host: &Host, spec: &ComputeSpec) -> anyhow::Result<DataDirectory> {
+    let prefix = format_directory_prefix(spec);
     let account = host.accounts.allocate_account()?;
     DataDirectory::create(&host.computes_directory, &prefix, account)
         .context("cannot create a data directory")
 }
 
 /// Where the host may not create control groups, the compute runs without CPU and memory limits.
-pub fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -> ControlGroups {
-    let limits = host.options.get_limits(&spec.settings);
+pub fn limit_resources(limits: Limits, command: &mut Command) -> ControlGroups {
     let result =
         ControlGroups::create(limits.cpu_millicores, limits.memory_bytes).and_then(|groups| {
             command.set_control_group_files(groups.open_member_files()?);
@@ -283,82 +268,4 @@ pub fn limit_resources(host: &Host, spec: &ComputeSpec, command: &mut Command) -
         metrics::counter!("bunting_compute_unenforced_limits_total").increment(1);
         ControlGroups::default()
     })
-}
-
-/// Writes the configuration files, and returns the postmaster's command and its shared buffers.
-pub fn create_command(
-    host: &Host,
-    spec: &ComputeSpec,
-    directory: &DataDirectory,
-    channel: &HostEnd,
-    storage_descriptors: &[(&str, OwnedFd)],
-) -> io::Result<(Command, BufferAllocation)> {
-    let mut command = host.create_command(directory, spec.postgres_version, "postgres")?;
-    let channel_descriptors = [
-        (MEMORY_VARIABLE, channel.get_memory_descriptor()),
-        (WAKEUP_VARIABLE, channel.get_wakeup_descriptor()),
-    ];
-    let storage_descriptors = storage_descriptors
-        .iter()
-        .map(|(name, descriptor)| (*name, descriptor.as_fd()));
-    for (name, descriptor) in storage_descriptors.chain(channel_descriptors) {
-        let number = command.inherit_descriptor(descriptor)?;
-        command.set_variable(name, number.to_string());
-    }
-    if spec
-        .settings
-        .early_lock_release
-        .unwrap_or(host.options.early_lock_release)
-    {
-        command.set_variable(EARLY_RELEASE_VARIABLE, "1");
-    }
-    if host
-        .options
-        .get_limits(&spec.settings)
-        .memory_bytes
-        .is_none()
-    {
-        let byte_count = host.load.capacity.memory_bytes / 100 * PROCESS_MEMORY_PERCENT_MAX;
-        command.set_variable(PROCESS_MEMORY_VARIABLE, byte_count.to_string());
-    }
-    if spec.is_read_only {
-        command.set_variable(commit_channel::READ_ONLY_VARIABLE, "1");
-    }
-    let library_path = format!(
-        "/proc/self/fd/{}",
-        command.inherit_descriptor(host.shim_files[&spec.postgres_version].as_fd())?
-    );
-    let mut libraries = OsString::from(format!("{library_path} "));
-    libraries.push(command.get_variable("LD_PRELOAD").unwrap_or_default());
-    command.set_variable("LD_PRELOAD", libraries);
-    // Without it, libpq inside the server looks up a user ID that has no name.
-    command.set_variable("PGUSER", types::names::OWNER_ROLE);
-    let extensions = &host.get_installation(spec.postgres_version)?.extensions;
-    command.set_variable(
-        types::names::ALLOWED_EXTENSIONS_VARIABLE,
-        extensions.allowed_names.join(","),
-    );
-
-    let choose_size = |default_bytes| {
-        host.options
-            .choose_buffer_bytes(&spec.settings, default_bytes)
-    };
-    let buffers = host.buffer_budget.allocate_buffers(choose_size);
-    let configuration = Configuration {
-        shared_buffers_bytes: buffers.byte_count,
-        version: spec.postgres_version,
-        other_libraries: &extensions.preloaded_libraries,
-        tenant_name: &spec.tenant_name,
-        limits: host.options.get_limits(&spec.settings),
-        operator_settings: &host.options.postgres_settings,
-        library_path: &library_path,
-    };
-    directory.write_file("postgresql.conf", &configuration.format_settings())?;
-    directory.write_file("pg_hba.conf", &Configuration::format_authentication_rules())?;
-    directory.write_file("pg_ident.conf", "")?;
-    directory.create_subdirectory(CLIENT_SOCKET_DIRECTORY)?;
-    directory.create_subdirectory(OPERATOR_SOCKET_DIRECTORY)?;
-    // pg_stat_statements keeps the texts of queries here.
-    directory.create_subdirectory("pg_stat_tmp")?;
-    Ok((command, buffers))
 }

@@ -9,8 +9,8 @@ pub mod instants;
 use crate::{
     host::Host,
     postgres::{DataDirectory, Process, ServerLog},
+    postmasters::PendingServer,
     readiness::register_descriptor,
-    server::{create_command, create_directory, limit_resources},
 };
 use anyhow::Context;
 use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY};
@@ -119,7 +119,8 @@ impl SnapshotServer {
         let build = host
             .get_installation(spec.postgres_version)?
             .check_build()?;
-        let directory = Arc::new(create_directory(host, spec)?);
+        let pending = PendingServer::reserve(host, spec, build)?;
+        let directory = pending.directory.clone();
         let owner = directory.get_owner_id().map(|id| (id, id));
         let _permit = host.copy_starts.acquire_permit().await;
         let prepared = host.storage.prepare_compute(
@@ -136,21 +137,23 @@ impl SnapshotServer {
         channel.set_unlogged_ephemeral(spec.settings.unlogged_tables == UnloggedTables::Ephemeral);
         channel.set_lease(u64::MAX);
         channel.set_verified_time(u64::MAX);
-        let (mut command, buffers) =
-            create_command(host, spec, &directory, &channel, &prepared.descriptors)
-                .context("cannot configure PostgreSQL")?;
         directory.write_file("postgresql.auto.conf", "autovacuum = off\n")?;
         if access == Access::ReadOnly {
             configure_standby(&directory).context("cannot configure a standby")?;
         }
-        let control_groups = limit_resources(host, spec, &mut command);
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
-        let (postmaster, pipe) = host.launcher.launch_process(command).await?;
-        let output = Arc::new(ServerLog::start(pipe));
+        let started = pending.start_server(host, spec, &channel, &prepared.descriptors);
+        let started = started.await?;
+        let (postmaster, output) = (
+            started.postmaster,
+            Arc::new(ServerLog::start(started.output)),
+        );
         let serve_pages = track_page_shards(host.clone(), spec.clone(), prepared.storage);
         // The directory, its user ID and the control groups must outlive every process.
-        let (server_log, resources) =
-            (output.clone(), (directory.clone(), control_groups, buffers));
+        let (server_log, resources) = (
+            output.clone(),
+            (directory.clone(), started.control_groups, started.buffers),
+        );
         let discard = discard_wal(channel.clone(), wakeup);
         tokio::spawn(async move {
             let active_count = metrics::gauge!("bunting_compute_snapshots_active");
@@ -187,7 +190,7 @@ fn configure_standby(directory: &DataDirectory) -> anyhow::Result<()> {
     control_file.allow_hot_standby();
     std::fs::write(path, control_file.encode())?;
     directory.write_file("standby.signal", "")?;
-    let settings = "hot_standby = on\nprimary_conninfo = ''\nrestore_command = ''\n\
+    let settings = "primary_conninfo = ''\nrestore_command = ''\n\
         recovery_prefetch = off\nwal_retrieve_retry_interval = 1h\n";
     directory.write_file("postgresql.auto.conf", settings)?;
     let rules = format!("local all {OWNER_ROLE} trust\nhost all {OWNER_ROLE} all trust\n");

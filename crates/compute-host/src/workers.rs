@@ -30,7 +30,7 @@ pub async fn serve_worker(
     command.add_arguments([WORKER_COMMAND]);
     command.set_variable("TMPDIR", std::env::temp_dir());
     command.set_input(OwnedFd::from(worker_socket.into_std()?).into());
-    let _control_groups = limit_resources(host, spec, &mut command);
+    let _control_groups = limit_resources(host.options.get_limits(&spec.settings), &mut command);
     let launched = host.launcher.launch_process(command).await;
     let launched = launched.map_err(|error| ErrorKind::Unavailable.with_message(error));
     let admission = launched.as_ref().map(|_| Admission {

@@ -521,6 +521,7 @@ pub use crate::v15::{
     GUC_ACTION_SAVE,
     GUC_ACTION_SET,
     GUC_LOCAL,
+    GUC_PENDING_RESTART,
     GUC_SAVE,
     GUC_SET,
     GUC_SET_LOCAL,

@@ -81,6 +81,18 @@ impl ControlFile {
         self.content[limit_offsets].fill(0);
     }
 
+    /// Clears all but the format's versions and the build's constants, which suffice to launch a postmaster.
+    pub fn into_placeholder(mut self) -> Self {
+        let (constants_offset, nonce_offset) = with_version!(self.version, abi => (
+            offset_of!(abi::ControlFileData, maxAlign),
+            offset_of!(abi::ControlFileData, mock_authentication_nonce),
+        ));
+        self.content[..VERSION_OFFSET].fill(0);
+        self.content[STATE_OFFSET..constants_offset].fill(0);
+        self.content[nonce_offset..].fill(0);
+        self
+    }
+
     fn read_field<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
         std::array::from_fn(|index| self.content[offset + index])
     }

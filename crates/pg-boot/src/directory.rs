@@ -15,7 +15,7 @@ use types::boot::DatabaseFiles;
 /// A user ID and a group ID.
 pub type Owner = (u32, u32);
 
-/// An existing directory in which no process runs yet.
+/// An existing directory in which no client's process has run yet.
 pub struct DataDirectory<'a> {
     pub path: &'a Path,
     /// Who gets the new files, if not the calling process's user.
@@ -23,8 +23,11 @@ pub struct DataDirectory<'a> {
 }
 
 impl DataDirectory<'_> {
-    /// Creates what does not depend on the boot state.
+    /// Creates what does not depend on the boot state, unless it exists.
     pub fn create_skeleton(&self) -> anyhow::Result<()> {
+        if self.path.join(ControlFile::PATH).try_exists()? {
+            return Ok(());
+        }
         for directory in pg_abi::DATA_SUBDIRECTORIES
             .into_iter()
             .chain(["pg_wal/archive_status", "pg_wal/summaries"])

@@ -22,6 +22,7 @@ mod symbols;
 
 mod abi;
 mod allocator;
+mod assignment;
 mod client;
 mod closed_databases;
 mod collations;
@@ -62,8 +63,7 @@ extern "C" fn initialize_shim() {
     // Programs that PostgreSQL starts, such as `locale`, must not load the shim.
     // SAFETY: the process has one thread.
     unsafe { std::env::remove_var("LD_PRELOAD") };
-    files::initialize_storage();
-    commit::initialize_commit_path();
+    assignment::initialize_assignment();
 }
 
 /// Runs in the postmaster when it loads `shared_preload_libraries`.

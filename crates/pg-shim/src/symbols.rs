@@ -71,7 +71,7 @@ pub fn set_errno(value: c_int) {
 /// variable `name`, and keeps it from the programs that PostgreSQL starts.
 pub fn take_inherited_descriptor(name: &str) -> Option<std::os::fd::OwnedFd> {
     let descriptor: c_int = std::env::var(name).ok()?.parse().ok()?;
-    // SAFETY: the constructor runs before any other code can own or close the descriptor.
+    // SAFETY: the descriptor is new to this process, so no other code owns it.
     unsafe {
         let status = libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC);
         assert_eq!(status, 0, "{name}={descriptor} is not an open descriptor");

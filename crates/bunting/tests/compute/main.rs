@@ -10,6 +10,7 @@ mod lifecycle;
 mod limits;
 mod pending_commits;
 mod row_queues;
+mod spares;
 
 use test_cluster::{Branch, Client, TestCluster, query_i64, try_connect, wait_until};
 

@@ -97,7 +97,7 @@ impl Pooler {
         let listener = UnixListener::bind(&listener_path)?;
         let owner_id = directory.get_owner_id();
         std::os::unix::fs::chown(listener_path, owner_id, owner_id)?;
-        let control_groups = limit_resources(host, &spec, &mut command);
+        let control_groups = limit_resources(host.options.get_limits(&spec.settings), &mut command);
         let (process, output) = host.launcher.launch_process(command).await?;
         let (mut output, mut startup_text) = (BufReader::new(output), String::new());
         while !startup_text.contains(READY_MESSAGE) {

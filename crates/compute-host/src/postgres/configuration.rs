@@ -78,6 +78,8 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("dynamic_shared_memory_type", "mmap"),
     ("listen_addresses", ""),
     ("port", "5432"),
+    // A session at a past instant is a standby's.
+    ("hot_standby", "on"),
     // The host reads the log.
     ("lc_messages", "C"),
     ("log_destination", "stderr"),
@@ -138,7 +140,6 @@ impl FromStr for Setting {
 
 pub struct Configuration<'a> {
     pub version: MajorVersion,
-    pub tenant_name: &'a str,
     pub limits: Limits,
     pub shared_buffers_bytes: u64,
     pub operator_settings: &'a [Setting],
@@ -159,7 +160,6 @@ impl Configuration<'_> {
                 .replace('\n', r"\n");
             writeln!(text, "{name} = '{value}'").expect("writing to a string must succeed");
         };
-        set("cluster_name", self.tenant_name);
         // Autovacuum must visit every database between the last client's exit and suspension.
         let naptime_seconds =
             (self.limits.idle_timeout.as_secs() / 2).clamp(1, NAPTIME_SECONDS_MAX);
@@ -227,7 +227,6 @@ mod tests {
     fn values_stay_text() {
         let configuration = Configuration {
             version: MajorVersion::V18,
-            tenant_name: "shop",
             shared_buffers_bytes: 1 << 20,
             limits: Limits {
                 max_connections: 200,

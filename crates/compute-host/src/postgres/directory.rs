@@ -23,13 +23,21 @@ pub struct DataDirectory {
 impl DataDirectory {
     /// Creates an empty directory in `parent` whose name starts with `prefix` and is never reused.
     pub fn create(parent: &Path, prefix: &str, account: Account) -> io::Result<Self> {
-        let path = parent.join(format!("{prefix}-{:016x}", rand::random::<u64>()));
+        let path = parent.join(generate_name(prefix));
         create_private_directory(&path, account.id)?;
         Ok(Self {
             handle: File::open(&path)?,
             path,
             account: Some(account),
         })
+    }
+
+    /// Gives the directory a new name that starts with `prefix`.
+    pub fn rename(&mut self, prefix: &str) -> io::Result<()> {
+        let path = self.path.with_file_name(generate_name(prefix));
+        std::fs::rename(&self.path, &path)?;
+        self.path = path;
+        Ok(())
     }
 
     pub fn get_path(&self) -> &Path {
@@ -82,6 +90,10 @@ impl Drop for DataDirectory {
             Err(_) => remove(),
         }
     }
+}
+
+fn generate_name(prefix: &str) -> String {
+    format!("{prefix}-{:016x}", rand::random::<u64>())
 }
 
 pub fn format_short_path(descriptor: RawFd) -> PathBuf {

@@ -26,7 +26,7 @@ const PASSED_FUNCTIONS: &[&str] = &[
      closelog epoll_create1 openlog syslog",
     // Processes, signals, time and accounts.
     "abort assert_fail backtrace* clock_gettime cxa_* dlclose dlerror dlopen dlsym environ
-     errno_location exit fork getauxval getegid getenv geteuid getgrnam getopt getpid getppid getpw*
+     errno_location exit getauxval getegid getenv geteuid getgrnam getopt getpid getppid getpw*
      getrlimit getrusage gettimeofday getuid gnu_get_libc_version kill libc_start_main localtime*
      gmtime_r longjmp nanosleep sysconf
      sem_close sem_destroy sem_init sem_open sem_post sem_trywait sem_unlink

@@ -24,7 +24,7 @@ pub struct Installation {
 /// Identifies one build of the `postgres` binary, which a package update replaces.
 #[derive(Clone, Copy, Debug)]
 pub struct Build {
-    change_time: i64,
+    pub change_time: i64,
     pub needs_self_test: bool,
 }
 

@@ -156,11 +156,15 @@ impl Process {
         let _ = rustix::process::pidfd_send_signal(self.pidfd.get_ref(), signal);
     }
 
-    /// Returns whether a signal such as SIGSTOP has stopped the process.
-    fn is_stopped(&self) -> bool {
-        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    fn has_state(&self, states: WaitIdOptions) -> bool {
+        let options = states | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), options);
         status.is_ok_and(|status| status.is_some())
+    }
+
+    /// Returns false if the process has exited or is stopped.
+    pub fn is_running(&self) -> bool {
+        !self.has_state(WaitIdOptions::EXITED | WaitIdOptions::STOPPED)
     }
 
     /// Returns once a signal has kept the process stopped for about a second.
@@ -168,7 +172,7 @@ impl Process {
         let mut paused_count = 0;
         while paused_count < PAUSED_POLLS_MIN {
             tokio::time::sleep(PAUSE_POLL_INTERVAL).await;
-            paused_count = if self.is_stopped() {
+            paused_count = if self.has_state(WaitIdOptions::STOPPED) {
                 paused_count + 1
             } else {
                 0

@@ -1019,6 +1019,7 @@ pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL: u32 = 4223;
 pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME: u32 = 4224;
 pub const F_PG_DATABASE_COLLATION_ACTUAL_VERSION: u32 = 6249;
 pub const F_UUIDV4: u32 = 6428;
+pub const GUC_PENDING_RESTART: u32 = 2;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
 pub type __off_t = ffi::c_long;
 pub type __pid_t = ffi::c_int;
@@ -8140,6 +8141,11 @@ unsafe extern "C" {
         relpersistence: ffi::c_char,
     ) -> RelFileNumber;
     pub static mut synchronize_seqscans: bool;
+    pub fn ShmemInitStruct(
+        name: *const ffi::c_char,
+        size: Size,
+        foundPtr: *mut bool,
+    ) -> *mut ffi::c_void;
     pub fn RegisterBackgroundWorker(worker: *mut BackgroundWorker);
     pub fn RegisterDynamicBackgroundWorker(
         worker: *mut BackgroundWorker,
@@ -8162,6 +8168,7 @@ unsafe extern "C" {
     pub fn LWLockConditionalAcquire(lock: *mut LWLock, mode: LWLockMode) -> bool;
     pub fn LWLockRelease(lock: *mut LWLock);
     pub fn LWLockReleaseAll();
+    pub static mut PgStartTime: TimestampTz;
     pub fn GetCurrentTimestamp() -> TimestampTz;
     pub fn LockHeldByMe(locktag: *const LOCKTAG, lockmode: LOCKMODE, orstronger: bool) -> bool;
     pub static mut MyProc: *mut PGPROC;
@@ -8208,6 +8215,7 @@ unsafe extern "C" {
         restrict_privileged: bool,
     ) -> *const ffi::c_char;
     pub fn GetConfigOptionResetString(name: *const ffi::c_char) -> *const ffi::c_char;
+    pub fn ProcessConfigFile(context: GucContext);
     pub fn NewGUCNestLevel() -> ffi::c_int;
     pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ffi::c_int);
     pub fn set_config_option(
@@ -8286,6 +8294,7 @@ unsafe extern "C" {
         fnumber: ffi::c_int,
     ) -> *mut ffi::c_char;
     pub fn GetDatabaseEncoding() -> ffi::c_int;
+    pub fn load_hba() -> bool;
     pub static mut MyClientConnectionInfo: ClientConnectionInfo;
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
     pub static mut PqCommMethods: *const PQcommMethods;

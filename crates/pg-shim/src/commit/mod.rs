@@ -39,7 +39,7 @@ pub fn initialize_commit_path() {
 }
 
 pub fn install_hooks() {
-    if get_channel().is_some() {
+    if crate::assignment::is_hosted() {
         wait::install_hooks();
         activity::install_hooks();
         early_release::install_hooks();

@@ -273,7 +273,7 @@ unsafe extern "C" fn posix_fadvise(
 unsafe extern "C" fn fsync(number: c_int) -> c_int {
     match get_descriptor(number) {
         Some(Descriptor::Wal { .. }) => wal::sync_wal(),
-        _ if BACKEND.get().is_some() => {}
+        _ if crate::assignment::is_hosted() => {}
         _ => return unsafe { call_next!(fsync(number: c_int) -> c_int) },
     }
     0

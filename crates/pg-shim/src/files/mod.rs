@@ -51,7 +51,7 @@ pub fn initialize_storage() {
 }
 
 pub fn install_hooks() {
-    if BACKEND.get().is_some() {
+    if crate::assignment::is_hosted() {
         barrier::register_worker();
         database_copy::install_hooks();
         init_forks::install_hooks();
@@ -63,7 +63,7 @@ pub fn get_backend() -> &'static Backend {
     BACKEND.get().expect("the block cache must be attached")
 }
 
-fn terminate_process(reason: &str) -> ! {
+pub fn terminate_process(reason: &str) -> ! {
     eprintln!("bunting: {reason}");
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(CRASH_EXIT_STATUS) }
