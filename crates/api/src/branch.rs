@@ -34,6 +34,16 @@ pub struct Branch {
     pub is_read_only: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_at: Option<String>,
+    /// What recoveries from a backup have lost of the branch's history, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_intervals: Vec<LostInterval>,
+}
+
+/// Commits that were acknowledged after `start` and up to `end` may be missing. No such instant is restorable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LostInterval {
+    pub start: String,
+    pub end: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

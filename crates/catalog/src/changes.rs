@@ -121,6 +121,11 @@ impl TenantRecord {
             Some(parent) => self.check_branch_point(parent, new.start)?,
             None => None,
         };
+        let source = new.source.and_then(|id| self.branches.get(&id));
+        let lost_intervals = (source.iter().flat_map(|source| &source.lost_intervals))
+            .filter(|interval| new.restored_time.is_none_or(|time| interval.end < time))
+            .copied()
+            .collect();
         let branch = BranchRecord {
             id: new.id,
             name: new.name,
@@ -148,6 +153,8 @@ impl TenantRecord {
             manager: new.manager,
             protection: Protection::None,
             history_start,
+            lost_intervals,
+            continuation: None,
             successors: Vec::new(),
         };
         self.branches.insert(branch.id, Arc::new(branch));

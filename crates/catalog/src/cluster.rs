@@ -14,7 +14,7 @@ use std::{
 };
 use types::{DiskId, Incarnation, MajorVersion, TemplateInfo, Timestamp};
 
-const KEY: &str = "catalog/cluster";
+pub(crate) const KEY: &str = "catalog/cluster";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
@@ -37,6 +37,9 @@ pub struct ClusterRecord {
     /// Whether the index of active tenants covers those that an earlier release has written.
     #[serde(default)]
     pub is_activity_indexed: bool,
+    /// The last replacement of the store by its backup.
+    #[serde(default)]
+    pub recovery: Option<crate::Recovery>,
 }
 
 /// The last pass over all tenants that has begun.
@@ -104,6 +107,7 @@ impl Catalog {
                 .await?;
             if let CasOutcome::Written(_) = outcome {
                 self.observe_cluster(&record);
+                self.keep_cluster(&record).await;
                 return Ok(record);
             }
         }

@@ -1,8 +1,9 @@
 //! A second copy of each tenant record's version, which shows that an earlier record was put back.
 //!
 //! The copy follows the record's write, so it never exceeds the version of a record that is read after it.
+//! It also follows the copies on log nodes, and so shows that they are made.
 
-use crate::{Catalog, Error, TenantRecord};
+use crate::{Catalog, Error, TenantRecord, stored::Entry};
 use futures::StreamExt;
 use object_client::CasOutcome;
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,13 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const CONCURRENT_WRITES_MAX: usize = 16;
 
 /// By tenant name, the versions that this process has written and not copied yet.
-pub(crate) type PendingVersions = parking_lot::Mutex<HashMap<String, TenantVersion>>;
+pub(crate) type PendingVersions = parking_lot::Mutex<HashMap<String, PendingVersion>>;
+
+pub(crate) struct PendingVersion {
+    version: TenantVersion,
+    /// Present until the keeper has it.
+    unkept: Option<Entry>,
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TenantVersion {
@@ -52,10 +59,24 @@ impl Catalog {
         FORMAT.decode(&object.ok()??.bytes).ok()
     }
 
-    pub(crate) fn queue_version(&self, record: &TenantRecord) {
-        if let Some(pending) = self.pending_versions.get() {
-            let version = TenantVersion::from_record(record);
-            pending.lock().insert(record.name.clone(), version);
+    /// Without a backup, only the writer of `record` copies its version.
+    pub(crate) async fn keep_and_queue_version(&self, record: &Arc<TenantRecord>, is_writer: bool) {
+        let Some(pending) = self.pending_versions.get() else {
+            return;
+        };
+        if !is_writer && !self.keeper.get().is_some_and(|keeper| keeper.is_needed()) {
+            return;
+        }
+        let entry = Entry::Tenant(record.clone());
+        let is_kept = self.keep_entry(&record.name, &entry).await;
+        let version = PendingVersion {
+            version: TenantVersion::from_record(record),
+            unkept: (!is_kept).then_some(entry),
+        };
+        let mut pending = pending.lock();
+        let queued = pending.get(&record.name);
+        if queued.is_none_or(|queued| queued.version.number <= record.version) {
+            pending.insert(record.name.clone(), version);
         }
     }
 
@@ -69,7 +90,7 @@ impl Catalog {
                 let versions = std::mem::take(&mut *pending.lock());
                 futures::stream::iter(versions)
                     .for_each_concurrent(CONCURRENT_WRITES_MAX, |(name, version)| async move {
-                        if catalog.store_version(&name, version).await.is_err() {
+                        if catalog.store_version(&name, &version).await.is_err() {
                             pending.lock().entry(name).or_insert(version);
                         }
                     })
@@ -78,8 +99,13 @@ impl Catalog {
         }
     }
 
-    async fn store_version(&self, name: &str, version: TenantVersion) -> Result<(), Error> {
-        let key = get_version_key(name);
+    async fn store_version(&self, name: &str, pending: &PendingVersion) -> Result<(), Error> {
+        if let Some(entry) = &pending.unkept
+            && !self.keep_entry(name, entry).await
+        {
+            return Err(Error::unconfirmed_write());
+        }
+        let (key, version) = (get_version_key(name), pending.version);
         let object = self.objects.get_object(&key).await?;
         let stored = object.as_ref().and_then(|it| FORMAT.decode(&it.bytes).ok());
         if stored.is_some_and(|it: TenantVersion| it.is_newer_than(version)) {

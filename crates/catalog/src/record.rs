@@ -96,6 +96,12 @@ pub struct BranchRecord {
     pub protection: Protection,
     #[serde(default)]
     pub history_start: HistoryStart,
+    /// What recoveries from a backup have lost of the branch's history, oldest first.
+    #[serde(default)]
+    pub lost_intervals: Vec<crate::LostInterval>,
+    /// The branch that a recovery has put in its place. This one then only holds the log before that.
+    #[serde(default)]
+    pub continuation: Option<BranchId>,
     /// Every process that may have campaigned above `writer_generation`, or still may, by ascending
     /// generation. One leaves only by attesting that it never will, or when a move overtakes it.
     pub successors: Vec<Successor>,
@@ -201,6 +207,7 @@ impl TenantRecord {
     /// Returns the most recently deleted branch of that name that is still recoverable.
     pub fn find_deleted_branch(&self, name: &str) -> Result<&BranchRecord, Refusal> {
         self.iter_branches()
+            .filter(|branch| branch.is_recoverable())
             .filter_map(|branch| match branch.state {
                 BranchState::Deleted { at } if branch.name == name => Some((at, branch)),
                 _ => None,

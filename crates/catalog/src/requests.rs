@@ -3,7 +3,7 @@
 //! A name can pass to another tenant or branch, and a token can be revoked, between any two steps of
 //! a request. So each change repeats these checks inside its compare-and-swap.
 
-use crate::{Authority, BranchRecord, BranchState, OperationId, Refusal, TenantRecord, TokenHash};
+use crate::{Authority, BranchRecord, OperationId, Refusal, TenantRecord, TokenHash};
 use types::{BranchId, TenantId};
 
 const REMEMBERED_REQUEST_COUNT: usize = 1000;
@@ -130,7 +130,7 @@ impl TenantRecord {
     ) -> Result<&BranchRecord, Refusal> {
         let selected = expected.and_then(|id| self.get_branch(id).ok());
         selected
-            .filter(|it| it.name == name && matches!(it.state, BranchState::Deleted { .. }))
+            .filter(|it| it.name == name && it.is_recoverable())
             .map_or_else(
                 || check_branch_id(self.find_deleted_branch(name)?, expected),
                 Ok,

@@ -135,6 +135,8 @@ pub struct Catalog {
     pub(crate) pending_versions: OnceLock<Arc<PendingVersions>>,
     /// Set by `watch_activations`.
     pub(crate) activations: OnceLock<tokio::sync::mpsc::UnboundedSender<crate::Activation>>,
+    /// Set by `set_keeper`.
+    pub(crate) keeper: OnceLock<Box<dyn crate::RecordKeeper>>,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
     /// Makes the version comparison and the insertion into `cache` atomic.
     cache_update_lock: parking_lot::Mutex<()>,
@@ -155,6 +157,7 @@ impl Catalog {
             observed_cluster: Default::default(),
             pending_versions: OnceLock::new(),
             activations: OnceLock::new(),
+            keeper: OnceLock::new(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })
@@ -348,14 +351,7 @@ impl Catalog {
             else {
                 return Ok(());
             };
-            let deleted = DeletedTenant {
-                record: record.clone(),
-                deleted_at: Timestamp::now(),
-            };
-            let deleted = encode_record(&deleted, self.format.get_version())?;
-            self.objects
-                .put_object(&get_deleted_key(record.id), deleted.into())
-                .await?;
+            self.store_deleted_tenant(record.clone()).await?;
             self.store_final_operations(record).await?;
             let tombstone = Entry::Tombstone {
                 version: record.version + 1,
@@ -367,6 +363,14 @@ impl Catalog {
             }
         }
         Err(Error::unconfirmed_write())
+    }
+
+    /// Queues the tenant's logs and objects for their purge.
+    pub async fn store_deleted_tenant(&self, record: Arc<TenantRecord>) -> Result<(), Error> {
+        let (key, deleted_at) = (get_deleted_key(record.id), Timestamp::now());
+        let deleted = DeletedTenant { record, deleted_at };
+        let bytes = encode_record(&deleted, self.format.get_version())?;
+        Ok(self.objects.put_object(&key, bytes.into()).await?)
     }
 
     pub async fn list_deleted_tenants(&self) -> Result<Vec<TenantId>, Error> {
@@ -423,6 +427,13 @@ impl Catalog {
                 &stored::get_tenant_key(name),
                 reason,
             ));
+        }
+        // Its writer may have stopped before the log nodes had this version.
+        if let Some(record) = snapshot.get_record()
+            && cached.is_none_or(|cached| cached.version != record.version)
+            && copied.is_none_or(|copied| copied.number < record.version)
+        {
+            self.keep_and_queue_version(record, false).await;
         }
         self.cache_snapshot(name, &snapshot);
         Ok(snapshot)
@@ -485,8 +496,9 @@ impl Catalog {
             .compare_and_swap_while(&key, expected, bytes.into(), is_current)
             .await?;
         if let CasOutcome::Written(version) = &outcome {
-            if let Entry::Tenant(record) = &entry {
-                self.queue_version(record);
+            match &entry {
+                Entry::Tenant(record) => self.keep_and_queue_version(record, true).await,
+                Entry::Tombstone { .. } => drop(self.keep_entry(name, &entry).await),
             }
             let snapshot = Snapshot {
                 stored: Some((entry, version.clone())),

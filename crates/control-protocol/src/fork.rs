@@ -255,6 +255,29 @@ async fn get_target_range<'a>(
         let reason = "is before the history that a restricted token and its copies can read";
         return Err(refuse_time(time, reason, start.time.max(window_start)).into());
     }
+    if let Target::Time(time) = request.target
+        && let Some(lost) = source.find_lost_interval(time)
+    {
+        let now = request.clock.get_current_time(environment);
+        let earliest = environment.get_retention().get_suggested_start(tenant, now);
+        let nearest = Some(lost.start).filter(|time| *time >= earliest.max(start.time));
+        let after_loss = (lost.end + Duration::from_micros(1)).max(earliest);
+        let reason = format!(
+            "is in the interval from {} to {}, whose commits a recovery from the backup has lost",
+            lost.start, lost.end
+        );
+        return Err(refuse_time(time, &reason, nearest.unwrap_or(after_loss)).into());
+    }
+    if let Target::Lsn(lsn) = request.target
+        && lsn < source.start.lsn
+        && let Some(branch) = tenant.iter_continued(source).find(|it| it.start.lsn <= lsn)
+    {
+        return Ok(SearchRange {
+            branch,
+            through_lsn: lsn,
+            head: None,
+        });
+    }
     let confirm_time = async || {
         // Without a quorum of disks, only the archive answers, and that needs no clock.
         if matches!(request.target, Target::Time(_))

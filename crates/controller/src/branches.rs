@@ -31,7 +31,8 @@ pub fn describe_branch(
 ) -> Result<api::Branch> {
     authority.check_branch(branch)?;
     let source = branch.source.and_then(|id| tenant.get_branch(id).ok());
-    let last_commit = Some(branch.start.max_commit_time).filter(|time| *time >= tenant.created_at);
+    let start = tenant.iter_continued(branch).last().unwrap_or(branch).start;
+    let last_commit = Some(start.max_commit_time).filter(|time| *time >= tenant.created_at);
     Ok(api::Branch {
         tenant: tenant.name.clone(),
         branch: branch.name.clone(),
@@ -39,7 +40,7 @@ pub fn describe_branch(
         branch_id: branch.id.to_string(),
         parent: source.map(|source| source.name.clone()),
         parent_id: branch.source.map(|id| id.to_string()),
-        lsn: branch.start.lsn.to_string(),
+        lsn: start.lsn.to_string(),
         url: build_url(controller, tenant, branch, ""),
         pooled_url: build_url(
             controller,
@@ -53,6 +54,12 @@ pub fn describe_branch(
         expires_at: branch.expires_at.map(|time| time.to_string()),
         is_protected: branch.protection != Protection::None,
         is_read_only: branch.protection == Protection::ReadOnly,
+        lost_intervals: Vec::from_iter(branch.lost_intervals.iter().map(|interval| {
+            api::LostInterval {
+                start: interval.start.to_string(),
+                end: interval.end.to_string(),
+            }
+        })),
         deleted_at: match branch.state {
             BranchState::Deleted { at } => Some(at.to_string()),
             _ => None,
@@ -70,7 +77,7 @@ pub fn describe_branches(
 ) -> api::BranchList {
     let is_listed = |branch: &&BranchRecord| match branch.state {
         BranchState::Live => !lists_deleted,
-        BranchState::Deleted { .. } => lists_deleted,
+        BranchState::Deleted { .. } => lists_deleted && branch.is_recoverable(),
         BranchState::Purging { .. } => false,
     };
     let mut branches: Vec<_> = tenant.iter_branches().filter(is_listed).collect();

@@ -103,16 +103,28 @@ pub fn decode_object(
     })
 }
 
+/// Returns the latest commit timestamp at or below the end of the object `encoded`.
+pub fn decode_max_commit_time(encoded: &[u8]) -> Option<Timestamp> {
+    let (header, _) = decode_header(encoded).ok()?;
+    Some(header.blocks.last()?.max_commit_time)
+}
+
+/// Also returns the blocks.
+fn decode_header(encoded: &[u8]) -> std::result::Result<(Header, &[u8]), String> {
+    let (header, bodies) = encoded
+        .split_first_chunk()
+        .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
+        .ok_or("the header is truncated")?;
+    let header = FORMAT.decode(header).map_err(|error| error.to_string())?;
+    Ok((header, bodies))
+}
+
 fn decode_blocks(
     key: BranchKey,
     object: ArchivedObject,
     encoded: &[u8],
 ) -> std::result::Result<Vec<WalChunk>, String> {
-    let (header, mut bodies) = encoded
-        .split_first_chunk()
-        .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
-        .ok_or("the header is truncated")?;
-    let header: Header = FORMAT.decode(header).map_err(|error| error.to_string())?;
+    let (header, mut bodies) = decode_header(encoded)?;
     let wal_length: u64 = header
         .blocks
         .iter()

@@ -11,7 +11,7 @@ mod read;
 mod read_budget;
 mod verify;
 
-pub use format::decode_object;
+pub use format::{decode_max_commit_time, decode_object};
 pub use listing::ArchivedObject;
 pub use read_budget::{ReadBudget, ReadReservation};
 pub use verify::VerifyReport;

@@ -5,7 +5,7 @@ use crate::{
     archive,
     budget::BUDGET_BYTES_MIN,
     destroyed_disks::DestroyedDisksFile,
-    erasure,
+    erasure, freeze, kept_records,
     lease_streams::spawn_lease_thread,
     maintenance,
     memory::MemoryShares,
@@ -70,7 +70,8 @@ impl LogService {
             settings.disk_budget_bytes
         );
         let (recovery_settings, recovery_start) = (settings.clone(), BootInstant::now());
-        let disk = run_blocking(move || open_disk(&recovery_settings)).await?;
+        let mut disk = run_blocking(move || open_disk(&recovery_settings)).await?;
+        disk.store.is_frozen = freeze::is_frozen(&settings.data_directory)?;
         let control = disk.control_file.get_control().clone();
         tracing::info!(
             disk = %control.disk,
@@ -89,6 +90,7 @@ impl LogService {
             removal_check: Mutex::new(RemovalCheck::new(control.disk, destroyed)),
             destroyed_disks_file,
             erasure: Default::default(),
+            kept_records: kept_records::KeptRecords::open(&settings.data_directory),
             splits: SplitCache::new(settings.memory.split_bytes.into()),
             settings,
             disk: control.disk,
@@ -173,6 +175,12 @@ impl LogService {
             .add_route(shared.clone(), archive::archive_log)
             .add_route(shared.clone(), archive::exchange_archived)
             .add_route(shared.clone(), erasure::erase_tenant)
+            .add_route(shared.clone(), kept_records::keep_record)
+            .add_route(shared.clone(), kept_records::list_records)
+            .add_route(shared.clone(), kept_records::read_kept_record)
+            .add_route(shared.clone(), kept_records::release_records)
+            .add_route(shared.clone(), freeze::freeze_logs)
+            .add_route(shared.clone(), freeze::inspect_log)
             // A full queue closes the stream, and the writer connects again.
             .route_streams(move |incoming| {
                 if !incoming.is_urgent() {

@@ -48,6 +48,7 @@ pub struct Shared {
     pub removal_check: Mutex<RemovalCheck>,
     pub destroyed_disks_file: DestroyedDisksFile,
     pub erasure: Erasure,
+    pub kept_records: crate::kept_records::KeptRecords,
     pub tasks: mpsc::Sender<Task>,
     /// Holds each log at most once.
     pub unarchived_logs: mpsc::UnboundedSender<BranchKey>,

@@ -37,6 +37,9 @@ impl Store {
 
     /// Returns false if `request` may change a state, and only the reserve of reclaim is left.
     pub fn can_accept_request(&self, request: &Request) -> bool {
+        if self.is_frozen {
+            return false;
+        }
         self.has_space(Consumer::StateChange, 0)
             || matches!(request.command, Command::Query | Command::RenewLease { .. })
                 && self.get_state(request.key).is_some()

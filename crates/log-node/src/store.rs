@@ -110,6 +110,8 @@ pub struct Store {
     pub notifications: Notifications,
     /// The changes of the current round, which the restart record needs before its replies.
     pub changed_confirmations: Vec<(BranchKey, Confirmation)>,
+    /// See [`crate::freeze`].
+    pub is_frozen: bool,
 }
 
 impl Store {
@@ -125,6 +127,7 @@ impl Store {
             waiters: Waiters::default(),
             notifications: Notifications::default(),
             changed_confirmations: Vec::new(),
+            is_frozen: false,
         }
     }
 
@@ -147,10 +150,27 @@ impl Store {
     /// Returns a reply that need not wait for the journal, if `request` has one.
     pub fn grant_lease_early(&mut self, request: &Request, now: Now) -> Option<Reply> {
         let context = self.build_context(now, 0);
-        let log = self.active.get_mut(&request.key)?;
+        let log = self
+            .active
+            .get_mut(&request.key)
+            .filter(|_| !self.is_frozen)?;
         log.used_at = now.monotonic;
         log.early_grants
             .grant_lease(&mut log.acceptor, request, &context)
+    }
+
+    /// Returns the reply that `request` would get, and changes no log.
+    pub fn preview_request(&mut self, request: Request, now: Now) -> Reply {
+        let context = self.build_context(now, 0);
+        self.activate_log(request.key);
+        let mut acceptor = match self.active.get(&request.key) {
+            Some(log) => log.acceptor.clone(),
+            None => match Acceptor::create(&request, &context) {
+                Ok(acceptor) => acceptor,
+                Err(reply) => return reply,
+            },
+        };
+        acceptor.handle_request(request, &context).reply
     }
 
     /// The reply must not be sent until the journal has written all that it requires.

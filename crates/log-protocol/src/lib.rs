@@ -10,6 +10,7 @@ mod archive_schedule;
 mod clock_error;
 mod confirmation;
 mod designation;
+mod drain;
 mod early_grant;
 mod inquiry;
 mod lease;
@@ -33,6 +34,7 @@ pub use archive_schedule::{
 pub use clock_error::ClockError;
 pub use confirmation::{Confirmation, StatusVersion};
 pub use designation::{Designations, EndedDesignations};
+pub use drain::find_complete_copy;
 pub use early_grant::EarlyGrants;
 pub use inquiry::MissingConfirmation;
 pub use lease::{GRANTED_LEASE_DURATION, LEASE_DURATION, LEASE_DURATION_MIN, Now};

@@ -47,9 +47,9 @@ impl Node {
             let checks = records.iter().map(|record| self.check_program(record));
             futures::future::try_join_all(checks).await?;
             let target = Identity {
-                id,
                 required_version: FormatVersion::NEWEST,
                 format_version,
+                ..stored
             };
             raise_identity(&self.objects, target).await?;
         }

@@ -34,7 +34,16 @@ pub struct Identity {
     pub required_version: FormatVersion,
     /// Every running program supports this version. It never exceeds `required_version`.
     pub format_version: FormatVersion,
+    /// Absent unless this store was a backup. Nodes of different epochs cannot connect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_epoch: Option<u64>,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is recovered from a backup, and this node's data directory is from before that recovery or from another cluster. Start this node with an empty one"
+)]
+pub struct RecoveredStore;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -49,6 +58,7 @@ fn decode_identity(bytes: &[u8]) -> anyhow::Result<Identity> {
             id: ID_ONLY_FORMAT.decode(bytes)?,
             required_version: FormatVersion::V2,
             format_version: FormatVersion::V2,
+            recovery_epoch: None,
         },
         result => result?,
     };
@@ -89,10 +99,10 @@ pub async fn read_identity(
             continue;
         };
         let found = decode_identity(&object.bytes)?;
-        ensure!(
-            *id.get_or_insert(found.id) == found.id,
-            "it belongs to another cluster"
-        );
+        if *id.get_or_insert(found.id) != found.id {
+            ensure!(found.recovery_epoch.is_none(), RecoveredStore);
+            anyhow::bail!("it belongs to another cluster");
+        }
         identity = identity.max(Some(found));
         unreachable.retain(|object| object.key != key);
     }
@@ -113,6 +123,7 @@ pub async fn read_identity(
             id: StoreId(rand::random()),
             required_version: FormatVersion::NEWEST,
             format_version: FormatVersion::NEWEST,
+            recovery_epoch: None,
         }));
         let writes = missing_keys
             .iter()
@@ -120,6 +131,20 @@ pub async fn read_identity(
         try_join_all(writes).await?;
     }
     Ok(None)
+}
+
+/// Opens a recovered backup to nodes. The epoch is its new ID, so a repetition writes the same.
+pub async fn write_recovered_identity(objects: &ObjectClient, epoch: u64) -> anyhow::Result<()> {
+    let identity = encode_identity(&Identity {
+        id: StoreId(epoch),
+        required_version: FormatVersion::NEWEST,
+        format_version: FormatVersion::NEWEST,
+        recovery_epoch: Some(epoch),
+    });
+    for key in objects.choose_partition_keys(PREFIX) {
+        objects.put_object(&key, identity.clone().into()).await?;
+    }
+    Ok(())
 }
 
 /// Succeeds once every partition holds at least the versions of `target`.

@@ -28,7 +28,9 @@ mod tls;
 
 pub use directory::NodeDirectory;
 pub use host_label::{HostLabel, HostLabelKey, TenantHash};
-pub use identity_object::{StoreId, create_store_identity};
+pub use identity_object::{
+    Identity, StoreId, create_store_identity, read_identity, write_recovered_identity,
+};
 pub use memory::release_freed_memory;
 pub use options::{NodeOptions, Secret, parse_name};
 pub use pending_uploads::replace_file;
@@ -38,6 +40,7 @@ pub use record::{Condition, NodeRecord, NodeStatus, Ping, PingPeer, ReadMetrics,
 pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use self_checks::DISK_STALL_SECONDS_MIN;
 pub use silence::wait_for_silence;
+pub use store_claim::StoreClaim;
 pub use store_probe::{GetStoreLocation, SetStoreProbe};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
@@ -64,6 +67,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use types::{ClusterFormat, DiskId, FormatVersion, NodeAddress, TenantId, Timestamp};
 
+/// Exists in the data directory of a log node whose cluster has a backup.
+pub const KEPT_RECORDS_DIRECTORY_NAME: &str = "kept-records";
 const LOCK_FILE_NAME: &str = "node.lock";
 /// The subdirectories in which some role deletes files at its start.
 const CACHE_DIRECTORY_NAMES: [&str; 3] = ["cache", "computes", "layers"];
@@ -130,8 +135,14 @@ impl Node {
             client: client.clone(),
             own_address: address.clone(),
         };
-        let (objects, store_id, store_gates) =
-            store_identity::connect_store(prober, claim, role, &data_directory, &format)?;
+        let (objects, store_id, store_gates) = store_identity::connect_store(
+            prober,
+            claim,
+            role,
+            &data_directory,
+            &format,
+            &credentials,
+        )?;
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let condition = Condition {
             program_version: Some(env!("CARGO_PKG_VERSION").to_owned()),

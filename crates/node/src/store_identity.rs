@@ -7,7 +7,7 @@
 
 use crate::{
     Role, format_upgrade,
-    identity_object::{Identity, OutdatedProgram, StoreId, read_identity},
+    identity_object::{Identity, OutdatedProgram, RecoveredStore, StoreId, read_identity},
     store_claim::StoreClaim,
     store_heartbeat::{check_heartbeat, track_heartbeats},
     store_probe::{Evidence, StoreProber},
@@ -48,6 +48,8 @@ struct VerifiedStore {
     id: StoreId,
     location: String,
     format_version: FormatVersion,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recovery_epoch: Option<u64>,
 }
 
 impl VerifiedStore {
@@ -58,6 +60,7 @@ impl VerifiedStore {
                 id,
                 location,
                 format_version: FormatVersion::V2,
+                recovery_epoch: None,
             })
         })
     }
@@ -99,6 +102,7 @@ struct Verification {
     expected: Option<StoreId>,
     path: PathBuf,
     format: ClusterFormat,
+    credentials: rpc::Credentials,
 }
 
 pub fn format_location(options: &ObjectStoreOptions) -> String {
@@ -123,6 +127,7 @@ pub fn connect_store(
     role: Role,
     data_directory: &Path,
     format: &ClusterFormat,
+    credentials: &rpc::Credentials,
 ) -> anyhow::Result<(ObjectClient, watch::Receiver<Option<StoreId>>, StoreGates)> {
     let path = data_directory.join(FILE_NAME);
     let stored: Option<VerifiedStore> = match std::fs::read(&path) {
@@ -139,6 +144,8 @@ pub fn connect_store(
     );
     format.raise_version(stored_version);
     let expected = stored.as_ref().map(|stored| stored.id);
+    let epoch = stored.as_ref().and_then(|stored| stored.recovery_epoch);
+    credentials.set_recovery_epoch(epoch.unwrap_or_default());
     let known_id = stored
         .filter(|stored| stored.location == prober.location)
         .map(|stored| stored.id);
@@ -173,6 +180,7 @@ pub fn connect_store(
         expected,
         path,
         format: format.clone(),
+        credentials: credentials.clone(),
     };
     tasks::spawn_critical_task("store verification", async move {
         let open_gate = |id| {
@@ -199,9 +207,20 @@ pub fn connect_store(
             verification.detect_moved_cluster(known_id.is_some())
         );
         if let Err(error) = result {
-            if error.is::<OutdatedProgram>() {
+            if error.is::<OutdatedProgram>() || error.is::<RecoveredStore>() {
                 tracing::error!("refusing {}: {error}", verification.prober.location);
                 std::process::exit(1);
+            }
+            let kept_records =
+                (verification.path).with_file_name(crate::KEPT_RECORDS_DIRECTORY_NAME);
+            if id_sender.borrow().is_some() && kept_records.exists() {
+                verification.gates.request_gate.send_replace(false);
+                verification.gates.write_gate.send_replace(false);
+                tracing::error!(
+                    "no longer using {}: {error:#}. This node keeps running, so that `bunting recover` can drain it",
+                    verification.prober.location
+                );
+                return;
             }
             tracing::error!(
                 "refusing {}: {error:#}. Correct --s3-bucket and --s3-endpoint, or delete {} to join another cluster",
@@ -373,6 +392,8 @@ impl Verification {
         let Some(identity) = read_identity(objects, self.expected, is_controller).await? else {
             return Ok(Decision::Wait("no controller has started on it".to_owned()));
         };
+        self.credentials
+            .set_recovery_epoch(identity.recovery_epoch.unwrap_or_default());
         let evidence = self.compare_with_peers().await?;
         check_heartbeat(
             objects,
@@ -415,6 +436,7 @@ impl Verification {
             id,
             location: self.prober.location.clone(),
             format_version: self.format.get_version(),
+            recovery_epoch: Some(self.credentials.get_recovery_epoch()).filter(|it| *it != 0),
         };
         if let Err(error) = crate::replace_file(self.path.clone(), store.encode()).await {
             tracing::warn!(%error, "cannot write {}", self.path.display());

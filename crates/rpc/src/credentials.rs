@@ -2,7 +2,10 @@
 
 use crate::{ErrorKind, Result};
 use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use types::{ClusterFormat, FormatVersion};
 
@@ -24,6 +27,8 @@ pub struct Credentials {
     /// A hash of the zone's name.
     pub(crate) zone_id: [u8; 8],
     pub(crate) format: ClusterFormat,
+    /// Clones share it.
+    recovery_epoch: Arc<AtomicU64>,
 }
 
 /// What one secret yields.
@@ -39,6 +44,7 @@ pub struct CredentialKeys {
     secrets: Vec<SecretKeys>,
     encrypts_loopback: bool,
     zone_id: [u8; 8],
+    recovery_epoch: u64,
 }
 
 impl SecretKeys {
@@ -68,6 +74,7 @@ impl Credentials {
             secrets: secrets.map(SecretKeys::derive).collect::<Result<_>>()?,
             encrypts_loopback: false,
             zone_id: [0; 8],
+            recovery_epoch: 0,
         })
     }
 
@@ -81,6 +88,7 @@ impl Credentials {
             encrypts_loopback: keys.encrypts_loopback,
             zone_id: keys.zone_id,
             format: ClusterFormat::new(FormatVersion::V2),
+            recovery_epoch: Arc::new(keys.recovery_epoch.into()),
         })
     }
 
@@ -89,7 +97,17 @@ impl Credentials {
             secrets: self.secrets.clone(),
             encrypts_loopback: self.encrypts_loopback,
             zone_id: self.zone_id,
+            recovery_epoch: self.get_recovery_epoch(),
         }
+    }
+
+    pub fn get_recovery_epoch(&self) -> u64 {
+        self.recovery_epoch.load(Ordering::Acquire)
+    }
+
+    /// Later handshakes succeed only with peers of this epoch. It is 0 until the first recovery from a backup.
+    pub fn set_recovery_epoch(&self, epoch: u64) {
+        self.recovery_epoch.store(epoch, Ordering::Release);
     }
 
     /// Also encrypts outgoing connections on the loopback interface.

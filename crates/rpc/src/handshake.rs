@@ -137,7 +137,9 @@ async fn exchange_proofs(
     own_role: &[u8; 6],
     peer_role: &[u8; 6],
 ) -> io::Result<PeerZone> {
-    let binding = export_channel_binding(stream).map_err(io::Error::other)?;
+    let mut binding = Vec::from(export_channel_binding(stream).map_err(io::Error::other)?);
+    let epoch = std::num::NonZero::new(credentials.get_recovery_epoch());
+    binding.extend(epoch.iter().flat_map(|epoch| epoch.get().to_le_bytes()));
     let compute_proof =
         |secret: &SecretKeys, role: &[u8], prover_nonce: &[u8], verifier_nonce: &[u8]| {
             let input = [role, prover_nonce, verifier_nonce, &binding].concat();
@@ -154,7 +156,9 @@ async fn exchange_proofs(
     let is_proven =
         |secret| compute_proof(secret, peer_role, &peer_nonce, &own_nonce) == peer_proof;
     if !credentials.secrets.iter().any(is_proven) {
-        return Err(io::Error::other("the peer has a different cluster secret"));
+        return Err(io::Error::other(
+            "the peer has a different cluster secret, or a recovery from a backup separates it from this node",
+        ));
     }
     let peer_version = peer_nonce[credentials.zone_id.len()..]
         .strip_prefix(&FORMAT_MARKER)

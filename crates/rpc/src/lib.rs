@@ -20,6 +20,7 @@ pub mod log_stream;
 pub mod page;
 pub mod peer;
 mod receive_window;
+pub mod recovery;
 mod request;
 mod response_memory;
 mod server;

@@ -11,6 +11,7 @@ mod frame;
 pub mod history;
 pub mod host_load;
 mod id;
+mod kept_record;
 mod latency;
 mod log;
 pub mod names;
@@ -32,6 +33,7 @@ pub use frame::{
     FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES_MAX, Frame, FrameError, Payload, decompress_frames,
 };
 pub use id::{BranchId, BranchKey, DiskId, Incarnation, NodeAddress, TemplateId, TenantId};
+pub use kept_record::KeptRecord;
 pub use latency::PeakLatency;
 pub use log::{LogBase, LogConfiguration, LogMember, LogPoint, LogSpec, Lsn, Term};
 pub use node::{NodeRecord, Role};

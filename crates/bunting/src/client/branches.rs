@@ -429,6 +429,12 @@ fn list_fields(branch: &api::Branch) -> Vec<(&'static str, Option<String>)> {
         ),
         ("Expires", branch.expires_at.clone()),
         (
+            "Lost in a recovery",
+            (branch.lost_intervals.iter())
+                .map(|interval| format!("{} to {}", interval.start, interval.end))
+                .reduce(|earlier, later| format!("{earlier}, {later}")),
+        ),
+        (
             "Protected",
             branch.is_protected.then(|| {
                 if branch.is_read_only {

@@ -14,6 +14,7 @@ const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/
 fn build_cluster() -> ClusterRecord {
     ClusterRecord {
         is_activity_indexed: false,
+        recovery: None,
         version: 1,
         templates: [(
             types::MajorVersion::V15,

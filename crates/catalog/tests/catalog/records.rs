@@ -56,6 +56,8 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         compute_host: build_address("compute-1"),
         writer_generation: 21,
         fenced_generation: 9,
+        lost_intervals: Vec::new(),
+        continuation: None,
         successors: Vec::new(),
         protection: Default::default(),
         history_start: Default::default(),
