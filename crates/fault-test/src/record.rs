@@ -61,6 +61,13 @@ pub enum Event {
     Lookup(Lookup),
     HistoryListing(HistoryListing),
     Undo(Undo),
+    StreamedCommit(StreamedCommit),
+    /// Follows the commits of one slot, which existed at the interval's start. Its consumer has read
+    /// past the interval's end.
+    Stream {
+        branch: String,
+        interval: Interval,
+    },
     /// A statement's counts of the dense tenant's rows. A writer records only unexpected ones.
     LedgerRead {
         branch: String,
@@ -326,6 +333,14 @@ pub enum UndoOutcome {
     Applied,
     OutOfRange,
     Failed { message: String },
+}
+
+/// A logical replication consumer has received the whole transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamedCommit {
+    pub branch: String,
+    pub id: TransactionId,
+    pub time: Time,
 }
 
 /// Records its operation when it is dropped. An operation that fails or is aborted may still have

@@ -10,6 +10,7 @@ mod page_channel;
 mod provenance;
 mod redo;
 mod relay;
+mod slot_table;
 mod times;
 mod tuples;
 mod wal;
@@ -41,7 +42,7 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 14] = [
+const TARGETS: [Target; 15] = [
     Target {
         name: "page",
         check_properties: page::check_page,
@@ -119,6 +120,12 @@ const TARGETS: [Target; 14] = [
         check_properties: relay::check_stream,
         fixed_allocation_bytes: 0,
         build_seeds: relay::build_seeds,
+    },
+    Target {
+        name: "slots",
+        check_properties: slot_table::check_change,
+        fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
+        build_seeds: slot_table::build_seeds,
     },
     Target {
         name: "tls",

@@ -3,6 +3,7 @@
 pub(crate) mod application;
 mod backlog;
 pub(crate) mod cold;
+mod consumer;
 pub(crate) mod dense;
 pub(crate) mod failover;
 pub(crate) mod ingest;

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{ValueEnum, value_parser};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use jiff::Timestamp;
 use tokio::process::Command;
 use tokio_postgres::Client;
 
+use super::consumer::{Consumer, enable_decoding};
 use crate::report::Figures;
 use crate::run_program;
 use crate::systems::{Database, System};
@@ -81,6 +82,9 @@ pub(crate) struct Options {
     /// Also report the CPU time of each process and the log rate, for each run
     #[arg(long)]
     usage: bool,
+    /// Also stream the first database's changes to pg_recvlogical, and report its lag
+    #[arg(long)]
+    consumer: bool,
 }
 
 pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::Result<Figures> {
@@ -96,6 +100,13 @@ pub(crate) async fn run_scenario(system: &System, options: &Options) -> anyhow::
         .map(|index| format!("tenant{index}"))
         .collect();
     let databases = try_join_all(names.iter().map(|name| system.create_database(name))).await?;
+    if options.consumer {
+        ensure!(
+            !system.is_peer(),
+            "--consumer cannot be combined with a peer"
+        );
+        enable_decoding(system, &names[0]).await?;
+    }
     let started_at = Instant::now();
     try_join_all(databases.iter().map(async |database| {
         let mut command = build_client_command(system, "pgbench", database)?;
@@ -205,6 +216,11 @@ impl Run<'_> {
         eprintln!("running {name}");
         let log_directory = tempfile::tempdir_in(self.system.get_directory())?;
         let totals_before = try_join_all(self.clients.iter().map(read_totals)).await?;
+        let consumer = self
+            .options
+            .consumer
+            .then(|| Consumer::start(self.system, &self.databases[0]));
+        let consumer = OptionFuture::from(consumer).await.transpose()?;
         let usage_before = Usage::sample(self.system, self.clients).await?;
         let runs = self
             .databases
@@ -212,6 +228,10 @@ impl Run<'_> {
             .map(|database| self.run_pgbench(database, script, client_count, log_directory.path()));
         let (summaries, ()) =
             tokio::try_join!(try_join_all(runs), self.measure_readers(&name, figures))?;
+        if let Some(consumer) = consumer {
+            let lags = consumer.collect_lags(summaries[0].transaction_count as usize);
+            figures.add_latencies(&format!("{name}.consumer_lag"), lags.await?);
+        }
         let usage_after = Usage::sample_after_disconnect(self.system, self.clients).await?;
         for ((client, before), summary) in self.clients.iter().zip(totals_before).zip(&summaries) {
             check_totals(

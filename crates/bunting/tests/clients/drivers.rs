@@ -23,6 +23,9 @@ pub async fn install_driver(language: &str) -> PathBuf {
 async fn check_program(command: &mut Command, table: &str, expected_row_count: i64) {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
+    let setting = ["tenant", "set", "shop", "--logical-replication=true"];
+    cluster.run_command(&setting).await;
+    cluster.suspend_compute(&main).await;
     run_command(command.env("DATABASE_URL", &main.url)).await;
     let copy = cluster
         .create_branch(&main, "copy")
@@ -69,7 +72,7 @@ async fn node_postgres_copies_cancels_and_listens() {
 }
 
 #[tokio::test]
-async fn jdbc_copies_cancels_and_listens() {
+async fn jdbc_copies_cancels_listens_and_streams_changes() {
     let directory = install_driver("java").await;
     let mut command = Command::new(directory.join("bin/java"));
     let archive = directory.join("usr/share/java/postgresql.jar");

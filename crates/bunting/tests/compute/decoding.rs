@@ -169,6 +169,27 @@ async fn the_replication_attribute_permits_only_logical_decoding() {
     let statements =
         statements.map(|it| it.replace("DATABASE app", &format!("DATABASE {database}")));
     run_statements(&client, &statements.each_ref().map(String::as_str)).await;
+    let statements = [
+        "CREATE ROLE reader LOGIN REPLICATION PASSWORD 'a'",
+        "ALTER ROLE reader PASSWORD 'b'",
+    ];
+    run_statements(&client, &statements).await;
+    let reader = try_connect(&main.format_role_url("reader", "b")).await;
+    run_statements(&reader.unwrap(), &[CREATE_SLOT]).await;
+    for statement in [
+        "CREATE ROLE other REPLICATION SUPERUSER",
+        "CREATE ROLE other REPLICATION IN ROLE pg_read_server_files",
+        "ALTER ROLE owner REPLICATION PASSWORD 'a'",
+        "ALTER ROLE CURRENT_USER REPLICATION PASSWORD 'a'",
+        "ALTER ROLE bunting_admin REPLICATION PASSWORD 'a'",
+    ] {
+        let error = client.batch_execute(statement).await.unwrap_err();
+        assert_eq!(
+            error.code(),
+            Some(&SqlState::INSUFFICIENT_PRIVILEGE),
+            "{statement}"
+        );
+    }
     let clerk = try_connect(&main.format_role_url("clerk", "a"))
         .await
         .unwrap();
@@ -176,6 +197,32 @@ async fn the_replication_attribute_permits_only_logical_decoding() {
         let error = clerk.batch_execute(statement).await.unwrap_err();
         assert_eq!(error.code(), Some(&SqlState::INSUFFICIENT_PRIVILEGE));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_neither_fills_the_disk_nor_blocks_freezing() {
+    let settings = "bunting.slot_xid_age_max=1000";
+    let builder = TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", settings);
+    let builder = builder.with_environment("BUNTING_TEMPORARY_FILE_BUDGET", "4MiB");
+    let cluster = builder.start().await;
+    let (_, client) = create_publisher(&cluster).await;
+    let load = "INSERT INTO items SELECT generate_series(1, 100000)";
+    run_statements(&client, &[CREATE_SLOT, load]).await;
+    let read = "SET LOCAL logical_decoding_work_mem = '64kB'; \
+        SELECT count(*) FROM pg_logical_slot_peek_changes('feed', NULL, NULL)";
+    let error = client.batch_execute(read).await.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.code(), &SqlState::DISK_FULL);
+    assert!(error.message().contains("data file for XID"), "{error}");
+
+    assert_eq!(query_text(&client, SLOT_STATUS).await, "feed false");
+    let commits = "DO $$ BEGIN FOR i IN 1..1000 LOOP \
+        BEGIN INSERT INTO items VALUES (-i); EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$";
+    run_statements(&client, &[commits]).await;
+    wait_until("the slot is invalid", async || {
+        query_text(&client, SLOT_STATUS).await == "feed true"
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -76,6 +76,12 @@ fn promises_hold_while_logs_are_repaired() {
 }
 
 #[test]
+fn change_streams_have_no_gap_while_computes_fail() {
+    let report = run_fault_test(&["stream-changes"]);
+    assert_ne!(get_count(&report, "streamed_commit"), 0, "{report}");
+}
+
+#[test]
 fn promises_hold_while_computes_move_and_shards_split() {
     run_fault_test(&[
         "move-computes",

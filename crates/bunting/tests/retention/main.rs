@@ -22,6 +22,7 @@ mod races;
 mod reingest;
 mod scrub;
 mod settings;
+mod slots;
 mod space;
 mod spill_files;
 mod support;

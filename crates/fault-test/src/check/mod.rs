@@ -11,6 +11,7 @@ mod listings;
 mod operations;
 mod report;
 mod snapshots;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod undos;
@@ -56,6 +57,8 @@ pub enum Promise {
     DenseRows,
     /// An undo reverses its commits wholly and once, and keeps all others.
     Undo,
+    /// A replication slot delivers every commit in order, and only after its quorum.
+    ChangeStream,
     /// The cluster serves again with no operator.
     Recovery,
     /// A copy opens within a minute. Its request fails only during a fault, and only as `unavailable`.
@@ -76,6 +79,7 @@ struct EventIndex<'a> {
     lookups: Vec<&'a Lookup>,
     history_listings: Vec<&'a HistoryListing>,
     undos: Vec<&'a Undo>,
+    streams: Vec<(&'a str, Interval, Vec<&'a StreamedCommit>)>,
     openings: Vec<&'a Opening>,
     scenario_intervals: Vec<Interval>,
     /// Until this time, something other than the test may have kept nodes down.
@@ -113,6 +117,7 @@ pub fn check_record(events: &[Event]) -> Report {
     copies::check_copies(&index, &forest, &histories, &mut report);
     listings::check_listings(&index, &forest, &histories, &mut report);
     operations::check_operations(&index, &mut report);
+    streams::check_streams(&index, &forest, &histories, &mut report);
     undos::check_undos(&index, &mut report);
     delays::check_openings(&index, &mut report);
     check_quorum_outages(&index, &mut report);
@@ -122,6 +127,7 @@ pub fn check_record(events: &[Event]) -> Report {
 /// Also reports the events that are violations by themselves.
 fn index_events<'a>(events: &'a [Event], report: &mut Report) -> EventIndex<'a> {
     let mut index = EventIndex::default();
+    let mut streamed_commits: HashMap<&str, Vec<_>> = HashMap::new();
     for event in events {
         match event {
             Event::Settings(settings) => index.settings = *settings,
@@ -147,6 +153,14 @@ fn index_events<'a>(events: &'a [Event], report: &mut Report) -> EventIndex<'a> 
             }
             Event::QuorumOutage { interval } => index.quorum_outages.push(*interval),
             Event::Undo(undo) => index.undos.push(undo),
+            Event::StreamedCommit(commit) => streamed_commits
+                .entry(&commit.branch)
+                .or_default()
+                .push(commit),
+            Event::Stream { branch, interval } => {
+                let commits = streamed_commits.remove(&**branch).unwrap_or_default();
+                index.streams.push((branch, *interval, commits));
+            }
             Event::LedgerRead {
                 branch,
                 time,

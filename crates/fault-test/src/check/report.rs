@@ -30,6 +30,7 @@ pub struct Report {
     pub history_listing_count: usize,
     pub dense_read_count: usize,
     pub undo_count: usize,
+    pub streamed_commit_count: usize,
     pub operation_counts: BTreeMap<OperationKind, usize>,
     pub scenarios: BTreeMap<String, ScenarioSummary>,
     pub sqlstate_counts: BTreeMap<String, usize>,
@@ -98,6 +99,7 @@ impl Report {
                     *report.operation_counts.entry(operation.kind).or_default() += 1;
                 }
                 Event::HistoryListing(_) => report.history_listing_count += 1,
+                Event::StreamedCommit(_) => report.streamed_commit_count += 1,
                 Event::LedgerRead { .. } => report.dense_read_count += 1,
                 Event::Undo(undo) => {
                     report.undo_count += usize::from(undo.outcome == UndoOutcome::Applied)
@@ -123,6 +125,7 @@ impl Report {
                 | Event::Tenant(_)
                 | Event::Lookup(_)
                 | Event::Opening(_)
+                | Event::Stream { .. }
                 | Event::Failure { .. } => {}
             }
         }
@@ -162,6 +165,7 @@ impl Report {
             ("history listings", self.history_listing_count),
             ("reads of dense rows", self.dense_read_count),
             ("undos", self.undo_count),
+            ("streamed commits", self.streamed_commit_count),
         ];
         let mut lines = Vec::from(counts.map(|(name, count)| format!("{count:>9} {name}")));
         for (kind, count) in &self.operation_counts {

@@ -638,3 +638,24 @@ fn excuses_a_failed_copy_only_as_unavailable_during_a_fault() {
             .expect_violations(expected);
     }
 }
+
+#[test]
+fn a_stream_may_repeat_commits_but_neither_skip_nor_invent_one() {
+    let cases: [(&[TransactionId], &[Promise]); 5] = [
+        (&[2, 3, 2, 3, 4], &[]),
+        (&[1, 2, 3, 4], &[]),
+        (&[3, 4], &[ChangeStream]),
+        (&[2, 3], &[ChangeStream]),
+        (&[2, 3, 4, 5], &[ChangeStream]),
+    ];
+    for (ids, expected) in cases {
+        let mut record = build_record().send_commit(MAIN, 5, 3);
+        for &id in ids {
+            let (branch, time) = (MAIN.to_owned(), 60 * SECOND);
+            record = record.add_event(Event::StreamedCommit(StreamedCommit { branch, id, time }));
+        }
+        let (branch, interval) = (MAIN.to_owned(), build_interval(15, 55));
+        let record = record.add_event(Event::Stream { branch, interval });
+        record.expect_violations(expected);
+    }
+}

@@ -12,6 +12,7 @@ mod reboots;
 mod reingest;
 mod standbys;
 mod storage;
+mod streams;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -83,6 +84,8 @@ pub enum Scenario {
     LoseLogDiskInRepair,
     /// Park and wake logs while nodes are killed and paused, then erase every log disk
     ParkLogs,
+    /// Kill, lose, pause and move writers, and lose the quorum, while pg_recvlogical reads their changes
+    StreamChanges,
     /// Drain and remove a compute host and a page node while controllers die, then rebalance
     RetireNodes,
     /// Overload a compute host, and let its computes move while a controller dies
@@ -210,6 +213,7 @@ impl<'a> Injector<'a> {
             DestroyLogNodeAfterReboot => self.destroy_log_node_after_reboot().await,
             LoseLogDiskInRepair => self.lose_log_disk_in_repair().await,
             ParkLogs => self.park_logs().await,
+            StreamChanges => self.stream_changes().await,
             MoveComputes => self.move_computes().await,
             ShedComputes => self.shed_computes().await,
             SplitByLoad => self.split_by_load().await,

@@ -2,6 +2,7 @@
 
 mod administrator;
 mod clients;
+mod consumer;
 mod copier;
 mod intermittent;
 mod ledger;
@@ -32,6 +33,7 @@ use crate::record::*;
 use crate::service::{CommandError, Service};
 use crate::wait::{RECOVERY_TIMEOUT, retry_until_success};
 use administrator::Administrator;
+pub use consumer::Consumer;
 use copier::Copier;
 pub use intermittent::IntermittentTenant;
 pub use ledger::Ledger;

@@ -996,13 +996,9 @@ pub const F_PG_COLLATION_ACTUAL_VERSION: u32 = 3448;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA: u32 = 3578;
 pub const F_PG_CREATE_PHYSICAL_REPLICATION_SLOT: u32 = 3779;
-pub const F_PG_CREATE_LOGICAL_REPLICATION_SLOT: u32 = 3786;
 pub const F_REGCOLLATIONIN: u32 = 4193;
 pub const F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL: u32 = 4220;
 pub const F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME: u32 = 4221;
-pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME: u32 = 4222;
-pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL: u32 = 4223;
-pub const F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME: u32 = 4224;
 pub const F_PG_DATABASE_COLLATION_ACTUAL_VERSION: u32 = 6249;
 pub const GUC_PENDING_RESTART: u32 = 2;
 pub const XLOG_RELMAP_UPDATE: u32 = 0;
@@ -3414,6 +3410,26 @@ pub struct CreateStmt {
     pub tablespacename: *mut ffi::c_char,
     pub accessMethod: *mut ffi::c_char,
     pub if_not_exists: bool,
+}
+pub const ROLESTMT_ROLE: RoleStmtType = 0;
+pub const ROLESTMT_USER: RoleStmtType = 1;
+pub const ROLESTMT_GROUP: RoleStmtType = 2;
+pub type RoleStmtType = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateRoleStmt {
+    pub type_: NodeTag,
+    pub stmt_type: RoleStmtType,
+    pub role: *mut ffi::c_char,
+    pub options: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterRoleStmt {
+    pub type_: NodeTag,
+    pub role: *mut RoleSpec,
+    pub options: *mut List,
+    pub action: ffi::c_int,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7116,16 +7132,6 @@ pub union BufferDescPadded {
     pub bufferdesc: BufferDesc,
     pub pad: [ffi::c_char; 64usize],
 }
-#[repr(C)]
-pub struct xl_running_xacts {
-    pub xcnt: ffi::c_int,
-    pub subxcnt: ffi::c_int,
-    pub subxid_overflow: bool,
-    pub nextXid: TransactionId,
-    pub oldestRunningXid: TransactionId,
-    pub latestCompletedXid: TransactionId,
-    pub xids: __IncompleteArrayField<TransactionId>,
-}
 pub const SUBXIDS_IN_ARRAY: subxids_array_status = 0;
 pub const SUBXIDS_MISSING: subxids_array_status = 1;
 pub const SUBXIDS_IN_SUBTRANS: subxids_array_status = 2;
@@ -7909,20 +7915,12 @@ unsafe extern "C" {
     pub static mut ReplicationSlotCtl: *mut ReplicationSlotCtlData;
     pub static mut MyReplicationSlot: *mut ReplicationSlot;
     pub static mut max_replication_slots: ffi::c_int;
-    pub fn ReplicationSlotCreate(
-        name: *const ffi::c_char,
-        db_specific: bool,
-        p: ReplicationSlotPersistency,
-        two_phase: bool,
-    );
-    pub fn ReplicationSlotPersist();
     pub fn ReplicationSlotAcquire(name: *const ffi::c_char, nowait: bool);
     pub fn ReplicationSlotRelease();
     pub fn ReplicationSlotSave();
     pub fn ReplicationSlotMarkDirty();
     pub fn ReplicationSlotsComputeRequiredXmin(already_locked: bool);
     pub fn ReplicationSlotsComputeRequiredLSN();
-    pub fn ReplicationSlotsComputeLogicalRestartLSN() -> XLogRecPtr;
     pub fn SyncRepCleanupAtProcExit();
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub static mut BufferDescriptors: *mut BufferDescPadded;
@@ -7932,6 +7930,7 @@ unsafe extern "C" {
     pub fn proc_exit(code: ffi::c_int) -> !;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn ForgetDatabaseSyncRequests(dbid: Oid);
+    pub fn LogStandbySnapshot() -> XLogRecPtr;
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
     pub fn GetCurrentVirtualXIDs(

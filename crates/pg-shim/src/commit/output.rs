@@ -106,6 +106,7 @@ pub fn signal_deferred_cancel() -> bool {
 /// Waits until `output` may leave.
 pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
     if crate::decoding::is_streaming() {
+        crate::decoding::batch_output(socket);
         return wait_for_lease(socket);
     }
     crate::decoding::hold_output(socket)?;

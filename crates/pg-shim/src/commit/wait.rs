@@ -96,6 +96,7 @@ unsafe extern "C" fn epoll_wait(
             wal::publish_flushed();
         }
     }
+    crate::decoding::push_output();
     // SAFETY: the arguments are the caller's.
     let sleep = |timeout: c_int| unsafe {
         call_next!(epoll_wait(

@@ -22,7 +22,7 @@ const PHYSICAL: Report = Report {
 };
 const INVALID_SLOT_HINT: &CStr =
     c"Bunting invalidates a slot when its branch is replaced, upgraded or \
-    recovered, when its log leaves the retention window, and when it is 500 million transactions \
+    recovered, when its log leaves the retention window, and when it is too many transactions \
     behind. Changes are missing: drop the slot, create it again, and copy the tables anew.";
 const INVALID_SLOT_MESSAGES: [&[u8]; 3] = [
     b"cannot read from logical replication slot",

@@ -92,6 +92,7 @@ impl LogStream {
         if std::mem::replace(&mut self.requested_lsn, end_lsn) != end_lsn {
             rustix::net::send(&self.socket, &end_lsn.0.to_le_bytes(), SendFlags::NOSIGNAL)?;
         }
+        super::push_output();
         let request = &mut [PollFd::new(&self.socket, PollFlags::IN)];
         // After a signal or an error, the caller receives and waits again.
         let _ = rustix::event::poll(request, Some(&WAIT_TIMEOUT));

@@ -4,8 +4,9 @@
 //! removal of catalog rows that the slot's new position permits.
 
 mod access;
+mod batching;
 mod log_stream;
-mod publications;
+mod owner_commands;
 mod records;
 mod replies;
 mod shared_slots;
@@ -14,6 +15,7 @@ mod worker;
 use std::sync::OnceLock;
 use types::BranchId;
 
+pub use batching::{batch_output, push_output};
 pub use log_stream::{is_decoding, read_log};
 pub use replies::{hold_output, is_streaming};
 
@@ -25,7 +27,7 @@ pub fn install_hooks() {
     if let Ok(text) = std::env::var(slots::BRANCH_VARIABLE) {
         BRANCH.get_or_init(|| text.parse().expect("the host must pass a branch ID"));
         access::install_hooks();
-        publications::install_hooks();
+        owner_commands::install_hooks();
         worker::register_worker();
     }
 }

@@ -3,13 +3,18 @@
 
 use super::shared_slots::{self, SlotCopy, iter_slots};
 use crate::abi::{self, *};
-use std::{collections::HashMap, ffi::c_int, time::Duration};
+use std::{
+    collections::HashMap,
+    ffi::{CStr, c_int},
+    time::Duration,
+};
 
 const INTERVAL_MILLISECONDS: i64 = 1000;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const RELEASE_POLL_COUNT_MAX: u32 = 1000;
 /// A slot keeps the catalogs from being frozen, and PostgreSQL stops writes at an age of 2 billion.
-const XID_AGE_MAX: i32 = 500_000_000;
+const DEFAULT_XID_AGE_MAX: i32 = 500_000_000;
+const XID_AGE_SETTING: &CStr = c"bunting.slot_xid_age_max";
 
 pub fn register_worker() {
     crate::files::register_background_worker(c"bunting slots", c"run_slot_worker");
@@ -49,10 +54,17 @@ impl ProgressLogger {
                 logged_lsns.extend(logged_lsn.map(|lsn| (name.to_vec(), lsn)));
             }
             self.logged_lsns = logged_lsns;
-            if !changes.is_empty() {
+            let has_progress = !changes.is_empty();
+            if has_progress {
                 super::records::log_changes(changes);
             }
             LWLockReleaseAll();
+            // A slot restarts only at such a record. PostgreSQL's own are 15 s apart, and a consumer
+            // would read up to twice that much log again after each failover.
+            if has_progress {
+                LogStandbySnapshot();
+                super::flush_log();
+            }
         }
     }
 }
@@ -64,7 +76,7 @@ fn terminate_holder(copy: &SlotCopy) -> bool {
 }
 
 /// Below the horizon, a connected consumer continues: it needs the log from its own position only.
-unsafe fn invalidate_outdated_slots() {
+unsafe fn invalidate_outdated_slots(xid_age_max: i32) {
     let horizon = std::fs::read_to_string(slots::HORIZON_FILE).ok();
     let horizon_lsn: u64 = horizon.and_then(|text| text.parse().ok()).unwrap_or(0);
     for copy in iter_slots().filter(|copy| copy.data.restart_lsn != 0) {
@@ -72,7 +84,7 @@ unsafe fn invalidate_outdated_slots() {
         unsafe {
             let next_xid = ReadNextFullTransactionId().value as u32;
             let xmin = copy.data.catalog_xmin;
-            let is_too_old = xmin != 0 && next_xid.wrapping_sub(xmin) as i32 > XID_AGE_MAX;
+            let is_too_old = xmin != 0 && next_xid.wrapping_sub(xmin) as i32 > xid_age_max;
             if is_too_old && terminate_holder(&copy) || copy.active_pid != 0 {
                 continue;
             }
@@ -93,8 +105,11 @@ unsafe extern "C" fn run_slot_worker(_argument: usize) {
     unsafe {
         pqsignal(libc::SIGTERM, Some(SignalHandlerForShutdownRequest));
         BackgroundWorkerUnblockSignals();
+        let setting = GetConfigOption(XID_AGE_SETTING.as_ptr(), true, false).as_ref();
+        let xid_age_max = setting.and_then(|text| CStr::from_ptr(text).to_str().ok()?.parse().ok());
+        let xid_age_max = xid_age_max.unwrap_or(DEFAULT_XID_AGE_MAX);
         while (&raw const ShutdownRequestPending).read_volatile() == 0 {
-            invalidate_outdated_slots();
+            invalidate_outdated_slots(xid_age_max);
             logger.log_progress();
             let events = (WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH) as c_int;
             WaitLatchOrSocket(

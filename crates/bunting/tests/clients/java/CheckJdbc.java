@@ -1,16 +1,19 @@
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.replication.PGReplicationStream;
 
 /** Exercises pgJDBC against the server in DATABASE_URL. */
 public final class CheckJdbc {
@@ -21,11 +24,17 @@ public final class CheckJdbc {
 
   /** JDBC takes the role and the password beside the URL. The rest of the URL is unchanged. */
   private static Connection openConnection() throws SQLException {
+    return openConnection(new Properties());
+  }
+
+  private static Connection openConnection(Properties properties) throws SQLException {
     String url = System.getenv("DATABASE_URL");
     String userInfo = URI.create(url).getRawUserInfo();
     String[] credentials = userInfo.split(":");
     String jdbcUrl = "jdbc:" + url.replace(userInfo + "@", "");
-    return DriverManager.getConnection(jdbcUrl, credentials[0], credentials[1]);
+    properties.setProperty("user", credentials[0]);
+    properties.setProperty("password", credentials[1]);
+    return DriverManager.getConnection(jdbcUrl, properties);
   }
 
   private static void assertEqual(Object actual, Object expected) {
@@ -83,6 +92,28 @@ public final class CheckJdbc {
     assertEqual(state.get(), QUERY_CANCELED);
   }
 
+  private static void checkReplication(Connection writer) throws Exception {
+    Properties properties = new Properties();
+    properties.setProperty("replication", "database");
+    properties.setProperty("assumeMinServerVersion", "10");
+    properties.setProperty("preferQueryMode", "simple");
+    writer.createStatement().execute("CREATE PUBLICATION everything FOR ALL TABLES");
+    try (Connection connection = openConnection(properties)) {
+      var api = connection.unwrap(PGConnection.class).getReplicationAPI();
+      var slot = api.createReplicationSlot().logical().withSlotName("feed");
+      slot.withOutputPlugin("pgoutput").make();
+      writer.createStatement().execute("UPDATE items SET name = 'new' WHERE id = 7");
+      var builder = api.replicationStream().logical().withSlotName("feed");
+      builder.withSlotOption("proto_version", 1).withSlotOption("publication_names", "everything");
+      try (PGReplicationStream stream = builder.start()) {
+        for (char expectedType : "BRUC".toCharArray()) {
+          ByteBuffer message = stream.read();
+          assertEqual((char) message.get(), expectedType);
+        }
+      }
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     try (Connection connection = openConnection();
         Connection otherConnection = openConnection()) {
@@ -90,6 +121,7 @@ public final class CheckJdbc {
       checkBatch(connection);
       checkNotification(connection, otherConnection);
       checkCancel(connection, otherConnection);
+      checkReplication(connection);
     }
   }
 }
