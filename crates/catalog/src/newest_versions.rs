@@ -7,7 +7,11 @@ use crate::{Catalog, Error, TenantRecord, stored::Entry};
 use futures::StreamExt;
 use object_client::CasOutcome;
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 use types::{TenantId, envelope::Format};
 
 const FORMAT: Format = Format {
@@ -15,6 +19,7 @@ const FORMAT: Format = Format {
     magic: *b"BTVE",
     version: 1,
 };
+const PREFIX: &str = "catalog-versions/";
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const CONCURRENT_WRITES_MAX: usize = 16;
 
@@ -48,7 +53,7 @@ impl TenantVersion {
 
 /// Sorts before the record's key, so that a backup which copies in key order has no newer version than record.
 fn get_version_key(name: &str) -> String {
-    format!("catalog-versions/{name}")
+    format!("{PREFIX}{name}")
 }
 
 impl Catalog {
@@ -57,6 +62,19 @@ impl Catalog {
         self.pending_versions.get()?;
         let object = self.objects.get_object(&get_version_key(name)).await;
         FORMAT.decode(&object.ok()??.bytes).ok()
+    }
+
+    /// Returns the names that have had a record, but whose key is absent. No key is ever deleted.
+    pub async fn list_lost_tenants(&self) -> Result<BTreeSet<String>, Error> {
+        let list_names = async |prefix: &str| {
+            let objects = self.objects.list_objects(prefix).await?.into_iter();
+            Ok::<_, Error>(BTreeSet::from_iter(
+                objects.map(|it| it.key[prefix.len()..].to_owned()),
+            ))
+        };
+        // In this order, because a copy follows its record.
+        let names = list_names(PREFIX).await?;
+        Ok(&names - &list_names(crate::stored::TENANT_PREFIX).await?)
     }
 
     /// Without a backup, only the writer of `record` copies its version.

@@ -122,7 +122,7 @@ async fn rewind_layers(
         }
     }
     Err(Error::new_unavailable(
-        "the tenant's page nodes keep changing",
+        "the tenant's page nodes or branches keep changing",
     ))
 }
 

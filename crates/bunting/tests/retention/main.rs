@@ -14,6 +14,7 @@ mod journal_erasure;
 mod latent_damage;
 mod log_memory;
 mod outage;
+mod outage_budgets;
 mod outdated_records;
 mod page_memory;
 mod promotion;

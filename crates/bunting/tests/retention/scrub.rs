@@ -64,8 +64,10 @@ async fn scrubber_repairs_each_kind_of_object_and_lists_the_rest() {
     cluster.run_command(&["verify", "ledger"]).await;
 
     let record_key = "catalog/tenants/ledger";
-    let record = std::fs::read(cluster.get_object_path(record_key)).unwrap();
     cluster.stop_node("controller-1").await;
+    let record = std::fs::read(cluster.get_object_path(record_key))
+        .unwrap()
+        .into();
     flip_bit(&cluster, record_key);
     cluster.start_node("controller-1").await;
     let problem = wait_for_pass(&cluster).await["problems"][0].take();
@@ -79,7 +81,11 @@ async fn scrubber_repairs_each_kind_of_object_and_lists_the_rest() {
             .await
     };
     wait_until("the alert fires", async || count_damaged().await == 1.0).await;
-    std::fs::write(cluster.get_object_path(record_key), record).unwrap();
+    let objects = cluster.connect_object_store();
+    objects.delete_object(record_key).await.unwrap();
+    let problem = wait_for_pass(&cluster).await["problems"][0]["problem"].take();
+    assert_eq!(problem, format!("object {record_key} is missing"));
+    objects.put_object(record_key, record).await.unwrap();
     wait_until("the alert ends", async || count_damaged().await == 0.0).await;
     database.check_head().await;
 }

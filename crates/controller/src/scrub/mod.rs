@@ -147,7 +147,14 @@ struct Scrubber<'a> {
 impl Scrubber<'_> {
     async fn run_steps(&mut self) -> Result<()> {
         let (controller, options) = (self.controller, &self.controller.options.scrub);
+        let mut lost_names = Vec::new();
         let mut names = controller.catalog.list_stored_tenants().await?;
+        for name in controller.catalog.list_lost_tenants().await? {
+            let problem = format!("object catalog/tenants/{name} is missing");
+            tracing::error!(tenant = name, problem, "the scrub cannot repair an object");
+            self.progress.finish_tenant(&name, Some(problem));
+            lost_names.push(name);
+        }
         names.sort();
         let step_bytes = options
             .store_scrub_rate
@@ -176,7 +183,11 @@ impl Scrubber<'_> {
                 }
             }
             let Some((name, result)) = steps.next().await else {
-                self.progress.finish_pass(&names);
+                self.progress.finish_pass(|name| {
+                    [&names, &lost_names]
+                        .iter()
+                        .any(|it| it.binary_search(name).is_ok())
+                });
                 return self.save_progress().await;
             };
             running_names.remove(&name);

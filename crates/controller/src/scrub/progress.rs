@@ -125,12 +125,10 @@ impl Progress {
         }
     }
 
-    /// `names` are those of all tenants, sorted.
-    pub fn finish_pass(&mut self, names: &[String]) {
+    pub fn finish_pass(&mut self, is_tenant: impl Fn(&String) -> bool) {
         if let Some(pass) = self.pass.take() {
             self.completed_pass_started_at = Some(pass.started_at);
-            self.problems
-                .retain(|name, _| names.binary_search(name).is_ok());
+            self.problems.retain(|name, _| is_tenant(name));
         }
     }
 }
@@ -147,7 +145,7 @@ mod tests {
         assert!(progress.start_due_work(start, 28 * DAY));
         progress.finish_tenant("shop", Some("damaged".to_owned()));
         progress.finish_tenant("purged", Some("damaged".to_owned()));
-        progress.finish_pass(&["shop".to_owned()]);
+        progress.finish_pass(|name| name == "shop");
         assert!(!progress.start_due_work(start + DAY / 2, 28 * DAY));
 
         assert!(progress.start_due_work(start + DAY, 28 * DAY));

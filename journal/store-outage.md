@@ -1,0 +1,26 @@
+# Four hours without the object store
+
+## Problem
+At 15,000 commits and 40 MB of log a second, three limits ended an outage within minutes (calculated): the journal's default of 32 GiB, the spill's of 8 GiB,
+and the frame index at 32 bytes an append. Reading the code showed three more, which larger budgets would only have exposed:
+
+- Each staged run took a file descriptor, and each read consulted every staged run: 8,000 after four hours.
+- The record of the logs in each journal segment grows with segments times tenants: about 900 MB for 1,000 tenants.
+- A log that fills the journal alone was stopped at 80% of it, which is where the alert fired.
+
+## Options
+The rejected ones were calculated, not built.
+
+| For | Option | Verdict |
+|---|---|---|
+| The index | Delta-encode it | 6 bytes an append is still 0.9 GB at 10,000 appends a second |
+| | One extent for a range of the journal | With many tenants, a read would fetch mostly other logs' frames |
+| | Map it from a file | A page fault under the store's lock can wait for writeback, and the pages count as resident |
+| | Page out chunks, and keep their bounds | Chosen: 0.3 bytes an append. The write is outside the lock. The read is under it, once for 512 appends, with the next chunk prefetched |
+| Depth | Larger memtables in an outage | A constant factor, at the cost of memory |
+| | Merge the staged runs on the local disk | Chosen. It rewrites each byte three times in four hours, and leaves about 60 layers |
+| Descriptors | One sparse file | Chosen. It also removed their accounting |
+
+## Result
+[The manual](../docs/store-outages.md#four-hours-at-full-load) has the run. The changes were not measured one by one. The journal takes 0.67 bytes for each byte of log,
+of which compression explains 0.5; the rest is probably the padding of each batch to 4 KiB. So the fleet's 0.4 TB disks miss four hours by a tenth.
