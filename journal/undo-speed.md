@@ -59,3 +59,20 @@ and 1.2 to 7.7 times that during it. The undo has no priority over those reads.
 | Reading all pages before the transaction | Not built again: 55,000 pages exceed the cache, which is why [the first attempt](undo-engine.md#speed) failed |
 | A savepoint instead of a second attempt | Not built: an update in a subtransaction of a row that its parent locked creates a multixact |
 | One scan for a full comparison | Not built. Hashing takes twice a plain scan, and a second scan finds the unequal buckets' rows. Avoiding it needs memory for each row |
+
+## One read of the parents
+
+After page channels, the statement log of an undo of 10,000 scattered deletes at 2 GB, at a load average of 85, showed where its 4.3 s went:
+
+| Step | Seconds |
+|---|---|
+| Set-up, two snapshot computes, and reading the old rows | 0.9 |
+| Locking the parents | 0.8 |
+| Reading the same parents again, for their `xmin` | 0.7 |
+| Starting the earlier snapshot again, and comparing the changed parents | 0.5 |
+| `INSERT` | 1.2 |
+
+The lock now records each `xmin`, so only parents that changed since are read again, and the earlier snapshot stays running. The second read left the log of statements above 100 ms.
+Three later runs took 2.5, 3.9 and 2.7 s, but at a load average of 33, so their difference is not the change's gain. The third followed a restart of the compute, and was no slower.
+
+What remains is one backend that takes about 55,000 pages into its buffers. Reaching 1.5 s needs several backends in one transaction, which PostgreSQL does not offer, or fewer pages.

@@ -11,13 +11,16 @@ use undo_plan::statements::actions::{
 };
 use undo_plan::statements::constraints::{CONFLICTS, SKIPPED, format_violation};
 use undo_plan::statements::direct_updates::iter_assigned_columns;
+use undo_plan::statements::foreign_keys::LOCKED_PARENTS;
 use undo_plan::statements::tracing::format_is_missing_insert;
 use undo_plan::statements::wide_tables::pack_plan;
 use undo_plan::target::Target;
 
 pub(crate) async fn create_conflict_table(transaction: &mut Transaction<'_>) -> Result<()> {
     let columns = "id int8, reason text, required_id int8, is_ordered bool";
-    transaction.create_table(CONFLICTS, columns).await
+    transaction.create_table(CONFLICTS, columns).await?;
+    let columns = "key_index int, id int8, version int8";
+    transaction.create_table(LOCKED_PARENTS, columns).await
 }
 
 pub(crate) async fn collect_skipped_changes(transaction: &mut Transaction<'_>) -> Result<()> {

@@ -26,7 +26,7 @@ use undo_plan::refusals::report_conflict;
 use undo_plan::rewrites::format_digest;
 use undo_plan::sql::{continue_list, format_literal, join_conditions, join_list};
 use undo_plan::statements::constraints::CONFLICTS;
-use undo_plan::statements::foreign_keys::{ORPHAN_REASON, select_current_parents};
+use undo_plan::statements::foreign_keys::{LOCKED_PARENTS, ORPHAN_REASON, select_current_parents};
 use undo_plan::target::{Target, list_step_cuts};
 
 /// `(id, step_index, versions, key, child_ids)`: the rows that restored children refer to.
@@ -35,6 +35,8 @@ const PARENTS: &str = "pg_temp.undo_parents";
 const DIGESTS: &str = "pg_temp.undo_parent_digests";
 const ORPHANS: &str = "pg_temp.undo_orphans";
 const KEYS_PER_QUERY: usize = 10_000;
+/// Up to this many children are looked up by ID, which the compute cannot prefetch. More need the join of all.
+const LISTED_CHILD_COUNT_MAX: usize = 500;
 
 /// The table with the OID $1, or else the one with the qualified name $2.
 const FIND_TABLE: &str = "
@@ -442,12 +444,57 @@ impl ParentCheck<'_, '_> {
         Ok(later_ids)
     }
 
+    /// Returns a condition on `id` that leaves out the children whose locked parent is older than their step.
+    async fn select_unproven_children(&self, key_index: usize) -> Result<String> {
+        let (session, mut ids) = (self.transaction.session, Vec::<i64>::new());
+        for (step_index, step) in list_step_cuts(self.targets) {
+            let rows = format!(
+                "FROM {LOCKED_PARENTS} WHERE key_index = {key_index} AND id >> {STEP_SHIFT} = {step_index}"
+            );
+            let Some(earlier_xids) = self.list_earlier_versions(&rows, step).await? else {
+                continue;
+            };
+            let query = format!(
+                "SELECT id {rows} AND version NOT IN (SELECT unnest($1::int8[])) LIMIT {LISTED_CHILD_COUNT_MAX}"
+            );
+            ids.extend(
+                session
+                    .query_values::<i64>(&query, &[&earlier_xids])
+                    .await?,
+            );
+            if ids.len() >= LISTED_CHILD_COUNT_MAX {
+                return Ok("true".to_owned());
+            }
+        }
+        Ok(format!("id = ANY ('{{{}}}')", join_list(ids)))
+    }
+
+    /// Returns the values of `version` in `rows` that had committed before `step`, or `None` without any row.
+    async fn list_earlier_versions(
+        &self,
+        rows: &str,
+        step: &Range<Cut>,
+    ) -> Result<Option<Vec<i64>>> {
+        let query = format!("SELECT DISTINCT version {rows}");
+        let xids: Vec<i64> = self.transaction.session.query_values(&query, &[]).await?;
+        if xids.is_empty() {
+            return Ok(None);
+        }
+        let before = open_session(self.tracing.snapshots, step.start.lsn).await?;
+        Ok(Some(before.query_values(LIST_COMMITTED, &[&xids]).await?))
+    }
+
     /// Returns a query for the IDs of the children that would refer to another row, or `None` if no child is
     /// restored. A script gets them as constants, and adds those whose parent has changed after it was printed.
-    async fn select_orphans(&mut self, head: Cut, is_written: bool) -> Result<Option<String>> {
+    /// `key_index` is that of `LOCKED_PARENTS`, or `None` once the rows are written.
+    async fn select_orphans(
+        &mut self,
+        head: Cut,
+        key_index: Option<usize>,
+    ) -> Result<Option<String>> {
         let (session, key, targets) = (self.transaction.session, self.key, self.targets);
         let select_parents =
-            |fields: &str| select_current_parents(key, targets, fields, is_written);
+            |fields: &str| select_current_parents(key, targets, fields, key_index.is_none());
         let Some(digests) = select_parents("pg_catalog.md5(ROW(t.*)::text) AS digest") else {
             return Ok(None);
         };
@@ -458,9 +505,13 @@ impl ParentCheck<'_, '_> {
             "t.xmin::text::int8 AS version, t.tableoid::int8 AS table_oid, {} AS key",
             format_key_texts(session, &columns).await?
         );
+        let condition = match key_index.filter(|_| !key.has_period) {
+            Some(index) => self.select_unproven_children(index).await?,
+            None => "true".to_owned(),
+        };
         let query = format!(
             "SELECT row_number() OVER () AS id, id >> {STEP_SHIFT} AS step_index, array_agg(DISTINCT version) AS versions, key,
-  min(table_oid) AS table_oid, array_agg(id) AS child_ids FROM ({}) children GROUP BY 2, 4",
+  min(table_oid) AS table_oid, array_agg(id) AS child_ids FROM ({}) children WHERE {condition} GROUP BY 2, 4",
             select_parents(&fields).unwrap_or_default()
         );
         let suffix = self.transaction.get_script_length();
@@ -472,13 +523,9 @@ impl ParentCheck<'_, '_> {
         for (step_index, step) in list_step_cuts(targets) {
             let rows =
                 format!("FROM {PARENTS}, unnest(versions) version WHERE step_index = {step_index}");
-            let query = format!("SELECT DISTINCT version {rows}");
-            let xids: Vec<i64> = session.query_values(&query, &[]).await?;
-            if xids.is_empty() {
+            let Some(earlier_xids) = self.list_earlier_versions(&rows, step).await? else {
                 continue;
-            }
-            let before = open_session(self.tracing.snapshots, step.start.lsn).await?;
-            let earlier_xids: Vec<i64> = before.query_values(LIST_COMMITTED, &[&xids]).await?;
+            };
             let query = format!(
                 "SELECT DISTINCT id, key, table_oid, versions, child_ids {rows} AND version <> ALL ($1)"
             );
@@ -528,14 +575,14 @@ pub(crate) async fn check_parents(
         return Ok(());
     }
     let head = tracing.snapshots.resolve_head().await?;
-    for key in keys {
+    for (key_index, key) in keys.iter().enumerate() {
         let mut check = ParentCheck {
             transaction,
             tracing,
             key,
             targets,
         };
-        if let Some(orphans) = check.select_orphans(head, false).await? {
+        if let Some(orphans) = check.select_orphans(head, Some(key_index)).await? {
             let insert = format!(
                 "INSERT INTO {CONFLICTS} SELECT id, {ORPHAN_REASON} FROM ({orphans}) orphans"
             );
@@ -559,7 +606,7 @@ pub(crate) async fn check_written_children(
         key,
         targets,
     };
-    let Some(orphans) = check.select_orphans(head, true).await? else {
+    let Some(orphans) = check.select_orphans(head, None).await? else {
         return Ok(());
     };
     let error = report_conflict(format!(

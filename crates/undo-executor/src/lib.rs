@@ -588,8 +588,8 @@ impl Executor<'_> {
                 )
             }));
         }
-        for key in keys {
-            checks.extend(check_foreign_key(key, targets));
+        for (key_index, key) in keys.iter().enumerate() {
+            checks.extend(check_foreign_key(key, key_index, targets));
         }
         if self.facts.large_objects.is_some() {
             checks.extend(check_objects(targets));

@@ -32,9 +32,11 @@ pub struct SnapshotComputes<'a> {
 }
 
 impl SnapshotComputes<'_> {
-    /// Stops those that no session uses.
+    /// Stops those that no session uses, except the oldest, which the check of foreign keys reads again.
     pub fn stop_computes(&self) {
-        self.databases.lock().clear();
+        let mut databases = self.databases.lock();
+        databases.sort_by_key(|(lsn, _)| *lsn);
+        databases.truncate(1);
     }
 
     /// Opens the database with `database_oid`, which may have had another name at `lsn`.

@@ -16,6 +16,9 @@ use crate::target::Target;
 
 pub const ORPHAN_REASON: &str = "'another row has the key of the row that it referred to'";
 
+/// `(key_index, id, version)`: the `xmin` of the parent that each restored child has locked, except by a temporal key.
+pub const LOCKED_PARENTS: &str = "pg_temp.undo_locked_parents";
+
 /// One side of a foreign key. Its queries name the key's columns `key_0`, `key_1` and so on.
 struct Side<'a> {
     definition: &'a ForeignKeySide,
@@ -441,7 +444,7 @@ pub fn check_recreated_key(
 }
 
 /// Returns the statements that record the conflicts and dependencies of one foreign key.
-pub fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<String> {
+pub fn check_foreign_key(key: &ForeignKey, key_index: usize, targets: &[Target]) -> Vec<String> {
     let (child, parent) = (
         Side::new(&key.child, targets),
         Side::new(&key.parent, targets),
@@ -468,7 +471,8 @@ pub fn check_foreign_key(key: &ForeignKey, targets: &[Target]) -> Vec<String> {
         );
         statements.push(format!(
             "WITH locked AS MATERIALIZED (
-  SELECT child.id FROM {added_children} child JOIN {current_parents} parent ON {is_reference} FOR KEY SHARE OF parent)
+  SELECT child.id, parent.version FROM {added_children} child JOIN {current_parents} parent ON {is_reference} FOR KEY SHARE OF parent
+), recorded AS (INSERT INTO {LOCKED_PARENTS} SELECT {key_index}, id, version::text::int8 FROM locked)
 INSERT INTO {CONFLICTS} SELECT child.id, CASE WHEN {added_id} IS NULL THEN {reason} END, {added_id}
 FROM {added_children} child{join}
 LEFT JOIN locked ON locked.id = child.id
