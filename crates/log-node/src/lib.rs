@@ -6,6 +6,7 @@
 mod append_loop;
 mod appender;
 mod archive;
+mod backup;
 mod budget;
 mod destroyed_disks;
 mod erasure;

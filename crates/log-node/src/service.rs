@@ -174,6 +174,7 @@ impl LogService {
             .add_route(shared.clone(), reads::read_stored)
             .add_route(shared.clone(), archive::archive_log)
             .add_route(shared.clone(), archive::exchange_archived)
+            .add_route(shared.clone(), crate::backup::exchange_backed_up)
             .add_route(shared.clone(), erasure::erase_tenant)
             .add_route(shared.clone(), kept_records::keep_record)
             .add_route(shared.clone(), kept_records::list_records)

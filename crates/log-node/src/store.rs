@@ -35,6 +35,8 @@ pub struct ActiveLog {
     pub state_sector: u64,
     pub has_archiver: bool,
     pub requested_lsn: Lsn,
+    /// As last reported by a backup node.
+    pub backed_up_lsn: Lsn,
     /// The rank of the member that last reported an upload, until the archiver takes it.
     pub reported_uploader_rank: Option<usize>,
     used_at: Duration,
@@ -51,6 +53,7 @@ impl ActiveLog {
             state_sector,
             has_archiver: false,
             requested_lsn: Lsn::ZERO,
+            backed_up_lsn: Lsn::ZERO,
             reported_uploader_rank: None,
             used_at: Duration::ZERO,
             paused_until: Duration::ZERO,

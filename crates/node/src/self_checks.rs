@@ -18,7 +18,7 @@ pub fn start_self_checks(node: &Node) {
             tasks::spawn_critical_loop("the store check", watch_store(node.clone()))
         }
         Role::ComputeHost => tasks::spawn_critical_loop("the disk check", watch_disk(node.clone())),
-        Role::LogNode | Role::Proxy => {}
+        Role::LogNode | Role::Proxy | Role::BackupNode => {}
     }
     if node.role == Role::PageNode {
         tasks::spawn_critical_loop("the disk check", watch_cache_disk(node.clone()));

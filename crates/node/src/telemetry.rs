@@ -67,6 +67,7 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
             "bunting_compute_unenforced_limits_total",
         ],
         Role::Proxy => &[],
+        Role::BackupNode => &["bunting_backup_failures_total"],
     }
 }
 

@@ -3,6 +3,7 @@
 //! A connection carries either calls or one raw byte stream. Both ends prove that they know the
 //! cluster secret, and every connection that leaves the loopback interface is encrypted.
 
+pub mod backup;
 mod client;
 mod compression;
 pub mod compute;

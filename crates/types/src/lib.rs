@@ -1,6 +1,7 @@
 //! Identifiers, log positions and descriptions that every role shares. No I/O.
 
 mod addresses;
+pub mod backup;
 pub mod boot;
 pub mod changes;
 pub mod coverage;

@@ -10,6 +10,7 @@ pub enum Role {
     ComputeHost,
     Controller,
     Proxy,
+    BackupNode,
 }
 
 impl Role {
@@ -21,6 +22,7 @@ impl Role {
             Self::ComputeHost => "compute-host",
             Self::Controller => "controller",
             Self::Proxy => "proxy",
+            Self::BackupNode => "backup-node",
         }
     }
 }

@@ -1,0 +1,35 @@
+//! Requests to and from backup nodes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use types::{BranchKey, Lsn, backup::BackupState};
+
+crate::define_requests! {
+    ExchangeBackedUp => Vec<PendingLog>,
+    RefreshBackupState => BackupState,
+    FetchBackupObject => Option<Bytes>,
+}
+
+/// Tells a log node how far the backup has each log. Returns the node's logs that end above that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeBackedUp {
+    pub positions: Vec<(BranchKey, Lsn)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingLog {
+    pub key: BranchKey,
+    pub archived_lsn: Lsn,
+    /// Includes frames that the node does not know to be committed.
+    pub end_lsn: Lsn,
+}
+
+/// Returns the stored state, once a backup node has asked the log nodes again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefreshBackupState;
+
+/// Reads a whole object of the backup bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchBackupObject {
+    pub key: String,
+}
