@@ -1,12 +1,20 @@
 //! Threads for flush and compaction, which the kernel schedules behind those that serve reads.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Error, Result};
+
+/// Paced tasks get one in this many cores, and at least `PACED_CORE_COUNT_MIN`.
+const PACED_CORES_DIVISOR: u32 = 10;
+const PACED_CORE_COUNT_MIN: u32 = 2;
 
 /// Tokio's blocking pool or, with inline workers, the caller's runtime.
 #[derive(Clone, Copy)]
@@ -27,8 +35,37 @@ impl BlockingPool {
     }
 }
 
+/// Spaces the starts of tasks by their CPU time. A limit on threads would also count their downloads.
+struct Pacer {
+    core_count: u32,
+    mean_cpu_time: Duration,
+    next_start: Instant,
+}
+
+impl Pacer {
+    fn new(available_core_count: u32) -> Self {
+        Self {
+            core_count: (available_core_count / PACED_CORES_DIVISOR).max(PACED_CORE_COUNT_MIN),
+            mean_cpu_time: Duration::ZERO,
+            next_start: Instant::now(),
+        }
+    }
+
+    fn reserve_start(&mut self, now: Instant) -> Instant {
+        let start = self.next_start.max(now);
+        self.next_start = start + self.mean_cpu_time / self.core_count;
+        start
+    }
+
+    fn record_task(&mut self, cpu_time: Duration) {
+        self.mean_cpu_time = (3 * self.mean_cpu_time + cpu_time) / 4;
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Workers {
+    pacer: Arc<Mutex<Pacer>>,
+    is_paced: bool,
     thread_name: &'static str,
     permits: Arc<Semaphore>,
     nice_increment: i32,
@@ -42,11 +79,22 @@ impl Workers {
         nice_increment: i32,
         is_inline: bool,
     ) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
+            pacer: Arc::new(Mutex::new(Pacer::new(core_count as u32))),
+            is_paced: false,
             thread_name,
             permits: Arc::new(Semaphore::new(thread_count)),
             nice_increment,
             is_inline,
+        }
+    }
+
+    /// With `is_paced`, the result's tasks share a small part of the cores with other paced ones.
+    pub fn with_pacing(&self, is_paced: bool) -> Self {
+        Self {
+            is_paced: is_paced && !self.is_inline,
+            ..self.clone()
         }
     }
 
@@ -57,6 +105,10 @@ impl Workers {
         self,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
+        if self.is_paced {
+            let start = self.pacer.lock().reserve_start(Instant::now());
+            sleep_until(start).await;
+        }
         let permit = self.permits.acquire_owned().await;
         if self.is_inline {
             return task.await;
@@ -67,10 +119,27 @@ impl Workers {
             let _ = rustix::process::nice(self.nice_increment);
             let _ = sender.send(runtime.block_on(task));
             drop(permit);
+            let cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into();
+            self.pacer.lock().record_task(cpu_time.unwrap_or_default());
         };
         let builder = std::thread::Builder::new().name(self.thread_name.into());
         builder.spawn(run_thread)?;
         let reason = || format!("a {} thread panicked", self.thread_name);
         receiver.await.map_err(|_| Error::Unavailable(reason()))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paced_starts_keep_a_tenth_of_the_cores_busy_and_save_no_credit() {
+        let mut pacer = Pacer::new(40);
+        (0..100).for_each(|_| pacer.record_task(Duration::from_micros(20_100)));
+        for now in [1, 60].map(|seconds| Instant::now() + Duration::from_secs(seconds)) {
+            let delays = [0; 3].map(|_| (pacer.reserve_start(now) - now).as_millis());
+            assert_eq!(delays, [0, 5, 10]);
+        }
     }
 }

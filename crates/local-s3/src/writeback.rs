@@ -5,7 +5,6 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
 
 use bytes::Bytes;
 
@@ -22,22 +21,9 @@ pub(crate) fn write_with_writeback(file: &mut File, chunks: &[Bytes]) -> io::Res
         file.write_all(bytes)?;
         dirty_byte_count += bytes.len();
         if dirty_byte_count >= WRITEBACK_BYTES {
-            write_dirty_pages(file)?;
+            ::writeback::write_dirty_pages(file, 0..0)?;
             dirty_byte_count = 0;
         }
     }
     Ok(())
-}
-
-/// An error must not be ignored, because a later `fsync` does not report it again.
-#[allow(unsafe_code)]
-fn write_dirty_pages(file: &File) -> io::Result<()> {
-    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-        | libc::SYNC_FILE_RANGE_WRITE
-        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: the descriptor is open, and no argument is a pointer. Length 0 means the whole file.
-    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
 }

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::{Branch, BranchCore};
 use crate::coverage::{BranchDemand, CurrentRun, Priority};
 use crate::run::Access;
+use crate::workers::Workers;
 
 /// A branch that stays open only as an ancestor, or for cleanup, stops being active after this time.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -17,6 +18,8 @@ const WRITER_LOG_BYTES_MIN: u64 = 64 << 20;
 /// What a download transfers in about the time for which one request waits at a miss.
 const BYTES_PER_REQUEST: u64 = 1 << 20;
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(10);
+/// From this rate, compaction yields the cores to the branch's reads.
+const PACED_PAGES_PER_SECOND_MIN: f64 = 1000.0;
 
 /// Exists from a client's first request.
 pub(super) struct Activity {
@@ -70,6 +73,15 @@ impl Branch {
 }
 
 impl BranchCore {
+    /// They are paced while clients read, unless the runs are halfway to stopping flushes.
+    pub fn get_compaction_workers(&self) -> Workers {
+        let is_busy = |it: &Activity| it.pages_per_second >= PACED_PAGES_PER_SECOND_MIN;
+        let has_readers = self.activity.lock().as_deref().is_some_and(is_busy);
+        let run_count = self.get_manifest().current.history.len();
+        let is_paced = has_readers && run_count < self.get_geometry().history_runs_max / 2;
+        self.store.compaction_workers.with_pacing(is_paced)
+    }
+
     /// Returns `None` unless the branch is active and its manifest is loaded.
     pub fn take_demand(self: &Arc<Self>) -> Option<BranchDemand> {
         let is_active = |activity: &Activity| {

@@ -91,7 +91,7 @@ impl BranchCore {
             let (ingested_lsn, budget) =
                 (self.state.lock().ingested.lsn, store.value_budget.clone());
             let table = ValueTable::new(
-                &store.directory,
+                (&store.directory, store.cache.disk.writeback.clone()),
                 ingested_lsn,
                 budget,
                 self.materializer.clone(),

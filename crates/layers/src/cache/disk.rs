@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
 use rustix::process::{Resource, getrlimit};
 use types::{BranchKey, TenantId};
+use writeback::PacedWriteback;
 
 use super::local_read::{Miss, ReadMode, read_file};
 use super::replacement::{Protection, Replacement};
@@ -36,6 +37,7 @@ const DESCRIPTOR_COUNT_MAX: u64 = 16_384;
 pub(crate) struct DiskCache {
     directory: PathBuf,
     pool: BlockingPool,
+    pub writeback: PacedWriteback,
     configured_bytes: Option<u64>,
     capacity_bytes: AtomicU64,
     /// The part of the capacity that materialized values use.
@@ -67,9 +69,11 @@ impl DiskCache {
             .mode(0o700)
             .create(&directory)?;
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let writeback = (!pool.is_inline).then(PacedWriteback::start).transpose()?;
         let cache = Self {
             directory,
             pool,
+            writeback: writeback.unwrap_or_default(),
             configured_bytes,
             capacity_bytes: AtomicU64::new(configured_bytes.unwrap_or(0)),
             value_bytes: AtomicU64::new(0),
@@ -267,13 +271,12 @@ impl DiskCache {
         let write_guard = file.write_lock.lock();
         if byte_count <= capacity_bytes && !file.is_removed() {
             let descriptor = self.open_descriptor(file, true);
-            if descriptor
-                .and_then(|descriptor| descriptor.write_all_at(bytes, offset))
-                .is_ok()
+            if let Ok(descriptor) = descriptor
+                && descriptor.write_all_at(bytes, offset).is_ok()
             {
-                self.replacement
-                    .lock()
-                    .add_sectors(file, offset..offset + byte_count);
+                let range = offset..offset + byte_count;
+                self.writeback.queue_range(&descriptor, range.clone());
+                self.replacement.lock().add_sectors(file, range);
             } else {
                 metrics::counter!("bunting_page_disk_cache_write_errors_total").increment(1);
                 // On a full disk, the next insertion needs this much space.

@@ -115,6 +115,6 @@ pub(crate) async fn compute_batch_digests(
             )
         }
     };
-    let workers = branch.store.compaction_workers.clone();
+    let workers = branch.get_compaction_workers();
     Ok(map_batches(indexes, workers, compute_digest).boxed())
 }

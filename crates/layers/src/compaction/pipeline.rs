@@ -278,15 +278,16 @@ impl RewriteJob {
         // A copy may wait for the object store, which must not delay other branches' flushes.
         let workers = match input {
             Input::Memtable { memtable, .. } if memtable.copy.get().is_none() => {
-                &store.flush_workers
+                store.flush_workers.clone()
             }
-            _ => &store.compaction_workers,
+            Input::Memtable { .. } => store.compaction_workers.clone(),
+            _ => self.branch.get_compaction_workers(),
         };
         let (job, indexes) = (self.clone(), progress.batch_count..input.get_batch_count());
         let encode_batch = move |index| job.clone().encode_batch(index);
         RunOutput {
             job: self.clone(),
-            batches: map_batches(indexes, workers.clone(), encode_batch).boxed(),
+            batches: map_batches(indexes, workers, encode_batch).boxed(),
             progress,
             run: None,
             id,

@@ -108,6 +108,6 @@ async fn compute_stored_digest(
         }
         Ok(digest)
     };
-    let workers = store.compaction_workers.clone();
+    let workers = store.compaction_workers.with_pacing(true);
     workers.run_task(compute_digest).await
 }

@@ -22,6 +22,9 @@ const DELTA_MEMORY_DIVISOR: u64 = 6;
 const WRITE_BATCH_DIVISOR: u64 = 16;
 /// While the disk is this many writes behind, no image is stored.
 const QUEUED_WRITES_MAX: usize = 64;
+/// A table's log may have the size of this many images for each entry, or of one memtable. Beyond
+/// that, most of it is replaced images, which would fill the disk and the kernel's cache.
+const LOG_IMAGES_PER_ENTRY_MAX: u64 = 3;
 /// Above every position of a log.
 const FIRST_RESERVATION: u64 = 1 << 63;
 
@@ -163,7 +166,17 @@ impl StoreCore {
         };
         let (mut used_disk_bytes, mut used_memory_bytes) = (0, 0);
         for (table, mut usage) in tables {
-            table.reduce_usage(&mut usage, limits);
+            let image_bytes = u64::from(self.options.geometry.get_image_bytes());
+            let useful_bytes = (usage.entry_count * image_bytes * LOG_IMAGES_PER_ENTRY_MAX)
+                .max(self.options.memtable_size.as_u64());
+            let disk_bytes = limits.disk_bytes.min(useful_bytes);
+            table.reduce_usage(
+                &mut usage,
+                Usage {
+                    disk_bytes,
+                    ..limits
+                },
+            );
             used_disk_bytes += usage.disk_bytes;
             used_memory_bytes += usage.entry_count * ENTRY_BYTES + usage.delta_bytes;
         }

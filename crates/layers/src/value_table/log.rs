@@ -8,9 +8,10 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
+use writeback::PacedWriteback;
 
 use crate::cache::{Miss, ReadMode, read_file};
 use crate::run::split_range;
@@ -23,7 +24,8 @@ const HOLE_BYTES_MAX: u64 = 8 << 20;
 pub(super) struct ValueLog {
     directory: PathBuf,
     /// Created by the first write.
-    file: OnceLock<File>,
+    file: OnceLock<Arc<File>>,
+    writeback: PacedWriteback,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,21 +63,22 @@ impl RecordBuffer {
 }
 
 impl ValueLog {
-    pub fn new(directory: &Path) -> Self {
+    pub fn new(directory: &Path, writeback: PacedWriteback) -> Self {
         Self {
             directory: directory.to_owned(),
             file: OnceLock::new(),
+            writeback,
         }
     }
 
-    fn get_or_create_file(&self) -> io::Result<&File> {
+    fn get_or_create_file(&self) -> io::Result<&Arc<File>> {
         if let Some(file) = self.file.get() {
             return Ok(file);
         }
         let file = tempfile::tempfile_in(&self.directory)?;
         fcntl_setfl(&file, OFlags::NOATIME)?;
         fadvise(&file, 0, None, Advice::Random)?;
-        Ok(self.file.get_or_init(|| file))
+        Ok(self.file.get_or_init(|| file.into()))
     }
 
     /// Blocks on the disk. A record that spans the wraparound is unreadable, and so a miss.
@@ -84,8 +87,9 @@ impl ValueLog {
         for (_, range) in split_range(buffer.start..buffer.get_end(), FILE_SPAN_BYTES) {
             let bytes;
             (bytes, rest) = rest.split_at((range.end - range.start) as usize);
-            self.get_or_create_file()?
-                .write_all_at(bytes, range.start)?;
+            let file = self.get_or_create_file()?;
+            file.write_all_at(bytes, range.start)?;
+            self.writeback.queue_range(file, range);
         }
         Ok(())
     }

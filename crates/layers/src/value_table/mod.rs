@@ -19,6 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use smallvec::SmallVec;
 use types::{Key, Lsn};
+use writeback::PacedWriteback;
 
 use crate::cache::{Miss, ReadMode};
 use crate::chain::{LsnRange, Version, decode_version, hash_key};
@@ -105,7 +106,7 @@ impl EntrySnapshot {
 impl ValueTable {
     /// No append may run, and `ingested_lsn` must be the end of the last one.
     pub fn new(
-        directory: &Path,
+        (directory, writeback): (&Path, PacedWriteback),
         ingested_lsn: Lsn,
         budget: Arc<ValueBudget>,
         materializer: Arc<dyn Materializer>,
@@ -115,7 +116,7 @@ impl ValueTable {
             applied_lsn: ingested_lsn.0.into(),
             horizon: 0.into(),
             tombstones: RwLock::default(),
-            log: ValueLog::new(directory),
+            log: ValueLog::new(directory, writeback),
             queue: Mutex::default(),
             positions: Mutex::default(),
             budget,

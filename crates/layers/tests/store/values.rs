@@ -329,6 +329,19 @@ async fn cached_values_stay_within_their_share_and_are_erased_with_their_tenant(
     assert!(contents.bytes().all(|byte| byte == 0));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_images_do_not_fill_the_share_of_the_disk() {
+    let (mut fixture, keys) = (Fixture::new(), (100..120).step_by(2));
+    fixture.store_values(keys.clone()).await;
+    let file = fixture.node.open_value_file();
+    let memtable_bytes = create_small_options().memtable_size.as_u64();
+    while file.metadata().unwrap().len() < 4 * memtable_bytes {
+        fixture.store_values(keys.clone()).await;
+    }
+    let stored_bytes = file.metadata().unwrap().blocks() * 512;
+    assert!(stored_bytes <= 2 * memtable_bytes, "{stored_bytes} bytes");
+}
+
 /// Reads a few keys after every change, so that most reads find a cached value, while joins,
 /// expiries and branch points divide the chains around that value.
 async fn check_random_history(seed: u64) {
