@@ -15,7 +15,7 @@ const PASSED_FUNCTIONS: &[&str] = &[
     // Paths and descriptors that are never relation segments. On a segment these fail with ENOENT
     // or EBADF. `syncfs` only precedes recovery.
     "chdir chmod chown copy_file_range dup dup2 fcntl getcwd link mkdir mmap munmap pipe
-     readlink realpath rename rmdir shm_open shm_unlink signalfd symlink syncfs umask utime",
+     readlink realpath rmdir shm_open shm_unlink signalfd symlink syncfs umask utime",
     // Streams: configuration files, COPY, statistics and the server's log.
     "IO_getc IO_putc clearerr fclose feof ferror fflush fgetc fgets fileno fprintf fputc fputs
      fread freopen fscanf fseek fseeko ftell ftello fwrite getc isatty pclose perror popen printf
