@@ -97,14 +97,15 @@ impl BranchReader {
         } else {
             catalogs.lock_relations().add_gap(lsn);
         }
-        let group_length = match [
+        // A summary takes about 30 downloads. One event past the limit shows that the page is full.
+        let mut group_length = match [
             &filter.table,
             &filter.search,
             &filter.role,
             &filter.application_name,
         ] {
             [None, None, None, None] => {
-                COMMITS_IN_FLIGHT.min(filter.event_count_max.saturating_add(32))
+                COMMITS_IN_FLIGHT.min(filter.event_count_max.saturating_add(4))
             }
             _ => COMMITS_IN_FLIGHT,
         };
@@ -115,7 +116,11 @@ impl BranchReader {
             catalogs.lock_relations().add_summaries(&summaries);
             summaries.retain(|summary| (filter.since..=filter.until).contains(&summary.time));
             summaries.sort_by_key(|summary| Reverse((summary.time, summary.end_lsn)));
-            for summaries in summaries.chunks(group_length) {
+            let mut unread = &summaries[..];
+            while !unread.is_empty() {
+                let summaries;
+                (summaries, unread) = unread.split_at(group_length.min(unread.len()));
+                group_length = COMMITS_IN_FLIGHT.min(4 * group_length);
                 let loads: Vec<_> = summaries
                     .iter()
                     .map(|summary| Describer::load(catalogs, summary))
