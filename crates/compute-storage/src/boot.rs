@@ -109,7 +109,7 @@ impl BootRequest {
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;
         let branch = &self.spec.branch;
         let is_new_copy = self.end_lsn == branch.log.start.lsn && !branch.ancestors.is_empty();
-        if reservations.is_some() || is_new_copy {
+        if reservations.is_some() || is_new_copy || !is_writer {
             warmup::prefetch_session_catalogs(&storage.compute, &state).await;
         }
         if is_writer && may_load_pages(&self.spec) {

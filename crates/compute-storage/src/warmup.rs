@@ -9,7 +9,7 @@ use crate::{
 };
 use block_cache::{FileName, Priority};
 use pg_wal::CheckPoint;
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 use types::boot::BootState;
 use types::{FileId, Fork, RelationId, Slru};
 
@@ -36,6 +36,9 @@ const STATEMENT_CATALOGS: &[u32] = &[
     2701, 2704, 2840, 2841, 5002,
 ];
 const SESSION_CATALOG_BLOCK_COUNT_MAX: u32 = 128;
+/// A planner reads the first blocks of every index of its tables, and then of their visibility maps.
+const FIRST_BLOCK_COUNT: u32 = 4;
+const LARGEST_RELATION_COUNT: usize = 32;
 const SESSION_BATCH_BLOCK_COUNT: usize = 64;
 
 pub async fn prefetch_startup_blocks(
@@ -66,12 +69,37 @@ pub async fn prefetch_session_catalogs(compute: &Arc<ComputeFiles>, state: &Boot
         .map(|(file, _)| file)
         .chain(STATEMENT_CATALOGS.iter().copied())
         .map(|file| build_catalog_range(database, (file, SESSION_CATALOG_BLOCK_COUNT_MAX)))
+        .chain(iter_first_blocks(compute, database))
         .collect();
     let mut claims = claim_ranges(compute, ranges).await;
     while !claims.is_empty() {
         let batch = claims.split_off(claims.len().saturating_sub(SESSION_BATCH_BLOCK_COUNT));
         compute.start_fetch(batch, Priority::Prefetch);
     }
+}
+
+/// Yields a range for each of the largest relations of `database`, and for its visibility map.
+fn iter_first_blocks(
+    compute: &ComputeFiles,
+    database: u32,
+) -> impl Iterator<Item = (FileId, u32, u32)> + use<> {
+    let files = compute.cache.iter_files();
+    let mut relations = Vec::from_iter(files.filter_map(|(file, name)| match name.file {
+        FileId::Relation(relation, Fork::Main)
+            if relation.database == database
+                && relation.file_number >= pg_abi::FirstNormalObjectId
+                && name.segment_number == 0 =>
+        {
+            Some((Reverse(compute.cache.get_block_count(file)), relation))
+        }
+        _ => None,
+    }));
+    relations.sort_unstable_by_key(|(block_count, _)| *block_count);
+    let largest = relations.into_iter().take(LARGEST_RELATION_COUNT);
+    largest.flat_map(|(_, relation)| {
+        [Fork::Main, Fork::VisibilityMap]
+            .map(|fork| (FileId::Relation(relation, fork), 0, FIRST_BLOCK_COUNT))
+    })
 }
 
 /// Claims the blocks that exist and are absent. Each range is a file, a first block and a count.

@@ -20,7 +20,11 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::{sync::OnceCell, task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::{OnceCell, oneshot},
+    task::spawn_blocking,
+    time::sleep,
+};
 use types::{ComputeSpec, FileId, names::format_working_set_key};
 
 /// The computes of a database below 64 MiB neither save nor look for a list.
@@ -137,7 +141,7 @@ async fn find_key(compute: &ComputeFiles, listed: &ListedBlock) -> Option<BlockK
 }
 
 /// Fetches those of `blocks` that are absent, until the cache is full.
-async fn load_blocks(compute: &ComputeFiles, blocks: Vec<ListedBlock>) {
+async fn load_blocks(compute: &Arc<ComputeFiles>, blocks: Vec<ListedBlock>) {
     let load_batch = |batch| async move {
         let mut claims = Vec::new();
         for listed in batch {
@@ -155,7 +159,13 @@ async fn load_blocks(compute: &ComputeFiles, blocks: Vec<ListedBlock>) {
         } else {
             metrics::counter!("bunting_compute_working_set_loaded_pages_total")
                 .increment(claims.len() as u64);
-            compute.fetch_claims(claims, Priority::Prefetch).await;
+            // One task would store every batch on one thread.
+            let (sender, fetched) = oneshot::channel::<()>();
+            compute.spawn_task(|compute| async move {
+                compute.fetch_claims(claims, Priority::Prefetch).await;
+                drop(sender);
+            });
+            let _ = fetched.await;
             consume_misses(compute, 1).await;
         }
     };
