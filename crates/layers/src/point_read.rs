@@ -50,6 +50,8 @@ struct KeySearch<'a> {
     chains: SmallVec<[(ChainSource<'a>, LsnRange); 4]>,
     /// `None` while the search needs older sources.
     origin: Option<Result<Origin, Miss>>,
+    /// An index node is being read from the disk. The search goes on only to start the other reads.
+    would_block: bool,
 }
 
 /// What precedes a key's oldest needed version.
@@ -68,6 +70,7 @@ impl<'a> KeySearch<'a> {
             key,
             chains: SmallVec::new(),
             origin: None,
+            would_block: false,
         }
     }
 
@@ -147,6 +150,7 @@ fn search_source<'a>(
                         let chain = location.map(|location| ChainSource::Run(reader, location));
                         search.add_source(chain, lsns, tombstones.as_deref().map(Arc::as_ref));
                     }
+                    Err(Miss::WouldBlock) => search.would_block = true,
                     Err(miss) => search.origin = Some(Err(miss)),
                 }
             }
@@ -161,7 +165,8 @@ pub(crate) fn may_have_changed(source: &Source, key: Key, lsn: Lsn) -> bool {
     source.lsns.floor = source.lsns.floor.max(lsn);
     let (keys, mut searches) = (KeySet::from_iter([key]), [KeySearch::new(key)]);
     let result = search_source(&source, &keys, &mut searches, ReadMode::NonBlocking);
-    result.is_err() || searches[0].origin.is_some() || !searches[0].chains.is_empty()
+    let [search] = &searches;
+    result.is_err() || search.would_block || search.origin.is_some() || !search.chains.is_empty()
 }
 
 /// Returns the indexes that `is_selected` accepts, and their keys.
@@ -261,6 +266,9 @@ impl PointReader {
         let mut cost = ReadCost::default();
         let outcomes = BUFFER.with_borrow_mut(|buffer| {
             let read_key = |search: &KeySearch<'_>| {
+                if search.would_block {
+                    return Err(Miss::WouldBlock);
+                }
                 let origin = search.origin.as_ref().unwrap_or(&last_origin).clone()?;
                 self.read_key(search, origin, buffer, mode, &mut cost)
             };
@@ -329,17 +337,20 @@ fn load_versions<'a>(
     let (mut stored_blocks, mut contents) = buffer.split_at_mut(stored_length);
 
     // Every read is tried, so that the disk serves those that would block in parallel.
-    let mut miss = None;
-    let mut unread = &mut *stored_blocks;
-    for (reader, location) in search.iter_blocks() {
-        let stored = take_prefix(&mut unread, location.block.length);
-        miss = miss.max(
+    let mut read_blocks = |mode| {
+        let mut unread = &mut *stored_blocks;
+        let misses = search.iter_blocks().filter_map(|(reader, location)| {
+            let stored = take_prefix(&mut unread, location.block.length);
             reader
                 .read_local_extent(&location.block, stored, mode)
-                .err(),
-        );
+                .err()
+        });
+        misses.max().map_or(Ok(()), Err)
+    };
+    match read_blocks(ReadMode::NonBlocking) {
+        Err(Miss::WouldBlock) if mode == ReadMode::Blocking => read_blocks(mode)?,
+        result => result?,
     }
-    miss.map_or(Ok(()), Err)?;
 
     let mut versions = Vec::with_capacity(TYPICAL_VERSION_COUNT);
     for (chain, lsns) in search.chains.iter().rev() {

@@ -251,6 +251,8 @@ impl DiskCache {
             .write(true)
             .create(is_created)
             .open(&file.path)?;
+        // Readers request whole ranges, so the kernel's readahead would mostly read unused bytes.
+        fadvise(&descriptor, 0, None, Advice::Random)?;
         let descriptor = match &mut *file.state.write() {
             state if state.is_removed => return Err(io::ErrorKind::NotFound.into()),
             state => state.descriptor.insert(Arc::new(descriptor)).clone(),

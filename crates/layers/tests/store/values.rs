@@ -342,6 +342,29 @@ async fn replaced_images_do_not_fill_the_share_of_the_disk() {
     assert!(stored_bytes <= 2 * memtable_bytes, "{stored_bytes} bytes");
 }
 
+/// A temporary directory in memory keeps its pages, so there no read waits for the disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn read_skips_no_run_whose_index_is_only_on_the_disk() {
+    let mut fixture = Fixture::with_sizes(ByteSize::kib(16), ByteSize::kib(24));
+    let mut lsn = Lsn::ZERO;
+    for step in [2, 4, 6, 10] {
+        lsn = fixture.add_run((100..2100).step_by(step)).await;
+    }
+    for key in (100..2100).step_by(12) {
+        for path in fixture.node.list_cache_files() {
+            let Ok(file) = std::fs::File::open(path) else {
+                continue;
+            };
+            file.sync_data().unwrap();
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        match key % 24 {
+            4 => fixture.log.check_read(&fixture.branch, [key], lsn).await,
+            _ => _ = fixture.log.check_local_read(&fixture.branch, [key], lsn),
+        }
+    }
+}
+
 /// Reads a few keys after every change, so that most reads find a cached value, while joins,
 /// expiries and branch points divide the chains around that value.
 async fn check_random_history(seed: u64) {
