@@ -186,6 +186,20 @@ pub struct Reset {
     pub previous: Branch,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpgradeBranch {
+    pub postgres_version: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Upgrade {
+    #[serde(flatten)]
+    pub branch: Branch,
+    /// The branch as it was before the upgrade, under a new name and on its version.
+    pub previous: Branch,
+}
+
 /// Both names are those from where the branches diverged, if the sequence existed there.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ResetSequence {

@@ -58,6 +58,8 @@ pub enum Refusal {
     ProtectedBranch { branch: String },
     #[error("branch {branch:?} {reason}; name the branch to copy with --from")]
     NoResetSource { branch: String, reason: String },
+    #[error("the position lies within an upgrade, which has no consistent state")]
+    UnfinishedUpgrade,
     #[error("the branch point is below the cleanup horizon")]
     BelowHorizon,
     #[error("the catalog record changed during the operation")]
@@ -126,6 +128,10 @@ impl TenantRecord {
             .filter(|interval| new.restored_time.is_none_or(|time| interval.end < time))
             .copied()
             .collect();
+        let upgrade = match parent {
+            Some(parent) => self.get_branch(parent)?.inherit_upgrade(new.start.lsn)?,
+            None => None,
+        };
         let branch = BranchRecord {
             id: new.id,
             name: new.name,
@@ -155,6 +161,8 @@ impl TenantRecord {
             history_start,
             lost_intervals,
             continuation: None,
+            upgrade,
+            closure_renewal_count: 0,
             successors: Vec::new(),
         };
         self.branches.insert(branch.id, Arc::new(branch));
@@ -240,6 +248,13 @@ impl TenantRecord {
     }
 
     pub fn undelete_branch(&mut self, id: BranchId, name: &str) -> Result<(), Refusal> {
+        if self
+            .get_branch(id)?
+            .upgrade
+            .is_some_and(|it| !it.is_complete())
+        {
+            return Err(Refusal::UnfinishedUpgrade);
+        }
         match self.get_branch(id)?.state {
             BranchState::Live => return Ok(()),
             BranchState::Deleted { .. } => self.check_name_is_free(name)?,
@@ -391,6 +406,7 @@ impl TenantRecord {
             branch.fenced_generation = branch.fenced_generation.max(generation);
             if !branch.is_fence_pending() {
                 branch.previous_names.clear();
+                branch.closure_renewal_count = 0;
             }
         }
     }

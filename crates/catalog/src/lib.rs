@@ -25,6 +25,7 @@ mod store;
 mod stored;
 mod successors;
 mod update;
+mod upgrades;
 mod version_1;
 mod version_2;
 

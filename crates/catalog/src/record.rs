@@ -30,6 +30,7 @@ pub struct TenantRecord {
     /// an undelete and a purge begin by clearing it, so only one of them succeeds.
     pub recoverable_since: Option<Timestamp>,
     pub template: TemplateId,
+    /// That of the template. See [`Self::get_postgres_version`].
     pub postgres_major_version: MajorVersion,
     /// The secret from which each branch's owner password is derived.
     pub password_key: Password,
@@ -102,6 +103,12 @@ pub struct BranchRecord {
     /// The branch that a recovery has put in its place. This one then only holds the log before that.
     #[serde(default)]
     pub continuation: Option<BranchId>,
+    /// The upgrade with which this branch's own log, or an ancestor's, begins.
+    #[serde(default)]
+    pub upgrade: Option<types::upgrade::Upgrade>,
+    /// Rises while an upgrade keeps the branch closed, and is 0 otherwise.
+    #[serde(default)]
+    pub closure_renewal_count: u32,
     /// Every process that may have campaigned above `writer_generation`, or still may, by ascending
     /// generation. One leaves only by attesting that it never will, or when a move overtakes it.
     pub successors: Vec<Successor>,
@@ -329,6 +336,7 @@ impl TenantRecord {
             log: self.build_log_spec(branch),
             ancestors: ancestors.collect(),
             template: self.template,
+            upgrade: branch.upgrade,
             page_shards: self.page_shards.clone(),
         }
     }
@@ -337,7 +345,7 @@ impl TenantRecord {
         ComputeSpec {
             branch: self.build_branch_spec(branch),
             tenant_name: self.name.clone(),
-            postgres_version: self.postgres_major_version,
+            postgres_version: self.get_postgres_version(branch),
             host: branch.compute_host.clone(),
             writer_generation: branch.writer_generation,
             owner_password: self.derive_password(branch),

@@ -51,7 +51,9 @@ impl BranchRecord {
 
     /// Returns whether a user can undelete this branch.
     pub fn is_recoverable(&self) -> bool {
-        matches!(self.state, BranchState::Deleted { .. }) && self.continuation.is_none()
+        matches!(self.state, BranchState::Deleted { .. })
+            && self.continuation.is_none()
+            && self.upgrade.is_none_or(|upgrade| upgrade.is_complete())
     }
 
     /// Returns whether this branch has a writer now, or can get one.
@@ -108,13 +110,19 @@ impl TenantRecord {
         let mut holders = BTreeMap::<BranchId, (Option<BranchId>, RecoveredEnd)>::new();
         for branch in branches {
             let mut previous = BranchRecord::clone(&branch);
-            let Some(&own_end) = ends.get(&branch.id) else {
+            let Some(mut own_end) = ends.get(&branch.id).copied() else {
                 if !branch.log_configuration.is_parked() {
                     previous.park_at(branch.start);
                 }
                 self.branches.insert(branch.id, Arc::new(previous));
                 continue;
             };
+            if branch.upgrade.is_some_and(|it| {
+                it.start_lsn == branch.start.lsn && own_end.point.lsn < it.end_lsn
+            }) {
+                // No position within an upgrade has a consistent state.
+                own_end.point = branch.start;
+            }
             let inherited = branch.parent.and_then(|id| holders.get(&id).copied());
             let lost_start = inherited.filter(|(_, end)| end.point.lsn < branch.start.lsn);
             let (holder, end) = match lost_start {
@@ -166,6 +174,8 @@ impl TenantRecord {
             parent,
             start: end.point,
             restored_instant: None,
+            upgrade: branch.upgrade.filter(|it| it.end_lsn <= end.point.lsn),
+            closure_renewal_count: 0,
             horizon: Horizon {
                 time: Timestamp::ZERO,
                 cut: end.point,

@@ -32,6 +32,7 @@ mod start_limits;
 mod stops;
 mod succession;
 mod template;
+mod upgrade;
 mod verifiers;
 mod workers;
 

@@ -24,6 +24,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             ingress::cancel_query(&host, request).await
         })
         .add_route(host.clone(), crate::snapshot::instants::prepare_compute)
+        .add_route(host.clone(), crate::upgrade::write_upgrade)
         .add_route(host.clone(), |host, _: GetSessionSocket| async move {
             Ok(host.session_socket_path.clone())
         })

@@ -27,22 +27,34 @@ const CONTROL_CHECKPOINT_OFFSET: usize = pg_abi::offsets::CONTROL_CHECKPOINT;
 const CHECKPOINT_RECORD_BYTES: u32 = (RECORD_HEADER_BYTES + 2 + CHECKPOINT_BYTES) as u32;
 
 /// One statement per line. No role has a password, because all tenants share the template.
-///
-/// In PostgreSQL 15, CREATEROLE can grant any role that is not a superuser. The three roles that
-/// read files and run programs are equivalent to a superuser, and are marked as such.
 fn format_setup_script(version: MajorVersion) -> String {
-    let role_statements = get_profile(version).role_statements;
+    let role_statements = format_role_statements(version);
     let setting_grants = crate::postgres::format_setting_grants();
     format!(
         "CREATE ROLE {OWNER_ROLE} LOGIN CREATEDB CREATEROLE\n\
          {setting_grants}\n\
-         UPDATE pg_authid SET rolsuper = true WHERE rolname IN \
-             ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program')\n\
          {role_statements}\
          VACUUM FREEZE\n\
          CREATE DATABASE {DEFAULT_DATABASE} OWNER {OWNER_ROLE} STRATEGY file_copy\n\
          VACUUM FREEZE pg_database, pg_shdepend\n"
     )
+}
+
+/// In PostgreSQL 15, CREATEROLE can grant any role that is not a superuser. The three roles that
+/// read files and run programs are equivalent to a superuser, and are marked as such.
+pub fn format_role_statements(version: MajorVersion) -> String {
+    format!(
+        "UPDATE pg_authid SET rolsuper = true WHERE rolname IN \
+             ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program')\n{}",
+        get_profile(version).role_statements
+    )
+}
+
+pub fn add_initdb_arguments(command: &mut Command, version: MajorVersion) {
+    // C.UTF-8 orders by code point, so an index is valid on every host and glibc version.
+    command.add_arguments(["--encoding=UTF8", "--locale=C.UTF-8", "--lc-messages=C"]);
+    command.add_arguments(["--auth=reject", "--no-sync", "--username", ADMIN_ROLE]);
+    command.add_arguments(get_profile(version).initdb_arguments);
 }
 
 pub async fn build_template(host: &Host, version: MajorVersion) -> anyhow::Result<TemplateInfo> {
@@ -51,11 +63,8 @@ pub async fn build_template(host: &Host, version: MajorVersion) -> anyhow::Resul
     let directory = DataDirectory::create(&host.computes_directory, "template", account)?;
 
     let mut initialize = host.create_command(&directory, version, "initdb")?;
-    // C.UTF-8 orders by code point, so an index is valid on every host and glibc version.
-    initialize.add_arguments(["--encoding=UTF8", "--locale=C.UTF-8", "--lc-messages=C"]);
-    initialize.add_arguments(["--auth=reject", "--no-sync", "--username", ADMIN_ROLE]);
-    initialize.add_arguments(get_profile(version).initdb_arguments);
-    run_to_completion(host, initialize)
+    add_initdb_arguments(&mut initialize, version);
+    run_program(host, initialize)
         .await
         .context("initdb failed")?;
 
@@ -65,7 +74,7 @@ pub async fn build_template(host: &Host, version: MajorVersion) -> anyhow::Resul
     let mut set_up = host.create_command(&directory, version, "postgres")?;
     set_up.add_arguments(["--single", "-F", "-c", "exit_on_error=on", "template1"]);
     set_up.set_input(script);
-    run_to_completion(host, set_up)
+    run_program(host, set_up)
         .await
         .context("the template's set-up script failed")?;
 
@@ -79,7 +88,7 @@ pub async fn build_template(host: &Host, version: MajorVersion) -> anyhow::Resul
     Ok(info)
 }
 
-async fn run_to_completion(host: &Host, command: Command) -> anyhow::Result<()> {
+pub async fn run_program(host: &Host, command: Command) -> anyhow::Result<()> {
     let (process, mut pipe) = host.launcher.launch_process(command).await?;
     let mut output = Vec::new();
     pipe.read_to_end(&mut output).await?;

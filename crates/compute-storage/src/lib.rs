@@ -243,6 +243,12 @@ impl StorageHost {
         AbortOnDropHandle::new(self.shared.handle.spawn(preload)).await?
     }
 
+    /// Returns a reader of the pages at `lsn`, which does not follow a shard to another node.
+    pub fn create_fixed_reader(&self, spec: &ComputeSpec, lsn: Lsn) -> page_reader::PageReader {
+        let (clients, policy) = (self.shared.clients.clone(), page_reader::ReadPolicy::Fixed);
+        page_reader::PageReader::new(clients, spec.clone(), policy, lsn)
+    }
+
     /// Fills the empty `data_directory` for a start at `end_lsn`, which is the end of a writer's log.
     /// After an error, retry with a newer spec and an empty directory.
     pub async fn prepare_compute(

@@ -60,7 +60,7 @@ pub fn predict_compute_hosts(
     let writer = if topology.is_down(&branch.compute_host) {
         let candidates = topology
             .clone()
-            .restrict_to_version(tenant.postgres_major_version);
+            .restrict_to_version(tenant.get_postgres_version(branch));
         plan_compute_move(&candidates, tenant.id, branch).map(|plan| plan.target)
     } else {
         Some(branch.compute_host.clone())
@@ -154,7 +154,9 @@ async fn attempt_failover(
         // Nothing shows that the unlisted node is down.
         return Ok(Some(tenant));
     };
-    let mut topology = topology.restrict_to_version(tenant.postgres_major_version);
+    let version = branch.map(|branch| tenant.get_postgres_version(branch));
+    let mut topology =
+        topology.restrict_to_version(version.unwrap_or(tenant.postgres_major_version));
     // No compute can start on this side, and a move would end the one on the other side.
     if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
     {
@@ -211,9 +213,13 @@ pub async fn leave_overloaded_host(
     tenant: Arc<TenantRecord>,
     id: BranchId,
 ) -> Arc<TenantRecord> {
-    let topology = environment
-        .get_topology()
-        .restrict_to_version(tenant.postgres_major_version);
+    let Ok(version) = tenant
+        .get_branch(id)
+        .map(|it| tenant.get_postgres_version(it))
+    else {
+        return tenant;
+    };
+    let topology = environment.get_topology().restrict_to_version(version);
     let starts_none = |host: &NodeAddress| {
         topology
             .find_node(&host.name)
@@ -287,9 +293,6 @@ pub async fn plan_assignment_moves(
     if !rebalances && find_draining_node(topology, tenant).is_none() {
         return None;
     }
-    let topology = &topology
-        .clone()
-        .restrict_to_version(tenant.postgres_major_version);
     let should_leave = |node: &NodeAddress| rebalances || topology.is_draining(node);
     let shards = shards::plan_moves(topology, tenant, rebalances);
     let mut computes = Vec::new();
@@ -297,7 +300,8 @@ pub async fn plan_assignment_moves(
         // A parked branch gets its host at its wake.
         if should_leave(&branch.compute_host)
                 && !branch.log_configuration.is_parked()
-                && let Some(planned) = plan_compute_move(topology, tenant.id, branch)
+                && let hosts = topology.clone().restrict_to_version(tenant.get_postgres_version(branch))
+                && let Some(planned) = plan_compute_move(&hosts, tenant.id, branch)
                 // Rebalancing alone never closes a client's connection.
                 && (topology.is_draining(&branch.compute_host)
                     || computes::get_compute(environment, tenant, branch).await.is_none())

@@ -13,6 +13,8 @@ use types::BranchId;
 
 /// The time from the fence to the exchange, apart from catalog writes. Safety does not depend on it.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same from an upgrade's last renewal of the closure.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The exchange may wait for another write, and each may need a second attempt.
 const WRITES_PER_EXCHANGE: u32 = 4;
 /// Most exchanges precede this, so their clients call no log node.
@@ -43,8 +45,11 @@ pub(crate) async fn wait_for_exchange(
     tenant: &TenantRecord,
     ids: &[BranchId],
 ) -> Option<Arc<TenantRecord>> {
-    let timeout = EXCHANGE_TIMEOUT + environment.get_write_duration() * WRITES_PER_EXCHANGE;
-    let deadline = environment.get_monotonic_time() + timeout;
+    let compute_deadline = |timeout| {
+        let write_time = environment.get_write_duration() * WRITES_PER_EXCHANGE;
+        environment.get_monotonic_time() + timeout + write_time
+    };
+    let (mut deadline, mut renewal_count) = (compute_deadline(EXCHANGE_TIMEOUT), 0);
     while environment.get_monotonic_time() < deadline {
         let current = environment
             .get_tenant(&tenant.name, POLL_INTERVAL)
@@ -55,6 +60,13 @@ pub(crate) async fn wait_for_exchange(
             .any(|id| has_stayed_closed(tenant, &current, *id))
         {
             return Some(current);
+        }
+        let branches = ids
+            .iter()
+            .filter_map(|id| find_closed_branch(&current, *id));
+        let count = branches.map(|it| it.closure_renewal_count).sum();
+        if std::mem::replace(&mut renewal_count, count) != count {
+            deadline = compute_deadline(RENEWAL_TIMEOUT);
         }
         environment.sleep_for(POLL_INTERVAL).await;
     }

@@ -57,7 +57,7 @@ impl From<Refusal> for Error {
             | Refusal::ForbiddenSource { .. }
             | Refusal::HiddenHistory { .. }
             | Refusal::ProtectedBranch { .. } => ErrorCode::Forbidden,
-            Refusal::NoResetSource { .. } => ErrorCode::InvalidValue,
+            Refusal::NoResetSource { .. } | Refusal::UnfinishedUpgrade => ErrorCode::InvalidValue,
             Refusal::RevokedToken => ErrorCode::Unauthorized,
             Refusal::BelowHorizon => ErrorCode::TimeOutOfRange,
             Refusal::OtherTenant { .. } | Refusal::OtherBranch { .. } => {

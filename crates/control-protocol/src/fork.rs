@@ -534,7 +534,7 @@ fn plan_branch(
 ) -> Result<NewBranch> {
     let topology = environment
         .get_topology()
-        .require_version(tenant.postgres_major_version)?
+        .require_version(tenant.get_postgres_version_at(tenant.get_branch(parent)?, start.lsn))?
         .avoid_silent_hosts()
         .restrict_to_home_zone(tenant.id);
     let (id, password_seed) = environment.generate_branch_identity();

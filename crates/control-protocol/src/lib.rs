@@ -34,6 +34,7 @@ pub mod revocations;
 pub mod shards;
 pub mod shedding;
 pub mod successors;
+pub mod upgrade;
 mod versions;
 pub mod window;
 mod zones;

@@ -173,7 +173,7 @@ pub async fn wake_log(
     }
     let topology = environment
         .get_topology()
-        .restrict_to_version(tenant.postgres_major_version);
+        .restrict_to_version(tenant.get_postgres_version(branch));
     let host = assignments::choose_wake_host(&topology, tenant.id, branch);
     let placement = topology
         .restrict_to_home_zone(tenant.id)

@@ -250,10 +250,8 @@ pub async fn exchange_names(
         };
     }
     let name = &exchange.promotion.names[1];
-    let prefix = &name[..name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
-    let time = format_compact_time(environment.get_wall_time());
     let (base, (_, seed)) = (
-        format!("{prefix}-before-{time}"),
+        format_replaced_name(name, environment.get_wall_time()),
         environment.generate_branch_identity(),
     );
     let update = environment.write_names(&tenant, move |record| {
@@ -280,4 +278,10 @@ pub async fn exchange_names(
         })
     });
     update.await
+}
+
+/// Returns the preferred name for the branch that loses `name` at `time`.
+pub(crate) fn format_replaced_name(name: &str, time: Timestamp) -> String {
+    let prefix = &name[..name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
+    format!("{prefix}-before-{}", format_compact_time(time))
 }

@@ -40,7 +40,7 @@ pub async fn designate_successor(
     let branch = tenant.get_live_branch(id)?;
     let topology = environment
         .get_topology()
-        .restrict_to_version(tenant.postgres_major_version);
+        .restrict_to_version(tenant.get_postgres_version(branch));
     let host = choose_successor_host(&topology, branch);
     let Some(host) = host.filter(|_| branch.writer_generation == writer_generation) else {
         return Ok(tenant);

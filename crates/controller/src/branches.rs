@@ -48,7 +48,7 @@ pub fn describe_branch(
             branch,
             &format!("{INSTANT_SEPARATOR}{POOLED_SUFFIX}"),
         ),
-        postgres_major_version: tenant.postgres_major_version.into(),
+        postgres_major_version: tenant.get_postgres_version(branch).into(),
         last_inherited_commit: last_commit.map(|time| time.to_string()),
         created_at: branch.created_at.to_string(),
         expires_at: branch.expires_at.map(|time| time.to_string()),

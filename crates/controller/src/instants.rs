@@ -114,9 +114,10 @@ impl Controller {
         let (segment, cut) = fork::find_instant(self, tenant, branch, request.time, clock).await?;
         let mut spec = tenant.build_compute_spec(segment);
         spec.owner_password = tenant.derive_password(branch);
+        spec.postgres_version = tenant.get_postgres_version_at(segment, cut.lsn);
         // One host has all of a tenant's instants, so sessions share them and that host can count them.
         let topology = self.get_topology();
-        let topology = topology.require_version(tenant.postgres_major_version)?;
+        let topology = topology.require_version(spec.postgres_version)?;
         let host = topology.choose_compute_host(BranchId(tenant.id.0))?;
         spec.host = host.record.node.clone();
         let grant = InstantGrant {

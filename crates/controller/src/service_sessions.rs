@@ -28,6 +28,11 @@ impl Controller {
                 .await?
                 .unwrap_or(tenant);
             let branch = authority.check_branch(tenant.get_live_branch(id)?)?;
+            if branch.is_upgrading() {
+                // The upgraded branch would lack this session's commits.
+                let message = format!("branch {:?} is being upgraded", branch.name);
+                return Err(control_protocol::error::Error::new_unavailable(message));
+            }
             let spec = tenant.build_compute_spec(branch);
             self.open_database(spec, None, branch.name.clone(), setup)
                 .await
@@ -49,12 +54,11 @@ impl Controller {
             let mut lineage = tenant.iter_lineage(branch);
             let segment = lineage.find(|segment| segment.start.lsn <= lsn);
             let mut spec = tenant.build_compute_spec(segment.ok_or(Refusal::BelowHorizon)?);
+            spec.postgres_version = tenant.get_postgres_version_at(branch, lsn);
             if let Some(count) = &mut spec.settings.max_connections {
                 *count = SNAPSHOT_CONNECTION_COUNT_MIN.max(*count);
             }
-            let topology = self
-                .get_topology()
-                .require_version(tenant.postgres_major_version)?;
+            let topology = self.get_topology().require_version(spec.postgres_version)?;
             spec.host = topology
                 .choose_compute_host(BranchId::generate())?
                 .record

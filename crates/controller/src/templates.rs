@@ -58,7 +58,10 @@ pub async fn choose_template(
     })
 }
 
-fn choose_version(topology: &Topology, requested: Option<MajorVersion>) -> Result<MajorVersion> {
+pub fn choose_version(
+    topology: &Topology,
+    requested: Option<MajorVersion>,
+) -> Result<MajorVersion> {
     let versions = topology.get_postgres_versions();
     let newest = versions.last();
     let newest = newest.ok_or_else(|| Error::new_unavailable("no compute host has answered"))?;

@@ -19,7 +19,7 @@ pub use log_protocol::{
 };
 pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
 pub use timer::get_monotonic_time;
-pub use writer::{CompressedWal, LogWriter, WriterObserver};
+pub use writer::{CommitWatcher, CompressedWal, LogWriter, WriterObserver};
 
 use driver::Driver;
 use std::sync::Arc;

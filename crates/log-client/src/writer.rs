@@ -6,6 +6,7 @@ use log_protocol::{
     ClockError, Goal, LEASE_DURATION, MissingConfirmation, Proposer, StopReason, WriterStart,
 };
 use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
 use types::{Attestation, LogSpec, Lsn, Payload, Timestamp};
 
 /// Called on the client's tasks, with no lock held; methods must not block. On a multi-threaded
@@ -25,6 +26,31 @@ pub trait WriterObserver: Send + Sync {
     /// An election, a commit, a lease or an inquiry has made no progress for 0.5 s; repeats until
     /// it does. See [`LogWriter::update_spec`] and [`LogWriter::confirm_members`].
     fn on_stall(&self);
+}
+
+/// The observer of a writer that serves no reads.
+pub struct CommitWatcher(watch::Sender<Lsn>);
+
+impl CommitWatcher {
+    /// Also returns the receiver of the committed position.
+    pub fn new() -> (Arc<Self>, watch::Receiver<Lsn>) {
+        let (sender, receiver) = watch::channel(Lsn::ZERO);
+        (Arc::new(Self(sender)), receiver)
+    }
+}
+
+impl WriterObserver for CommitWatcher {
+    fn on_commit(&self, lsn: Lsn) {
+        self.0.send_modify(|known| *known = lsn.max(*known));
+    }
+
+    fn on_lease(&self, _: Duration) {}
+
+    fn on_stop(&self, reason: StopReason) {
+        tracing::warn!(%reason, "the log writer has stopped");
+    }
+
+    fn on_stall(&self) {}
 }
 
 /// The payload of the frame that starts at one position.

@@ -297,7 +297,11 @@ impl BranchRegistry {
                     assignment_generation: entry.assignment_generation,
                     replica,
                 };
-                Branch::open(self.clone(), identity, template.clone(), parent.take())
+                let template = match spec.upgrade.filter(|it| it.start_lsn <= start.lsn) {
+                    Some(upgrade) => Arc::new(template.apply_upgrade(&upgrade)),
+                    None => template.clone(),
+                };
+                Branch::open(self.clone(), identity, template, parent.take())
             });
             *slot = Arc::downgrade(&instance);
             parent = Some(instance);

@@ -69,6 +69,7 @@ pub use crate::v15::{
     Anum_pg_extension_extname,
     Anum_pg_extension_extversion,
     Anum_pg_extension_oid,
+    Anum_pg_proc_prolang,
     Anum_pg_proc_proname,
     Anum_pg_proc_proowner,
     Anum_pg_proc_prosecdef,

@@ -71,6 +71,11 @@ impl DataDirectory<'_> {
         self.modify_file(relative_path, |file| file.write_all_at(bytes, 0))
     }
 
+    pub fn write_page(&self, file: types::FileId, block: u32, page: &[u8]) -> anyhow::Result<()> {
+        let (path, offset) = crate::locate_block(file, block);
+        self.modify_file(&path, |segment| segment.write_all_at(page, offset))
+    }
+
     pub(crate) fn modify_file(
         &self,
         relative_path: &str,

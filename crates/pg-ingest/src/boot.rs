@@ -3,6 +3,7 @@
 use crate::databases::Databases;
 use crate::{BranchReader, Error, Result, key, slru};
 use bytes::Bytes;
+use pg_wal::{CheckPoint, MajorVersion};
 use std::collections::BTreeMap;
 use types::Lsn;
 use types::boot::{BootState, DatabaseFiles, ForkSize};
@@ -21,11 +22,12 @@ impl BranchReader {
             let message = format!("{lsn} is not a record boundary; the previous one is {boundary}");
             return Err(Error::InvalidRequest(message));
         }
+        let (version, control_file, checkpoint) = self.read_control_file(lsn).await?;
         let mut files_by_database = BTreeMap::new();
         for (database, map) in databases.iter_committed() {
             let files = DatabaseFiles {
                 database,
-                relation_map: map.encode_file(self.template.version).into(),
+                relation_map: map.encode_file(version).into(),
                 forks: Vec::new(),
             };
             files_by_database.insert(database, files);
@@ -40,16 +42,35 @@ impl BranchReader {
                 });
             }
         }
-        let checkpoint = cursor.counters.fill_checkpoint(self.template.checkpoint);
+        let checkpoint = cursor.counters.fill_checkpoint(checkpoint);
         Ok(BootState {
             last_record_lsn: cursor.point.last_record_lsn,
-            control_file: self.template.control_file.clone(),
+            control_file,
             checkpoint: Bytes::copy_from_slice(&checkpoint.encode()),
             databases: files_by_database.into_values().collect(),
             slots,
             last_commit_lsn: cursor.last_commit.lsn,
             slru_segments: slru::list_segments(&cursor.counters),
         })
+    }
+
+    /// Returns the major version at `lsn`, its `pg_control`, and the checkpoint in that.
+    async fn read_control_file(&self, lsn: Lsn) -> Result<(MajorVersion, Bytes, CheckPoint)> {
+        let template = &self.template;
+        let version = match template.earlier_version {
+            None => template.version,
+            Some((start_lsn, version)) if lsn <= start_lsn => version,
+            Some(_) => {
+                let file = self.read_value(key::CONTROL_FILE, lsn).await?;
+                let control = pg_boot::ControlFile::decode(&file).map_err(|_| {
+                    Error::InvalidRequest(format!(
+                        "{lsn} lies within an upgrade; restore an earlier instant"
+                    ))
+                })?;
+                return Ok((template.version, file, control.get_checkpoint()));
+            }
+        };
+        Ok((version, template.control_file.clone(), template.checkpoint))
     }
 
     pub(crate) async fn read_databases(&self, lsn: Lsn) -> Result<Databases> {

@@ -14,10 +14,8 @@
 //! All of this is one small value that is rewritten on each of these rare changes.
 
 use crate::{Error, Result};
-use anyhow::ensure;
 use bytes::BufMut;
 use pg_abi::{MajorVersion, with_version};
-use pg_wal::FieldReader;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use types::RelationId;
@@ -38,16 +36,7 @@ pub(crate) struct RelationMap(Vec<(u32, u32)>);
 
 impl RelationMap {
     pub fn parse_file(version: MajorVersion, file: &[u8]) -> anyhow::Result<Self> {
-        let mut fields =
-            FieldReader::new(FieldReader::new(file).read_bytes(get_map_checksum_offset(version))?);
-        let magic = fields.read_u32()?;
-        ensure!(
-            magic == MAP_FILE_MAGIC,
-            "the relation map has magic number {magic:#x}"
-        );
-        let mappings =
-            (0..fields.read_u32()?).map(|_| Ok((fields.read_u32()?, fields.read_u32()?)));
-        mappings.collect::<anyhow::Result<_>>().map(Self)
+        pg_boot::parse_relation_map(version, file).map(Self)
     }
 
     pub fn encode_file(&self, version: MajorVersion) -> Vec<u8> {

@@ -7,18 +7,22 @@ use crate::{key, record_index};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use pg_abi::MajorVersion;
-use pg_boot::ControlFile;
+use pg_boot::{ControlFile, parse_relation_file_name};
 use pg_wal::{CheckPoint, FieldReader};
-use std::{collections::BTreeMap, ops::RangeInclusive};
-use types::template::Template;
-use types::{FileId, Fork, Key, PAGE_BYTES, RelationId, Slru};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use types::{FileId, Key, Lsn, PAGE_BYTES, RelationId, Slru};
+use types::{template::Template, upgrade::Upgrade};
 
 const BLOCKS_PER_RELATION_SEGMENT: u32 = pg_abi::RELSEG_SIZE;
 
 /// A template, indexed by key. One instance serves all of its tenants.
+#[derive(Clone)]
 pub struct TemplateState {
-    values: BTreeMap<Key, Bytes>,
+    values: Arc<BTreeMap<Key, Bytes>>,
+    /// That of the branch's own log.
     pub(crate) version: MajorVersion,
+    /// The start of an upgrade in the branch's lineage, and the version up to it.
+    pub(crate) earlier_version: Option<(Lsn, MajorVersion)>,
     pub(crate) control_file: Bytes,
     pub(crate) checkpoint: CheckPoint,
     pub(crate) cursor: Cursor,
@@ -55,12 +59,22 @@ impl TemplateState {
             counters,
         };
         Ok(Self {
-            values: contents.into_values(&cursor),
+            values: contents.into_values(&cursor).into(),
             version,
+            earlier_version: None,
             control_file,
             checkpoint,
             cursor,
         })
+    }
+
+    /// Returns the state for a branch whose own log lies after the start of `upgrade`.
+    pub fn apply_upgrade(&self, upgrade: &Upgrade) -> Self {
+        Self {
+            version: upgrade.postgres_version,
+            earlier_version: Some((upgrade.start_lsn, self.version)),
+            ..self.clone()
+        }
     }
 
     pub(crate) fn get_value(&self, key: Key) -> Option<&Bytes> {
@@ -171,20 +185,4 @@ impl Contents {
             .extend(metadata.map(|(key, value)| (key, value.into())));
         self.values
     }
-}
-
-/// Returns the file number, the fork and the segment number of a stored fork's file.
-fn parse_relation_file_name(name: &str) -> Option<(u32, Fork, u32)> {
-    let (stem, segment_number) = name.split_once('.').unwrap_or((name, "0"));
-    let (file_number, fork) = match stem.split_once('_') {
-        None => (stem, Fork::Main),
-        Some((file_number, "vm")) => (file_number, Fork::VisibilityMap),
-        Some((file_number, "init")) => (file_number, Fork::Init),
-        Some(_) => return None,
-    };
-    Some((
-        file_number.parse().ok()?,
-        fork,
-        segment_number.parse().ok()?,
-    ))
 }

@@ -48,6 +48,7 @@ mod service_role;
 mod settings;
 mod shared_memory;
 mod unlogged;
+mod upgrade;
 mod utility;
 mod verifiers;
 
@@ -60,6 +61,9 @@ static CONSTRUCTOR: extern "C" fn() = initialize_shim;
 
 /// Runs in the postmaster before `main`.
 extern "C" fn initialize_shim() {
+    if upgrade::find_host_pipe().is_some() {
+        return;
+    }
     // Programs that PostgreSQL starts, such as `locale`, must not load the shim.
     // SAFETY: the process has one thread.
     unsafe { std::env::remove_var("LD_PRELOAD") };
@@ -69,6 +73,9 @@ extern "C" fn initialize_shim() {
 /// Runs in the postmaster when it loads `shared_preload_libraries`.
 #[unsafe(no_mangle)]
 extern "C" fn _PG_init() {
+    if let Some(pipe) = upgrade::find_host_pipe() {
+        return upgrade::install_hooks(pipe);
+    }
     process::raise_out_of_memory_score();
     process::limit_private_memory();
     files::install_hooks();

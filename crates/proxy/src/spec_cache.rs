@@ -60,6 +60,7 @@ mod tests {
                 log,
                 ancestors: vec![Ancestor { branch, start }; depth],
                 template: TemplateId(1),
+                upgrade: None,
                 page_shards: Vec::new(),
             },
             tenant_name: "shop".into(),

@@ -26,6 +26,7 @@ crate::define_requests! {
     ReserveHost => bool,
     PurgeBranches => (),
     BuildTemplate => TemplateInfo,
+    WriteUpgrade => types::Lsn,
 }
 
 /// Starts the branch's compute unless it runs, and returns once it accepts connections.
@@ -202,4 +203,16 @@ pub struct ComputeStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BuildTemplate {
     pub postgres_version: MajorVersion,
+}
+
+pub const UPGRADE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1800);
+
+/// Upgrades the state of `source` at the start of the empty `log`, and writes the changes into that log.
+/// Returns the end of their commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteUpgrade {
+    pub source: ComputeSpec,
+    pub log: types::LogSpec,
+    pub writer_generation: u32,
+    pub upgrade: types::upgrade::Upgrade,
 }

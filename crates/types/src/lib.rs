@@ -27,6 +27,7 @@ mod successor;
 pub mod template;
 mod time;
 mod transactions;
+pub mod upgrade;
 
 pub use addresses::{AllowedAddresses, ForbiddenAddress};
 pub use format_version::{ClusterFormat, FormatVersion};

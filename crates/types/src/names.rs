@@ -63,3 +63,5 @@ pub fn format_working_set_key(branch: crate::BranchKey) -> String {
 
 /// Tells the shim which extensions a tenant may create, separated by commas.
 pub const ALLOWED_EXTENSIONS_VARIABLE: &str = "BUNTING_ALLOWED_EXTENSIONS";
+/// Set in the servers of an upgrade, to the descriptor of a pipe that the compute host holds open.
+pub const UPGRADE_PIPE_VARIABLE: &str = "BUNTING_UPGRADE_PIPE";

@@ -71,6 +71,8 @@ pub struct BranchSpec {
     pub ancestors: Vec<Ancestor>,
     /// The state at the start of the oldest ancestor.
     pub template: TemplateId,
+    #[serde(default)]
+    pub upgrade: Option<crate::upgrade::Upgrade>,
     /// Indexed by shard index; the length is the shard count.
     pub page_shards: Vec<PageShard>,
 }

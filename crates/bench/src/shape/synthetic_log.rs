@@ -2,11 +2,10 @@
 //! nodes, the archive and the page nodes like any other, but needs none of the hours that
 //! PostgreSQL would take to write it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use log_client::{LogClient, LogWriter, StopReason, WriterObserver};
+use log_client::{CommitWatcher, LogClient, LogWriter};
 use pg_wal::{BlockReference, DEFAULT_TABLESPACE, Encoder, NewRecord, PageImage, ResourceManager};
 use rpc::page::{FlushBranch, OpenBranch, ResolveLsn, WaitForIngest};
 use tokio::sync::watch;
@@ -29,22 +28,6 @@ const XIDS_PER_PAGE: u32 = 32_768;
 const XIDS_PER_COMMIT: u32 = 128;
 const COMMIT_WITH_FLAGS: u8 = 0x80;
 const FLAG_HAS_SUBTRANSACTIONS: u32 = 2;
-
-struct CommitObserver(watch::Sender<Lsn>);
-
-impl WriterObserver for CommitObserver {
-    fn on_commit(&self, lsn: Lsn) {
-        self.0.send_modify(|known| *known = lsn.max(*known));
-    }
-
-    fn on_lease(&self, _: Duration) {}
-
-    fn on_stop(&self, reason: StopReason) {
-        eprintln!("the log writer stopped: {reason}");
-    }
-
-    fn on_stall(&self) {}
-}
 
 pub(crate) struct SyntheticLog {
     client: rpc::Client,
@@ -75,11 +58,11 @@ impl SyntheticLog {
         system
             .run_command(&["compute", "suspend", &database.source, &database.name])
             .await?;
-        let (sender, committed_lsn) = watch::channel(Lsn::ZERO);
+        let (watcher, committed_lsn) = CommitWatcher::new();
         let writer = LogClient::new(client.clone()).start_writer(
             spec.log.clone(),
             compute.writer_generation,
-            Arc::new(CommitObserver(sender)),
+            watcher,
         );
         let start = writer.wait_until_started().await;
         let request = ResolveLsn {

@@ -105,6 +105,13 @@ pub enum BranchCommand {
         #[arg(long, value_name = "BRANCH")]
         from: Option<String>,
     },
+    /// Take a branch to a later major version of PostgreSQL. It keeps its URL, roles and history
+    Upgrade {
+        #[command(flatten)]
+        branch: BranchName,
+        #[arg(long, value_name = "VERSION")]
+        postgres_version: types::MajorVersion,
+    },
     /// Keep a branch from being deleted, replaced, reset or expired. Removes its expiry
     Protect {
         #[command(flatten)]
@@ -315,6 +322,25 @@ pub async fn run_branch_command(
                     reset.branch.parent.as_deref().unwrap_or_default(),
                     branch.tenant,
                     reset.previous.branch
+                )
+            })
+        }
+        BranchCommand::Upgrade {
+            branch,
+            postgres_version,
+        } => {
+            let path = branch.build_path(&["upgrade"]);
+            let body = api::UpgradeBranch {
+                postgres_version: postgres_version.into(),
+            };
+            eprintln!(
+                "Rehearsing on a copy. Sessions then end, and new ones wait for the upgrade."
+            );
+            let upgrade: api::Upgrade = service.call_endpoint(Method::POST, &path, &body).await?;
+            output.print_result(&upgrade, || {
+                format!(
+                    "{} now runs PostgreSQL {postgres_version}, at the same URL. Its state before the upgrade is the branch {}.",
+                    branch.branch, upgrade.previous.branch
                 )
             })
         }

@@ -15,6 +15,7 @@ mod hooks;
 mod host_resources;
 mod invalidations;
 mod pins;
+mod regression_upgrade;
 mod saved_state;
 mod sequences;
 mod shutdown_writes;

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use stock_postgres::Suite;
-use test_cluster::{query_i64, wait_until};
+use test_cluster::{MajorVersion, query_i64, wait_until};
 
 use crate::{
     check_table, configure_continuous_eviction, create_tenant, execute_sql, read_compute_metric,
@@ -43,9 +43,18 @@ async fn check_suite(suite: Suite) {
     // With so few buffers the suite's tables count as large, and their scans would start anywhere.
     let cluster = configure_continuous_eviction("4MiB")
         .with_environment("BUNTING_POSTGRES_SETTINGS", "synchronize_seqscans=off")
+        .with_postgres_versions(&MajorVersion::ALL)
         .start()
         .await;
-    let main = cluster.create_tenant("suite").await;
+    let version = pg_installation::get_test_version();
+    let creation = [
+        "tenant",
+        "create",
+        "suite",
+        "--postgres-version",
+        &version.to_string(),
+    ];
+    let main = cluster.run_command(&creation).await.into();
     cluster.make_unlogged_ephemeral(&main).await;
     let installed = suite.install_files(cluster.get_scratch_directory(), EXCLUDED_TESTS);
     if suite == Suite::Regression {
@@ -81,6 +90,9 @@ async fn check_suite(suite: Suite) {
         let count = read_compute_metric(&cluster, name).await;
         println!("{name}: {count}");
         assert!(count >= count_min, "{name} is only {count}");
+    }
+    if (suite, version) == (Suite::Regression, MajorVersion::V15) {
+        crate::regression_upgrade::check_upgrade(&cluster, &main).await;
     }
 }
 

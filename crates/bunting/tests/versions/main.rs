@@ -1,6 +1,7 @@
 //! What needs PostgreSQL 18 or both versions, whatever `BUNTING_TEST_POSTGRES_VERSION` is.
 
 mod access_methods;
+mod branch_upgrade;
 mod collations;
 mod extension_packages;
 mod extension_privileges;

@@ -58,6 +58,8 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         fenced_generation: 9,
         lost_intervals: Vec::new(),
         continuation: None,
+        upgrade: None,
+        closure_renewal_count: 0,
         successors: Vec::new(),
         protection: Default::default(),
         history_start: Default::default(),

@@ -11,10 +11,10 @@ use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, error::SqlState}
 use types::names::{DEFAULT_DATABASE, OWNER_ROLE};
 
 /// Belongs to the superuser, so a tenant can neither drop nor reconfigure it.
-pub(super) const FALLBACK_DATABASE: &str = "postgres";
+pub const FALLBACK_DATABASE: &str = "postgres";
 
 /// These take precedence over a tenant's `ALTER DATABASE ... SET`.
-const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
+pub const SESSION_OPTIONS: &str = "-c search_path=pg_catalog,pg_temp -c role=none \
     -c default_transaction_read_only=off -c lock_timeout=5s -c statement_timeout=0 \
     -c idle_session_timeout=0 -c local_preload_libraries=";
 

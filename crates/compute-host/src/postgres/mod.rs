@@ -17,9 +17,9 @@ mod usage;
 
 pub use account::{Account, Accounts};
 pub use admin::{
-    TransactionMonitor, check_owner_authentication, connect_to_fallback_database,
-    convert_unlogged_relations, format_setting_grants, grant_replication, run_first_session,
-    set_up_service_role,
+    FALLBACK_DATABASE, SESSION_OPTIONS, TransactionMonitor, check_owner_authentication,
+    connect_to_fallback_database, convert_unlogged_relations, format_setting_grants,
+    grant_replication, run_first_session, set_up_service_role,
 };
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;

@@ -66,6 +66,13 @@ impl Command {
         self.arguments.extend(arguments.into_iter().map(Into::into));
     }
 
+    /// Runs `script` instead, with the program as `$0` and its arguments as `$@`.
+    pub fn wrap_in_shell(mut self, script: &str) -> Self {
+        self.arguments
+            .splice(..0, ["/bin/sh", "-c", script].map(OsString::from));
+        self
+    }
+
     pub fn set_variable(&mut self, name: impl Into<OsString>, value: impl Into<OsString>) {
         self.environment.insert(name.into(), value.into());
     }

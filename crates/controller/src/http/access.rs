@@ -50,6 +50,7 @@ const BRANCH_SCOPE_OPERATIONS: &[&str] = &[
     "POST /v1/tenants/{tenant}/branches/{branch}/undelete",
     "POST /v1/tenants/{tenant}/branches/{branch}/promote",
     "POST /v1/tenants/{tenant}/branches/{branch}/reset",
+    "POST /v1/tenants/{tenant}/branches/{branch}/upgrade",
     "POST /v1/tenants/{tenant}/branches/{branch}/compute/restart",
     "POST /v1/tenants/{tenant}/branches/{branch}/compute/suspend",
 ];

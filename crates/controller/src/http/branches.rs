@@ -352,7 +352,7 @@ async fn move_compute(
     }
     let target = crate::nodes::choose_move_target(
         &controller,
-        record.postgres_major_version,
+        record.get_postgres_version(moved),
         moved,
         body.to.as_deref(),
     )

@@ -79,6 +79,10 @@ async fn compare_branches(
         tenant.find_expected_branch(&old_branch, request.expected.branch, authority)?,
         tenant.find_expected_branch(&new_branch, request.expected.replaced_branch, authority)?,
     ];
+    for branch in branches {
+        let is_crossed = |_: &_| branches[0].upgrade != branches[1].upgrade;
+        super::upgrade::check_upgrade_boundary(&tenant, branch, "a comparison", is_crossed)?;
+    }
     let task = DiffTask {
         branches: branches.map(|it| it.id),
         database: database.to_owned(),

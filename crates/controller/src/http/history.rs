@@ -20,7 +20,7 @@ use control_protocol::{
 use events::describe_page;
 use rpc::lineage::{GetActivity, ListEvents};
 use std::{ops::RangeInclusive, time::Duration};
-use types::history::EventFilter;
+use types::history::{EventFilter, EventPage};
 use types::{BranchSpec, CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
 use utoipa_axum::routes;
 
@@ -42,6 +42,8 @@ struct Scope {
     through_lsn: Lsn,
     since: Timestamp,
     until: Timestamp,
+    /// The upgrade in the lineage, and the ancestor that has the catalogs before it.
+    earlier_part: Option<(types::upgrade::Upgrade, BranchSpec)>,
 }
 
 impl Controller {
@@ -69,7 +71,9 @@ impl Controller {
         let start = self.get_retention().get_start(&tenant, now);
         let start = start.max(branch.history_start.time);
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
+        let source = tenant.find_upgrade_source(branch);
         Ok(Scope {
+            earlier_part: source.map(|(upgrade, it)| (upgrade, tenant.build_branch_spec(it))),
             spec: tenant.build_branch_spec(branch),
             through_lsn: logs::resolve_head(self, &tenant, branch)
                 .await?
@@ -122,6 +126,7 @@ async fn list_history(
         through_lsn,
         since,
         until,
+        earlier_part,
     } = scope.await?;
     if parameters.role.is_some() || parameters.application.is_some() {
         require_format(
@@ -145,13 +150,7 @@ async fn list_history(
         through_lsn,
         filter,
     };
-    let page = call_while_up(
-        controller.as_ref(),
-        &request.spec.page_shards[0].node,
-        &request,
-        QUERY_TIMEOUT,
-    )
-    .await?;
+    let page = list_events(&controller, request, earlier_part).await?;
     let next_until = page.next_until.map(|time| time.to_string());
     let (events, actions) = describe_page(&path.branch, page);
     Ok(Json(api::History {
@@ -162,6 +161,47 @@ async fn list_history(
         actions,
         next_until,
     }))
+}
+
+/// Lists each side of an upgrade by itself, because names are looked up in the latest catalogs.
+async fn list_events(
+    controller: &Controller,
+    mut request: ListEvents,
+    earlier_part: Option<(types::upgrade::Upgrade, BranchSpec)>,
+) -> Result<EventPage> {
+    let send_request = async |request: &ListEvents| {
+        let node = &request.spec.page_shards[0].node;
+        call_while_up(controller, node, request, QUERY_TIMEOUT).await
+    };
+    let mut filter = request.filter.clone();
+    let Some((upgrade, spec)) = earlier_part.filter(|it| filter.since <= it.0.commit_time) else {
+        return Ok(send_request(&request).await?);
+    };
+    let mut page = EventPage::default();
+    if filter.until > upgrade.commit_time {
+        request.filter.since = upgrade.commit_time + Duration::from_micros(1);
+        page = send_request(&request).await?;
+    }
+    filter.until = filter.until.min(upgrade.commit_time);
+    filter.event_count_max = filter.event_count_max.saturating_sub(page.events.len());
+    if page.next_until.is_some() || filter.event_count_max == 0 {
+        page.next_until.get_or_insert(filter.until);
+        return Ok(page);
+    }
+    let request = ListEvents {
+        spec,
+        through_lsn: upgrade.start_lsn,
+        filter,
+    };
+    let mut earlier = send_request(&request).await?;
+    let events = earlier.events.iter_mut();
+    for index in events.filter_map(|event| event.action_index.as_mut()) {
+        *index += page.actions.len();
+    }
+    page.events.extend(earlier.events);
+    page.actions.extend(earlier.actions);
+    page.next_until = earlier.next_until;
+    Ok(page)
 }
 
 /// Count commits and changed rows over time
@@ -190,6 +230,7 @@ async fn get_activity(
         through_lsn,
         since,
         until,
+        ..
     } = scope.await?;
     let until = until.min(received_at).max(since);
     let request = GetActivity {

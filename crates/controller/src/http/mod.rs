@@ -18,6 +18,7 @@ mod retention;
 mod row_history;
 mod tenants;
 mod undo;
+mod upgrade;
 
 use crate::Controller;
 use api::{ErrorBody, ErrorCode};
@@ -106,6 +107,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(nodes::build_routes())
         .merge(preconditions::build_routes())
         .merge(protection::build_routes())
+        .merge(upgrade::build_routes())
         .merge(reports::build_routes())
         .merge(retention::build_routes())
         .route_layer(middleware::map_request_with_state(

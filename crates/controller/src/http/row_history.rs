@@ -178,7 +178,14 @@ impl Controller {
             }
             _ => {}
         }
+        super::upgrade::check_upgrade_boundary(tenant, branch, "a row's history", |upgrade| {
+            since
+                .or(until)
+                .is_some_and(|time| time < upgrade.commit_time)
+        })?;
+        let upgrade_time = branch.upgrade.map(|upgrade| upgrade.commit_time);
         let start = start.max(branch.history_start.time);
+        let start = start.max(upgrade_time.unwrap_or(start));
         let find_cut = |time: Timestamp| {
             let segment = tenant.find_segment(branch, time);
             let through_lsn = segment.end.unwrap_or(head_lsn);

@@ -32,11 +32,13 @@ pub fn build_routes() -> Routes {
 
 fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
     let settings = &tenant.settings;
+    let default_branch = tenant.find_live_branch(api::DEFAULT_BRANCH);
+    let version = default_branch.map(|branch| tenant.get_postgres_version(branch));
     Json(api::Tenant {
         tenant: tenant.name.clone(),
         tenant_id: tenant.id.to_string(),
         created_at: tenant.created_at.to_string(),
-        postgres_major_version: tenant.postgres_major_version.into(),
+        postgres_major_version: version.unwrap_or(tenant.postgres_major_version).into(),
         branch_count: tenant
             .iter_branches()
             .filter(|branch| branch.state == BranchState::Live)

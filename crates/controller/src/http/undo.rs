@@ -69,6 +69,16 @@ async fn undo_commits(
         .await?;
     let branch = tenant.resolve_live_branch(&branch_name, &request)?;
     check_history_start(tenant.get_live_branch(branch)?.history_start, &selection)?;
+    let lineage = tenant.get_live_branch(branch)?;
+    super::upgrade::check_upgrade_boundary(
+        &tenant,
+        lineage,
+        "an undo",
+        |upgrade| match &selection {
+            CommitSelection::Commits(lsns) => lsns.iter().any(|lsn| *lsn <= upgrade.end_lsn),
+            _ => selection.get_since() < Some(upgrade.commit_time),
+        },
+    )?;
     let is_repeatable = idempotency.has_key() && body.mode == api::UndoMode::Apply;
     // A repetition must reach this branch's ledger, also once another branch has the name.
     if is_repeatable && request.expected.branch.is_none() {

@@ -86,10 +86,34 @@ impl History {
         let divergence =
             super::merge::find_divergence(tenant, [tenant.get_branch(promoted)?, branch]);
         let start = self.end.or(divergence).map_or(Lsn::ZERO, |(_, lsn)| lsn);
-        let after = start.max(find_retained_start(tenant, branch));
-        let through_lsn = super::merge::find_head(controller, tenant, branch).await?;
+        let mut after = start.max(find_retained_start(tenant, branch));
+        // Each side of an upgrade has its own layout of the catalogs.
+        if let Some((upgrade, source)) = tenant.find_upgrade_source(branch) {
+            self.read_range(controller, tenant, source, after..upgrade.start_lsn)
+                .await?;
+            after = after.max(upgrade.end_lsn);
+        }
+        let head_lsn = super::merge::find_head(controller, tenant, branch).await?;
+        if self
+            .read_range(controller, tenant, branch, after..head_lsn)
+            .await?
+        {
+            self.end = Some((replaced, head_lsn));
+        }
+        Ok(())
+    }
+
+    /// Returns false if it has skipped any part of `lsns` in the lineage of `branch`.
+    async fn read_range(
+        &mut self,
+        controller: &Controller,
+        tenant: &TenantRecord,
+        branch: &catalog::BranchRecord,
+        lsns: std::ops::Range<Lsn>,
+    ) -> Result<bool> {
+        let (after, through_lsn) = (lsns.start, lsns.end);
         if through_lsn <= after {
-            return Ok(());
+            return Ok(false);
         }
         let count = tenant.page_shards.len() as u8;
         let build_range = |index| ListPastSequences {
@@ -108,7 +132,7 @@ impl History {
                 .extend(catalog.unlogged_sequences);
         }
         if self.needs_only_unlogged && self.catalog.unlogged_sequences.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         for catalog in past_names::CATALOGS {
             let list = |index| {
@@ -144,8 +168,7 @@ impl History {
         for (file, later) in shard_files.concat().into_iter().zip(extrema.concat()) {
             self.extrema.entry(file).or_default().add_extrema(later);
         }
-        self.end = Some((replaced, through_lsn));
-        Ok(())
+        Ok(true)
     }
 
     fn was_unlogged(&self, database: u32, sequence_oid: u32) -> bool {

@@ -21,6 +21,7 @@ use control_protocol::{
     records::RECORD_AGE_MAX,
 };
 use history::History;
+pub use merge::build_setup;
 use quick_cache::sync::Cache;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{sync::Mutex, time::sleep};

@@ -13,6 +13,7 @@ mod reingest;
 mod standbys;
 mod storage;
 mod streams;
+mod upgrades;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -128,6 +129,8 @@ pub enum Scenario {
     OverlapFaultsWithReboots,
     /// The same without reboots, while a destroyed log node is being replaced
     OverlapFaultsInRepair,
+    /// Upgrade a branch under load to PostgreSQL 18, after attempts in which the controllers and its host die
+    UpgradeBranch,
 }
 
 impl Scenario {
@@ -233,6 +236,7 @@ impl<'a> Injector<'a> {
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
             DisturbObjectStore => self.disturb_object_store().await,
             OverlapFaultsInRepair => self.replace_log_node_during_faults().await,
+            UpgradeBranch => self.upgrade_branch().await,
             OverlapFaults => self.overlap_faults(false).await,
             OverlapFaultsWithReboots => self.overlap_faults(true).await,
         }

@@ -156,6 +156,8 @@ pub struct Branch {
     takeover_times: Mutex<VecDeque<Time>>,
     /// Held shared for a single commit, and exclusively from the last read on.
     is_retired: tokio::sync::RwLock<bool>,
+    /// Held from a mistake until its undo is checked.
+    pub undo_lock: tokio::sync::Mutex<()>,
 }
 
 impl Branch {
@@ -182,6 +184,7 @@ impl Branch {
             compute_ids: Mutex::default(),
             takeover_times: Mutex::default(),
             is_retired: false.into(),
+            undo_lock: tokio::sync::Mutex::default(),
         })
     }
 

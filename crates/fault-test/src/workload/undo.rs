@@ -36,7 +36,7 @@ pub(super) async fn run_undos(branches: Vec<Arc<Branch>>, stop: CancellationToke
 }
 
 async fn undo_mistake(branch: &Arc<Branch>) -> anyhow::Result<()> {
-    let context = &branch.context;
+    let (context, _guard) = (&branch.context, branch.undo_lock.lock().await);
     let table = context.generate_name("mistake").replace('-', "_");
     // Without a key, no constraint stops an undo that restores a row twice.
     let key = if rand::random() { "PRIMARY KEY" } else { "" };

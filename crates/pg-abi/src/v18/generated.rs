@@ -954,6 +954,7 @@ pub const PolicyRelationId: u32 = 3256;
 pub const ProcedureRelationId: u32 = 1255;
 pub const Anum_pg_proc_proname: u32 = 2;
 pub const Anum_pg_proc_proowner: u32 = 4;
+pub const Anum_pg_proc_prolang: u32 = 5;
 pub const Anum_pg_proc_prosecdef: u32 = 11;
 pub const Anum_pg_proc_prosrc: u32 = 26;
 pub const PROVOLATILE_IMMUTABLE: u8 = 105u8;

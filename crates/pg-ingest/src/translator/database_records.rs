@@ -214,7 +214,7 @@ impl Translator {
         self.translate_pages(&record, batch)
     }
 
-    fn store_databases(&mut self, batch: &mut Batch) {
+    pub(super) fn store_databases(&mut self, batch: &mut Batch) {
         if let Some(history) = &mut self.history {
             history.apply_relation_maps(&self.databases, self.cursor.point);
         }

@@ -3,6 +3,7 @@
 mod database_records;
 mod filtered_records;
 mod transaction_records;
+mod upgrade_records;
 
 use crate::changes::SegmentWriter;
 use crate::cursor::Cursor;

@@ -40,6 +40,7 @@ impl Translator {
             xlog_info::NEXT_OID => {
                 self.cursor.counters.next_oid = FieldReader::new(record.main_data).read_u32()?
             }
+            xlog_info::NOOP => self.translate_upgrade(record, batch)?,
             xlog_info::CHECKPOINT_ONLINE => {
                 let checkpoint = self.decode_checkpoint(record)?;
                 self.cursor.counters.apply_online_checkpoint(&checkpoint);

@@ -1,0 +1,12 @@
+-- Prepares one database of the old server.
+-- Recent minor versions store the reserved option pg_attver with a column. An older pg_dump copies it like
+-- a user's option, and no server accepts that.
+UPDATE pg_attribute
+SET attoptions = nullif(ARRAY(SELECT option FROM unnest(attoptions) option WHERE option !~ '^pg_attver='), '{}')
+WHERE attoptions IS NOT NULL;
+-- Records the version of ICU if stored data can depend on it. That of a tailored locale covers the root's.
+COPY (
+    SELECT pg_collation_actual_version(oid) FROM pg_collation WHERE collname = 'sv-x-icu' AND collnamespace = 'pg_catalog'::regnamespace AND (
+        EXISTS (SELECT FROM pg_database WHERE datname = current_database() AND datlocprovider = 'i')
+        OR EXISTS (SELECT FROM pg_depend JOIN pg_collation c ON (refclassid, refobjid) = (c.tableoid, c.oid) WHERE collprovider = 'i'))
+) TO '{directory}/icu-{index}'
