@@ -10,6 +10,7 @@ mod page_channel;
 mod provenance;
 mod redo;
 mod relay;
+mod replication;
 mod slot_table;
 mod times;
 mod tuples;
@@ -42,7 +43,13 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 15] = [
+const TARGETS: [Target; 16] = [
+    Target {
+        name: "replication",
+        check_properties: replication::check_message,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: replication::build_seeds,
+    },
     Target {
         name: "page",
         check_properties: page::check_page,

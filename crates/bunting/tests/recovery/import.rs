@@ -84,13 +84,15 @@ async fn copies_rows_definitions_and_privileges() {
            REVOKE DELETE ON ledger FROM author; GRANT SELECT ON ledger TO "Web App";
            ALTER DATABASE source SET search_path = "Säles", public; ALTER DATABASE source SET TimeZone = 'Asia/Tokyo';
            ALTER DATABASE source SET DateStyle = 'ISO, DMY'; ALTER DATABASE source SET work_mem = '5MB';
+           ALTER DATABASE source SET log_statement = ddl; ALTER ROLE author SET lock_timeout = '1s'; ALTER ROLE author SET search_path = "Säles", public;
+           ALTER ROLE author IN DATABASE source SET lock_timeout = '2s';
            SELECT lo_from_bytea(70000, 'large'); GRANT SELECT ON LARGE OBJECT 70000 TO PUBLIC; ANALYZE"#,
     );
     let cluster = TestCluster::start().await;
     let expected_notes = [
         "Copying about 50,001 rows",
         "without LOGIN or a password: Web App, author",
-        "settings were not copied: work_mem",
+        "settings were not copied: log_statement (permission denied",
         "pg_reload_conf",
     ];
     let client = run_import(&cluster, &["--from", &url], &expected_notes).await;
@@ -99,6 +101,7 @@ async fn copies_rows_definitions_and_privileges() {
         r#"SELECT nextval('"Säles".orders_id_seq')"#,
         "TABLE totals",
         "TABLE ledger",
+        "SHOW work_mem",
         "SELECT count(*) FROM orders",
         "SELECT '01/02/2027'::timestamptz",
         "SELECT has_table_privilege('Web App', 'ledger', 'SELECT')",
@@ -114,6 +117,17 @@ async fn copies_rows_definitions_and_privileges() {
             "{query}"
         );
     }
+
+    let query = "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 'author'::regrole";
+    assert_eq!(
+        query_text(&client, query).await,
+        r#"{lock_timeout=2s,"search_path=\"Säles\", public"}"#
+    );
+    assert_eq!(
+        query_text(&client, "SHOW lock_timeout").await,
+        "2s",
+        "owner replaces author"
+    );
 
     let failure = cluster
         .expect_failure(&["tenant", "import", "shop", "--from", &url])

@@ -8,6 +8,7 @@ mod history;
 mod import;
 mod import_access;
 mod import_faults;
+mod import_follow;
 mod import_rollback;
 mod import_values;
 mod instants;

@@ -212,8 +212,13 @@ impl Archive {
         &self,
         target_url: &str,
         entries: &[&Entry],
+        job_count: usize,
     ) -> anyhow::Result<()> {
-        let options = ["--exit-on-error", "--section=post-data"];
+        let options = [
+            "--exit-on-error",
+            "--section=post-data",
+            &format!("--jobs={job_count}"),
+        ];
         check_output(self.restore_prefix(target_url, entries, &options).await?).map(drop)
     }
 

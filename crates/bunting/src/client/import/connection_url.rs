@@ -40,6 +40,18 @@ fn split_credentials(text: &str) -> Option<(&str, &str)> {
     Some((&text[..index], &text[index + 1..]))
 }
 
+/// Returns `url` as libpq reads it, without the password before its host, and that password.
+pub fn split_password(url: &str) -> (String, Vec<u8>) {
+    let (scheme, mut location) = url.split_once("://").unwrap_or_default();
+    let (mut user, mut password) = (String::new(), "");
+    if let Some((credentials, rest)) = split_credentials(location) {
+        let (name, value) = credentials.split_once(':').unwrap_or((credentials, ""));
+        (user, password, location) = (name.replace('@', "%40") + "@", value, rest);
+    }
+    let url = format!("{scheme}://{user}{location}").replace(' ', "%20");
+    (url, percent_decode_str(password).collect())
+}
+
 /// Returns the path of an unlinked file with `contents`, which exists until this process exits.
 fn open_private_file(contents: &[u8]) -> std::io::Result<String> {
     static FILES: Mutex<BTreeMap<Vec<u8>, File>> = Mutex::new(BTreeMap::new());
@@ -62,13 +74,8 @@ fn open_password_file(password: &[u8]) -> std::io::Result<String> {
 
 /// Moves each secret into the environment or a file, because other users can read a command line.
 pub fn add_connection_url(command: &mut Command, url: &str) -> anyhow::Result<()> {
-    let (scheme, mut location) = url.split_once("://").unwrap_or_default();
-    let (mut user, mut password) = (String::new(), "");
-    if let Some((credentials, rest)) = split_credentials(location) {
-        let (name, value) = credentials.split_once(':').unwrap_or((credentials, ""));
-        (user, password, location) = (name.replace('@', "%40") + "@", value, rest);
-    }
-    let (location, query) = location.split_once('?').unwrap_or((location, ""));
+    let (url, mut password) = split_password(url);
+    let (location, query) = url.split_once('?').unwrap_or((&url, ""));
     let (mut parameters, mut secrets) = (vec![KEEPALIVE_PARAMETERS], Vec::new());
     let mut service = std::env::var_os("PGSERVICE").map(OsString::into_vec);
     for parameter in query.split_terminator('&') {
@@ -76,7 +83,7 @@ pub fn add_connection_url(command: &mut Command, url: &str) -> anyhow::Result<()
         let name = percent_decode_str(name).decode_utf8_lossy();
         let secret_name = SECRET_PARAMETERS.iter().find(|it| **it == name);
         match secret_name {
-            Some(&"password") => password = value,
+            Some(&"password") => password = percent_decode_str(value).collect(),
             Some(name) => secrets.push((*name, percent_decode_str(value).collect())),
             None => parameters.push(parameter),
         }
@@ -86,7 +93,7 @@ pub fn add_connection_url(command: &mut Command, url: &str) -> anyhow::Result<()
     }
     // The URL or a service would override `PGCLIENTENCODING`.
     parameters.push("client_encoding=UTF8");
-    let mut url = format!("{scheme}://{user}{location}?{}", parameters.join("&"));
+    let mut url = format!("{location}?{}", parameters.join("&"));
     if !secrets.is_empty() {
         let contents = build_service_file(SERVICE_NAME, &secrets, service.as_deref())?;
         let path = open_private_file(&contents).context("cannot write a temporary service file")?;
@@ -95,7 +102,6 @@ pub fn add_connection_url(command: &mut Command, url: &str) -> anyhow::Result<()
         url += &format!("&service={SERVICE_NAME}");
     }
     if !password.is_empty() {
-        let password = Vec::from_iter(percent_decode_str(password));
         // A service's password overrides `PGPASSWORD`. An empty `password` overrides both, and selects `passfile`.
         if service.is_some()
             && let Ok(path) = open_password_file(&password)
@@ -105,6 +111,6 @@ pub fn add_connection_url(command: &mut Command, url: &str) -> anyhow::Result<()
             command.env("PGPASSWORD", OsString::from_vec(password));
         }
     }
-    command.arg(format!("--dbname={}", url.replace(' ', "%20")));
+    command.arg(format!("--dbname={url}"));
     Ok(())
 }

@@ -34,14 +34,22 @@ SELECT format('REVOKE ALL ON %s %s FROM PUBLIC', kind, identity) FROM (
 ) objects (kind, catalog_id, id, role_id), pg_identify_object(catalog_id, id, 0)
 WHERE pg_has_role(role_id, 'USAGE') AND :'names'::jsonb ? replace(identity, '\"', '') \\gexec";
 
-/// Returns notes on how the copy differs from the source, and the note on omitted objects.
+pub struct CopyOutcome {
+    /// How the copy differs from the source.
+    pub notes: Vec<String>,
+    pub omission_note: Option<String>,
+    /// With `--follow`, the output of `pg_follow::READ_SNAPSHOT_POSITION`.
+    pub position: String,
+}
+
 pub async fn copy_database(
     source: &Source,
     target_url: &str,
     program_directory: &Path,
-    skip_unsupported: bool,
-    progress: &mut Progress,
-) -> anyhow::Result<(Vec<String>, Option<String>)> {
+    options: &super::ImportOptions,
+    progress: &Progress,
+) -> anyhow::Result<CopyOutcome> {
+    let (skip_unsupported, job_count) = (options.skip_unsupported, options.jobs.into());
     let privileges = serde_json::to_string(&source.database_privileges)?;
     run_psql(
         target_url,
@@ -49,8 +57,15 @@ pub async fn copy_database(
         &[("privileges", &privileges)],
     )
     .await?;
-    let (snapshot, archive) =
+    let (mut snapshot, archive) =
         Snapshot::open(source, target_url, program_directory, progress).await?;
+    let mut position = String::new();
+    if options.follow {
+        let output = snapshot
+            .session
+            .run_script(pg_follow::READ_SNAPSHOT_POSITION, &[]);
+        position = String::from_utf8(output.await?)?;
+    }
     let mut omissions = create_schema(source, target_url, &archive, skip_unsupported).await?;
     let mut notes =
         Vec::from_iter(roles::check_system_privileges(source, target_url, skip_unsupported).await?);
@@ -59,9 +74,14 @@ pub async fn copy_database(
     let entries = omissions.select_entries(&archive, &DEFINITION_KINDS);
     let tables = entries.iter().filter(|entry| entry.is_table_data());
     let table_ids = Vec::from_iter(tables.map(|entry| entry.object_id));
-    let checksums = copy_data(source, snapshot, target_url, &table_ids, progress).await?;
+    let checksums = copy_data(
+        source, snapshot, target_url, &table_ids, job_count, progress,
+    )
+    .await?;
     progress.start_step("Building indexes and constraints");
-    archive.restore_post_data(target_url, &entries).await?;
+    archive
+        .restore_post_data(target_url, &entries, job_count)
+        .await?;
     // A checksum depends on its table's primary key.
     if let Some(checksums) = checksums {
         notes.extend(check_difference(
@@ -85,7 +105,11 @@ pub async fn copy_database(
     refresh_views(source, target_url, &archive, &mut omissions).await?;
     progress.start_step("Copying privileges");
     notes.extend(copy_privileges(source, target_url, &archive, &mut omissions).await?);
-    Ok((notes, omissions.format_note(&archive)))
+    Ok(CopyOutcome {
+        notes,
+        omission_note: omissions.format_note(&archive),
+        position,
+    })
 }
 
 /// Creates what the rows need, and so finds the unsupported objects before any row is loaded.
@@ -117,9 +141,18 @@ async fn copy_data(
     mut snapshot: Snapshot,
     target_url: &str,
     table_ids: &[u32],
-    progress: &mut Progress,
+    job_count: usize,
+    progress: &Progress,
 ) -> anyhow::Result<Option<Vec<u8>>> {
-    let copied = rows::copy_rows(source, &mut snapshot, target_url, table_ids, progress).await;
+    let copied = rows::copy_rows(
+        source,
+        &mut snapshot,
+        target_url,
+        table_ids,
+        job_count,
+        progress,
+    )
+    .await;
     copied.map_err(|error| source.encoding.add_hint(error))?;
     let values = snapshot.sequence_values.iter();
     let values = values.map(|value| (&snapshot.contents.relations[&value.id], value));

@@ -29,6 +29,9 @@ SELECT concat_ws(' ', format('CREATE DATABASE %I TEMPLATE template0 LOCALE %L', 
 pub struct SourceLocale {
     collation: String,
     character_type: String,
+    /// Spaces and punctuation count only between texts that are otherwise equal.
+    #[serde(default)]
+    ignores_punctuation: bool,
     icu_locale: Option<String>,
     icu_rules: Option<String>,
     /// The locale of PostgreSQL's own provider, which sorts by bytes.
@@ -73,9 +76,14 @@ impl SourceLocale {
             Some(name) => (!is_c_locale(name)).then(|| format_icu_locale(name)),
             None if self.icu_locale.is_some() => self.icu_locale.clone(),
             None if !sorts_by_bytes => bail!(
-                "the source sorts text by {source_name}, which a tenant cannot keep. Pass --collation {} for \
-                 ICU's order of that language, which can differ in punctuation, or --collation C for code points",
-                escape_controls(&format_icu_locale(&self.collation))
+                "the source sorts text by {source_name}, which a tenant cannot keep. Pass --collation {}{} for \
+                 the closest order of ICU, which can differ for symbols, or --collation C for code points",
+                escape_controls(&format_icu_locale(&self.collation)),
+                if self.ignores_punctuation {
+                    "-u-ka-shifted"
+                } else {
+                    ""
+                }
             ),
             None if !CODE_POINT_ENCODINGS.contains(&encoding) => bail!(
                 "the source sorts text by {source_name}, which a tenant cannot keep. Pass --collation C \
@@ -136,13 +144,16 @@ mod tests {
 
     #[test]
     fn a_c_library_locale_needs_an_explicit_replacement() {
-        let source = SourceLocale {
+        let mut source = SourceLocale {
             collation: "de_DE.utf8".into(),
             character_type: "de_DE.utf8".into(),
             ..Default::default()
         };
         let message = source.choose_target("UTF8", None).unwrap_err().to_string();
         assert!(message.contains("locale de_DE.utf8") && message.contains("--collation de-DE "));
+        source.ignores_punctuation = true;
+        let message = source.choose_target("UTF8", None).unwrap_err().to_string();
+        assert!(message.contains("--collation de-DE-u-ka-shifted "));
         for (requested, expected) in [
             ("de-DE", Some("de-DE")),
             (" de_DE.UTF-8", Some("de-DE")),

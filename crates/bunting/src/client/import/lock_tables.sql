@@ -2,12 +2,6 @@
 -- `sequence_ids` and of extensions' configuration sequences. LOCK takes no snapshot.
 -- It waits without limit for one contended table while it holds no lock. Each further wait ends
 -- before the default deadlock_timeout, so that the server aborts no transaction of the application.
-\encoding SQL_ASCII
--- The settings of pg_dump.
-SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;
-SET synchronize_seqscans = off; SET client_min_messages = error;
-SELECT count(set_config(name, CASE vartype WHEN 'bool' THEN 'off' ELSE '0' END, false)) FROM pg_settings
-WHERE name IN ('row_security', 'jit', 'idle_in_transaction_session_timeout', 'transaction_timeout', 'statement_timeout', 'lock_timeout') \gset
 SELECT has_table_privilege('pg_locks', 'SELECT') AND has_function_privilege('pg_lock_status()', 'EXECUTE') AS may_read_locks \gset
 -- This adds the SQLSTATE to a message.
 \set VERBOSITY verbose

@@ -1,4 +1,5 @@
-//! `bunting tenant import`: copies one snapshot of a database into a new tenant or an empty database.
+//! `bunting tenant import`: copies one snapshot of a database into a new tenant or an empty database, and
+//! can then follow its commits.
 //!
 //! It runs PostgreSQL's client programs on the user's machine, with the user's credentials for the source
 //! and the owner role on the tenant. The service never learns the source's address or password.
@@ -10,6 +11,7 @@ mod copy;
 mod definitions;
 mod differences;
 mod encoding;
+mod follow;
 mod generated_columns;
 mod locale;
 mod omissions;
@@ -38,6 +40,8 @@ use super::{Service, branches::print_branch};
 use crate::output::Output;
 use copy::copy_database;
 use differences::check_undumped_properties;
+use follow::{Follower, build_target};
+use pg_follow::Preparation;
 use programs::find_dump_directory;
 use progress::Progress;
 use signals::Signals;
@@ -71,6 +75,34 @@ pub struct ImportOptions {
     /// Omit and list the tables, views, functions and other objects that a tenant cannot create, and accept the other listed differences
     #[arg(long)]
     skip_unsupported: bool,
+    /// The most connections to each side that copy rows and build indexes
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=64))]
+    jobs: u8,
+    /// After the copy, keep applying the source's commits until a cut-over. Repeat the command to resume
+    #[arg(long)]
+    follow: bool,
+    /// End a followed import: compare both sides, stop the source's writes, and let the tenant admit them
+    #[arg(long, conflicts_with = "abandon")]
+    cut_over: bool,
+    /// Remove a followed import's slot, publication and triggers from the source, which then admits writes
+    #[arg(long)]
+    abandon: bool,
+}
+
+impl ImportOptions {
+    fn get_branch(&self) -> &str {
+        self.branch.as_deref().unwrap_or(api::DEFAULT_BRANCH)
+    }
+
+    fn get_database(&self) -> &str {
+        self.database.as_deref().unwrap_or(DEFAULT_DATABASE)
+    }
+}
+
+fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
+    error
+        .downcast_ref()
+        .is_some_and(|it: &api::ApiError| it.code == code)
 }
 
 pub async fn import_tenant(
@@ -88,19 +120,62 @@ pub async fn import_tenant(
                 .with_message("--from must be a URL such as postgresql://USER@HOST/DATABASE")
         );
     }
+    if !(options.follow || options.cut_over || options.abandon) {
+        return print_branch(&copy_source(service, &options, None).await?, output);
+    }
+    let follower = Follower::new(&options).await?;
+    if options.abandon {
+        return follower.abandon_import(service, &options, output).await;
+    }
+    if options.cut_over {
+        return follower.cut_over(service, &options, output).await;
+    }
+    let mut target = follower.find_target(service, &options).await?;
+    if target.is_none() {
+        copy_source(service, &options, Some(&follower)).await?;
+        target = follower.find_target(service, &options).await?;
+    }
+    let (branch, target) = target.context("the copy was removed")?;
+    follower.follow_source(branch, target, output).await
+}
+
+/// Returns the branch that has the copy.
+async fn copy_source(
+    service: &Service,
+    options: &ImportOptions,
+    follower: Option<&Follower>,
+) -> anyhow::Result<api::Branch> {
+    let (source_url, skip_unsupported) = (options.from.trim(), options.skip_unsupported);
     let mut source = inspect_source(source_url, options.source_encoding.as_deref())
         .await
         .context("cannot read the source")?;
     let locale = source
         .locale
         .choose_target(&source.encoding.text_encoding, options.collation.as_deref())?;
+    let mut notes = Vec::new();
+    if let Some(follower) = follower {
+        ensure!(
+            source.encoding.get_dump_encoding() == "UTF8",
+            "a SQL_ASCII source can be followed only if its text is UTF-8; import it without --follow"
+        );
+        let check =
+            follower.run_step(move |import| pg_follow::check_source(import, skip_unsupported));
+        notes = check.await.context("cannot follow the source")?;
+    }
     let signals = Signals::install_handlers()?;
-    let (branch, is_new_tenant) = open_branch(service, &options).await?;
-    let mut target = TargetDatabase::new(
-        &branch,
-        options.database.as_deref().unwrap_or(DEFAULT_DATABASE),
-    )?;
-    let mut progress = Progress::new(source.estimated_row_count);
+    let (branch, is_new_tenant) = open_branch(service, options).await?;
+    let staging_id = follower.map(Follower::get_staging_id);
+    let mut target = TargetDatabase::new(&branch, options.get_database(), staging_id)?;
+    let mut preparation = None;
+    if let Some(follower) = follower {
+        let branch_id = branch.branch_id.clone();
+        let reservation =
+            follower.run_step(move |import| Preparation::reserve_name(import, &branch_id));
+        preparation = Some(reservation.await?);
+        target.drop_staging_database().await?;
+    }
+    let progress = Progress::new(source.estimated_row_count);
+    let mut has_slot = false;
     let copy = async {
         let (source_version, target_version) =
             (source.major_version, branch.postgres_major_version);
@@ -114,21 +189,32 @@ pub async fn import_tenant(
             let encoding = std::mem::take(&mut source.encoding);
             source = read_catalogs(source_url, encoding, &roles).await?;
         }
-        let mut notes =
-            check_undumped_properties(&source, &target_url, options.skip_unsupported).await?;
+        notes.extend(check_undumped_properties(&source, &target_url, skip_unsupported).await?);
         roles::copy_roles(&source, &target_url, is_new_tenant).await?;
-        let (copy_notes, omission_note) = copy_database(
-            &source,
-            &target_url,
-            &program_directory,
-            options.skip_unsupported,
-            &mut progress,
-        )
-        .await?;
+        if let Some((follower, mut reserved)) = follower.zip(preparation.take()) {
+            let branch_id = branch.branch_id.clone();
+            has_slot = true;
+            let creation = follower.run_step(move |import| {
+                reserved.create_slot(import, &branch_id).map(|()| reserved)
+            });
+            preparation = Some(creation.await?);
+        }
+        let copy =
+            copy_database(&source, &target_url, &program_directory, options, &progress).await?;
         let (grants, role_notes) =
             roles::FinalGrants::prepare_copy(&source, &target_url, &target).await?;
-        notes.extend([copy_notes, role_notes, source.list_differences()].concat());
-        notes.extend(omission_note);
+        notes.extend([copy.notes, role_notes, source.list_differences()].concat());
+        notes.extend(settings::copy_stored_settings(&source, &target_url).await?);
+        notes.extend(copy.omission_note);
+        if let Some((follower, prepared)) = follower.zip(preparation.take()) {
+            let staging = build_target(&branch, &target_url);
+            let installation = follower.run_step(move |import| {
+                prepared
+                    .install_progress(import, &staging, &copy.position, skip_unsupported)
+                    .map(|()| prepared)
+            });
+            preparation = Some(installation.await?);
+        }
         Ok((notes, grants))
     };
     let mut result = signals.run_cancellable(copy).await;
@@ -152,13 +238,20 @@ pub async fn import_tenant(
             Err(error) => result = Err(error),
         }
     }
+    if let Some(follower) = follower.filter(|_| has_slot && result.is_err())
+        && let Err(cause) = follower.run_step(pg_follow::remove_source_objects).await
+    {
+        eprintln!(
+            "note: the source may keep a slot until the command is run with --abandon: {cause:#}"
+        );
+    }
     match result {
         Ok((notes, _)) => {
             notes
                 .iter()
                 .chain(&locale.note)
                 .for_each(|note| eprintln!("note: {note}"));
-            print_branch(&branch, output)
+            Ok(branch)
         }
         Err(error) if is_new_tenant => {
             let outcome =
@@ -190,11 +283,6 @@ async fn open_branch(
             name: options.name.clone(),
             postgres_version: options.postgres_version.map(u32::from),
         };
-        let has_code = |error: &anyhow::Error, code| {
-            error
-                .downcast_ref()
-                .is_some_and(|it: &api::ApiError| it.code == code)
-        };
         match service
             .call_repeatedly(Method::POST, &["tenants"], &request, CREATION_ATTEMPT_COUNT)
             .await
@@ -203,6 +291,8 @@ async fn open_branch(
             Err(error)
                 if has_code(&error, ErrorCode::Forbidden) && request.postgres_version.is_none() => {
             }
+            // A killed import has created it. Only an empty database is replaced.
+            Err(error) if has_code(&error, ErrorCode::AlreadyExists) && options.follow => {}
             Err(error) if has_code(&error, ErrorCode::Unavailable) => {
                 return Err(error.context(format!(
                     "the empty tenant {} may still be created; if it exists later, repeat the import with --database {DEFAULT_DATABASE}",
@@ -212,7 +302,16 @@ async fn open_branch(
             result => return Ok((result?, true)),
         }
     }
-    let branch = options.branch.as_deref().unwrap_or(api::DEFAULT_BRANCH);
-    let path = ["tenants", &options.name, "branches", branch, "url"];
-    Ok((service.get_resource(&path).await?, false))
+    Ok((get_branch(service, options).await?, false))
+}
+
+async fn get_branch(service: &Service, options: &ImportOptions) -> anyhow::Result<api::Branch> {
+    let path = [
+        "tenants",
+        &options.name,
+        "branches",
+        options.get_branch(),
+        "url",
+    ];
+    service.get_resource(&path).await
 }

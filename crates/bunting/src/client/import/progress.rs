@@ -1,5 +1,6 @@
 //! Reports the progress of an import on stderr.
 
+use std::cell::Cell;
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Progress {
     pub bar: ProgressBar,
     /// `None` on a terminal, where the bar is drawn.
-    last_line_at: Option<Instant>,
+    last_line_at: Cell<Option<Instant>>,
 }
 
 impl Progress {
@@ -23,7 +24,7 @@ impl Progress {
         bar.enable_steady_tick(Duration::from_millis(200));
         let progress = Self {
             bar,
-            last_line_at: (!std::io::stderr().is_terminal()).then(Instant::now),
+            last_line_at: (!std::io::stderr().is_terminal()).then(Instant::now).into(),
         };
         progress.print_line(&format!(
             "Copying about {} rows",
@@ -33,7 +34,7 @@ impl Progress {
     }
 
     fn print_line(&self, line: &str) {
-        if self.last_line_at.is_some() {
+        if self.last_line_at.get().is_some() {
             // A panic on a closed pipe would skip the cleanup.
             let _ = writeln!(std::io::stderr(), "{line}");
         }
@@ -44,16 +45,17 @@ impl Progress {
         self.print_line(message);
     }
 
-    pub fn add_rows(&mut self, row_count: u64) {
+    pub fn add_rows(&self, row_count: u64) {
         let position = self.bar.position() + row_count;
         let length = self.bar.length().unwrap_or(0).max(position);
         self.bar.set_length(length);
         self.bar.set_position(position);
         if self
             .last_line_at
+            .get()
             .is_some_and(|time| time.elapsed() >= PROGRESS_LINE_INTERVAL)
         {
-            self.last_line_at = Some(Instant::now());
+            self.last_line_at.set(Some(Instant::now()));
             self.print_line(&format!(
                 "Copied {} of about {} rows",
                 HumanCount(position),

@@ -1,7 +1,7 @@
-//! Gives the target database the source's settings that change the results of queries.
+//! Gives the target database the settings of the source's database and roles.
 
 use super::differences::format_note;
-use super::programs::{run_psql, try_script};
+use super::programs::{query_lines, run_psql, try_script};
 use super::source::Source;
 
 /// `FROM CURRENT` keeps the quoting of a list such as `search_path`.
@@ -13,7 +13,7 @@ const SET_OWNER_SEARCH_PATH: &str = "
 SELECT pg_catalog.format('ALTER ROLE CURRENT_USER IN DATABASE %I SET search_path FROM CURRENT', pg_catalog.current_database())
 FROM pg_catalog.set_config('search_path', :'value', false) \\gexec";
 
-/// Returns notes on the settings that were not copied unchanged.
+/// Copies those that change the results of queries. Returns notes on the ones that were not copied unchanged.
 pub async fn copy_settings(source: &Source, target_url: &str) -> anyhow::Result<Vec<String>> {
     let mut notes = Vec::new();
     for (name, value) in &source.settings {
@@ -30,4 +30,19 @@ pub async fn copy_settings(source: &Source, target_url: &str) -> anyhow::Result<
         ));
     }
     Ok(notes)
+}
+
+/// Copies all others. A timeout among them would apply to any later step. Returns a note on the omitted ones.
+pub async fn copy_stored_settings(
+    source: &Source,
+    target_url: &str,
+) -> anyhow::Result<Option<String>> {
+    let settings = serde_json::to_string(&source.stored_settings)?;
+    let failures = query_lines(
+        target_url,
+        include_str!("settings.sql"),
+        &[("settings", &settings)],
+    )
+    .await?;
+    Ok(format_note("these settings were not copied", &failures))
 }

@@ -25,11 +25,17 @@ const LOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 /// The SQLSTATEs of `lock_not_available` and `deadlock_detected`.
 const LOCK_ERROR_CODES: [&str; 2] = ["55P03", "40P01"];
 
+const LOCK_TABLES: &str = concat!(
+    include_str!("dump_settings.sql"),
+    include_str!("lock_tables.sql")
+);
+
 const READ_CONTENTS: &str = r"\encoding UTF8
 SELECT convert_from(convert(convert_to(json_build_object(
   'has_large_objects', EXISTS (SELECT FROM pg_largeobject_metadata),
   'relations', coalesce(json_object_agg(c.oid, json_build_object(
     'schema_name', nspname, 'name', relname, 'is_configuration', c.oid IN (SELECT unnest(extconfig) FROM pg_extension),
+    'block_count', CASE WHEN relkind = 'r' THEN pg_relation_size(c.oid) / current_setting('block_size')::int ELSE 0 END,
     'columns', ARRAY(
       SELECT attname FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
         AND coalesce(to_json(a) ->> 'attgenerated', '') = '' ORDER BY attnum))), '{}')
@@ -43,7 +49,9 @@ pub struct Relation {
     schema_name: String,
     name: String,
     /// Without the generated ones.
-    columns: Vec<String>,
+    pub columns: Vec<String>,
+    #[serde(default)]
+    pub block_count: u32,
     /// It belongs to an extension.
     pub is_configuration: bool,
 }
@@ -150,17 +158,16 @@ impl Snapshot {
             ("encoding", &source.encoding.text_encoding),
             ("dump_encoding", source.encoding.get_dump_encoding()),
         ];
-        let mut session =
-            match Session::open(&source.url, include_str!("lock_tables.sql"), &variables).await {
-                Err(cause)
-                    if LOCK_ERROR_CODES
-                        .iter()
-                        .any(|it| cause.to_string().contains(it)) =>
-                {
-                    return Err(AttemptError::LockTimeout(cause));
-                }
-                result => result?,
-            };
+        let mut session = match Session::open(&source.url, LOCK_TABLES, &variables).await {
+            Err(cause)
+                if LOCK_ERROR_CODES
+                    .iter()
+                    .any(|it| cause.to_string().contains(it)) =>
+            {
+                return Err(AttemptError::LockTimeout(cause));
+            }
+            result => result?,
+        };
         let snapshot = Self {
             sequence_values: serde_json::from_str(&session.output)?,
             versions: serde_json::from_slice(

@@ -31,7 +31,8 @@ pub struct Source {
     /// `None` if no column or domain has the type `money`.
     money_sample: Option<String>,
     pub settings: BTreeMap<String, String>,
-    omitted_settings: Vec<String>,
+    /// The other settings of the database, and those of its roles, as `settings.sql` reads them.
+    pub stored_settings: Vec<serde_json::Value>,
     /// The distinct `search_path` values of the roles that the owner role replaces, with `"$user"`
     /// resolved. It is empty if `"$user"` keeps its meaning.
     pub owner_search_paths: Vec<String>,
@@ -105,10 +106,6 @@ impl Source {
             (
                 "these members of the source's role owner are not members of the tenant's",
                 &self.owner_members,
-            ),
-            (
-                "these database settings were not copied",
-                &self.omitted_settings,
             ),
             (
                 "these roles were copied without SUPERUSER and BYPASSRLS, so policies apply to them",

@@ -98,7 +98,7 @@ SELECT convert_from(convert(convert_to(json_build_object(
     WHERE parent_name <> 'owner' GROUP BY rolname, parent_name),
   'major_version', current_setting('server_version_num')::int / 10000,
   'locale', (
-    SELECT json_build_object('collation', datcollate, 'character_type', datctype, 'icu_rules', fields ->> 'daticurules',
+    SELECT json_build_object('collation', datcollate, 'character_type', datctype, 'ignores_punctuation', 'a c'::text > 'ab', 'icu_rules', fields ->> 'daticurules',
       CASE fields ->> 'datlocprovider' WHEN 'b' THEN 'builtin_locale' ELSE 'icu_locale' END,
       coalesce(fields ->> 'datlocale', fields ->> 'daticulocale'))
     FROM source, to_json(source) fields),
@@ -126,11 +126,16 @@ SELECT convert_from(convert(convert_to(json_build_object(
   'user_schema_dependents', ARRAY(SELECT identity FROM user_schema_dependents, pg_identify_object(catalog_id, id, 0) ORDER BY 1),
   'has_generated_columns', EXISTS (
     SELECT FROM pg_attribute a WHERE atthasdef AND to_json(a) ->> 'attgenerated' = 's'),
-  'omitted_settings', ARRAY(
-    SELECT split_part(entry, '=', 1) FROM source JOIN pg_db_role_setting ON setdatabase = id, unnest(setconfig) entry
-    WHERE setrole = 0 EXCEPT SELECT name FROM copied_settings
-    -- Creating the extension sets this one.
-    EXCEPT SELECT 'compute_query_id' FROM pg_extension WHERE extname = 'pg_stat_statements' ORDER BY 1),
+  -- A later one overrides an earlier one. A null role is the database, and owner takes those of the roles that it replaces.
+  'stored_settings', ARRAY(
+    SELECT json_build_object('role_name', role_name, 'name', name, 'value', substr(entry, length(name) + 2))
+    FROM pg_db_role_setting, unnest(setconfig) entry, split_part(entry, '=', 1) name, LATERAL (
+      SELECT NULL WHERE setrole = 0 UNION SELECT rolname::text FROM created_roles WHERE id = setrole
+      UNION SELECT 'owner' FROM replaced_roles WHERE role_id = setrole AND NOT rolsuper) roles (role_name)
+    WHERE (setdatabase = (SELECT id FROM source) OR setdatabase = 0 AND setrole <> 0)
+      AND NOT (role_name IS NULL AND name IN (SELECT name FROM copied_settings))
+      AND NOT (role_name IS NOT DISTINCT FROM 'owner' AND name = 'search_path' AND (entry ~* '[$]user' OR setrole = (SELECT oid FROM pg_roles WHERE rolname = current_user)))
+    ORDER BY setdatabase, setrole),
   'estimated_row_count', (
     SELECT coalesce(sum(CASE WHEN reltuples > 0 THEN reltuples::bigint ELSE n_live_tup END), 0)::bigint
     FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid WHERE relkind = 'r'),

@@ -15,7 +15,7 @@ use crate::client::psql::override_environment;
 use crate::output::escape_controls;
 
 /// A tenant can neither drop nor rename it.
-const MAINTENANCE_DATABASE: &str = "postgres";
+pub const MAINTENANCE_DATABASE: &str = "postgres";
 
 /// Prints nothing for a missing database.
 const READ_OWNERSHIP: &str =
@@ -95,9 +95,10 @@ pub struct TargetDatabase {
 }
 
 impl TargetDatabase {
-    pub fn new(branch: &api::Branch, name: &str) -> anyhow::Result<Self> {
-        let id: u32 = rand::random();
-        let staging_name = format!("import_{id:08x}");
+    /// An import with the `staging_id` of a killed one replaces that one's staging database.
+    pub fn new(branch: &api::Branch, name: &str, staging_id: Option<&str>) -> anyhow::Result<Self> {
+        let id = format!("{:08x}", rand::random::<u32>());
+        let staging_name = format!("import_{}", staging_id.unwrap_or(&id));
         let parameters = [
             ("application_name", &*staging_name),
             ("target_session_attrs", "any"),
@@ -106,7 +107,7 @@ impl TargetDatabase {
             branch_url: Url::parse_with_params(&override_environment(&branch.url)?, parameters)?,
             name: name.to_owned(),
             staging_name,
-            replaced_name: format!("replaced_{id:08x}"),
+            replaced_name: format!("replaced_{id}"),
             staging_oid: Vec::new(),
             session: None,
         })
@@ -305,7 +306,7 @@ impl TargetDatabase {
         run_psql(&self.format_url(MAINTENANCE_DATABASE), script, &variables).await
     }
 
-    fn format_url(&self, database: &str) -> String {
+    pub fn format_url(&self, database: &str) -> String {
         let mut url = self.branch_url.clone();
         url.set_path(&format!(
             "/{}",

@@ -1,0 +1,375 @@
+//! `bunting tenant import --follow`, its cut-over, and the guide that uses them.
+
+use std::process::Stdio;
+
+use stock_postgres::StockPostgres;
+use test_cluster::{
+    Branch, Client, TestCluster, connect_client, get_binary_path, get_postgres_program, query_i64,
+    query_rows, query_text, try_connect, wait_until,
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio_postgres::error::SqlState;
+
+use crate::import::expect_refusal;
+
+/// `orders` has several ranges of blocks for the initial copy.
+const SCHEMA: &str = r#"
+CREATE EXTENSION citext;
+CREATE TABLE orders (id bigserial PRIMARY KEY, note char(900), doubled bigint GENERATED ALWAYS AS (id * 2) STORED);
+INSERT INTO orders (note) SELECT n FROM generate_series(1, 50000) n;
+CREATE TABLE "Seats" (name citext PRIMARY KEY, number int UNIQUE, body text, tags text[]);
+INSERT INTO "Seats" SELECT 'é' || n, n, (SELECT string_agg(md5(part::text), '') FROM generate_series(n, 300) part) FROM generate_series(1, 9) n;
+CREATE TABLE tickets (code int PRIMARY KEY, id int GENERATED ALWAYS AS IDENTITY, price money, sold_at timestamptz);
+INSERT INTO tickets (code) SELECT generate_series(1, 9);
+ALTER TABLE tickets ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY all_rows ON tickets USING (true);
+CREATE TABLE events (kind int, details json); ALTER TABLE events REPLICA IDENTITY FULL;
+CREATE TABLE parts (id bigint PRIMARY KEY REFERENCES orders, ratio float8) PARTITION BY HASH (id);
+CREATE TABLE parts_0 PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE parts_1 PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM orders;
+CREATE FUNCTION add_event() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO events VALUES (NEW.id % 5, '{"a": 1}'); RETURN NULL; END$$;
+CREATE TRIGGER add_event AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION add_event();
+CREATE FUNCTION sell() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE n bigint;
+BEGIN
+  INSERT INTO orders (note) VALUES (E'a\\b\n"c"') RETURNING id INTO n;
+  INSERT INTO parts VALUES (n, 1.0 / n);
+  UPDATE "Seats" SET number = -number WHERE number IN (n % 9 + 1, (n + 1) % 9 + 1);
+  UPDATE "Seats" SET number = n % 9 + (n + 1) % 9 + 2 + number, tags = ARRAY[n::text, NULL, '{'] WHERE number < 0;
+  UPDATE "Seats" SET name = 'É' || n WHERE number = n % 30;
+  UPDATE tickets SET price = n, sold_at = now() WHERE code = n % 12;
+  UPDATE events SET details = to_json(n % 2) WHERE ctid = (SELECT min(ctid) FROM events WHERE kind = n % 5);
+  DELETE FROM events WHERE ctid = (SELECT max(ctid) FROM events WHERE kind = n % 15);
+  DELETE FROM parts WHERE id = n - 7 AND n % 2 = 0;
+  RETURN n;
+END$$"#;
+
+const READ_DIGEST: &str = r#"SET TimeZone = UTC; SELECT md5(convert_to(string_agg(contents, '' ORDER BY contents COLLATE "C"), 'UTF8')) FROM (
+  SELECT md5(t::text) FROM orders t UNION ALL SELECT t::text FROM "Seats" t UNION ALL SELECT t::text FROM tickets t
+  UNION ALL SELECT t::text FROM events t UNION ALL SELECT t::text FROM parts t) rows (contents)"#;
+
+const COUNT_IMPORT_OBJECTS: &str =
+    "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)";
+
+/// Returns a server, and the URL of its database's owner, who is no superuser.
+fn start_source(settings: &str, schema: &str) -> (StockPostgres, String) {
+    let server = StockPostgres::initialize(settings);
+    server.start();
+    server.run_sql(&format!(
+        "CREATE ROLE shop LOGIN REPLICATION BYPASSRLS; CREATE DATABASE shop OWNER shop ENCODING LATIN1 TEMPLATE template0;
+         \\c shop shop\n\\encoding UTF8\n{schema}"
+    ));
+    let host = server.get_socket_directory().display().to_string();
+    (
+        server,
+        format!("postgresql://shop@{}/shop", host.replace('/', "%2F")),
+    )
+}
+
+fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
+    [
+        "tenant",
+        "import",
+        "shop",
+        "--from",
+        url,
+        "--skip-unsupported",
+        mode,
+    ]
+}
+
+/// Returns once the process has printed a line that starts with `expected`.
+async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
+    let mut command = cluster.build_command();
+    command
+        .args(list_arguments(url, "--follow"))
+        .stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    loop {
+        let line = lines
+            .next_line()
+            .await
+            .unwrap()
+            .expect("the import has ended");
+        eprintln!("{line}");
+        if line.starts_with(expected) {
+            break;
+        }
+    }
+    tokio::spawn(async move {
+        while let Ok(Some(line)) = lines.next_line().await {
+            eprintln!("{line}");
+        }
+    });
+    child
+}
+
+async fn get_main(cluster: &TestCluster) -> Branch {
+    let shown = cluster.run_command(&["branch", "show", "shop", "main"]);
+    shown.await.into()
+}
+
+/// Returns the last acknowledged order, once the source refuses writes.
+async fn sell_until_refusal(url: String) -> i64 {
+    let mut last_id = 0;
+    loop {
+        if let Ok(client) = try_connect(&url).await {
+            last_id = loop {
+                match client.query_one("SELECT sell()", &[]).await {
+                    Ok(row) => last_id = row.get(0),
+                    Err(error) if error.code() == Some(&SqlState::READ_ONLY_SQL_TRANSACTION) => {
+                        return last_id;
+                    }
+                    Err(_) => break last_id,
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+            };
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
+async fn wait_for_later_order(main: &Branch, source: &Client) {
+    let query = "SELECT max(id) FROM orders";
+    let (id, client) = (
+        query_i64(source, query).await,
+        main.wait_for_connection().await,
+    );
+    wait_until("a later order is applied", async || {
+        query_i64(&client, query).await > id
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_through_crashes_and_cuts_over_under_load() {
+    let (server, url) = start_source("wal_level = logical", SCHEMA);
+    let cluster = TestCluster::start().await;
+    let seller = tokio::spawn(sell_until_refusal(url.clone()));
+    for stage in ["Building indexes", "Following"] {
+        start_follower(&cluster, &url, stage)
+            .await
+            .kill()
+            .await
+            .unwrap();
+    }
+    let mut follower = start_follower(&cluster, &url, "Following").await;
+    let main = get_main(&cluster).await;
+    let refusal = main
+        .connect_client()
+        .await
+        .batch_execute("DELETE FROM events")
+        .await;
+    assert_eq!(
+        refusal.unwrap_err().code(),
+        Some(&SqlState::READ_ONLY_SQL_TRANSACTION)
+    );
+    cluster
+        .run_command(&["compute", "restart", "shop", "main", "--kill"])
+        .await;
+    wait_for_later_order(&main, &connect_client(&url).await).await;
+    stock_postgres::run_command(
+        server
+            .build_command("pg_ctl")
+            .args(["stop", "--mode=immediate"]),
+    );
+    server.start();
+    let source = connect_client(&url).await;
+    query_rows(
+        &source,
+        "TRUNCATE parts; INSERT INTO parts SELECT generate_series(1, 20000)",
+    )
+    .await;
+    wait_for_later_order(&main, &source).await;
+
+    cluster.create_branch(&main, "copy").await;
+    let arguments = [&list_arguments(&url, "--follow")[..], &["--branch=copy"]].concat();
+    assert!(
+        cluster
+            .expect_failure(&arguments)
+            .await
+            .get_message()
+            .contains("is a copy")
+    );
+
+    let result = cluster
+        .run_command(&list_arguments(&url, "--cut-over"))
+        .await;
+    assert!(
+        result["cut_over"]["compared_row_count"].as_u64() > Some(70_000),
+        "{result}"
+    );
+    assert!(follower.wait().await.unwrap().success());
+    let (last_id, client) = (seller.await.unwrap(), main.connect_client().await);
+    assert_eq!(
+        query_i64(&client, "SELECT max(id) FROM orders").await,
+        last_id
+    );
+    assert_eq!(
+        query_text(&client, READ_DIGEST).await,
+        query_text(&source, READ_DIGEST).await
+    );
+    assert!(query_i64(&client, "SELECT sell()").await > last_id);
+    assert!(query_i64(&client, "TABLE totals").await > 50_000);
+    let query = "SELECT (relforcerowsecurity, to_regnamespace('bunting_import')) FROM pg_class WHERE relname = 'tickets'";
+    assert_eq!(query_text(&client, query).await, "(t,)");
+    assert_eq!(query_i64(&source, COUNT_IMPORT_OBJECTS).await, 0);
+    let query = "SELECT count(*) FROM pg_database WHERE datname ~ '^import_'";
+    assert_eq!(query_i64(&client, query).await, 0);
+
+    cluster
+        .run_command(&list_arguments(&url, "--abandon"))
+        .await;
+    assert!(query_i64(&source, "SELECT sell()").await > last_id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_what_it_would_break_or_miss_and_leaves_nothing_in_the_source() {
+    let (server, url) = start_source("", "CREATE TABLE items AS SELECT 1 AS id, 1 AS amount");
+    let cluster = TestCluster::start().await;
+    let arguments = ["--from", &url, "--follow"];
+    expect_refusal(&cluster, &arguments, &["wal_level"]).await;
+    server.stop();
+    server.add_settings("wal_level = logical");
+    server.start();
+    let source = connect_client(&url).await;
+    for (change, expected) in [
+        ("", "public.items: a publication would make their updates"),
+        (
+            "ALTER TABLE items ADD PRIMARY KEY (id), SET UNLOGGED",
+            "the changes of public.items",
+        ),
+        (
+            "ALTER TABLE items SET LOGGED; SELECT lo_create(9000)",
+            "the changes of large objects",
+        ),
+        // This one follows the slot's creation.
+        (
+            "SELECT lo_unlink(9000); CREATE TABLE wide (name text PRIMARY KEY, grantee regrole); INSERT INTO wide VALUES ('a', 'postgres')",
+            "does not exist",
+        ),
+    ] {
+        query_rows(&source, change).await;
+        expect_refusal(&cluster, &arguments, &[expected]).await;
+        assert_eq!(query_i64(&source, COUNT_IMPORT_OBJECTS).await, 0);
+    }
+    query_rows(&source, "DROP TABLE wide").await;
+
+    let mut follower = start_follower(&cluster, &url, "Following").await;
+    let (target, writer) = (
+        get_main(&cluster).await.connect_client().await,
+        connect_client(&url).await,
+    );
+    for (client, change, expected, reversal) in [
+        (
+            &source,
+            "CREATE TABLE later ()",
+            "CREATE TABLE public.later",
+            "DROP TABLE later",
+        ),
+        (
+            &target,
+            "SET default_transaction_read_only = off; COMMIT; UPDATE items SET amount = 2",
+            "tables differ: public.items",
+            "UPDATE items SET amount = 1",
+        ),
+    ] {
+        query_rows(client, change).await;
+        expect_refusal(
+            &cluster,
+            &["--from", &url, "--cut-over"],
+            &["nothing was switched", expected],
+        )
+        .await;
+        query_rows(client, reversal).await;
+    }
+    query_rows(
+        &writer,
+        "ALTER TABLE items ADD note text; UPDATE items SET note = 'a'",
+    )
+    .await;
+    assert!(!follower.wait().await.unwrap().success());
+    cluster.run_command(&["tenant", "delete", "shop"]).await;
+    cluster
+        .run_command(&list_arguments(&url, "--abandon"))
+        .await;
+    let query = format!(
+        "{COUNT_IMPORT_OBJECTS} + (SELECT count(*) FROM pg_namespace WHERE nspname ~ '^bunting')"
+    );
+    assert_eq!(query_i64(&source, &query).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
+    let schema = "CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders SELECT FROM generate_series(1, 100)";
+    let (server, url) = start_source(
+        "wal_level = logical\nmax_logical_replication_workers = 4",
+        schema,
+    );
+    server.run_sql("CREATE DATABASE next");
+    let next_url = url.replace("shop@", "postgres@").replace("/shop", "/next");
+    let cluster = TestCluster::start().await;
+    let blocks = include_str!("../../../../docs/moving.md")
+        .split("```sh")
+        .skip(1);
+    let script: String = blocks
+        .map(|block| block.split("```").next().unwrap())
+        .collect();
+    let programs = [get_binary_path(), get_postgres_program("psql")];
+    let directories = programs.map(|path| path.parent().unwrap().display().to_string());
+    let (mut shell, template) = (Command::new("bash"), cluster.build_command());
+    for (name, value) in template.as_std().get_envs() {
+        match value {
+            Some(value) => shell.env(name, value),
+            None => shell.env_remove(name),
+        };
+    }
+    shell.env(
+        "PATH",
+        format!(
+            "{}:{}",
+            directories.join(":"),
+            std::env::var("PATH").unwrap()
+        ),
+    );
+    shell.envs([("OLD_URL", &url), ("NEXT_URL", &next_url)]);
+    shell
+        .args(["-exo", "pipefail", "-c", &script])
+        .kill_on_drop(true);
+    let status = shell
+        .current_dir(cluster.get_scratch_directory())
+        .status()
+        .await;
+    assert!(status.unwrap().success());
+    let insertion = "INSERT INTO orders DEFAULT VALUES RETURNING id";
+    let next = connect_client(&next_url).await;
+    assert!(query_i64(&next, insertion).await > 100);
+    assert_eq!(query_i64(&next, "SELECT count(*) FROM orders").await, 101);
+
+    let main = get_main(&cluster).await;
+    let arguments = ["tenant", "import", "second", "--from", &main.url];
+    let mut command = cluster.build_command();
+    let mut follower = command.args(arguments).arg("--follow").spawn().unwrap();
+    let (client, mut last_id) = (main.connect_client().await, 0);
+    let cut_over = [&arguments[..], &["--cut-over"]].concat();
+    let mut second = None;
+    wait_until("the cut-over succeeds", async || {
+        assert!(follower.try_wait().unwrap().is_none());
+        last_id = query_i64(&client, insertion).await;
+        match cluster.try_run(&cut_over).await {
+            Err(failure) => assert_eq!(failure.get_code(), "not_found", "{failure:?}"),
+            Ok(branch) => second = Some(Branch::from(branch)),
+        }
+        second.is_some()
+    })
+    .await;
+    let copy = second.unwrap().connect_client().await;
+    assert_eq!(
+        query_i64(&copy, "SELECT max(id) FROM orders").await,
+        last_id
+    );
+    assert!(query_i64(&copy, insertion).await > last_id);
+    assert!(client.batch_execute(insertion).await.is_err());
+}

@@ -1,0 +1,75 @@
+//! Keeps an imported database equal to its source, and switches the writers from one to the other.
+//!
+//! It runs on the user's machine, reads a `pgoutput` slot, and applies the net effect of many transactions at
+//! a time. Every call blocks.
+//!
+//! **Invariant:** the target holds exactly the source's transactions that commit before the position in its
+//! progress row, and the source learns of a position only after that row has committed.
+
+mod applier;
+mod changes;
+mod comparison;
+mod connection;
+mod cut_over;
+mod library;
+pub mod messages;
+mod progress;
+mod source;
+mod statements;
+mod stream;
+mod tables;
+mod write_guard;
+
+pub use applier::follow_source;
+pub use connection::Endpoint;
+pub use cut_over::{CutOver, abandon_import, cut_over};
+pub use progress::has_progress;
+pub use source::{Preparation, check_source, remove_source_objects};
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Begins the name of each object that an import creates in its source.
+pub const NAME_PREFIX: &str = "bunting_import_";
+
+/// Prints the position of the current transaction's snapshot, for [`Preparation::install_progress`].
+pub const READ_SNAPSHOT_POSITION: &str = "SELECT pg_catalog.concat_ws(' ', pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_wal_insert_lsn())";
+
+pub struct Import {
+    /// The name of the source's slot, publication, schema and triggers. It needs no quotes.
+    pub name: String,
+    pub source: Endpoint,
+    /// Returns the output of `pg_dump --schema-only` without the schema `name`.
+    pub dump_schema: Box<dyn Fn() -> anyhow::Result<String> + Send + Sync>,
+    pub report_progress: Box<dyn Fn(&str) + Send + Sync>,
+    pub is_cancelled: AtomicBool,
+}
+
+/// A database of a branch.
+#[derive(Clone)]
+pub struct Target {
+    pub endpoint: Endpoint,
+    pub branch_id: String,
+}
+
+impl Import {
+    fn check_cancellation(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.is_cancelled.load(Relaxed), "interrupted");
+        Ok(())
+    }
+
+    /// Repeats `attempt` until it returns a value.
+    fn poll_until<T>(
+        &self,
+        mut attempt: impl FnMut() -> anyhow::Result<Option<T>>,
+    ) -> anyhow::Result<T> {
+        let mut delay = std::time::Duration::from_millis(2);
+        loop {
+            if let Some(value) = attempt()? {
+                return Ok(value);
+            }
+            self.check_cancellation()?;
+            std::thread::sleep(delay);
+            delay = (delay * 2).min(std::time::Duration::from_millis(100));
+        }
+    }
+}
