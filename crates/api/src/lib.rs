@@ -1,5 +1,6 @@
 //! The JSON bodies of the REST API, which the controller serves and the CLI prints.
 
+mod backup;
 mod branch;
 mod error;
 mod history;
@@ -12,6 +13,7 @@ mod row_history;
 mod tenant;
 pub mod time;
 
+pub use backup::*;
 pub use branch::*;
 pub use error::{ApiError, ErrorBody, get_http_status};
 pub use history::*;

@@ -67,7 +67,15 @@ pub async fn start_cluster(options: UpOptions, output: Output) -> anyhow::Result
     let launcher = Launcher::from_current_process()?;
     let directory = &options.directory.data_directory;
     let cluster = launcher.start_cluster(directory, &options.cluster).await?;
-    if ![cluster.get_options(), &ClusterOptions::default()].contains(&&options.cluster) {
+    let remove_backup = |options: &ClusterOptions| ClusterOptions {
+        backup: false,
+        ..options.clone()
+    };
+    let accepted = [
+        remove_backup(cluster.get_options()),
+        ClusterOptions::default(),
+    ];
+    if !accepted.contains(&remove_backup(&options.cluster)) {
         eprintln!(
             "{} exists, so it resumes with its stored options",
             directory.display()

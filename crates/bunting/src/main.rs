@@ -51,6 +51,8 @@ enum Command {
     Controller(controller::Options),
     /// Run a proxy, which routes PostgreSQL connections to computes
     Proxy(proxy::Options),
+    /// Run a backup node, which copies the cluster's objects to a second bucket
+    BackupNode(backup::Options),
     /// Run one undo or comparison for a compute host
     #[command(name = undo_worker::WORKER_COMMAND, hide = true)]
     UndoWorker,
@@ -136,6 +138,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::ComputeHost(options) => compute_host::run_node(options).await,
         Command::Controller(options) => controller::run_node(options).await,
         Command::Proxy(options) => proxy::run_node(options).await,
+        Command::BackupNode(options) => backup::run_node(options).await,
         Command::UndoWorker => undo_worker::run_process().await,
         Command::Bench(options) => {
             let report = bench::run_benchmark(options).await?;

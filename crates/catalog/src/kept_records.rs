@@ -101,7 +101,8 @@ impl Catalog {
         }
     }
 
-    fn decode_tenant(&self, key: &str, bytes: &[u8]) -> Option<Arc<TenantRecord>> {
+    /// Returns `None` for a tombstone, or any other object.
+    pub fn decode_tenant(&self, key: &str, bytes: &[u8]) -> Option<Arc<TenantRecord>> {
         match Entry::decode(key, bytes, &self.format) {
             Ok(Entry::Tenant(record)) => Some(record),
             _ => None,

@@ -7,6 +7,7 @@
 mod activity;
 mod archive_ends;
 mod archived_positions;
+mod backup_status;
 mod balancing;
 mod branches;
 #[allow(dead_code)]
@@ -208,6 +209,8 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         );
         tasks::spawn_critical_loop("shedding", shedding::shed_computes(controller.clone()));
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
+        let lag_gauge = backup_status::update_lag_gauge(controller.node.clone());
+        tasks::spawn_critical_loop("the backup's lag", lag_gauge);
         tasks::spawn_critical_loop("the scrubber", scrub::scrub_store(controller.clone()));
         tasks::spawn_critical_loop("parking", parking::park_idle_logs(controller.clone()));
         tasks::spawn_critical_loop(

@@ -26,6 +26,7 @@ mod key_ranges;
 mod manifest;
 mod materializer;
 mod memtable;
+mod named_objects;
 mod options;
 mod point_read;
 mod readahead;
@@ -49,6 +50,7 @@ pub use error::{Error, Result};
 pub use horizon::HorizonStep;
 pub use manifest::Checkpoint;
 pub use materializer::{Delta, Materializer};
+pub use named_objects::{NamedRun, ShardRoot};
 pub use options::{Geometry, StoreOptions};
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing;

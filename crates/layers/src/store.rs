@@ -169,6 +169,21 @@ impl Store {
         Branch::open(self.shared.clone(), options)
     }
 
+    /// Reads all of `run` from the object store, and checks it against its digest.
+    pub async fn verify_named_run(
+        &self,
+        branch: BranchKey,
+        run: &crate::NamedRun,
+    ) -> crate::Result<()> {
+        let reader = crate::run::RunReader {
+            cache: self.shared.cache.clone(),
+            branch,
+            run: run.0.clone(),
+            staged: None,
+        };
+        crate::compaction::verify_run(&self.shared, reader).await
+    }
+
     /// Drops the runs that were stored at or after `since`, or without it all, as far as they lie above
     /// `horizon`, and all that follow them. Fences every handle of the branch. The log from `horizon`
     /// must be kept until a handle of a later assignment has taken over.

@@ -56,6 +56,10 @@ pub struct ClusterOptions {
     /// BUNTING_S3_SECRET_ACCESS_KEY, and optionally BUNTING_S3_BUCKET and BUNTING_S3_REGION
     #[arg(long, value_name = "URL", conflicts_with = "object_stores")]
     pub s3_endpoint: Option<String>,
+    /// Also start a backup node, and a second local object store for it. An existing cluster gets them too
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub backup: bool,
 }
 
 /// Stores paths as one string, which may be null.
@@ -92,6 +96,9 @@ pub enum Role {
     LogNode,
     PageNode,
     ComputeHost,
+    #[value(skip)]
+    BackupStore,
+    BackupNode,
 }
 
 impl Role {
@@ -100,16 +107,24 @@ impl Role {
         match self {
             Self::Proxy => "proxy",
             Self::Controller => "controller",
-            Self::ObjectStore => "object-store",
+            Self::ObjectStore | Self::BackupStore => "object-store",
             Self::LogNode => "log-node",
             Self::PageNode => "page-node",
             Self::ComputeHost => "compute-host",
+            Self::BackupNode => "backup-node",
         }
+    }
+
+    pub fn is_store(self) -> bool {
+        matches!(self, Self::ObjectStore | Self::BackupStore)
     }
 
     fn format_node_name(self, number: usize) -> String {
         match self {
             Self::ObjectStore if number == 1 => "object-store".to_owned(),
+            Self::BackupStore if number == 1 => "backup-store".to_owned(),
+            Self::BackupStore => format!("backup-store-{number}"),
+            Self::BackupNode => format!("backup-{number}"),
             Self::LogNode => format!("log-{number}"),
             Self::PageNode => format!("page-{number}"),
             Self::ComputeHost => format!("compute-{number}"),
@@ -121,8 +136,8 @@ impl Role {
     /// for other nodes and one for metrics.
     fn get_port_count(self) -> u16 {
         match self {
-            Self::ObjectStore => 1,
-            Self::LogNode | Self::PageNode | Self::ComputeHost => 2,
+            Self::ObjectStore | Self::BackupStore => 1,
+            Self::LogNode | Self::PageNode | Self::ComputeHost | Self::BackupNode => 2,
             Self::Proxy | Self::Controller => 3,
         }
     }
@@ -209,7 +224,23 @@ impl Configuration {
                 configuration.add_node(role)?;
             }
         }
+        if configuration.options.backup {
+            configuration.add_backup_node()?;
+        }
         Ok(configuration)
+    }
+
+    /// Returns the new nodes. The first call also adds as many stores as the primary has partitions.
+    pub fn add_backup_node(&mut self) -> Result<Vec<NodeConfiguration>, Error> {
+        self.options.backup = true;
+        let stores = self.find_nodes(Role::BackupStore).count()..self.object_store.endpoints.len();
+        let roles = stores.map(|_| Role::BackupStore).chain([Role::BackupNode]);
+        roles.map(|role| self.add_node(role)).collect()
+    }
+
+    pub fn list_backup_endpoints(&self) -> Vec<String> {
+        let stores = self.find_nodes(Role::BackupStore);
+        Vec::from_iter(stores.map(|node| format!("http://{}", node.get_client_address())))
     }
 
     pub fn parse(content: &[u8]) -> anyhow::Result<Self> {

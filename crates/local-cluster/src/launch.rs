@@ -77,7 +77,12 @@ impl Launcher {
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let _lock = lock_directory(directory)?;
         if directory.join(CONFIGURATION_FILE).try_exists()? {
-            let cluster = LocalCluster::open(directory)?;
+            let mut cluster = LocalCluster::open(directory)?;
+            if options.backup && !cluster.get_options().backup {
+                let nodes = cluster.configuration.add_backup_node()?;
+                check_ports(&nodes, "stop the program that holds it")?;
+                cluster.save_configuration()?;
+            }
             self.start_missing_nodes(&cluster).await?;
             return Ok(cluster);
         }
@@ -150,11 +155,14 @@ impl Launcher {
         LocalCluster::open(directory)?;
         let _lock = lock_directory(directory)?;
         let mut cluster = LocalCluster::open(directory)?;
-        let nodes = [cluster.configuration.add_node(role)?];
+        let nodes = match role {
+            Role::BackupNode => cluster.configuration.add_backup_node()?,
+            _ => vec![cluster.configuration.add_node(role)?],
+        };
         check_ports(&nodes, "stop the program that holds it")?;
         cluster.save_configuration()?;
         self.start_nodes(&cluster, &nodes, false).await?;
-        Ok(nodes[0].name.clone())
+        Ok(nodes[nodes.len() - 1].name.clone())
     }
 
     async fn start_nodes(
@@ -168,12 +176,13 @@ impl Launcher {
         let start = async {
             // Controllers start last, so that the first thing they see is a complete cluster.
             let phases: [&[Role]; 3] = [
-                &[Role::ObjectStore],
+                &[Role::ObjectStore, Role::BackupStore],
                 &[
                     Role::LogNode,
                     Role::PageNode,
                     Role::ComputeHost,
                     Role::Proxy,
+                    Role::BackupNode,
                 ],
                 &[Role::Controller],
             ];
@@ -263,7 +272,7 @@ impl Launcher {
             .env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id)
             .env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key)
             .arg(node.role.get_name());
-        if node.role == Role::ObjectStore {
+        if node.role.is_store() {
             command.arg("serve");
         } else {
             command.args(["--name", &node.name, "--zone", &node.zone]);
@@ -298,7 +307,27 @@ fn add_role_arguments(
                 command.arg(format!("--proxy-address={}", proxy.get_client_address()));
             }
         }
-        Role::ObjectStore | Role::LogNode | Role::PageNode | Role::ComputeHost => {}
+        Role::BackupNode => {
+            let store = &configuration.object_store;
+            command
+                .env_remove("BUNTING_BACKUP_S3_BUCKET")
+                .env_remove("BUNTING_BACKUP_S3_REGION")
+                .env_remove("BUNTING_BACKUP_S3_CREDENTIALS_COMMAND")
+                .env(
+                    "BUNTING_BACKUP_S3_ENDPOINT",
+                    configuration.list_backup_endpoints().join(","),
+                )
+                .env("BUNTING_BACKUP_S3_ACCESS_KEY_ID", &store.access_key_id)
+                .env(
+                    "BUNTING_BACKUP_S3_SECRET_ACCESS_KEY",
+                    &store.secret_access_key,
+                );
+        }
+        Role::ObjectStore
+        | Role::BackupStore
+        | Role::LogNode
+        | Role::PageNode
+        | Role::ComputeHost => {}
     }
     if !configuration.options.pg_config.is_empty() {
         let paths = pg_installation::format_path_list(&configuration.options.pg_config);

@@ -182,6 +182,14 @@ impl LocalCluster {
         }
     }
 
+    /// Has no endpoint if the cluster has no backup.
+    pub fn get_backup_store_options(&self) -> ObjectStoreOptions {
+        ObjectStoreOptions {
+            endpoints: self.configuration.list_backup_endpoints(),
+            ..self.get_object_store_options()
+        }
+    }
+
     pub fn connect_object_store_admin(&self) -> anyhow::Result<local_s3::AdminClient> {
         if self.configuration.find_nodes(Role::ObjectStore).count() == 0 {
             let message = "this cluster uses an external object store".to_owned();

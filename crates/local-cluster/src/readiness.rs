@@ -49,7 +49,7 @@ impl<'a> Waiter<'a> {
         let health_url = format!("http://{}/health", node.get_metrics_address());
         self.poll_nodes(&[node], || self.probe_url(&health_url))
             .await?;
-        if !is_whole_cluster || node.role == Role::ObjectStore {
+        if !is_whole_cluster || node.role.is_store() {
             return Ok(());
         }
         if node.role == Role::Controller {

@@ -11,8 +11,8 @@ use crate::{LocalCluster, ProcessId, Role, Signal, find_descendants, lock_direct
 const STOP_ORDER: [&[Role]; 4] = [
     &[Role::Proxy, Role::Controller],
     &[Role::ComputeHost],
-    &[Role::PageNode, Role::LogNode],
-    &[Role::ObjectStore],
+    &[Role::PageNode, Role::LogNode, Role::BackupNode],
+    &[Role::ObjectStore, Role::BackupStore],
 ];
 const GRACEFUL_STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A compute host of an earlier release waits for the upload of unlogged tables.

@@ -24,7 +24,7 @@ const ID_ONLY_FORMAT: Format = Format {
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct StoreId(u64);
+pub struct StoreId(pub u64);
 
 /// Neither version ever falls, so the greatest value of all partitions is the current one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Commands that call the REST API. Each makes one call and prints its result.
 
+mod backup;
 mod branches;
 mod diff;
 mod history;
@@ -59,6 +60,8 @@ pub enum Command {
     Scrub(Call<Group<integrity::ScrubCommand>>),
     /// Rebuild a tenant's layers from its log, after a faulty release. Ends its sessions
     Reingest(Call<integrity::ReingestOptions>),
+    /// Show the state of the backup
+    Backup(Call<Group<backup::BackupCommand>>),
     /// Show or set how far back a restore reaches
     Retention(Call<Group<retention::RetentionCommand>>),
 }
@@ -89,6 +92,7 @@ pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()>
         Command::Verify(call) => call.run_command(output, tenants::verify_tenant).await,
         Command::Scrub(call) => call.run_command(output, integrity::run_scrub_command).await,
         Command::Reingest(call) => call.run_command(output, integrity::reingest_tenant).await,
+        Command::Backup(call) => call.run_command(output, backup::run_backup_command).await,
         Command::Retention(call) => {
             call.run_command(output, retention::run_retention_command)
                 .await

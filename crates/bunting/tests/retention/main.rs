@@ -5,6 +5,7 @@
 
 mod aborted_log;
 mod archive;
+mod backup;
 mod branch_points;
 mod clock;
 mod damage;

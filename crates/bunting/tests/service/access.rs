@@ -12,7 +12,8 @@ use test_cluster::{TestCluster, get_current_time, try_connect};
 use crate::branch_access::{assert_password_is_refused, rotate_passwords};
 use crate::rest_api::send_request;
 
-const OPERATOR_ONLY_OPERATIONS: [&str; 10] = [
+const OPERATOR_ONLY_OPERATIONS: [&str; 11] = [
+    "show_backup",
     "show_scrub",
     "hold_cleanup",
     "release_cleanup",

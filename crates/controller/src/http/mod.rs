@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod backup;
 mod branches;
 mod console;
 mod diff;
@@ -109,6 +110,7 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
         .merge(protection::build_routes())
         .merge(upgrade::build_routes())
         .merge(reports::build_routes())
+        .merge(backup::build_routes())
         .merge(retention::build_routes())
         .route_layer(middleware::map_request_with_state(
             controller.clone(),

@@ -1,0 +1,120 @@
+//! Runs each requested copy in one task at a time, and repeats it until it succeeds.
+
+use crate::Backup;
+use parking_lot::Mutex;
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::Semaphore;
+use types::{BranchKey, TenantId};
+
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Job {
+    /// With its object key.
+    Record(String),
+    Log(BranchKey),
+    Layers(TenantId),
+}
+
+/// The primary does not have all that the job needs yet. That is no failure.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NotReady(pub String);
+
+#[derive(Clone, Copy, Default)]
+struct JobState {
+    /// A request has arrived since the attempt began.
+    is_requested: bool,
+    /// The backup is not known to be complete until an attempt after that request succeeds.
+    is_required: bool,
+}
+
+pub struct Jobs {
+    pending: Mutex<HashMap<Job, JobState>>,
+    record_permits: Semaphore,
+    log_permits: Semaphore,
+    layer_permits: Semaphore,
+}
+
+impl Default for Jobs {
+    fn default() -> Self {
+        Self {
+            pending: Mutex::default(),
+            record_permits: Semaphore::new(512),
+            log_permits: Semaphore::new(512),
+            layer_permits: Semaphore::new(64),
+        }
+    }
+}
+
+impl Jobs {
+    pub fn has_required_job(&self) -> bool {
+        self.pending.lock().values().any(|state| state.is_required)
+    }
+
+    pub fn has_record_job(&self) -> bool {
+        let pending = self.pending.lock();
+        pending.keys().any(|job| matches!(job, Job::Record(_)))
+    }
+}
+
+impl Backup {
+    pub fn request_job(self: &Arc<Self>, job: Job, is_required: bool) {
+        let mut pending = self.jobs.pending.lock();
+        let entry = pending.entry(job.clone());
+        if let Entry::Vacant(_) = entry {
+            tasks::spawn_critical_task("a copy to the backup", self.clone().run_job(job));
+        }
+        let state = entry.or_default();
+        state.is_requested = true;
+        state.is_required |= is_required;
+    }
+
+    async fn run_job(self: Arc<Self>, job: Job) {
+        let (jobs, mut retry_delay) = (&self.jobs, RETRY_DELAY_MIN);
+        let permits = match job {
+            Job::Record(_) => &jobs.record_permits,
+            Job::Log(_) => &jobs.log_permits,
+            Job::Layers(_) => &jobs.layer_permits,
+        };
+        loop {
+            let permit = permits.acquire().await;
+            let was_required = jobs.pending.lock().get_mut(&job).is_some_and(|state| {
+                state.is_requested = false;
+                state.is_required
+            });
+            let slots = *self.slots.lock();
+            let result = match &job {
+                Job::Record(key) => self.copy_record(key).await,
+                Job::Log(key) => self.copy_pending_log(*key).await,
+                Job::Layers(id) => self.copy_changed_layers(*id).await,
+            };
+            drop(permit);
+            if let Err(error) = result {
+                if !error.is::<NotReady>() || retry_delay == RETRY_DELAY_MAX {
+                    crate::report_failure(format_args!("copy {job:?}"), &error);
+                }
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = RETRY_DELAY_MAX.min(retry_delay * 2);
+                continue;
+            }
+            retry_delay = RETRY_DELAY_MIN;
+            let has_same_slots = slots == *self.slots.lock();
+            let mut pending = jobs.pending.lock();
+            match pending.get_mut(&job) {
+                Some(state) if state.is_requested => {
+                    state.is_required &= !(was_required && has_same_slots);
+                }
+                _ => {
+                    pending.remove(&job);
+                    return;
+                }
+            }
+        }
+    }
+}

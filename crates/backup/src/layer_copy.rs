@@ -1,0 +1,238 @@
+//! Copies a tenant's manifests, each after the objects that it names.
+//!
+//! The primary deletes a replaced run within seconds, so an attempt can fail. The next one keeps the
+//! verified runs, and so has less to copy.
+
+use crate::{Backup, jobs::NotReady, log_copy::Log, order, record_copy::Tenant};
+use anyhow::{Context, bail, ensure};
+use catalog::TenantRecord;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use layers::{NamedRun, RunId, ShardRoot};
+use object_client::{CasOutcome, Object, ObjectClient};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio_util::task::AbortOnDropHandle;
+use types::{BranchKey, Lsn, ShardId, TenantId};
+
+const CONCURRENT_RUNS_MAX: usize = 16;
+const CONCURRENT_OBJECTS_MAX: usize = 16;
+/// Layers can be ahead of the archive by one archive interval.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct StoredRoot {
+    pub shard: ShardId,
+    pub root: ShardRoot,
+    pub object: Object,
+}
+
+/// By object key.
+pub type Roots = BTreeMap<String, StoredRoot>;
+
+/// What the backup has of one tenant.
+#[derive(Default)]
+pub struct LayerState {
+    /// The verified runs that no manifest names yet.
+    pub copied_runs: HashSet<(BranchKey, RunId)>,
+    /// By object key, the runs of segments.
+    pub segments: HashMap<String, Vec<RunId>>,
+}
+
+pub fn parse_shard(manifest_key: &str) -> Option<ShardId> {
+    let (index, count) = manifest_key.rsplit('/').next()?.split_once("of")?;
+    let (index, count) = (index.parse().ok()?, count.parse().ok()?);
+    (index < count).then_some(ShardId { index, count })
+}
+
+pub async fn read_roots(objects: &ObjectClient, branch: BranchKey) -> anyhow::Result<Roots> {
+    let listing = objects.list_objects(&format!("manifests/{branch}")).await?;
+    let keys = listing.into_iter().map(|info| info.key);
+    let reads = keys.filter_map(|key| Some((parse_shard(&key)?, key)));
+    let reads = reads.map(async |(shard, key)| {
+        let object = objects.get_object(&key).await?;
+        let object = object.ok_or_else(|| NotReady(format!("{key} was deleted")))?;
+        let root = ShardRoot::decode(&object.bytes).with_context(|| key.clone())?;
+        anyhow::Ok((
+            key,
+            StoredRoot {
+                shard,
+                root,
+                object,
+            },
+        ))
+    });
+    Ok(try_join_all(reads).await?.into_iter().collect())
+}
+
+pub fn find_covered_lsn(roots: &Roots) -> Option<Lsn> {
+    let shards = roots
+        .values()
+        .map(|it| (it.shard, it.root.get_durable_lsn()));
+    order::find_covered_lsn(&Vec::from_iter(shards))
+}
+
+impl Backup {
+    pub async fn copy_changed_layers(self: &Arc<Self>, id: TenantId) -> anyhow::Result<()> {
+        let tenant = self.tenants.lock().get(&id).cloned();
+        match tenant {
+            Some(tenant) if self.slots.lock().contains_tenant(id) => {
+                let record = tenant.record.lock().clone();
+                self.copy_layers(&tenant, &record).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn copy_layers(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        record: &TenantRecord,
+    ) -> anyhow::Result<()> {
+        let mut state = tenant.layers.lock().await;
+        let mut branches = Vec::from_iter(order::iter_needed_branches(record));
+        // Parents come first.
+        branches.sort_by_key(|branch| branch.created_at);
+        for branch in branches {
+            let key = record.get_key(branch);
+            let log = self.open_log(key, branch).await?;
+            self.copy_branch(key, &log, &mut state).await?;
+        }
+        state.copied_runs.clear();
+        Ok(())
+    }
+
+    async fn copy_branch(
+        self: &Arc<Self>,
+        key: BranchKey,
+        log: &Log,
+        state: &mut LayerState,
+    ) -> anyhow::Result<()> {
+        let mut stored = read_roots(&self.destination.objects, key).await?;
+        let mut changed = read_roots(&self.primary, key).await?;
+        changed.retain(|key, it| {
+            stored.get(key).map(|it| it.root.get_version()) < Some(it.root.get_version())
+        });
+        if !changed.is_empty() {
+            self.copy_named_objects(key, &stored, &changed, state)
+                .await?;
+        }
+        for (manifest_key, next) in changed {
+            self.wait_for_log(log, next.root.get_durable_lsn()).await?;
+            self.destination.wait_for_permission().await;
+            let version = stored.get(&manifest_key).map(|it| &it.object.version);
+            let (objects, bytes) = (&self.destination.objects, next.object.bytes.clone());
+            match objects
+                .compare_and_swap(&manifest_key, version, bytes)
+                .await?
+            {
+                CasOutcome::Written(_) => drop(stored.insert(manifest_key, next)),
+                _ => bail!(NotReady(format!("{manifest_key} has another writer"))),
+            }
+        }
+        if let Some(lsn) = find_covered_lsn(&stored) {
+            log.state.lock().covered_lsn = lsn;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_log(self: &Arc<Self>, log: &Log, lsn: Lsn) -> anyhow::Result<()> {
+        let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+        loop {
+            self.copy_log(log, lsn).await?;
+            if log.get_backed_up_lsn() >= lsn {
+                return Ok(());
+            }
+            let is_in_time = Instant::now() < deadline;
+            ensure!(is_in_time, NotReady(format!("{lsn} is not archived")));
+            tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the runs that `root` names, also through its segments in the backup.
+    pub async fn list_named_runs(
+        &self,
+        key: BranchKey,
+        root: &ShardRoot,
+        state: &mut LayerState,
+    ) -> anyhow::Result<Vec<RunId>> {
+        let mut ids = Vec::from_iter(root.iter_runs().map(|run| run.get_id()));
+        for segment_key in root.iter_segment_keys(key) {
+            if !state.segments.contains_key(&segment_key) {
+                let object = self.destination.objects.get_object(&segment_key).await?;
+                let object = object.with_context(|| format!("the backup lacks {segment_key}"))?;
+                let runs = NamedRun::decode_segment(&object.bytes).context(segment_key.clone())?;
+                let run_ids = runs.iter().map(NamedRun::get_id).collect();
+                state.segments.insert(segment_key.clone(), run_ids);
+            }
+            ids.extend(&state.segments[&segment_key]);
+        }
+        Ok(ids)
+    }
+
+    /// Writes no object that a manifest of the backup names, so later damage cannot spread to it.
+    async fn copy_named_objects(
+        self: &Arc<Self>,
+        key: BranchKey,
+        stored: &Roots,
+        changed: &Roots,
+        state: &mut LayerState,
+    ) -> anyhow::Result<()> {
+        let (mut known_runs, mut known_segments) = (HashSet::new(), HashSet::new());
+        for StoredRoot { root, .. } in stored.values() {
+            known_runs.extend(self.list_named_runs(key, root, state).await?);
+            known_segments.extend(root.iter_segment_keys(key));
+        }
+        let mut runs = Vec::new();
+        for StoredRoot { root, .. } in changed.values() {
+            for segment_key in root.iter_segment_keys(key) {
+                if known_segments.insert(segment_key.clone()) {
+                    let bytes = self.download_named_object(&segment_key).await?;
+                    runs.extend(NamedRun::decode_segment(&bytes).context(segment_key.clone())?);
+                    self.destination.upload_object(&segment_key, bytes).await?;
+                }
+            }
+            runs.extend(root.iter_runs());
+        }
+        runs.retain(|run| {
+            !state.copied_runs.contains(&(key, run.get_id())) && known_runs.insert(run.get_id())
+        });
+        // The smallest runs are replaced first.
+        runs.sort_by_key(NamedRun::get_byte_count);
+        let copies = Vec::from_iter(runs.into_iter().map(|run| self.clone().copy_run(key, run)));
+        let mut copies = stream::iter(copies).buffer_unordered(CONCURRENT_RUNS_MAX);
+        let mut result = Ok(());
+        while let Some(copy) = copies.next().await {
+            result = result.and(copy.map(|id| state.copied_runs.extend([(key, id)])));
+        }
+        result
+    }
+
+    async fn copy_run(self: Arc<Self>, key: BranchKey, run: NamedRun) -> anyhow::Result<RunId> {
+        let copy_object = |object_key: String| {
+            let (backup, byte_count) = (self.clone(), run.get_object_bytes_max());
+            let task = AbortOnDropHandle::new(tokio::spawn(async move {
+                let _permit = backup.layer_bytes.acquire_many(byte_count).await;
+                let bytes = backup.download_named_object(&object_key).await?;
+                backup.destination.upload_object(&object_key, bytes).await
+            }));
+            async move { task.await? }
+        };
+        let copies = stream::iter(run.list_object_keys(key)).map(copy_object);
+        let copies = copies.buffer_unordered(CONCURRENT_OBJECTS_MAX);
+        copies.try_collect::<()>().await?;
+        self.layers.verify_named_run(key, &run).await?;
+        Ok(run.get_id())
+    }
+
+    async fn download_named_object(&self, key: &str) -> anyhow::Result<bytes::Bytes> {
+        self.download_object(key)
+            .await
+            .map_err(|error| match error.downcast_ref() {
+                Some(object_client::Error::NotFound { .. }) => NotReady(error.to_string()).into(),
+                _ => error,
+            })
+    }
+}

@@ -1,0 +1,145 @@
+//! A backup node: copies the cluster's objects to a second bucket, in an order that keeps the copy usable.
+//!
+//! Invariants, at every instant:
+//! - A manifest in the backup names only verified objects there, and the log has reached its durable LSN.
+//! - A tenant's record there has its template, the log up to each fork point and parked position, and
+//!   manifests that reach each horizon.
+//! - The version of a manifest or record never falls, and no object is deleted because the primary lacks it.
+//!
+//! `docs/backup.md` describes its use.
+
+mod backlog;
+mod cleanup;
+mod destination;
+mod jobs;
+mod layer_copy;
+mod log_copy;
+mod options;
+mod order;
+mod record_copy;
+mod retention;
+mod rounds;
+mod shared_objects;
+mod sweep;
+
+pub use options::Options;
+
+use bytesize::ByteSize;
+use catalog::Catalog;
+use destination::Destination;
+use node::{Node, Role};
+use object_client::ObjectClient;
+use parking_lot::Mutex;
+use rpc::backup::{FetchBackupObject, RefreshBackupState};
+use std::{collections::HashMap, sync::Arc, time::Duration};
+use tokio::sync::{Notify, Semaphore, watch};
+use types::{
+    BranchKey, TenantId,
+    backup::{BackupState, SlotSet},
+};
+
+/// The log and the layers each have this much memory, so that neither waits for the other.
+const TRANSFER_BYTES_MAX: usize = 1 << 30;
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+/// The verification of layers bypasses the caches.
+const CACHE_SIZE: ByteSize = ByteSize::mib(64);
+
+struct Backup {
+    node: Node,
+    options: Options,
+    primary: ObjectClient,
+    destination: Destination,
+    /// Both are on the backup bucket.
+    catalog: Arc<Catalog>,
+    layers: layers::Store,
+    /// The tenants that this node copies.
+    slots: Mutex<SlotSet>,
+    tenants: Mutex<HashMap<TenantId, Arc<record_copy::Tenant>>>,
+    logs: Mutex<HashMap<BranchKey, Arc<log_copy::Log>>>,
+    /// By object key, the catalog records as last read.
+    records: Mutex<HashMap<String, record_copy::ReadRecord>>,
+    jobs: jobs::Jobs,
+    last_sweep: Mutex<Option<sweep::CompletedSweep>>,
+    sweep_request: Notify,
+    /// Is sent after each round.
+    state: watch::Sender<BackupState>,
+    log_bytes: Semaphore,
+    layer_bytes: Semaphore,
+}
+
+/// Serves until a signal, or until `bunting recover` takes the backup bucket.
+pub async fn run_node(options: Options) -> anyhow::Result<()> {
+    let objects = ObjectClient::new(&options.build_backup_store())?.with_hedging(false);
+    let node = Node::start(Role::BackupNode, options.node.clone()).await?;
+    let opening = Destination::open(&node.objects, objects);
+    let Some(opened) = node.shutdown.run_until_cancelled(opening).await else {
+        return Ok(());
+    };
+    let (destination, state) = opened?;
+    let layer_options = layers::StoreOptions {
+        memory_cache_size: CACHE_SIZE,
+        disk_cache_size: Some(CACHE_SIZE),
+        ..Default::default()
+    };
+    let layer_directory = node.data_directory.join("layers");
+    let backup = Arc::new(Backup {
+        primary: node.objects.with_hedging(false),
+        catalog: Catalog::new(&destination.objects),
+        layers: layers::Store::new(destination.objects.clone(), &layer_directory, layer_options)?,
+        node,
+        options,
+        destination,
+        slots: Mutex::default(),
+        tenants: Mutex::default(),
+        logs: Mutex::default(),
+        records: Mutex::default(),
+        jobs: jobs::Jobs::default(),
+        last_sweep: Mutex::default(),
+        sweep_request: Notify::new(),
+        state: watch::Sender::new(state),
+        log_bytes: Semaphore::new(TRANSFER_BYTES_MAX),
+        layer_bytes: Semaphore::new(TRANSFER_BYTES_MAX),
+    });
+    tasks::spawn_critical_loop("the backup's rounds", backup.clone().run_rounds());
+    tasks::spawn_critical_loop("the backup's sweeps", backup.clone().run_sweeps());
+    tasks::spawn_critical_loop("the backup's cleanup", backup.clone().run_cleanups());
+    let router = rpc::Router::new()
+        .add_route(backup.clone(), refresh_state)
+        .add_route(backup.clone(), fetch_object);
+    tokio::select! {
+        result = backup.node.serve_requests(router, None) => result,
+        error = backup.destination.watch_fence() => Err(error),
+    }
+}
+
+async fn refresh_state(backup: Arc<Backup>, _: RefreshBackupState) -> rpc::Result<BackupState> {
+    let mut states = backup.state.subscribe();
+    // The current round may have asked the log nodes before this request.
+    let two_rounds = async { states.changed().await.and(states.changed().await) };
+    let _ = tokio::time::timeout(REFRESH_TIMEOUT, two_rounds).await;
+    Ok(backup.state.borrow().clone())
+}
+
+async fn fetch_object(
+    backup: Arc<Backup>,
+    request: FetchBackupObject,
+) -> rpc::Result<Option<bytes::Bytes>> {
+    let object = backup.destination.objects.get_object(&request.key).await;
+    let object = object.map_err(|error| rpc::ErrorKind::Unavailable.with_message(error))?;
+    Ok(object.map(|object| object.bytes))
+}
+
+impl Backup {
+    async fn download_object(&self, key: &str) -> anyhow::Result<bytes::Bytes> {
+        let primary = self.primary.with_bulk_timeout(TRANSFER_TIMEOUT);
+        let object = primary.get_object(key).await?;
+        let object = object.ok_or_else(|| object_client::Error::NotFound { key: key.into() })?;
+        Ok(object.bytes)
+    }
+}
+
+fn report_failure(action: impl std::fmt::Display, error: &anyhow::Error) {
+    metrics::counter!("bunting_backup_failures_total").increment(1);
+    tracing::warn!("cannot {action}: {error:#}");
+}

@@ -1,0 +1,153 @@
+//! Copies a branch's archive, without a gap.
+
+use crate::Backup;
+use catalog::BranchRecord;
+use futures::TryStreamExt;
+use log_archive::{Archive, ArchivedObject};
+use parking_lot::Mutex;
+use std::{pin::pin, sync::Arc};
+use tokio_util::task::AbortOnDropHandle;
+use types::{BranchKey, LogConfiguration, Lsn};
+
+const CONCURRENT_OBJECTS_MAX: usize = 32;
+
+pub struct Log {
+    key: BranchKey,
+    pub state: Mutex<LogState>,
+    copy_lock: tokio::sync::Mutex<()>,
+}
+
+pub struct LogState {
+    /// The backup has the log up to here.
+    pub backed_up_lsn: Lsn,
+    /// The highest archived position that a log node has reported.
+    pub archived_lsn: Lsn,
+    /// The backup's layers reach this.
+    pub covered_lsn: Lsn,
+    /// The backup has all that was archived when this configuration was read.
+    pub configuration: Option<LogConfiguration>,
+}
+
+impl Log {
+    pub fn get_backed_up_lsn(&self) -> Lsn {
+        self.state.lock().backed_up_lsn
+    }
+
+    fn advance_backed_up(&self, lsn: Lsn) {
+        let mut state = self.state.lock();
+        state.backed_up_lsn = state.backed_up_lsn.max(lsn);
+    }
+}
+
+impl Backup {
+    pub fn find_log(&self, key: BranchKey) -> Option<Arc<Log>> {
+        self.logs.lock().get(&key).cloned()
+    }
+
+    /// At the first call for `key`, finds how far the backup has it.
+    pub async fn open_log(
+        &self,
+        key: BranchKey,
+        branch: &BranchRecord,
+    ) -> anyhow::Result<Arc<Log>> {
+        if let Some(log) = self.find_log(key) {
+            return Ok(log);
+        }
+        let roots = crate::layer_copy::read_roots(&self.destination.objects, key).await?;
+        let covered_lsn = crate::layer_copy::find_covered_lsn(&roots).unwrap_or(branch.start.lsn);
+        let archive = Archive::new(self.destination.objects.clone(), key);
+        let state = LogState {
+            backed_up_lsn: archive.find_contiguous_end(covered_lsn).await?,
+            archived_lsn: Lsn::ZERO,
+            covered_lsn,
+            configuration: None,
+        };
+        let log = Arc::new(Log {
+            key,
+            state: Mutex::new(state),
+            copy_lock: Default::default(),
+        });
+        Ok(self.logs.lock().entry(key).or_insert(log).clone())
+    }
+
+    pub async fn copy_pending_log(self: &Arc<Self>, key: BranchKey) -> anyhow::Result<()> {
+        let Some(log) = self.find_log(key) else {
+            return Ok(());
+        };
+        let archived_lsn = log.state.lock().archived_lsn;
+        self.copy_log(&log, archived_lsn).await?;
+        let lsn = log.get_backed_up_lsn();
+        anyhow::ensure!(lsn >= archived_lsn, "the primary's archive lacks {lsn}");
+        Ok(())
+    }
+
+    /// Copies objects until the backup reaches `end_lsn`, or the primary's archive has no more.
+    pub async fn copy_log(self: &Arc<Self>, log: &Log, end_lsn: Lsn) -> anyhow::Result<()> {
+        if log.get_backed_up_lsn() >= end_lsn {
+            return Ok(());
+        }
+        let _guard = log.copy_lock.lock().await;
+        self.copy_objects(log, log.get_backed_up_lsn(), end_lsn)
+            .await
+    }
+
+    /// Continues at `horizon` if the primary's cleanup has deleted the log before it. Layers replace that part.
+    pub async fn copy_log_past_horizon(
+        self: &Arc<Self>,
+        log: &Log,
+        horizon: Lsn,
+    ) -> anyhow::Result<()> {
+        self.copy_log(log, horizon).await?;
+        if log.get_backed_up_lsn() < horizon {
+            let _guard = log.copy_lock.lock().await;
+            // Cleanup keeps the object that ends at the horizon, which a recovery reads.
+            self.copy_objects(log, Lsn(horizon.0 - 1), horizon).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_objects(
+        self: &Arc<Self>,
+        log: &Log,
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+    ) -> anyhow::Result<()> {
+        if start_lsn >= end_lsn {
+            return Ok(());
+        }
+        let (backup, key) = (self.clone(), log.key);
+        let start_copy = move |object| {
+            let task = tokio::spawn(backup.clone().copy_log_object(key, object));
+            let task = AbortOnDropHandle::new(task);
+            async move { task.await? }
+        };
+        let objects = Archive::new(self.primary.clone(), key).list_contiguous(start_lsn);
+        let copies = objects
+            .try_take_while(move |object| std::future::ready(Ok(object.start_lsn < end_lsn)))
+            .map_err(anyhow::Error::from)
+            .map_ok(start_copy);
+        let mut copies = pin!(copies.try_buffered(CONCURRENT_OBJECTS_MAX));
+        while let Some(lsn) = copies.try_next().await? {
+            log.advance_backed_up(lsn);
+        }
+        Ok(())
+    }
+
+    async fn copy_log_object(
+        self: Arc<Self>,
+        key: BranchKey,
+        object: ArchivedObject,
+    ) -> anyhow::Result<Lsn> {
+        // The check decompresses the object.
+        let byte_count = 2 * object
+            .get_wal_length()
+            .min(log_archive::OBJECT_WAL_BYTES_MAX);
+        let _permit = self.log_bytes.acquire_many(byte_count as u32).await;
+        let object_key = object.get_key(key);
+        let bytes = self.download_object(&object_key).await?;
+        let check = move || log_archive::decode_object(key, object, &bytes).map(|_| bytes);
+        let bytes = tokio::task::spawn_blocking(check).await??;
+        self.destination.upload_object(&object_key, bytes).await?;
+        Ok(object.end_lsn)
+    }
+}

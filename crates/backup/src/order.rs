@@ -1,0 +1,84 @@
+//! Decides which node copies a tenant, and when its record may be copied. No I/O.
+
+use catalog::{BranchRecord, BranchState, TenantRecord};
+use types::{
+    BranchId, Lsn, ShardId,
+    backup::{SLOT_COUNT, SlotSet},
+};
+
+/// Returns the slots of `own_name`. A change of `peer_names` moves only the slots of that peer.
+pub fn assign_slots(own_name: &str, peer_names: &[&str]) -> SlotSet {
+    let is_owned = |slot: &usize| {
+        let rank = |name: &str| *blake3::hash(format!("{slot}/{name}").as_bytes()).as_bytes();
+        peer_names.iter().all(|peer| rank(peer) < rank(own_name))
+    };
+    let owned = (0..SLOT_COUNT).filter(is_owned);
+    SlotSet(owned.map(|slot| 1 << slot).sum())
+}
+
+/// Returns false once the purge of `branch` is irreversible.
+pub fn is_data_needed(tenant: &TenantRecord, branch: &BranchRecord) -> bool {
+    let is_purged = tenant.is_deleted && tenant.recoverable_since.is_none();
+    !is_purged && !matches!(branch.state, BranchState::Purging { .. })
+}
+
+pub fn iter_needed_branches(tenant: &TenantRecord) -> impl Iterator<Item = &BranchRecord> {
+    let branches = tenant.iter_branches();
+    branches.filter(|branch| is_data_needed(tenant, branch))
+}
+
+/// Yields the positions that the backup's logs must reach before it gets `tenant`.
+pub fn iter_required_positions(tenant: &TenantRecord) -> impl Iterator<Item = (BranchId, Lsn)> {
+    iter_needed_branches(tenant).flat_map(|branch| {
+        let fork = branch.parent.map(|parent| (parent, branch.start.lsn));
+        let parked = (branch.log_configuration.base).map(|base| (branch.id, base.lsn));
+        let horizon = (branch.id, branch.horizon.cut.lsn);
+        fork.into_iter().chain(parked).chain([horizon])
+    })
+}
+
+/// Returns the LSN up to which all pages have layers, given the durable LSN of each unsplit shard.
+pub fn find_covered_lsn(shards: &[(ShardId, Lsn)]) -> Option<Lsn> {
+    let count_max = shards.iter().map(|(shard, _)| shard.count).max()?;
+    let find_durable_lsn = |index: u8| {
+        let owners = shards.iter().filter(|(it, _)| index % it.count == it.index);
+        owners.max_by_key(|(it, _)| it.count).map(|(_, lsn)| *lsn)
+    };
+    (0..count_max).map(find_durable_lsn).min()?
+}
+
+/// Returns whether the manifests must be copied before `next` replaces `stored`.
+pub fn needs_layers_first(
+    stored: Option<&TenantRecord>,
+    next: &TenantRecord,
+    get_covered_lsn: impl Fn(BranchId) -> Lsn,
+) -> bool {
+    let get_layout = |it: &TenantRecord| (it.id, it.reingest_count, it.page_shards.len());
+    let lacks_layers = |branch: &BranchRecord| branch.horizon.cut.lsn > get_covered_lsn(branch.id);
+    stored.map(get_layout) != Some(get_layout(next)) || iter_needed_branches(next).any(lacks_layers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_slot_has_one_owner_and_a_failure_moves_only_its_slots() {
+        let [a, b, c] = [("a", ["b", "c"]), ("b", ["a", "c"]), ("c", ["a", "b"])]
+            .map(|(name, peers)| assign_slots(name, &peers).0);
+        assert_eq!((a | b | c, a & b | a & c | b & c), (u64::MAX, 0));
+        assert!([a, b, c].iter().all(|slots| slots.count_ones() >= 12));
+        assert_eq!(assign_slots("a", &["b"]).0 & !c, a);
+        assert_eq!(assign_slots("a", &[]).0, u64::MAX);
+    }
+
+    #[test]
+    fn covered_lsn_needs_a_manifest_for_every_page() {
+        let shard = |index, count, lsn| (ShardId { index, count }, Lsn(lsn));
+        assert_eq!(find_covered_lsn(&[]), None);
+        assert_eq!(find_covered_lsn(&[shard(0, 2, 9)]), None);
+        let split = [shard(0, 1, 3), shard(0, 2, 9), shard(1, 2, 7)];
+        assert_eq!(find_covered_lsn(&split[..2]), Some(Lsn(3)));
+        assert_eq!(find_covered_lsn(&split), Some(Lsn(7)));
+    }
+}

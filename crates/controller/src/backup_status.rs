@@ -1,0 +1,62 @@
+//! The backup's lag, which grows also while no backup node answers.
+
+use futures::future::join_all;
+use node::{Node, Role};
+use rpc::backup::RefreshBackupState;
+use std::time::Duration;
+use types::{
+    Timestamp,
+    backup::{BackupState, PROGRESS_KEY},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns `None` if no backup node is registered.
+pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
+    let now = Timestamp::now();
+    let nodes = node.directory.get_recent_nodes(Role::BackupNode).await;
+    nodes.first()?;
+    let calls = nodes.into_iter().map(|record| async move {
+        let address = &record.node.address;
+        let call = (node.client).call_with_timeout(address, &RefreshBackupState, CALL_TIMEOUT);
+        call.await.map_err(|_| record.node.name)
+    });
+    let (mut states, mut unreachable_nodes) = (Vec::new(), Vec::new());
+    for reply in join_all(calls).await {
+        match reply {
+            Ok(state) => states.push(state),
+            Err(name) => unreachable_nodes.push(name),
+        }
+    }
+    if states.is_empty() {
+        let objects = node.objects.with_timeout(CALL_TIMEOUT);
+        let object = objects.get_object(PROGRESS_KEY).await.ok().flatten();
+        states.extend(object.and_then(|object| BackupState::decode(&object.bytes).ok()));
+    }
+    let merged = states.into_iter().reduce(|mut merged, state| {
+        merged.merge_state(&state);
+        merged
+    });
+    let complete_until = merged.and_then(|state| state.get_complete_until());
+    Some(api::BackupStatus {
+        lag_seconds: complete_until.map(|time| now.duration_since(time).as_secs_f64()),
+        complete_until: complete_until.map(|time| time.to_string()),
+        unreachable_nodes,
+    })
+}
+
+/// An unknown lag is infinite, and a cluster without a backup has none.
+pub async fn update_lag_gauge(node: Node) {
+    loop {
+        tokio::time::sleep(GAUGE_INTERVAL).await;
+        let nodes = node.directory.get_known_nodes();
+        let mut lag_seconds = 0.0;
+        if nodes.iter().any(|record| record.role == Role::BackupNode)
+            && let Some(status) = read_status(&node).await
+        {
+            lag_seconds = status.lag_seconds.unwrap_or(f64::INFINITY);
+        }
+        metrics::gauge!("bunting_backup_lag_seconds").set(lag_seconds);
+    }
+}
