@@ -13,8 +13,9 @@ Cleanup verifies a layer once, before its log expires. Nothing read it again unl
 
 A run can hold terabytes, so the cursor has a position and a partial digest within it. The digest is a sum over chains, so another node can continue with other batches.
 
-## What is not repaired
-A catalog record is only reported. A controller's cached copy may lack another controller's last write, and storing it would undo an acknowledged change.
+## Which copies are safe
+A controller's cached record may lack another controller's last write, and storing it would undo an acknowledged change. So only the backup repairs a record,
+after its position has passed the moment at which the damage was seen.
 An outdated manifest is safe, because the log above the horizon replaces what it lacks.
 
 ## Limit

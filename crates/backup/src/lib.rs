@@ -30,7 +30,7 @@ use destination::Destination;
 use node::{Node, Role};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
-use rpc::backup::{FetchBackupObject, RefreshBackupState};
+use rpc::backup::{FetchBackupObject, FindBackupLog, RefreshBackupState};
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::{Notify, Semaphore, watch};
 use types::{
@@ -106,6 +106,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     tasks::spawn_critical_loop("the backup's cleanup", backup.clone().run_cleanups());
     let router = rpc::Router::new()
         .add_route(backup.clone(), refresh_state)
+        .add_route(backup.clone(), find_log)
         .add_route(backup.clone(), fetch_object);
     tokio::select! {
         result = backup.node.serve_requests(router, None) => result,
@@ -128,6 +129,14 @@ async fn fetch_object(
     let object = backup.destination.objects.get_object(&request.key).await;
     let object = object.map_err(|error| rpc::ErrorKind::Unavailable.with_message(error))?;
     Ok(object.map(|object| object.bytes))
+}
+
+async fn find_log(backup: Arc<Backup>, request: FindBackupLog) -> rpc::Result<Option<String>> {
+    let archive = log_archive::Archive::new(backup.destination.objects.clone(), request.key);
+    let mut objects = Box::pin(archive.list_contiguous(request.lsn));
+    let object = futures::TryStreamExt::try_next(&mut objects).await;
+    let object = object.map_err(|error| rpc::ErrorKind::Unavailable.with_message(error))?;
+    Ok(object.map(|object| object.get_key(request.key)))
 }
 
 impl Backup {

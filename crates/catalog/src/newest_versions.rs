@@ -77,6 +77,29 @@ impl Catalog {
         Ok(&names - &list_names(crate::stored::TENANT_PREFIX).await?)
     }
 
+    /// Replaces a damaged or missing record with `copy`, which the caller knows to have every change
+    /// that was acknowledged. Refuses one below the copied version. Returns whether it has written.
+    pub async fn restore_tenant(&self, name: &str, copy: Vec<u8>) -> Result<bool, Error> {
+        let key = crate::stored::get_tenant_key(name);
+        let object = self.objects.get_object(&key).await?;
+        let decode = |bytes: &[u8]| Entry::decode(&key, bytes, &self.format).ok();
+        let (None, Some(Entry::Tenant(record)), Some(newest)) = (
+            object.as_ref().and_then(|object| decode(&object.bytes)),
+            decode(&copy),
+            self.read_newest_version(name).await,
+        ) else {
+            return Ok(false);
+        };
+        if record.id != newest.id || record.version < newest.number {
+            return Ok(false);
+        }
+        let expected = object.map(|object| object.version);
+        let write = self
+            .objects
+            .compare_and_swap(&key, expected.as_ref(), copy.into());
+        Ok(matches!(write.await?, CasOutcome::Written(_)))
+    }
+
     /// Without a backup, only the writer of `record` copies its version.
     pub(crate) async fn keep_and_queue_version(&self, record: &Arc<TenantRecord>, is_writer: bool) {
         let Some(pending) = self.pending_versions.get() else {

@@ -78,15 +78,16 @@ pub async fn verify_template(
     let Some(object) = controller.node.objects.get_object(&key).await? else {
         return Ok(Some(format!("object {key} is missing")));
     };
+    let error = check_template(object.bytes).await.err();
+    Ok(error.map(|error| format!("object {key} is damaged: {error}")))
+}
+
+pub async fn check_template(bytes: bytes::Bytes) -> anyhow::Result<()> {
     let decode = move || -> anyhow::Result<Template> {
-        Ok(TEMPLATE_FORMAT.decode(&zstd::decode_all(&object.bytes[..])?)?)
+        Ok(TEMPLATE_FORMAT.decode(&zstd::decode_all(&bytes[..])?)?)
     };
-    let result = tokio::task::spawn_blocking(decode)
-        .await
-        .expect("decoding must not panic");
-    Ok(result
-        .err()
-        .map(|error| format!("object {key} is damaged: {error}")))
+    let result = tokio::task::spawn_blocking(decode).await;
+    result.expect("decoding must not panic").map(drop)
 }
 
 /// A purge may delete the branch's objects during the check, and then nothing needs them.

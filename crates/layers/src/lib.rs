@@ -54,6 +54,6 @@ pub use named_objects::{NamedRun, ShardRoot};
 pub use options::{Geometry, StoreOptions};
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing;
-pub use run::{RemoteCache, RunId};
+pub use run::{BackupSource, RemoteCache, RunId};
 pub use store::Store;
 pub use value_table::LocalValue;

@@ -196,7 +196,7 @@ impl Store {
         crate::branch::rewind_branch(self.shared.clone(), options, horizon, since).await
     }
 
-    /// Replaces a damaged or missing manifest with this assignment's copy on disk, if that reaches
+    /// Replaces a damaged or missing manifest with this assignment's copy on disk or in the backup, if that reaches
     /// `horizon`. Returns whether it has. That fences every handle of the branch.
     pub async fn restore_manifest(
         &self,
@@ -204,6 +204,11 @@ impl Store {
         horizon: types::Lsn,
     ) -> crate::Result<bool> {
         crate::branch::restore_manifest(self.shared.clone(), options, horizon).await
+    }
+
+    /// Adds the last source for the repair of damaged objects. Only the first call has an effect.
+    pub fn set_backup_source(&self, source: crate::BackupSource) {
+        let _ = self.shared.cache.backup.set(source);
     }
 
     /// Tells the store that a client will wait for the next reads of `tenant`, one after another.

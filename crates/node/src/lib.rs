@@ -1,5 +1,6 @@
 //! What every server role shares: options, registration, pings, telemetry and shutdown.
 
+mod backup_calls;
 mod directory;
 mod format_upgrade;
 mod heartbeat_history;

@@ -105,6 +105,11 @@ fn start_background_tasks(
     let directory = node.data_directory.join("layers");
     let store = layers::Store::new(node.objects.clone(), &directory, plan.store.clone())
         .with_context(|| format!("cannot use {}", directory.display()))?;
+    let nodes = node.directory.clone();
+    store.set_backup_source(Box::new(move |key| {
+        let nodes = nodes.clone();
+        Box::pin(async move { nodes.fetch_backup_object(key).await })
+    }));
     let limited_store = store.clone();
     node::limit_resident_memory(plan.budget.as_u64(), move |byte_count| {
         limited_store.set_memory_deficit(byte_count)

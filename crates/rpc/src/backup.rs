@@ -8,6 +8,7 @@ crate::define_requests! {
     ExchangeBackedUp => Vec<PendingLog>,
     RefreshBackupState => BackupState,
     FetchBackupObject => Option<Bytes>,
+    FindBackupLog => Option<String>,
 }
 
 /// Tells a log node how far the backup has each log. Returns the node's logs that end above that.
@@ -32,4 +33,11 @@ pub struct RefreshBackupState;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchBackupObject {
     pub key: String,
+}
+
+/// Returns the key of an object of the backup bucket that holds the log at `lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindBackupLog {
+    pub key: BranchKey,
+    pub lsn: Lsn,
 }

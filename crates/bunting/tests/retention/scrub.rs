@@ -125,3 +125,56 @@ async fn another_controller_continues_a_pass_within_the_byte_budget() {
     assert_eq!(complete["checked_since"], partial["pass_started_at"]);
     assert_eq!(complete["problems"], serde_json::json!([]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_repairs_what_no_node_has_a_copy_of() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--backup"])
+        .with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s")
+        .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 2000, 4).await;
+    cluster.suspend_compute(&database.branch).await;
+    wait_for_pass(&cluster).await;
+    cluster.stop_node("controller-1").await;
+    cluster.stop_node("page-1").await;
+    let mut keys = vec!["catalog/tenants/ledger".to_owned()];
+    for prefix in ["layers", "manifests", "templates"] {
+        keys.extend(
+            list_objects(&cluster, prefix)
+                .await
+                .into_iter()
+                .map(|it| it.key),
+        );
+    }
+    let backup_directory = cluster.get_node("backup-store").data_dir;
+    let read_backup = |key| std::fs::read(local_s3::get_object_path(&backup_directory, key)).ok();
+    wait_for_value("the backup has the objects", LONG_TIMEOUT, async || {
+        keys.iter()
+            .all(|key| read_backup(key).is_some())
+            .then_some(())
+    })
+    .await;
+    // An idle log keeps no frames after a restart.
+    for name in LOG_NODES {
+        cluster.restart_node(name).await;
+    }
+    keys.extend(
+        database
+            .list_objects(&cluster, "log")
+            .await
+            .into_iter()
+            .map(|it| it.key),
+    );
+    keys.iter().for_each(|key| flip_bit(&cluster, key));
+    stop_and_wipe_caches(&cluster);
+    cluster.start_all_nodes().await;
+    wait_until("the damage is repaired", async || {
+        wait_for_pass(&cluster).await["problems"] == serde_json::json!([])
+    })
+    .await;
+    cluster.run_command(&["verify", "ledger"]).await;
+    database.check_head().await;
+}

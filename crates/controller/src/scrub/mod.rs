@@ -150,6 +150,12 @@ impl Scrubber<'_> {
         let mut lost_names = Vec::new();
         let mut names = controller.catalog.list_stored_tenants().await?;
         for name in controller.catalog.list_lost_tenants().await? {
+            if repair::restore_record(controller, &name).await? {
+                metrics::counter!("bunting_controller_scrub_repairs_total").increment(1);
+                self.progress.totals.repair_count += 1;
+                names.push(name);
+                continue;
+            }
             let problem = format!("object catalog/tenants/{name} is missing");
             tracing::error!(tenant = name, problem, "the scrub cannot repair an object");
             self.progress.finish_tenant(&name, Some(problem));

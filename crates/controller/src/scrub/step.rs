@@ -115,7 +115,14 @@ async fn read_tenant(
     name: &str,
     step: &mut Step,
 ) -> Result<Option<Arc<TenantRecord>>> {
-    match controller.catalog.read_stored_tenant(name).await {
+    let mut result = controller.catalog.read_stored_tenant(name).await;
+    if matches!(result, Err(catalog::Error::Corrupt { .. }))
+        && repair::restore_record(controller, name).await?
+    {
+        step.totals.repair_count += 1;
+        result = controller.catalog.read_stored_tenant(name).await;
+    }
+    match result {
         Ok(tenant) if !tenant.is_deleted || tenant.recoverable_since.is_some() => {
             return Ok(Some(tenant));
         }
@@ -140,7 +147,7 @@ async fn scrub_template(
     }
     let mut problem = verify::verify_template(controller, tenant).await?;
     if problem.is_some() {
-        repair::restore_template(controller, tenant.template).await;
+        repair::restore_template(controller, tenant.template).await?;
         problem = verify::verify_template(controller, tenant).await?;
         step.totals.repair_count += u64::from(problem.is_none());
     }

@@ -13,7 +13,7 @@ use types::Lsn;
 use super::{Branch, BranchCore, BranchOptions, VerifyReport};
 use crate::compaction::{VerifiedPrefix, verify_part};
 use crate::manifest::{
-    Epoch, Manifest, SEGMENT_FORMAT, SegmentReference, get_manifest_key, get_segment_key,
+    Epoch, Manifest, SEGMENT_FORMAT, Segment, SegmentReference, get_manifest_key, get_segment_key,
 };
 use crate::run::{Access, Run, RunId};
 use crate::store::StoreCore;
@@ -159,14 +159,24 @@ impl BranchCore {
         Ok((runs, (!is_last).then(|| cursor.move_to(epoch.end_lsn))))
     }
 
-    /// Replaces a damaged segment with the copy in memory, if there is one.
+    /// Replaces a damaged segment with a copy from memory or from the backup, if there is one.
     async fn scrub_segment(&self, reference: &SegmentReference) -> Result<Vec<Epoch>> {
         let segment = match self.load_segment(reference, Access::Uncached).await {
             Err(error @ Error::Invalid(_)) => {
-                let cached = self.load_segment(reference, Access::CacheOnly).await;
-                let segment = cached.map_err(|_| error)?;
                 let key = get_segment_key(self.key, reference.id);
-                tracing::warn!(key, "replacing a damaged object with a cached copy");
+                let segment: Arc<Segment> =
+                    match self.load_segment(reference, Access::CacheOnly).await {
+                        Ok(segment) => segment,
+                        Err(_) => {
+                            let bytes = self.store.cache.fetch_backup_object(&key).await;
+                            let segment =
+                                bytes.and_then(|bytes| SEGMENT_FORMAT.decode(&bytes).ok());
+                            segment
+                                .filter(|it: &Arc<Segment>| it.id == reference.id)
+                                .ok_or(error)?
+                        }
+                    };
+                tracing::warn!(key, "replacing a damaged object with a copy");
                 let bytes = SEGMENT_FORMAT.encode(&segment).into();
                 self.store.cache.objects.put_object(&key, bytes).await?;
                 segment
@@ -177,7 +187,7 @@ impl BranchCore {
     }
 }
 
-/// See [`crate::Store::restore_manifest`]. A crash may have left the copy outdated. The log from
+/// See [`crate::Store::restore_manifest`]. The copy may be outdated. The log from
 /// `horizon` then replaces the runs that it lacks, and those that it names in vain are rebuilt.
 pub(crate) async fn restore_manifest(
     store: Arc<StoreCore>,
@@ -186,9 +196,6 @@ pub(crate) async fn restore_manifest(
 ) -> Result<bool> {
     let branch = Branch::create(store, options, None);
     let core = &branch.core;
-    let Some((mut manifest, _)) = core.read_local_manifest().flatten() else {
-        return Ok(false);
-    };
     let (objects, key) = (
         &core.store.cache.objects,
         get_manifest_key(core.key, core.shard),
@@ -198,14 +205,28 @@ pub(crate) async fn restore_manifest(
         Ok(_) | Err(types::envelope::EnvelopeError::UnsupportedVersion { .. }) => false,
         Err(_) => true,
     };
-    if manifest.durable.lsn < horizon || object.as_ref().is_some_and(|it| !is_damaged(&it.bytes)) {
+    if object.as_ref().is_some_and(|it| !is_damaged(&it.bytes)) {
         return Ok(false);
     }
+    let copy = match core.read_local_manifest().flatten() {
+        Some((manifest, _)) => Some(manifest),
+        None => {
+            let bytes = core.store.cache.fetch_backup_object(&key).await;
+            bytes.and_then(|bytes| Manifest::decode(&bytes).ok())
+        }
+    };
+    // A copy of an earlier assignment may precede a reingest.
+    let is_usable = |copy: &Manifest| {
+        copy.generation.assignment == core.assignment_generation && copy.durable.lsn >= horizon
+    };
+    let Some(mut manifest) = copy.filter(is_usable) else {
+        return Ok(false);
+    };
     // An open handle must not take this write for one of its own.
     (manifest.version, manifest.writer_id) = (manifest.version + 1, core.writer_id);
     manifest.generation.takeover_count = manifest.generation.takeover_count.saturating_add(1);
     manifest.job_checkpoints.clear();
-    tracing::warn!(key, "replacing a damaged object with a cached copy");
+    tracing::warn!(key, "replacing a damaged object with a copy");
     let expected = object.as_ref().map(|object| &object.version);
     let write = objects.compare_and_swap(&key, expected, manifest.encode().into());
     Ok(matches!(write.await?, CasOutcome::Written(_)))

@@ -43,6 +43,7 @@ pub(crate) struct Cache {
     /// About as many searches of an inner node as cost one build of its filter.
     pub searches_per_filter_build: u32,
     pub duplication: duplication::Duplication,
+    pub backup: std::sync::OnceLock<crate::BackupSource>,
     downloads: Downloads,
 }
 
@@ -64,6 +65,7 @@ impl Cache {
             filter_permits: Arc::new(Semaphore::new(1)),
             searches_per_filter_build: 2 * options.geometry.node_entries_max as u32,
             duplication: Default::default(),
+            backup: Default::default(),
             downloads: Downloads::new(options.prefetch_buffer_size.as_u64()),
         })
     }

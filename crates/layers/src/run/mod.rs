@@ -30,7 +30,7 @@ pub(crate) use encoder::{BatchEncoder, EncodedBatch};
 pub(crate) use filter::KeyFilter;
 pub(crate) use index::{ChainLocation, Compression, Extent, Node, NodeReference};
 pub(crate) use reader::{Access, RunReader, Selection, group_by_block};
-pub use recovery::RemoteCache;
+pub use recovery::{BackupSource, RemoteCache};
 pub(crate) use sample::{KeySample, estimate_summary_bytes};
 pub(crate) use staged::StagedObjects;
 pub(crate) use writer::RunWriter;

@@ -17,12 +17,23 @@ use crate::{Error, Result};
 pub type RemoteCache<'a> =
     &'a (dyn Fn(Vec<Range<u64>>) -> BoxFuture<'static, Vec<Option<Bytes>>> + Sync);
 
+/// Returns the backup's copy of the object with a key, without verifying it.
+pub type BackupSource = Box<dyn Fn(String) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+
+impl crate::cache::Cache {
+    pub async fn fetch_backup_object(&self, key: &str) -> Option<Bytes> {
+        self.backup.get()?(key.to_owned()).await
+    }
+}
+
 /// A stored object, and its offset in the run.
 type StoredPart<'a> = (u64, &'a [u8]);
 
 struct Recovery<'a> {
     reader: &'a RunReader,
     remote_cache: RemoteCache<'a>,
+    /// The object that was fetched last, by index. Consecutive extents mostly share one.
+    backup_object: tokio::sync::Mutex<Option<(u64, Option<Bytes>)>>,
 }
 
 impl RunReader {
@@ -36,6 +47,7 @@ impl RunReader {
         let recovery = Recovery {
             reader: self,
             remote_cache,
+            backup_object: Default::default(),
         };
         let layout = &self.run.layout;
         let mut index_extents = Vec::from_iter(layout.tombstones);
@@ -108,7 +120,7 @@ impl Recovery<'_> {
         if original == stored {
             return Ok(());
         }
-        tracing::warn!(key, "replacing a damaged object with a cached copy");
+        tracing::warn!(key, "replacing a damaged object with a copy");
         let version = object.as_ref().map(|object| &object.version);
         match objects
             .compare_and_swap(&key, version, original.into())
@@ -122,8 +134,25 @@ impl Recovery<'_> {
         }
     }
 
+    async fn read_backup_range(&self, range: Range<u64>) -> Option<Bytes> {
+        let (reader, mut content) = (self.reader, Vec::new());
+        let mut last = self.backup_object.lock().await;
+        for (index, within) in Vec::from_iter(reader.run.layout.split_by_object(range)) {
+            if last
+                .as_ref()
+                .is_none_or(|(last_index, _)| *last_index != index)
+            {
+                let key = reader.run.id.get_object_key(reader.branch, index);
+                *last = Some((index, reader.cache.fetch_backup_object(&key).await));
+            }
+            let object = last.as_ref()?.1.as_ref()?;
+            content.extend_from_slice(object.get(within.start as usize..within.end as usize)?);
+        }
+        Some(content.into())
+    }
+
     /// Takes each extent from the first of these that has it intact: `part`, the disk cache, the
-    /// object store if it lies outside `part`, and the remote cache.
+    /// object store if it lies outside `part`, the remote cache, and the backup.
     async fn read_intact_extents(
         &self,
         extents: &[Extent],
@@ -162,9 +191,14 @@ impl Recovery<'_> {
         if !ranges.is_empty() {
             copies.add_candidates((self.remote_cache)(ranges).await);
         }
+        let mut backups = Vec::new();
+        for range in copies.list_missing_ranges() {
+            backups.push(self.read_backup_range(range).await);
+        }
+        copies.add_candidates(backups);
         match copies.list_missing_ranges().first() {
             None => Ok(copies.contents.into_iter().flatten().collect()),
-            Some(range) => Err(reader.report_damage(format!("no cache has bytes {range:?}"))),
+            Some(range) => Err(reader.report_damage(format!("no copy has bytes {range:?}"))),
         }
     }
 }

@@ -36,7 +36,7 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub struct NodeDirectory {
     objects: ObjectClient,
-    client: rpc::Client,
+    pub(crate) client: rpc::Client,
     /// That of [`Self::refresh_records`].
     completeness: Completeness,
     state: Arc<Mutex<State>>,
