@@ -21,7 +21,7 @@ IS_PARALLEL := $(shell test $(THREAD_COUNT) -ge 16 && echo true)
 # Beside the pass on 15, this share makes both end together.
 THREAD_COUNT_18 := $(if $(IS_PARALLEL),$(shell expr $(THREAD_COUNT) / 2),$(THREAD_COUNT))
 CONSOLE := crates/controller/console
-export PATH := $(TOOLS)/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
+export PATH := $(TOOLS)/bin:$(TOOLS)/prometheus/usr/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
 export BUNTING_FAKETIME_LIBRARY ?= $(firstword $(wildcard /$(FAKETIME)) $(TOOLS)/faketime/$(FAKETIME))
 
@@ -33,12 +33,15 @@ run_installation = mkdir -p $(TOOLS) && { flock 8 && { $(1); }; } 8>$(TOOLS)/ins
 install_conda_postgresql = { versions=$$(scripts/fetch-postgresql-tests --list-versions $(2)) && \
 	scripts/install-conda-packages $(1) "postgresql ==$$(echo "$$versions" | sed 's/|/|==/g')" $(3); }
 
-.PHONY: test-setup abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 pgbouncer test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime
+.PHONY: test-setup abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 pgbouncer test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime prometheus package
 
 all: build postgresql-18 pgbouncer
 
 build: postgresql
 	cargo build --release --locked --package bunting
+
+package: build
+	scripts/build-package $(TARGET)/release/bunting $(TARGET)
 
 demo: build
 	scripts/demo $(TARGET)/release/bunting
@@ -51,7 +54,7 @@ check: postgresql nextest
 test:
 	$(MAKE) --no-print-directory --keep-going $(if $(IS_PARALLEL),--jobs) test-on-15 test-on-18 test-documentation
 
-test-tools: postgresql postgresql-18 pgbouncer nextest faketime chromium
+test-tools: postgresql postgresql-18 pgbouncer nextest faketime chromium prometheus
 
 test-binaries:
 	cargo test --workspace --locked --no-run
@@ -138,6 +141,9 @@ pgbouncer:
 
 faketime:
 	@$(call run_installation,test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime)
+
+prometheus:
+	@$(call run_installation,test -x $(TOOLS)/prometheus/usr/bin/prometheus || scripts/unpack-packages $(TOOLS)/prometheus prometheus)
 
 chromium:
 	@$(call run_installation,scripts/install-chromium $(TOOLS))

@@ -146,6 +146,33 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot load its certificate files, and presents the previous certificate."
+      - alert: BuntingCertificateExpiring
+        expr: bunting_tls_certificate_expiry_time - time() < 14 * 24 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: BuntingCommitsSlow
+        expr: histogram_quantile(0.99, rate(bunting_log_node_journal_write_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} needs {{ $value | humanizeDuration }} for one journal write in a hundred. Commits wait for the second-fastest log node."
+      - alert: BuntingCommitsStalled
+        expr: increase(bunting_compute_log_stalls_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A compute on {{ $labels.instance }} has lost its log quorum."
+      - alert: BuntingWakesFailing
+        expr: increase(bunting_compute_start_failures_total[5m]) > 5
+        labels: { severity: page }
+        annotations:
+          summary: "Computes fail to start on {{ $labels.instance }}."
+      - alert: BuntingStoreThrottling
+        expr: sum(rate(bunting_object_store_errors_total[5m])) / sum(rate(bunting_object_store_requests_total[5m])) > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The object store fails or throttles {{ $value | humanizePercentage }} of the requests."
       - alert: BuntingStandbyMissing
         expr: max(bunting_controller_shards_without_standby) > 0
         for: 15m

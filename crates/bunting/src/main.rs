@@ -1,5 +1,6 @@
 //! The `bunting` binary: server roles, the local cluster and the client commands.
 
+mod bucket_check;
 mod client;
 mod launcher;
 mod output;
@@ -38,7 +39,7 @@ enum Command {
     /// Manage nodes
     #[command(subcommand)]
     Node(NodeCommand),
-    /// Run or control the local object store
+    /// Check a bucket, or run or control the local object store
     #[command(subcommand)]
     ObjectStore(ObjectStoreCommand),
     /// Run a log node, which stores and archives the log of many branches
@@ -82,6 +83,8 @@ enum ObjectStoreCommand {
         #[arg(long, env = "BUNTING_LOG_FORMAT", default_value = "text")]
         log_format: node::LogFormat,
     },
+    /// Test a bucket against all that Bunting assumes of S3. Writes only under checks/
+    Check(object_client::ObjectStoreOptions),
     /// Change the injected faults; with no option, show them
     Fault(launcher::FaultOptions),
     /// Show request counts by method and prefix
@@ -170,6 +173,7 @@ async fn run_object_store_command(
             node::init_logging(log_format);
             local_s3::run_server(options).await
         }
+        ObjectStoreCommand::Check(options) => bucket_check::check_bucket(&options, output).await,
         ObjectStoreCommand::Fault(options) => launcher::change_faults(options, output).await,
         ObjectStoreCommand::Statistics(directory) => {
             launcher::print_statistics(&directory, output).await

@@ -64,6 +64,8 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
         ],
         Role::ComputeHost => &[
             "bunting_compute_saved_state_losses_total",
+            "bunting_compute_log_stalls_total",
+            "bunting_compute_start_failures_total",
             "bunting_compute_unenforced_limits_total",
         ],
         Role::Proxy => &[],
@@ -87,6 +89,7 @@ impl Telemetry {
         for name in get_alert_counters(role) {
             metrics::counter!(*name).increment(0);
         }
+        metrics::counter!("bunting_object_store_errors_total").increment(0);
         let upkeep_recorder = recorder.clone();
         tasks::spawn_critical_loop("histogram upkeep", async move {
             loop {

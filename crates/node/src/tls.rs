@@ -11,8 +11,11 @@ use rustls::{
 use std::path::{Path, PathBuf};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use x509_cert::{Certificate, der::Decode};
 
 const RELOAD_FAILURE_METRIC: &str = "bunting_tls_reload_failing";
+/// In seconds since 1970. Infinite without a certificate.
+const EXPIRY_METRIC: &str = "bunting_tls_certificate_expiry_time";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -33,6 +36,7 @@ impl TlsOptions {
         listen: SocketAddr,
     ) -> anyhow::Result<Option<Arc<rustls::ServerConfig>>> {
         metrics::gauge!(RELOAD_FAILURE_METRIC).set(0);
+        metrics::gauge!(EXPIRY_METRIC).set(f64::INFINITY);
         let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) else {
             anyhow::ensure!(
                 listen.ip().is_loopback(),
@@ -73,6 +77,10 @@ impl CertificateResolver {
     /// A renewal replaces the two files one after the other, so an invalid pair is not fatal.
     async fn watch_files(self: Arc<Self>, mut hangups: Signal) {
         loop {
+            if let Ok(certificate) = Certificate::from_der(&self.current.read().cert[0]) {
+                let expiry = certificate.tbs_certificate.validity.not_after;
+                metrics::gauge!(EXPIRY_METRIC).set(expiry.to_unix_duration());
+            }
             let _ = tokio::time::timeout(RELOAD_INTERVAL, hangups.recv()).await;
             let result = read_certified_key(&self.certificate_path, &self.key_path);
             metrics::gauge!(RELOAD_FAILURE_METRIC).set(u8::from(result.is_err()));

@@ -4,6 +4,7 @@
 //! A key is a string of non-empty segments separated by `/`. A prefix is a whole number of
 //! segments, with or without the trailing `/`: `log/a` matches `log/a/1` and not `log/ab/1`.
 
+mod assumptions;
 mod check;
 mod credentials;
 mod error;
@@ -24,6 +25,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use tokio::sync::{Semaphore, watch};
 
+pub use assumptions::AssumptionResult;
 pub use error::{Error, Result};
 pub use options::{ObjectStoreOptions, is_cleartext_outside_loopback};
 pub use write::{CasOutcome, RetryCondition};

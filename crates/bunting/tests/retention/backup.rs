@@ -76,7 +76,7 @@ async fn check_roots(objects: &ObjectClient) -> (Lsn, Lsn) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_stays_usable_through_cleanup_and_deletes_late() {
-    let cluster = configure_cleanup(Duration::from_secs(4))
+    let cluster = configure_cleanup(Duration::from_secs(5))
         .with_arguments(["--backup"])
         .with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s")
         .with_environment("BUNTING_BACKUP_DELETION_DELAY", "6s")

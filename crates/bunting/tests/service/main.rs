@@ -9,6 +9,7 @@ mod branch_limit;
 mod bug_fixtures;
 mod certificates;
 mod cut_rule;
+mod deployment;
 mod erased_branches;
 mod expiries;
 mod fixture;

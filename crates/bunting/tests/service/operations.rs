@@ -20,7 +20,8 @@ async fn idle_cluster_exports_every_metric_that_an_alert_uses() {
                 "{} exports no metric",
                 node.name
             );
-            missing.retain(|name| !metrics.contains(&format!("# TYPE {name} ")));
+            let get_family = |name: &'static str| name.trim_end_matches("_bucket");
+            missing.retain(|name| !metrics.contains(&format!("# TYPE {} ", get_family(name))));
         }
         missing.is_empty()
     })
