@@ -249,13 +249,21 @@ impl<E: UpgradeEnvironment> Steps<'_, E> {
         end_lsn: Lsn,
     ) -> Result<Arc<TenantRecord>> {
         let (environment, id, request) = (self.environment, self.id, self.request);
-        fences::schedule_fences(environment, &closed.name).await?;
+        let (head, ()) = futures::try_join!(
+            logs::resolve_head(environment, closed, closed.get_branch(id)?),
+            fences::schedule_fences(environment, &closed.name)
+        )?;
         let base = format_replaced_name(&closed.get_branch(id)?.name, environment.get_wall_time());
         let (earlier, (_, seed)) = (closed.clone(), environment.generate_branch_identity());
+        let head_lsn = head.position.lsn;
         let promotion = environment.write_names(closed, move |record| {
             record.apply_once(&request, Some(copy), |record| {
                 if !has_stayed_closed(&earlier, record, id) {
                     return Err(Refusal::Overdue);
+                }
+                // An operator's command can start a compute on a closed branch.
+                if record.get_branch(copy)?.start.lsn != head_lsn {
+                    return Err(Refusal::Outdated);
                 }
                 let name = record.choose_free_name(&base);
                 record.complete_upgrade(request.operation, [copy, id], end_lsn, &name, seed)

@@ -28,8 +28,14 @@ pub use source::{Preparation, check_source, remove_source_objects};
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// Begins the name of each object that an import creates in its source.
+/// With 16 hexadecimal digits, the name of each object that an import creates in its source.
 pub const NAME_PREFIX: &str = "bunting_import_";
+
+/// Returns whether `text` names an object of any import.
+pub fn contains_import_name(text: &str) -> bool {
+    let mut suffixes = text.split(NAME_PREFIX).skip(1);
+    suffixes.any(|suffix| suffix.bytes().take_while(u8::is_ascii_hexdigit).count() == 16)
+}
 
 /// Prints the position of the current transaction's snapshot, for [`Preparation::install_progress`].
 pub const READ_SNAPSHOT_POSITION: &str = "SELECT pg_catalog.concat_ws(' ', pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_wal_insert_lsn())";
@@ -38,7 +44,7 @@ pub struct Import {
     /// The name of the source's slot, publication, schema and triggers. It needs no quotes.
     pub name: String,
     pub source: Endpoint,
-    /// Returns the output of `pg_dump --schema-only` without the schema `name`.
+    /// Returns the output of `pg_dump --schema-only` without the schemas of imports.
     pub dump_schema: Box<dyn Fn() -> anyhow::Result<String> + Send + Sync>,
     pub report_progress: Box<dyn Fn(&str) + Send + Sync>,
     pub is_cancelled: AtomicBool,

@@ -126,14 +126,15 @@ pub fn check_source(import: &Import, accepts_differences: bool) -> Result<Vec<St
     Ok(Vec::from_iter((!missed.is_empty()).then_some(note)))
 }
 
-/// Returns the lines of the source's definitions, apart from those of the cut-over's triggers.
+/// Returns the lines of the source's definitions. Of the objects of imports, only this one's publication counts.
 fn read_schema(import: &Import) -> Result<Vec<String>> {
-    let (dump, trigger) = ((import.dump_schema)()?, format!(" TRIGGER {}", import.name));
+    let (dump, publication) = (
+        (import.dump_schema)()?,
+        format!("PUBLICATION {}", import.name),
+    );
     let lines = dump.lines().filter(|line| {
-        !line.is_empty()
-            && !line.starts_with("--")
-            && !line.starts_with('\\')
-            && !line.contains(&trigger)
+        let is_definition = !(line.is_empty() || line.starts_with("--") || line.starts_with('\\'));
+        is_definition && (line.contains(&publication) || !crate::contains_import_name(line))
     });
     Ok(lines.map(str::to_owned).collect())
 }

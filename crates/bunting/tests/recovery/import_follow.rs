@@ -372,4 +372,12 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
     );
     assert!(query_i64(&copy, insertion).await > last_id);
     assert!(client.batch_execute(insertion).await.is_err());
+
+    // A later copy of that source lacks the triggers that stop its writes.
+    let third = Branch::from(
+        cluster
+            .run_command(&["tenant", "import", "third", "--from", &main.url])
+            .await,
+    );
+    assert!(query_i64(&third.connect_client().await, insertion).await > last_id);
 }

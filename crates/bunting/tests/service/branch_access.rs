@@ -171,6 +171,7 @@ impl<'a> TokenClient<'a> {
                     "compare_branches" => json!({"old_branch": branch, "new_branch": "own"}),
                     "undo_commits" => json!({"branch": branch, "since": "now"}),
                     "get_row_history" => json!({"table": "t", "key": {"id": "1"}}),
+                    "upgrade_branch" => json!({"postgres_version": 18}),
                     _ => json!({}),
                 };
                 let request = build_request(

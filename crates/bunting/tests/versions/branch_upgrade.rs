@@ -147,7 +147,11 @@ async fn upgrade_keeps_the_url_the_roles_and_every_instant() {
     )
     .await;
 
+    cluster.run_command(&["reingest", "shop"]).await;
+    expect_state(&main, 18, &later_digest).await;
+
     // The way back repeats no value that a restarted sequence has issued on 18.
+    let client = main.connect_client().await;
     execute_sql(&client, "ALTER SEQUENCE shop.items_id_seq RESTART").await;
     let promotion = ["branch", "promote", "shop", &earlier_copy.name];
     cluster.run_command(&promotion).await;
@@ -209,7 +213,19 @@ async fn failed_rehearsal_names_the_cause_and_ends_no_session() {
 async fn upgrade_survives_a_killed_controller_and_cleanup_of_its_log() {
     let builder = TestCluster::builder().with_short_timeouts();
     let (cluster, main) = start_with_items(builder.with_arguments(["--retention=5s"])).await;
+    cluster
+        .run_command(&["tenant", "set", "shop", "--logical-replication=true"])
+        .await;
+    cluster
+        .run_command(&["compute", "restart", "shop", "main"])
+        .await;
     let client = main.connect_client().await;
+    execute_sql(&client, "CREATE PUBLICATION feed FOR ALL TABLES").await;
+    execute_sql(
+        &client,
+        "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')",
+    )
+    .await;
     let digest = query_text(&client, READ_DIGEST).await;
     tokio::select! {
         result = cluster.try_run(&UPGRADE) => panic!("the upgrade has ended: {result:?}"),
@@ -230,6 +246,11 @@ async fn upgrade_survives_a_killed_controller_and_cleanup_of_its_log() {
     );
     let first_object = store.list_objects(&prefix).await.unwrap().remove(0).key;
     let client = main.connect_client().await;
+    assert_eq!(
+        query_text(&client, "SELECT wal_status FROM pg_replication_slots").await,
+        "lost"
+    );
+    execute_sql(&client, "SELECT pg_drop_replication_slot('feed')").await;
     wait_until("cleanup has deleted the upgrade's log", async || {
         execute_sql(&client, "UPDATE shop.items SET body = body WHERE id < 5000").await;
         tokio::time::sleep(Duration::from_millis(300)).await;

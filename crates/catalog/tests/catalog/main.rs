@@ -7,3 +7,4 @@ mod records;
 mod requests;
 mod restores;
 mod updates;
+mod upgrades;

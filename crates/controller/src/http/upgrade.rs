@@ -35,12 +35,12 @@ async fn upgrade_branch(
     require_format(&controller, FormatVersion::V3, "an upgrade of a branch")?;
     let version = MajorVersion::try_from(body.postgres_version);
     let version = version.map_err(Error::new_invalid_value)?;
-    let version = crate::templates::choose_version(&controller.get_topology(), Some(version))?;
     let request = idempotency.build_request(&body);
     let tenant = controller
         .read_expected_tenant(&path.tenant, &request)
         .await?;
     let id = tenant.resolve_live_branch(&path.branch, &request)?;
+    let version = crate::templates::choose_version(&controller.get_topology(), Some(version))?;
     let permit = Permit::acquire(tenant.id)?;
     // A task of its own, so that a client's disconnection leaves no branch closed.
     let task = tokio::spawn(async move {

@@ -44,6 +44,8 @@ pub enum EntryKind {
     RowSecurity,
     /// Populates a materialized view.
     ViewData,
+    /// Belongs to an import that follows the source, or did. Never restored or listed.
+    Import,
     /// Never restored, for the given reason.
     Unsupported(&'static str),
 }
@@ -54,6 +56,7 @@ impl EntryKind {
     fn classify_entry(catalog_id: u32, text: &str) -> Self {
         const DEFAULT_ACL_CATALOG_ID: u32 = 826;
         match text.split(' ').collect::<Vec<_>>()[..] {
+            _ if pg_follow::contains_import_name(text) => Self::Import,
             ["EXTENSION" | "SERVER", ..] | ["FOREIGN", "DATA", ..] | ["USER", "MAPPING", ..] => {
                 Self::Auxiliary
             }

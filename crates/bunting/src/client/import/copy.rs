@@ -26,6 +26,12 @@ SELECT format('REVOKE ALL ON DATABASE %I FROM PUBLIC', current_database()) \\gex
 SELECT format('GRANT %s ON DATABASE %I TO %s', item ->> 1, current_database(), coalesce(quote_ident(item ->> 0), 'PUBLIC'))
 FROM jsonb_array_elements(:'privileges') item WHERE item ->> 1 IN ('CONNECT', 'TEMPORARY', 'CREATE') \\gexec";
 
+/// Each of `count` sessions takes every `count`th table. A partitioned table covers its partitions.
+const ANALYZE_SHARE: &str = "SELECT 'ANALYZE ' || id::regclass FROM (
+  SELECT oid AS id, row_number() OVER (ORDER BY oid) AS number FROM pg_class
+  WHERE relkind IN ('r', 'p') AND NOT relispartition AND oid >= 16384 AND pg_has_role(relowner, 'USAGE')
+) tables WHERE number % :count = :index \\gexec";
+
 /// Compares names without quotes, because the keywords that need them differ between versions.
 const REVOKE_FROM_PUBLIC: &str = "
 SET search_path = pg_catalog;
@@ -98,7 +104,17 @@ pub async fn copy_database(
     ));
     notes.extend(report_unlogged_relations(source, target_url).await?);
     progress.start_step("Analyzing tables");
-    run_psql(target_url, "ANALYZE", &[]).await?;
+    let count = job_count.min(table_ids.len() / 2 + 1);
+    let analyze = async |index| {
+        let (index, count) = (usize::to_string(&index), count.to_string());
+        run_psql(
+            target_url,
+            ANALYZE_SHARE,
+            &[("index", &index), ("count", &count)],
+        )
+        .await
+    };
+    futures::future::try_join_all((0..count).map(analyze)).await?;
     if !source.materialized_views.is_empty() {
         progress.start_step("Refreshing materialized views");
     }

@@ -50,7 +50,7 @@ async fn run_on_thread<T: Send + 'static>(
     receiver.await?
 }
 
-async fn dump_schema(url: &str, excluded_schema: &str, version: u32) -> anyhow::Result<String> {
+async fn dump_schema(url: &str, version: u32) -> anyhow::Result<String> {
     let program = find_dump_directory(version..=u32::MAX)?.join("pg_dump");
     let mut command = build_command(&program, url)?;
     command.args([
@@ -59,7 +59,10 @@ async fn dump_schema(url: &str, excluded_schema: &str, version: u32) -> anyhow::
         "--no-blobs",
         "--encoding=UTF8",
     ]);
-    command.args(["--exclude-schema", excluded_schema]);
+    command.arg(format!(
+        "--exclude-schema={NAME_PREFIX}{}",
+        "[0-9a-f]".repeat(16)
+    ));
     let output = check_output(spawn_command(&mut command)?.wait_with_output().await?);
     Ok(String::from_utf8(
         output.context("cannot dump the source's schema")?,
@@ -88,11 +91,11 @@ impl Follower {
             "{NAME_PREFIX}{:016x}",
             u64::from_be_bytes(digest[..8].try_into()?)
         );
-        let (runtime, schema) = (tokio::runtime::Handle::current(), name.clone());
+        let runtime = tokio::runtime::Handle::current();
         Ok(Self(Arc::new(Import {
             name,
             source: build_endpoint("the source", &url),
-            dump_schema: Box::new(move || runtime.block_on(dump_schema(&url, &schema, version))),
+            dump_schema: Box::new(move || runtime.block_on(dump_schema(&url, version))),
             report_progress: Box::new(|line| {
                 use std::io::Write;
                 let _ = writeln!(std::io::stderr(), "{}", escape_controls(line));

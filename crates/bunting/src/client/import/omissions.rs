@@ -174,9 +174,6 @@ impl Omissions {
     fn format_list(&self, archive: &Archive) -> String {
         let lines = archive.entries.iter().filter_map(|entry| {
             let reason = match (self.causes.get(&entry.id)?, entry.kind) {
-                (_, EntryKind::Unsupported(_)) if entry.text.contains(pg_follow::NAME_PREFIX) => {
-                    return None;
-                }
                 (Cause::Dependency(_), EntryKind::Comment | EntryKind::Privileges) => return None,
                 (Cause::Dependency(name), _) => &format!("depends on {name}"),
                 (Cause::Reason(reason), _) => reason,
