@@ -279,7 +279,7 @@ async fn launch_spare(
 ) -> anyhow::Result<Spare> {
     let account = host.accounts.allocate_account()?;
     let directory = tokio::task::block_in_place(|| {
-        let directory = DataDirectory::create(&host.computes_directory, "spare", account)?;
+        let directory = DataDirectory::create(&host.computes_directory, ".spare", account)?;
         let files = pg_boot::DataDirectory {
             path: directory.get_path(),
             owner: directory.get_owner_id().map(|id| (id, id)),

@@ -12,7 +12,7 @@ async fn wait_for_spare(cluster: &TestCluster) -> u64 {
     let directory = cluster.get_node("compute-1").data_dir.join("computes");
     let find_spare = async || {
         let mut entries = directory.read_dir().unwrap().flatten();
-        let spare = entries.find(|it| it.file_name().to_string_lossy().starts_with("spare"))?;
+        let spare = entries.find(|it| it.file_name().to_string_lossy().starts_with(".spare"))?;
         let lock_file = std::fs::read_to_string(spare.path().join("postmaster.pid")).ok()?;
         let pid = lock_file.lines().next()?.parse().ok()?;
         let paused_count = cluster.read_metric("compute-1", "bunting_compute_spares");

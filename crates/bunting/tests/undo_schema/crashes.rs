@@ -110,7 +110,14 @@ async fn interrupted_apply_is_atomic_and_repeatable() {
     wait_for_snapshot_count(&cluster, |count| count == 0.0).await;
     let directory = cluster.get_data_directory().join("compute-1/computes");
     wait_until("only the data directory of main remains", async || {
-        directory.read_dir().unwrap().count() == 1
+        let names = directory
+            .read_dir()
+            .unwrap()
+            .map(|it| it.unwrap().file_name());
+        names
+            .filter(|name| !name.to_string_lossy().starts_with(".spare"))
+            .count()
+            == 1
     })
     .await;
     cluster.start_node("controller-1").await;
