@@ -184,11 +184,16 @@ pub async fn restore_branch(
     };
     let path = ["tenants", &source_name.tenant, "restores"];
     let source_path = source_name.build_path(&["url"]);
-    let (restored, source) = tokio::try_join!(
-        service.call_endpoint(Method::POST, &path, &body),
+    let read_source = async {
+        // That read of the catalog can take longer than the restore, and `main` never gets a note.
+        if source_name.branch == api::DEFAULT_BRANCH {
+            return Ok(None);
+        }
         // A token of the scope `branches` can restore a source that it cannot read.
-        async { Ok(service.get_resource(&source_path).await.ok()) },
-    )?;
+        Ok(service.get_resource(&source_path).await.ok())
+    };
+    let restore = service.call_endpoint(Method::POST, &path, &body);
+    let (restored, source) = tokio::try_join!(restore, read_source)?;
     if let Some(note) = source.and_then(|source| describe_branch_point(&source, &restored)) {
         eprintln!("{note}");
     }
@@ -199,7 +204,7 @@ pub async fn restore_branch(
 fn describe_branch_point(source: &api::Branch, restored: &api::Branch) -> Option<String> {
     let parent = source.parent.as_ref()?;
     // A promoted branch continues its parent, which the promotion has renamed.
-    if source.branch == "main" || parent.starts_with(&format!("{}-before-", source.branch)) {
+    if parent.starts_with(&format!("{}-before-", source.branch)) {
         return None;
     }
     // Times in responses have one width and time zone, so they compare as text.
