@@ -356,6 +356,7 @@ impl TenantRecord {
             created_at: branch.created_at,
             successors: branch.successors.clone(),
             is_fence_pending: branch.is_fence_pending(),
+            is_promotion_pending: branch.is_promotion_pending,
         }
     }
 

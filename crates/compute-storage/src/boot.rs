@@ -113,9 +113,9 @@ impl BootRequest {
             warmup::prefetch_session_catalogs(&storage.compute, &state).await;
         }
         if is_writer && may_load_pages(&self.spec) {
-            storage
-                .compute
-                .spawn_task(|compute| maintain_working_set(compute, reservations));
+            storage.compute.spawn_task(|compute| {
+                maintain_working_set(compute, reservations, self.spec.is_promotion_pending)
+            });
         }
         tokio::task::block_in_place(|| {
             directory.write_databases(checkpoint.control_file.get_version(), &state.databases)?;

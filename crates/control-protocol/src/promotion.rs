@@ -78,11 +78,12 @@ pub async fn promote_branch(
     let operation = promotion.request.operation;
     if tenant.find_promotion(operation).is_none() && !tenant.is_applied(operation) {
         let exchange = prepare_exchange(environment, &tenant, promotion).await?;
+        let [promoted, replaced] = exchange.ids;
+        environment.copy_working_set(&tenant, replaced, promoted);
         tenant = environment.exchange_before_job(&tenant, exchange).await?;
     }
     // A later promotion of the same branch can have superseded this one.
     if let Some((promoted, replaced)) = tenant.find_promotion(operation) {
-        environment.copy_working_set(&tenant, replaced, promoted);
         let previous_name = &tenant.get_branch(replaced)?.name;
         let fences = revoke_writers(environment, &tenant, [replaced, promoted]);
         fences.await.map_err(|error| {

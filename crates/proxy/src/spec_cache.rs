@@ -78,6 +78,7 @@ mod tests {
             created_at: Default::default(),
             successors: Vec::new(),
             is_fence_pending: false,
+            is_promotion_pending: false,
         }
     }
 

@@ -175,4 +175,7 @@ pub struct ComputeSpec {
     /// this only below format version 3.
     #[serde(default)]
     pub is_fence_pending: bool,
+    /// The branch has just been promoted, and an application is about to connect.
+    #[serde(default)]
+    pub is_promotion_pending: bool,
 }

@@ -1,6 +1,6 @@
 //! A new compute loads the blocks that its predecessor read, and never an outdated version of one.
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use test_cluster::{query_i64, wait_until};
 
 use crate::*;
@@ -38,18 +38,24 @@ async fn read_hot_pages(client: &Client, page_count: i64) {
     execute_sql(client, &sql).await;
 }
 
-/// Reads a fifth of the hot pages, and checks that the compute loads the others by itself.
-async fn check_load(cluster: &TestCluster, client: &Client) {
-    let read_fetched_count = || read_compute_metric(cluster, "pages_fetched_total");
-    let read_miss_count = || read_compute_metric(cluster, "page_misses_total");
-    let loaded_count = read_compute_metric(cluster, LOADED_METRIC).await;
-    let fetched_count = read_fetched_count().await;
-    read_hot_pages(client, HOT_PAGE_COUNT / 5).await;
+/// `loaded_count` is the value of `LOADED_METRIC` before the load.
+async fn wait_until_loaded(cluster: &TestCluster, loaded_count: f64) {
     wait_until("the working set is loaded", async || {
         let count = read_compute_metric(cluster, LOADED_METRIC).await - loaded_count;
         count >= HOT_PAGE_COUNT as f64 * 0.8
     })
     .await;
+}
+
+/// Checks that after `start_load`, the compute loads the hot pages by itself. `start_load` returns how
+/// many pages it has fetched for another purpose.
+async fn check_load(cluster: &TestCluster, branch: &Branch, start_load: impl Future<Output = f64>) {
+    let read_fetched_count = || read_compute_metric(cluster, "pages_fetched_total");
+    let read_miss_count = || read_compute_metric(cluster, "page_misses_total");
+    let loaded_count = read_compute_metric(cluster, LOADED_METRIC).await;
+    let fetched_count = read_fetched_count().await + start_load.await;
+    wait_until_loaded(cluster, loaded_count).await;
+    let client = &branch.wait_for_connection().await;
     let miss_count = read_miss_count().await;
     read_hot_pages(client, HOT_PAGE_COUNT).await;
     let miss_count = read_miss_count().await - miss_count;
@@ -85,11 +91,24 @@ async fn restart_and_promotion_load_the_working_set_on_use() {
     read_hot_pages(&copy.connect_client().await, 1000).await;
     assert_eq!(read_compute_metric(&cluster, LOADED_METRIC).await, 0.0);
 
-    check_load(&cluster, &crash_compute(&cluster, &main).await).await;
-    cluster
-        .run_command(&["branch", "promote", "shop", "copy"])
-        .await;
-    check_load(&cluster, &main.wait_for_connection().await).await;
+    let client = crash_compute(&cluster, &main).await;
+    let read_some_pages = read_hot_pages(&client, HOT_PAGE_COUNT / 5).map(|()| 0.0);
+    check_load(&cluster, &main, read_some_pages).await;
+
+    // A promoted copy needs no client for that. The promotion reads both branches' catalogs.
+    let count_other_pages = async || {
+        read_compute_metric(&cluster, "pages_fetched_total").await
+            - read_compute_metric(&cluster, LOADED_METRIC).await
+    };
+    let promote_copy = async {
+        let loaded_count = read_compute_metric(&cluster, LOADED_METRIC).await;
+        let page_count = count_other_pages().await;
+        let command = ["branch", "promote", "shop", "copy"];
+        cluster.run_command(&command).await;
+        wait_until_loaded(&cluster, loaded_count).await;
+        count_other_pages().await - page_count
+    };
+    check_load(&cluster, &main, promote_copy).await;
 }
 
 /// Inserts rows until the session ends, and returns how many were acknowledged.

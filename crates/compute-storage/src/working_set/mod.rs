@@ -45,6 +45,8 @@ const CONCURRENT_BATCH_COUNT: usize = 4;
 const CONCURRENT_LOAD_BATCH_COUNT: usize = 16;
 /// After a move or a takeover, this many batches need no miss, so they load while PostgreSQL starts.
 const TAKEOVER_BATCH_COUNT: usize = 32;
+/// The same during a promotion, which ends about half a second after the compute's start.
+const PROMOTION_BATCH_COUNT: usize = 1024;
 
 /// Under a read limit, loading would delay the reads that processes wait for.
 pub fn may_load_pages(spec: &ComputeSpec) -> bool {
@@ -77,7 +79,11 @@ impl InheritedList {
     }
 }
 
-pub async fn maintain_working_set(compute: Arc<ComputeFiles>, reservations: Option<Reservations>) {
+pub async fn maintain_working_set(
+    compute: Arc<ComputeFiles>,
+    reservations: Option<Reservations>,
+    is_promoted: bool,
+) {
     let inherited = InheritedList::default();
     let load = async {
         if let Some(reservations) = reservations {
@@ -90,7 +96,11 @@ pub async fn maintain_working_set(compute: Arc<ComputeFiles>, reservations: Opti
             };
             tokio::join!(load_changed_blocks, load_blocks(&compute, absent_blocks));
         } else if has_large_database(&compute) {
-            consume_misses(&compute, MISS_COUNT_BEFORE_LOAD).await;
+            if is_promoted {
+                compute.miss_credits.add_permits(PROMOTION_BATCH_COUNT);
+            } else {
+                consume_misses(&compute, MISS_COUNT_BEFORE_LOAD).await;
+            }
             let listed = inherited.get_list(&compute).await.iter_blocks().collect();
             let block_counts = count_file_blocks(&compute);
             let blocks = spawn_blocking(move || tails::add_tails(listed, &block_counts));
