@@ -87,6 +87,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A branch has a damaged layer or manifest that cannot be rebuilt, so its log is kept. The log of {{ $labels.instance }} names the object."
+      - alert: BuntingCatalogChangesNotKept
+        expr: increase(bunting_controller_unkept_records_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot store a catalog change on two log nodes, so the loss of the bucket could undo it."
       - alert: BuntingIngestFailing
         expr: increase(bunting_page_ingest_errors_total[5m]) > 0
         for: 5m

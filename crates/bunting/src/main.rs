@@ -4,6 +4,7 @@ mod bucket_check;
 mod client;
 mod launcher;
 mod output;
+mod recover;
 
 use std::process::ExitCode;
 
@@ -36,6 +37,8 @@ enum Command {
     Status(local_cluster::DataDirectory),
     #[command(flatten)]
     Client(client::Command),
+    /// Make the backup the cluster's store, after the loss of the bucket or the region
+    Recover(recover::Options),
     /// Manage nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -128,6 +131,7 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Up(options) => launcher::start_cluster(options, output).await,
         Command::Down(options) => launcher::stop_cluster(&options, output),
         Command::Status(directory) => launcher::print_status(&directory, output),
+        Command::Recover(options) => recover::run_command(options, output).await,
         Command::Client(command) => client::run_command(command, output).await,
         Command::Node(NodeCommand::Local(command)) => {
             launcher::run_node_command(command, output).await

@@ -8,7 +8,10 @@ use crate::{
     BranchRecord, BranchState, Horizon, OperationId, Protection, TenantRecord, TokenScope,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use types::{BranchId, LogBase, LogConfiguration, LogPoint, Term, Timestamp};
 
 /// One replacement of the cluster's store by its backup.
@@ -93,6 +96,31 @@ impl TenantRecord {
     pub fn abandon_logs(&mut self) {
         for branch in self.branches.values_mut().map(Arc::make_mut) {
             branch.park_at(branch.start);
+        }
+    }
+
+    /// Has maintenance purge the objects of `ids`, which the backup holds although this record names no such branch.
+    pub fn purge_unknown_branches(&mut self, ids: &BTreeSet<BranchId>, now: Timestamp) {
+        let Some(template) = self.branches.values().next().cloned() else {
+            return;
+        };
+        for &id in ids {
+            self.branches.entry(id).or_insert_with(|| {
+                let mut branch = BranchRecord {
+                    id,
+                    state: BranchState::Purging { at: now },
+                    creation: OperationId(id.0),
+                    promotion: None,
+                    source: None,
+                    parent: None,
+                    restored_instant: None,
+                    protection: Protection::None,
+                    continuation: None,
+                    ..BranchRecord::clone(&template)
+                };
+                branch.park_at(branch.start);
+                Arc::new(branch)
+            });
         }
     }
 

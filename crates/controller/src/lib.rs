@@ -33,6 +33,7 @@ mod promotion;
 mod protection;
 mod purge;
 mod rebalancing;
+mod record_keeper;
 mod reingest;
 mod repair;
 mod repair_pass;
@@ -170,6 +171,8 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         promotion_locks: Default::default(),
         node: node.clone(),
     });
+    let keeper = record_keeper::LogNodeKeeper(Arc::downgrade(&controller));
+    controller.catalog.set_keeper(Box::new(keeper));
     tasks::spawn_critical_loop(
         "the copies of tenant versions",
         controller.catalog.clone().track_versions(),

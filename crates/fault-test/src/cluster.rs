@@ -46,7 +46,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(binary: &Path, parent: &Path, retention: Duration) -> anyhow::Result<Self> {
-        Self::start_with_settings(binary, parent, retention, &[]).await
+        Self::start_with_settings(binary, parent, retention, &[], &[]).await
     }
 
     async fn start_with_settings(
@@ -54,6 +54,7 @@ impl Cluster {
         parent: &Path,
         retention: Duration,
         extra_settings: &[(&str, &str)],
+        extra_arguments: &[&str],
     ) -> anyhow::Result<Self> {
         let directory = TemporaryDirectory::create(binary, parent)?;
         let ports = PortBlock::reserve()?;
@@ -71,6 +72,7 @@ impl Cluster {
         let arguments = [
             &["up", "--detach", &base_port, &retention_option],
             &NODE_COUNT_ARGUMENTS[..],
+            extra_arguments,
         ];
         service.run_command(&arguments.concat()).await?;
         Ok(Self {
@@ -83,9 +85,21 @@ impl Cluster {
 
     /// Starts another cluster with the same settings, and `extra_settings`.
     pub async fn start_sibling(&self, extra_settings: &[(&str, &str)]) -> anyhow::Result<Self> {
+        self.start_with_arguments(self.retention, extra_settings, &[])
+            .await
+    }
+
+    /// Like `start_sibling`, with another retention and `extra_arguments` of `bunting up`.
+    pub async fn start_with_arguments(
+        &self,
+        retention: Duration,
+        extra_settings: &[(&str, &str)],
+        extra_arguments: &[&str],
+    ) -> anyhow::Result<Self> {
         let (binary, parent) = (&self.service.binary, std::env::temp_dir());
-        let cluster =
-            Self::start_with_settings(binary, &parent, self.retention, extra_settings).await?;
+        let start =
+            Self::start_with_settings(binary, &parent, retention, extra_settings, extra_arguments);
+        let cluster = start.await?;
         let path = cluster.directory.get_path().display();
         report_progress(&format!("  second cluster in {path}"));
         Ok(cluster)

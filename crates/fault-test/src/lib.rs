@@ -6,6 +6,7 @@
 
 mod check;
 mod cluster;
+mod disasters;
 mod disk;
 mod record;
 mod scenarios;

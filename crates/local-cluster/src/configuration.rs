@@ -317,6 +317,6 @@ fn configure_object_store(
     Ok(store)
 }
 
-fn generate_secret() -> String {
+pub(crate) fn generate_secret() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), SECRET_LENGTH)
 }

@@ -83,6 +83,7 @@ impl Launcher {
                 check_ports(&nodes, "stop the program that holds it")?;
                 cluster.save_configuration()?;
             }
+            cluster.check_recovery()?;
             self.start_missing_nodes(&cluster).await?;
             return Ok(cluster);
         }

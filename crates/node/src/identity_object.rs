@@ -117,6 +117,13 @@ pub async fn read_identity(
     if may_create {
         // The first object decides between controllers, and the next read shows which one wrote it.
         if identity.is_none() {
+            ensure!(
+                objects
+                    .get_object(types::backup::STATE_KEY)
+                    .await?
+                    .is_none(),
+                "it is a backup, and becomes a cluster's store only by `bunting recover --confirm`"
+            );
             missing_keys.truncate(1);
         }
         let bytes = encode_identity(&identity.unwrap_or_else(|| Identity {

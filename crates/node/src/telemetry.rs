@@ -59,6 +59,7 @@ fn get_alert_counters(role: Role) -> &'static [&'static str] {
             "bunting_controller_purge_failures_total",
             "bunting_controller_held_cleanups_total",
             "bunting_controller_held_horizons_total",
+            "bunting_controller_unkept_records_total",
             "bunting_controller_scrub_repairs_total",
             "bunting_controller_verification_problems_total",
         ],

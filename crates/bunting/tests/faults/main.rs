@@ -104,6 +104,11 @@ fn promises_hold_while_nodes_restart_and_the_object_store_fails() {
 }
 
 #[test]
+fn branches_are_exact_prefixes_after_a_recovery_from_the_backup() {
+    run_fault_test(&["lose-region", "lose-bucket"]);
+}
+
+#[test]
 fn each_scenario_is_an_argument_of_a_test() {
     let mut command = Command::new(test_cluster::get_binary_path());
     let help = command.args(["fault-test", "--help"]).output().unwrap();

@@ -11,6 +11,7 @@ mod clock;
 mod damage;
 mod deletion;
 mod depth;
+mod disasters;
 mod journal_erasure;
 mod latent_damage;
 mod log_memory;

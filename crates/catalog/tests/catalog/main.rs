@@ -4,6 +4,7 @@ mod fixture;
 mod format_versions;
 mod passwords;
 mod records;
+mod recovery;
 mod requests;
 mod restores;
 mod updates;

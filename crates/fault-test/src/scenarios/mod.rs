@@ -28,6 +28,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::check::Promise;
 use crate::cluster::Cluster;
+use crate::disasters::{Disaster, run_disaster};
 use crate::record::{Event, Interval, get_time, report_progress};
 use crate::workload::{Branch, Workload};
 pub use clock::find_faketime_library;
@@ -121,6 +122,10 @@ pub enum Scenario {
     LoseControllerAndProxy,
     /// Erase one log node and every page node and compute host while uploads fail
     LoseDisksWithoutArchive,
+    /// Destroy all but the backup, then run `recover` and kill it at random moments
+    LoseRegion,
+    /// The same for the bucket alone, and perhaps one log node. No commit may be lost
+    LoseBucket,
     /// Inject errors, lost responses, latency and an outage into the object store
     DisturbObjectStore,
     /// Kill, pause, start and resume random nodes, several at a time, for 20 seconds
@@ -234,6 +239,8 @@ impl<'a> Injector<'a> {
             PauseController => self.pause_controller().await,
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
+            LoseRegion => run_disaster(self.cluster, Disaster::LostRegion, &mut self.rng).await,
+            LoseBucket => run_disaster(self.cluster, Disaster::LostBucket, &mut self.rng).await,
             DisturbObjectStore => self.disturb_object_store().await,
             OverlapFaultsInRepair => self.replace_log_node_during_faults().await,
             UpgradeBranch => self.upgrade_branch().await,

@@ -130,7 +130,7 @@ impl NodeDirectory {
     }
 
     /// Returns every node that was registered during the call.
-    pub(crate) async fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeRecord>> {
+    pub async fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeRecord>> {
         let _guard = self.refreshed_at.lock().await;
         self.read_records(Completeness::Exact).await?;
         if let Some(key) = self.state.lock().damaged_keys.first() {

@@ -1,0 +1,254 @@
+//! `bunting recover` and its drill. `bunting fault-test` checks the same under load.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use test_cluster::{
+    Branch, NodeState, TestCluster, get_current_time, query_i64, query_text, wait_until,
+};
+
+const ROWS_QUERY: &str = "SELECT coalesce(string_agg(name, ',' ORDER BY id), '') FROM items";
+
+async fn start_cluster() -> (TestCluster, Branch) {
+    let builder = TestCluster::builder().with_short_timeouts();
+    let cluster = builder.with_arguments(["--backup"]).start().await;
+    let main = create_tenant(&cluster, "shop").await;
+    (cluster, main)
+}
+
+async fn create_tenant(cluster: &TestCluster, name: &str) -> Branch {
+    let main = cluster.create_tenant(name).await;
+    let sql = "CREATE TABLE items (id serial, name text)";
+    let client = main.connect_client().await;
+    client.batch_execute(sql).await.unwrap();
+    main
+}
+
+async fn insert_row(branch: &Branch, name: &str) {
+    let client = branch.wait_for_connection().await;
+    let sql = "INSERT INTO items (name) VALUES ($1)";
+    client.execute(sql, &[&name]).await.unwrap();
+}
+
+async fn read_rows(branch: &Branch) -> String {
+    query_text(&branch.wait_for_connection().await, ROWS_QUERY).await
+}
+
+fn parse_time(value: &Value) -> jiff::Timestamp {
+    value.as_str().unwrap().parse().unwrap()
+}
+
+/// Returns the report of a drill that covers all that has happened so far.
+async fn wait_for_backup(cluster: &TestCluster) -> Value {
+    let now = get_current_time();
+    test_cluster::wait_for_value(
+        "the backup is current",
+        2 * test_cluster::WAIT_TIMEOUT,
+        async || {
+            let report = cluster.try_run(&["recover", "--drill"]).await.ok()?;
+            (parse_time(&report["backup_time"]) > now).then_some(report)
+        },
+    )
+    .await
+}
+
+async fn lose_region(cluster: &TestCluster) {
+    cluster.run_command(&["down", "--kill"]).await;
+    for node in cluster.open_local_cluster().get_nodes() {
+        if node.name != "backup-store" {
+            let _ = std::fs::remove_dir_all(cluster.get_node(&node.name).data_dir);
+        }
+    }
+}
+
+#[tokio::test]
+async fn lost_region_is_recovered_with_its_history_and_then_from_a_new_backup() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    let first_time = get_current_time();
+    insert_row(&main, "second").await;
+    let child = cluster.create_branch(&main, "child").await;
+    insert_row(&child, "child").await;
+    let deleted = cluster.create_branch(&main, "deleted").await;
+    let deletion = ["branch", "delete", "shop", "deleted"];
+    cluster.run_command(&deletion).await;
+    let token = cluster
+        .run_command(&["tenant", "create-token", "shop"])
+        .await;
+    let drill = wait_for_backup(&cluster).await;
+    assert_eq!(drill["branch_count"], 2, "{drill}");
+
+    let refusal = cluster.expect_failure(&["recover", "--confirm"]).await;
+    assert!(refusal.get_message().contains("the primary still runs"));
+    insert_row(&main, "third").await;
+    wait_for_backup(&cluster).await;
+    cluster.kill_node("backup-1");
+    insert_row(&main, "lost").await;
+    let lost_time = get_current_time();
+    cluster.run_command(&["down", "--kill"]).await;
+    let old_directory = cluster.get_scratch_directory().join("old-page-1");
+    std::fs::rename(cluster.get_node("page-1").data_dir, &old_directory).unwrap();
+    lose_region(&cluster).await;
+    let refusal = cluster.expect_failure(&["recover"]).await;
+    assert_eq!(refusal.exit_code, Some(2), "{refusal:?}");
+    let report = cluster.run_command(&["recover", "--confirm"]).await;
+    assert_eq!(report["incomplete_branch_count"], 2, "{report}");
+    assert_eq!(report["unreachable_log_nodes"][2], "log-3", "{report}");
+    assert_eq!(cluster.run_command(&["recover", "--confirm"]).await, report);
+
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first,second,third");
+    assert_eq!(read_rows(&child).await, "first,second,child");
+    let copy = cluster.restore_branch(&main, first_time).await;
+    assert_eq!(read_rows(&copy).await, "first");
+    let shown = cluster.show_branch(&child).await;
+    assert_eq!(shown["parent"], "main");
+    assert_eq!(shown["lsn"], child.json["lsn"]);
+    let later_copy = cluster.create_branch(&main, "later").await;
+    for branch in [&main, &later_copy] {
+        let interval = &cluster.show_branch(branch).await["lost_intervals"][0];
+        let refusal = cluster.try_restore_branch(branch, lost_time).await;
+        let refusal = refusal.err().unwrap();
+        assert_eq!(refusal.exit_code, Some(3));
+        assert_eq!(refusal.error["nearest_reachable"], interval["start"]);
+        let nearest = parse_time(&interval["start"]);
+        let copy = cluster.restore_branch(branch, nearest).await;
+        assert_eq!(read_rows(&copy).await, "first,second,third");
+    }
+    let listing = cluster
+        .run_command(&["branch", "list", "shop", "--deleted"])
+        .await;
+    assert_eq!(listing["branches"].as_array().unwrap().len(), 1);
+    let undeletion = ["branch", "undelete", "shop", "deleted"];
+    cluster.run_command(&undeletion).await;
+    assert_eq!(read_rows(&deleted).await, "first,second");
+    let mut command = cluster.build_command();
+    command.env(
+        "BUNTING_API_URL",
+        &cluster.open_local_cluster().get_api_urls()[0],
+    );
+    command.env("BUNTING_API_TOKEN", token["token"].as_str().unwrap());
+    let output = command.args(["branch", "list", "shop"]).output().await;
+    assert!(output.unwrap().status.success());
+    insert_row(&main, "after").await;
+    cluster.run_command(&["verify", "shop"]).await;
+
+    // A node of the lost region returns, with its disk and with its connections.
+    let local = cluster.open_local_cluster();
+    let credentials = rpc::Credentials::from_secret(local.get_cluster_secret()).unwrap();
+    let address = local
+        .get_node("log-1")
+        .unwrap()
+        .get_internal_address()
+        .to_string();
+    let client = rpc::Client::new(credentials);
+    let call = client.call_with_timeout(&address, &node::Ping, Duration::from_secs(20));
+    let error = call.await.unwrap_err().to_string();
+    assert!(error.contains("a recovery from a backup"), "{error}");
+    wait_for_backup(&cluster).await;
+    cluster.kill_node("page-1");
+    cluster.wipe_node("page-1");
+    std::fs::rename(old_directory, cluster.get_node("page-1").data_dir).unwrap();
+    let _ = cluster.try_run(&["node", "start", "page-1"]).await;
+    let has_exited = async || cluster.get_node("page-1").state == NodeState::Down;
+    wait_until("the old page node exits", has_exited).await;
+    assert!(
+        cluster
+            .read_log("page-1")
+            .contains("is recovered from a backup")
+    );
+
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first,second,third,after");
+    let intervals = &cluster.show_branch(&main).await["lost_intervals"];
+    assert_eq!(intervals.as_array().unwrap().len(), 2);
+    let copy = cluster.restore_branch(&main, first_time).await;
+    assert_eq!(read_rows(&copy).await, "first");
+}
+
+#[tokio::test]
+async fn emptied_bucket_loses_no_commit_and_no_catalog_change_that_the_backup_lacks() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    wait_for_backup(&cluster).await;
+    cluster.kill_node("backup-1");
+    let copy = cluster.create_branch(&main, "copy").await;
+    insert_row(&copy, "promoted").await;
+    let promotion = ["branch", "promote", "shop", "copy"];
+    cluster.run_command(&promotion).await;
+    let created = create_tenant(&cluster, "created").await;
+    insert_row(&created, "created").await;
+    let client = main.wait_for_connection().await;
+    cluster.kill_node("object-store");
+    let sql = "INSERT INTO items (name) VALUES ('last')";
+    client.batch_execute(sql).await.unwrap();
+    let last_time = get_current_time();
+    cluster.wipe_node("object-store");
+    cluster.start_node("object-store").await;
+    let has_exited = async || cluster.get_node("controller-1").state == NodeState::Down;
+    wait_until("the controller exits", has_exited).await;
+    cluster.kill_node("log-2");
+    cluster.wipe_node("log-2");
+
+    let report = cluster.run_command(&["recover", "--confirm"]).await;
+    assert_eq!(report["incomplete_branch_count"], 0, "{report}");
+    assert_eq!(report["unreachable_log_nodes"][0], "log-2", "{report}");
+    assert_eq!(report["drained_record_count"], 2, "{report}");
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first,promoted,last");
+    assert_eq!(read_rows(&created).await, "created");
+    let copy = cluster.restore_branch(&main, last_time).await;
+    let client = copy.connect_client().await;
+    assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 3);
+    for tenant in ["shop", "created"] {
+        cluster.run_command(&["verify", tenant]).await;
+    }
+}
+
+#[tokio::test]
+async fn wrong_bucket_is_refused_and_a_damaged_tenant_is_named() {
+    let (cluster, main) = start_cluster().await;
+    let damaged = create_tenant(&cluster, "damaged").await;
+    wait_for_backup(&cluster).await;
+
+    let local = cluster.open_local_cluster();
+    let store = local.get_object_store_options();
+    let mut command = cluster.build_command();
+    command.args(["recover", "--confirm", "--s3-endpoint", &store.endpoints[0]]);
+    command.env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id);
+    command.env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key);
+    command.env("BUNTING_CLUSTER_SECRET", local.get_cluster_secret());
+    let stderr = String::from_utf8(command.output().await.unwrap().stderr).unwrap();
+    assert!(stderr.contains("is no backup"), "{stderr}");
+    insert_row(&main, "first").await;
+    wait_for_backup(&cluster).await;
+
+    lose_region(&cluster).await;
+    let tenant_id = damaged.json["tenant_id"].as_str().unwrap();
+    let backup_directory = cluster.get_node("backup-store").data_dir;
+    for entry in walkdir::WalkDir::new(backup_directory.join("objects/log").join(tenant_id)) {
+        let path = entry.unwrap().into_path();
+        if path.is_file() {
+            let mut bytes = std::fs::read(&path).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            std::fs::write(&path, bytes).unwrap();
+        }
+    }
+    for mode in ["--drill", "--confirm"] {
+        let refusal = cluster.expect_failure(&["recover", mode]).await;
+        let message = refusal.get_message();
+        assert!(message.contains("damaged: log object log/"), "{message}");
+    }
+    let refusal = cluster.try_start_all_nodes().await.unwrap_err();
+    assert!(refusal.get_message().contains("bunting recover --confirm"));
+    let report = cluster
+        .run_command(&["recover", "--confirm", "--skip-damaged"])
+        .await;
+    assert_eq!(report["tenant_count"], 1, "{report}");
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first");
+    let failure = cluster.expect_failure(&["branch", "list", "damaged"]).await;
+    assert_eq!(failure.get_code(), "not_found");
+}

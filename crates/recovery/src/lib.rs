@@ -1,0 +1,325 @@
+//! `bunting recover`: turns the backup bucket into the cluster's store, in place.
+//!
+//! 1. Refuse a bucket that is no backup, and a primary that still runs.
+//! 2. Store `recovery/state`, which stops the backup nodes, and freeze the log nodes that answer.
+//! 3. Store the catalog records that those log nodes keep.
+//! 4. For each tenant, drain its logs into the archive, and continue each branch at the end of its log.
+//! 5. Store a new identity. No node accepts the bucket before that.
+//!
+//! Each step can be repeated. `docs/disaster-recovery.md` describes the command.
+
+mod drain;
+mod drill;
+mod log_end;
+mod log_nodes;
+mod shards;
+mod state;
+mod tenant;
+
+pub use drill::{DrillReport, run_drill};
+
+use catalog::{Catalog, ClusterRecord, TenantRecord};
+use futures::{StreamExt, stream};
+use log_nodes::LogNodes;
+use object_client::ObjectClient;
+use serde::{Deserialize, Serialize};
+use state::{Backup, RecoveryState};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
+use tenant::Context;
+
+const CONCURRENT_TENANTS_MAX: usize = 768;
+const ATTEMPT_COUNT_MAX: usize = 3;
+const NAMED_PROBLEMS_MAX: usize = 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}. Nothing is changed")]
+    WrongBucket(String),
+    #[error(
+        "the primary still runs: {0}. Nothing is changed. If its bucket is lost, stop its controllers and backup nodes, and repeat the command"
+    )]
+    RunningPrimary(String),
+    #[error("{0}")]
+    Damaged(String),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// The new recovery epoch, in hexadecimal.
+    pub recovery_id: String,
+    /// The backup has every commit and catalog change that was acknowledged by this time.
+    pub backup_time: String,
+    pub tenant_count: usize,
+    pub branch_count: usize,
+    /// The live branches that got a lost interval.
+    pub incomplete_branch_count: usize,
+    /// The log, and the catalog records, that only log nodes had.
+    pub drained_bytes: u64,
+    pub drained_record_count: usize,
+    pub drained_log_nodes: Vec<String>,
+    pub unreachable_log_nodes: Vec<String>,
+    /// The damaged tenants that were left out, each with its problem.
+    pub skipped_tenants: Vec<String>,
+}
+
+/// What the caller knows about the backup nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BackupNodes {
+    Unknown,
+    /// The caller stops them before `Plan::run_recovery`, and has checked that no controller runs.
+    Local,
+}
+
+/// A recovery that has passed its checks, and has changed nothing yet.
+pub struct Plan {
+    objects: ObjectClient,
+    cluster_secret: String,
+    backup: Backup,
+    backup_nodes: BackupNodes,
+    state: Option<RecoveryState>,
+    log_nodes: LogNodes,
+}
+
+impl Plan {
+    pub async fn prepare(
+        objects: &ObjectClient,
+        cluster_secret: &str,
+        backup_nodes: BackupNodes,
+    ) -> anyhow::Result<Self> {
+        // The requests are many, and no client waits for a single one.
+        let objects = objects.with_hedging(false);
+        let (backup, state) = tokio::try_join!(
+            Backup::read(&objects, cluster_secret),
+            RecoveryState::read(&objects)
+        )?;
+        let credentials = rpc::Credentials::from_secret(cluster_secret)?;
+        credentials.set_recovery_epoch(backup.primary_epoch);
+        let client = rpc::Client::new(credentials);
+        let directory = node::NodeDirectory::new(objects.clone(), client.clone());
+        let records = directory.list_current_nodes().await?;
+        let check_backup = async {
+            match (backup_nodes, &state) {
+                (BackupNodes::Unknown, None) => {
+                    backup.check_is_still(&objects, cluster_secret).await
+                }
+                _ => Ok(()),
+            }
+        };
+        let (log_nodes, ()) = tokio::try_join!(
+            LogNodes::find_survivors(client, &backup, &records),
+            check_backup
+        )?;
+        Ok(Self {
+            objects,
+            cluster_secret: cluster_secret.to_owned(),
+            backup,
+            backup_nodes,
+            state,
+            log_nodes,
+        })
+    }
+
+    /// Says what the recovery would start from.
+    pub fn format_summary(&self) -> String {
+        if let Some(state) = self.state.as_ref().filter(|it| it.report.is_some()) {
+            let time = state.recovery.started_at;
+            return format!(
+                "this bucket is no longer a backup, because it was recovered at {time}"
+            );
+        }
+        let format_names = |names: Vec<&str>| {
+            if names.is_empty() {
+                "none".to_owned()
+            } else {
+                names.join(", ")
+            }
+        };
+        format!(
+            "the backup is complete until {}; log nodes to drain: {}; unreachable log nodes: {}",
+            self.backup.complete_until,
+            format_names(
+                self.log_nodes
+                    .reachable
+                    .keys()
+                    .map(String::as_str)
+                    .collect()
+            ),
+            format_names(
+                self.log_nodes
+                    .unreachable
+                    .iter()
+                    .map(String::as_str)
+                    .collect()
+            ),
+        )
+    }
+
+    /// With `skips_damaged`, a damaged tenant is left out. Otherwise it keeps the recovery from finishing.
+    pub async fn run_recovery(self, skips_damaged: bool) -> anyhow::Result<Report> {
+        let (objects, log_nodes) = (self.objects, self.log_nodes);
+        let mut state = RecoveryState::start_recovery(&objects).await?;
+        if let Some(report) = &state.report {
+            state.finish_recovery(&objects).await?;
+            return Ok(report.clone());
+        }
+        log_nodes.freeze_all().await?;
+        if self.backup_nodes == BackupNodes::Unknown {
+            RecoveryState::wait_for_backup_nodes().await;
+        }
+        let backup = Backup::read(&objects, &self.cluster_secret).await?;
+        let catalog = Catalog::new(&objects);
+        let mut report = Report {
+            recovery_id: format!("{:016x}", state.recovery.epoch),
+            backup_time: backup.complete_until.to_string(),
+            drained_record_count: log_nodes.restore_records(&catalog).await?,
+            drained_log_nodes: log_nodes.reachable.keys().cloned().collect(),
+            unreachable_log_nodes: log_nodes.unreachable.clone(),
+            ..Report::default()
+        };
+        abandon_purged_logs(&catalog).await?;
+        let context = Arc::new(Context {
+            template_keys: list_template_keys(&objects).await?,
+            objects,
+            catalog,
+            backup,
+            recovery: state.recovery,
+            log_nodes,
+            drained_bytes: 0.into(),
+        });
+        let damaged = recover_tenants(&context, &mut report).await?;
+        report.drained_bytes = context.drained_bytes.load(Ordering::Relaxed);
+        let problems = damaged
+            .iter()
+            .map(|(name, error)| format!("{name}: {error:#}"));
+        report.skipped_tenants = problems.collect();
+        anyhow::ensure!(
+            damaged.is_empty() || skips_damaged,
+            Refusal::Damaged(format!(
+                "the recovery is unfinished, because {} tenants are damaged in the backup:\n{}\nPut their objects back and repeat the command, or add --skip-damaged",
+                damaged.len(),
+                report.skipped_tenants[..damaged.len().min(NAMED_PROBLEMS_MAX)].join("\n")
+            ))
+        );
+        for (name, _) in &damaged {
+            state::set_record_aside(&context.objects, name).await?;
+        }
+        reset_cluster_record(&context).await?;
+        state.report = Some(report.clone());
+        state.finish_recovery(&context.objects).await?;
+        Ok(report)
+    }
+}
+
+async fn list_template_keys(objects: &ObjectClient) -> anyhow::Result<BTreeSet<String>> {
+    let templates = objects.list_objects("templates").await?;
+    Ok(templates.into_iter().map(|info| info.key).collect())
+}
+
+/// Returns whether a repetition can succeed.
+fn is_transient(error: &anyhow::Error) -> bool {
+    let is_corrupt_record = matches!(error.downcast_ref(), Some(catalog::Error::Corrupt { .. }));
+    let is_corrupt_log = matches!(
+        error.downcast_ref(),
+        Some(log_archive::Error::Corrupt { .. })
+    );
+    !(is_corrupt_record || is_corrupt_log || error.is::<Refusal>())
+}
+
+/// Returns the names of the damaged tenants, with their problems.
+async fn recover_tenants(
+    context: &Arc<Context>,
+    report: &mut Report,
+) -> anyhow::Result<Vec<(String, anyhow::Error)>> {
+    let names = context.catalog.list_stored_tenants().await?;
+    let tasks = names.into_iter().enumerate().map(|(index, name)| {
+        let context = context.clone();
+        tokio::spawn(async move {
+            let mut result = context.recover_tenant(&name, index).await;
+            for _ in 1..ATTEMPT_COUNT_MAX {
+                if result.as_ref().is_err_and(is_transient) {
+                    result = context.recover_tenant(&name, index).await;
+                }
+            }
+            (name, result)
+        })
+    });
+    let mut results = stream::iter(tasks).buffer_unordered(CONCURRENT_TENANTS_MAX);
+    let mut damaged = Vec::new();
+    while let Some((name, result)) = results.next().await.transpose()? {
+        match result {
+            Ok(tenant) => report.count_tenant(&tenant, context),
+            Err(error) if is_transient(&error) => {
+                return Err(error.context(format!(
+                    "the recovery is unfinished, and continues when you repeat the command: tenant {name:?}"
+                )));
+            }
+            Err(error) => damaged.push((name, error)),
+        }
+    }
+    damaged.sort_by(|(left, _), (right, _)| left.cmp(right));
+    Ok(damaged)
+}
+
+impl Report {
+    fn count_tenant(&mut self, tenant: &TenantRecord, context: &Context) {
+        if tenant.is_deleted {
+            return;
+        }
+        self.tenant_count += 1;
+        let branches = tenant.iter_branches();
+        for branch in branches.filter(|it| it.state == catalog::BranchState::Live) {
+            let last_loss = branch.lost_intervals.last();
+            let is_incomplete = last_loss.is_some_and(|it| it.end >= context.recovery.started_at);
+            self.branch_count += 1;
+            self.incomplete_branch_count += usize::from(is_incomplete);
+        }
+    }
+}
+
+/// Lets each purge that has begun continue without the previous log nodes.
+async fn abandon_purged_logs(catalog: &Catalog) -> anyhow::Result<()> {
+    let abandon = async |id| {
+        let Some(deleted) = catalog.get_deleted_tenant(id).await? else {
+            return Ok(());
+        };
+        let mut record = TenantRecord::clone(&deleted.record);
+        record.abandon_logs();
+        // The backup may have the purge, and not yet the deletion before it.
+        let deletion = catalog.update_deletion(&record.name, |current| {
+            if current.id == id && (!current.is_deleted || current.recoverable_since.is_some()) {
+                current.delete_tenant(None);
+            }
+            Ok(())
+        });
+        match deletion.await {
+            Err(error @ catalog::Error::Unavailable(_)) => Err(error),
+            _ => catalog.store_deleted_tenant(Arc::new(record)).await,
+        }
+    };
+    let ids = catalog.list_deleted_tenants().await?;
+    let mut results = stream::iter(ids)
+        .map(abandon)
+        .buffer_unordered(CONCURRENT_TENANTS_MAX);
+    while results.next().await.transpose()?.is_some() {}
+    Ok(())
+}
+
+/// Forgets all that the record says about nodes. Every log is parked, so the empty index of active tenants is exact.
+async fn reset_cluster_record(context: &Context) -> anyhow::Result<()> {
+    let reset = context.catalog.update_cluster(|cluster| {
+        let mut templates = std::mem::take(&mut cluster.templates);
+        templates.retain(|_, it| context.template_keys.contains(&it.id.get_object_key()));
+        *cluster = ClusterRecord {
+            version: cluster.version,
+            templates,
+            retention: cluster.retention,
+            is_activity_indexed: true,
+            recovery: Some(context.recovery),
+            ..ClusterRecord::default()
+        };
+    });
+    Ok(reset.await.map(drop)?)
+}
