@@ -7,18 +7,19 @@ use std::collections::HashSet;
 use types::template::TEMPLATE_FORMAT;
 
 /// Their objects never change.
-const IMMUTABLE_PREFIXES: [&str; 4] = [
-    "claims",
-    "catalog/deleting",
-    "catalog/operations",
-    "catalog/creations",
-];
+const IMMUTABLE_PREFIXES: [&str; 2] = ["claims", "catalog/operations"];
+const CREATION_PREFIX: &str = "catalog/creations";
 const HOST_LABEL_KEY: &str = "catalog/host-label-key";
 const CONCURRENT_OBJECTS_MAX: usize = 32;
 
 impl Backup {
     pub async fn copy_shared_objects(&self) -> anyhow::Result<()> {
-        let mut keys = Vec::new();
+        let mut keys = self.list_missing_keys(CREATION_PREFIX).await?;
+        // The backup's purge of a tenant can precede the primary's, and is not repeated.
+        keys.retain(|key| {
+            let id = key.split('/').nth(2).and_then(|id| id.parse().ok());
+            id.is_some_and(|id| self.tenants.lock().contains_key(&id))
+        });
         for prefix in IMMUTABLE_PREFIXES {
             keys.extend(self.list_missing_keys(prefix).await?);
         }

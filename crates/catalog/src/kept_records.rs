@@ -77,6 +77,7 @@ impl Catalog {
     pub async fn restore_kept_record(&self, kept: &KeptRecord) -> Result<bool, Error> {
         let key = &kept.key;
         let version = self.decode_kept_version(key, &kept.bytes)?;
+        let tenant = self.decode_tenant(key, &kept.bytes);
         loop {
             let stored = self.objects.get_object(key).await?;
             let stored_bytes = stored.as_ref().map(|object| &object.bytes[..]);
@@ -85,11 +86,12 @@ impl Catalog {
                 return Ok(false);
             }
             if let Some(previous) = stored_bytes.and_then(|bytes| self.decode_tenant(key, bytes))
-                && self
-                    .decode_tenant(key, &kept.bytes)
-                    .is_none_or(|next| next.id != previous.id)
+                && tenant.as_ref().is_none_or(|next| next.id != previous.id)
             {
                 self.store_deleted_tenant(previous).await?;
+            }
+            if let Some(tenant) = tenant.as_ref().filter(|tenant| tenant.is_deleted) {
+                self.announce_deletion(tenant).await?;
             }
             let expected = stored.as_ref().map(|object| &object.version);
             let write = self
