@@ -84,3 +84,11 @@ pub struct AuditRecord {
     /// The HTTP status, or null if the outcome is unknown.
     pub status: Option<u16>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchStatistics {
+    /// As in a tenant's usage.
+    pub logical_bytes: Option<u64>,
+    /// Null while the branch is suspended.
+    pub compute: Option<outcomes::ComputeStatistics>,
+}

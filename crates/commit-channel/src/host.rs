@@ -227,6 +227,17 @@ impl HostEnd {
         })
     }
 
+    /// Returns how many commits have waited for the quorum, and for how many nanoseconds in all.
+    pub fn count_commit_waits(&self) -> [u64; 2] {
+        let counts = self.shared.request_counts.iter();
+        counts.fold([0, 0], |[count, nanoseconds], it| {
+            [
+                count.saturating_add(it.commit_count.load(SeqCst)),
+                nanoseconds.saturating_add(it.commit_wait_nanoseconds.load(SeqCst)),
+            ]
+        })
+    }
+
     /// No request that arrives after this call is ever served.
     pub fn revoke_lease(&self) {
         let mut is_revoked = self

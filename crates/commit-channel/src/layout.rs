@@ -64,12 +64,14 @@ pub(crate) struct Verification {
     pub event: TimeEvent,
 }
 
-/// The host resets these whenever it reads them.
+/// The host resets the first two whenever it reads them.
 #[repr(C)]
 pub(crate) struct RequestCounts {
     pub total: AtomicU64,
     /// Those whose reply needed a term verification.
     pub verified: AtomicU64,
+    pub commit_count: AtomicU64,
+    pub commit_wait_nanoseconds: AtomicU64,
 }
 
 /// Fields that are not on the commit path.

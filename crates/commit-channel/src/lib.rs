@@ -39,6 +39,9 @@ pub const PROCESS_MEMORY_VARIABLE: &str = "BUNTING_PROCESS_MEMORY_BYTES";
 /// The directory, relative to the data directory, of the only socket that admits a superuser.
 pub const OPERATOR_SOCKET_DIRECTORY: &str = "operator";
 
+/// Starts a line of the server's log that names the session of the next message.
+pub const SESSION_LINE_MARKER: char = '\u{1}';
+
 /// The file, relative to the data directory, that holds the owner's SCRAM verifier.
 pub const OWNER_VERIFIER_FILE: &str = "owner_verifier";
 

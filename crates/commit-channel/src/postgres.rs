@@ -239,6 +239,14 @@ impl PostgresEnd {
             .fetch_add(1, SeqCst);
     }
 
+    pub fn record_commit_wait(&self, process_id: u32, duration: Duration) {
+        let counts = self.get_request_counts(process_id);
+        counts.commit_count.fetch_add(1, SeqCst);
+        counts
+            .commit_wait_nanoseconds
+            .fetch_add(duration.as_nanos() as u64, SeqCst);
+    }
+
     fn get_request_counts(&self, process_id: u32) -> &RequestCounts {
         let counts = &self.shared.request_counts;
         &counts[process_id as usize % counts.len()]

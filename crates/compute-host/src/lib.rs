@@ -29,6 +29,7 @@ mod shared_buffers;
 mod sharing;
 mod snapshot;
 mod start_limits;
+mod statistics;
 mod stops;
 mod succession;
 mod template;
@@ -52,7 +53,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         tracing::warn!("cannot prepare control groups for the computes: {error:#}");
     }
     let host = Host::start(node.clone(), options.compute, options.storage)?;
-    let router = service::create_router(&host);
+    let router = service::create_router(&host).add_route(host.clone(), statistics::measure_compute);
     let shared_host = host.clone();
     let list_used_nodes = move || {
         let computes = shared_host.list_computes();

@@ -207,6 +207,7 @@ impl BootRequest {
             pages,
             barriers: Default::default(),
             replacement: ReplacementPolicy::new(options.continuous_eviction).into(),
+            miss_count: 0.into(),
             miss_credits: Semaphore::new(0),
             miss_notice: Default::default(),
             reclaim_request: Default::default(),

@@ -37,6 +37,7 @@ pub struct ComputeFiles {
     pub replacement: Mutex<ReplacementPolicy>,
     pub miss_notice: Notify,
     /// Gains a permit for each miss, which the load of the working set consumes.
+    pub miss_count: std::sync::atomic::AtomicU64,
     pub miss_credits: Semaphore,
     pub reclaim_request: Notify,
     pub spill_notice: Notify,

@@ -6,6 +6,7 @@
 use crate::compute::ComputeFiles;
 use block_cache::Wait;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A page node reads a request's pages one after another, and every process waits for all of them.
 const SHARED_REQUEST_MISS_COUNT_MAX: usize = 8;
@@ -30,9 +31,16 @@ pub async fn serve_misses(compute: Arc<ComputeFiles>) {
     }
 }
 
+impl crate::ComputeStorage {
+    pub fn count_misses(&self) -> u64 {
+        self.compute.miss_count.load(Relaxed)
+    }
+}
+
 impl ComputeFiles {
     pub fn record_misses(&self, miss_count: usize) {
         metrics::counter!("bunting_compute_page_misses_total").increment(miss_count as u64);
+        self.miss_count.fetch_add(miss_count as u64, Relaxed);
         self.miss_credits.add_permits(miss_count);
         metrics::counter!("bunting_compute_page_waits_total")
             .increment(self.cache.take_waiting_read_count());

@@ -26,6 +26,9 @@ use types::{FileId, Fork, PAGE_BYTES};
 use written_pages::{Location, OverlayBlock};
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
+const STATEMENTS_PATH: &str = "pg_stat/pg_stat_statements.stat";
+/// Below this, the file has no statement. Above it, reading it would delay a start.
+const SAVED_STATEMENT_BYTES: std::ops::Range<usize> = 128..8 << 20;
 const DATA_FILE_BYTES_MAX: u64 = 256 << 20;
 /// Up to 4 MiB of pages are part of the state itself. Others are read from objects on demand.
 const INLINE_PAGE_COUNT_MAX: usize = 512;
@@ -266,6 +269,24 @@ async fn read_data_file(data_directory: &Path, relative_path: &str) -> anyhow::R
     Ok(bytes.into())
 }
 
+/// pg_stat_statements keeps the constants of `ALTER ROLE`. Each of its texts ends with a NUL byte.
+fn erase_passwords(file: &[u8]) -> Bytes {
+    const KEYWORD: &[u8] = b"password";
+    let mut file = file.to_vec();
+    for text in file.split_mut(|byte| *byte == 0) {
+        let mut words = text.windows(KEYWORD.len());
+        if let Some(index) = words.position(|word| word.eq_ignore_ascii_case(KEYWORD)) {
+            let rest = &mut text[index..];
+            let is_quote =
+                |pair: &[u8]| pair[0] == b'\'' || pair[0] == b'$' && !pair[1].is_ascii_digit();
+            if let Some(index) = rest.windows(2).position(is_quote) {
+                rest[index..].fill(b'?');
+            }
+        }
+    }
+    file.into()
+}
+
 pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
     // With no process and no task left, every slot snapshot stays valid.
     compute.stop_tasks().await;
@@ -281,6 +302,10 @@ pub async fn save_state(compute: Arc<ComputeFiles>) -> anyhow::Result<()> {
     let data_files = statistics
         .into_iter()
         .map(|bytes| (STATISTICS_PATH.to_owned(), bytes));
+    let statements = read_data_file(directory, STATEMENTS_PATH).await.ok();
+    let statements = statements.filter(|bytes| SAVED_STATEMENT_BYTES.contains(&bytes.len()));
+    let data_files = data_files
+        .chain(statements.map(|bytes| (STATEMENTS_PATH.to_owned(), erase_passwords(&bytes))));
     let mut builder = StateBuilder::new(&compute).await;
     let (store, branch) = (&compute.host.saved_store, compute.pages.key);
     builder.collect_pages().await?;

@@ -9,6 +9,7 @@ import { openDeleteDialog, openExpiryDialog, openPromoteDialog } from "./lifecyc
 import { findBranch } from "./lineage.js";
 import { openRestoreDialog } from "./restore.js";
 import { openRowDialog } from "./rows.js";
+import { openStatisticsDialog } from "./statistics.js";
 import { formatTime } from "./time.js";
 
 const nameElement = getElement("branch-name", HTMLElement);
@@ -48,6 +49,7 @@ export function showHeading(context) {
   const isLive = selected !== undefined;
   bindAction("restore", openRestoreDialog, isLive || hasBranchScope);
   bindAction("find-row", openRowDialog, isLive);
+  bindAction("statistics", openStatisticsDialog, isLive && !hasBranchScope);
   bindAction("compare", openCompareDialog, isLive && branches.length > 1);
   bindAction("promote", openPromoteDialog, isLive && branches.length > 1 && name !== "main");
   bindAction("set-expiry", openExpiryDialog, isLive);

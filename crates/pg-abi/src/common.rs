@@ -1401,6 +1401,8 @@ pub use crate::v15::{
     pid_t,
     regproc,
     sa_family_t,
+    shmem_request_hook_type,
+    shmem_startup_hook_type,
     sig_atomic_t,
     slist_node,
     slock_t,

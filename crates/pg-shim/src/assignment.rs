@@ -6,7 +6,7 @@
 use crate::abi::{
     ControlFileData, GUC_PENDING_RESTART, GetCurrentTimestamp, PGC_POSTMASTER, PGC_S_ARGV,
     PGC_SIGHUP, PgStartTime, ProcessConfigFile, SetConfigOption, ShmemInitStruct, list_settings,
-    load_hba,
+    load_hba, shmem_request_hook, shmem_startup_hook, shmem_startup_hook_type,
 };
 use crate::{commit, files, files::terminate_process, symbols::take_inherited_descriptor};
 use commit_channel::ASSIGNMENT_VARIABLE;
@@ -16,6 +16,7 @@ use rustix::{
     net::{Shutdown, shutdown},
 };
 use std::{
+    cell::Cell,
     ffi::{CStr, CString, OsString, c_int},
     io,
     mem::offset_of,
@@ -38,6 +39,10 @@ const CONSTANT_FIELDS: [Range<usize>; 2] = [
 static SOCKET: Mutex<Option<OwnedFd>> = Mutex::new(None);
 static IS_HOSTED: std::sync::OnceLock<()> = std::sync::OnceLock::new();
 
+thread_local! {
+    static STARTUP_HOOK: Cell<shmem_startup_hook_type> = const { Cell::new(None) };
+}
+
 pub fn initialize_assignment() {
     if let Some(socket) = take_inherited_descriptor(ASSIGNMENT_VARIABLE) {
         *SOCKET.lock().expect("the process has one thread") = Some(socket);
@@ -48,6 +53,19 @@ pub fn initialize_assignment() {
 /// Whether a compute host supplies the block cache and the commit channel before the first child starts.
 pub fn is_hosted() -> bool {
     IS_HOSTED.get().is_some()
+}
+
+/// The other libraries initialize their shared memory after the assignment, because
+/// pg_stat_statements reads the branch's saved statistics then.
+pub fn install_hooks() {
+    unsafe extern "C" fn defer_startup_hook() {
+        // SAFETY: the postmaster has one thread, and has loaded every library.
+        unsafe { STARTUP_HOOK.set((&raw mut shmem_startup_hook).replace(None)) };
+    }
+    if is_hosted() {
+        // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
+        unsafe { shmem_request_hook = Some(defer_startup_hook) };
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -110,6 +128,9 @@ unsafe fn apply_assignment(tenant_name: &CStr) {
         }
         if !load_hba() {
             terminate_process("cannot load pg_hba.conf");
+        }
+        if let Some(hook) = STARTUP_HOOK.get() {
+            hook();
         }
         PgStartTime = GetCurrentTimestamp();
     }

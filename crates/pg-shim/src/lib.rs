@@ -79,6 +79,7 @@ extern "C" fn _PG_init() {
     process::raise_out_of_memory_score();
     process::limit_private_memory();
     files::install_hooks();
+    assignment::install_hooks();
     commit::install_hooks();
     executor::install_hooks();
     invalidations::install_hooks();

@@ -1,7 +1,9 @@
 //! What a backend writes to the server's log.
 
 use crate::abi::{ERROR, ErrorData, FATAL, MyDatabaseId, MyProcPid, WARNING, debug_query_string};
+use crate::abi::{MyProcPort, application_name};
 use crate::provenance::decode_text;
+use commit_channel::SESSION_LINE_MARKER;
 use error_redaction::{ErrorMessage, redact_message};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::{retry_on_intr, write};
@@ -73,11 +75,30 @@ unsafe fn read_text<'a>(pointer: *const c_char) -> Cow<'a, str> {
     text.unwrap_or_default().to_string_lossy()
 }
 
+/// Returns the line that tells the host whose message follows. `log_line_prefix` cannot, because a
+/// quote in a name would end the redaction of a statement's literal.
+fn format_session_line() -> String {
+    // SAFETY: these are variables of this process, and each text is null or a C string.
+    unsafe {
+        let Some(port) = MyProcPort.as_ref() else {
+            return String::new();
+        };
+        let [user, database, application] = [port.user_name, port.database_name, application_name]
+            .map(|name| read_text(name).replace(|it: char| it.is_control() || it == ',', "_"));
+        let process_id = MyProcPid;
+        format!("{SESSION_LINE_MARKER}[{process_id}] user={user},db={database},app={application}\n")
+    }
+}
+
 /// Keeps each message contiguous, because the host's redaction follows quotes across lines, and a
 /// pipe interleaves concurrent writes of more than `PIPE_BUF` bytes.
 ///
 /// PostgreSQL ignores a failed write to its log. The lock ends with the process that holds it.
-pub fn write_message(mut message: &[u8]) {
+pub fn write_message(message: &[u8]) {
+    // The shim's own diagnostics have no prefix, and arrive in parts.
+    let session_line = (message.get(5..7) == Some(b" [")).then(format_session_line);
+    let message = [session_line.unwrap_or_default().as_bytes(), message].concat();
+    let mut message = &message[..];
     let log = std::io::stderr();
     let _ = retry_on_intr(|| fcntl_lock(&log, FlockOperation::LockExclusive));
     while !message.is_empty()

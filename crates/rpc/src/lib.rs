@@ -25,6 +25,7 @@ pub mod recovery;
 mod request;
 mod response_memory;
 mod server;
+pub mod statistics;
 pub mod succession;
 mod tcp_options;
 pub mod traces;

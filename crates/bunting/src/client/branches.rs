@@ -147,6 +147,8 @@ pub enum ComputeCommand {
     },
     /// Stop a branch's PostgreSQL until the next connection
     Suspend(BranchName),
+    /// Show a branch's size, load, running queries and costliest statements. Starts no compute
+    Statistics(BranchName),
     /// Print the end of a branch's PostgreSQL log
     Logs {
         #[command(flatten)]
@@ -413,6 +415,10 @@ pub async fn run_compute_command(
             service
                 .call_endpoint(Method::POST, &path, &api::MoveCompute { to })
                 .await?
+        }
+        ComputeCommand::Statistics(branch) => {
+            let path = branch.build_path(&["compute", "statistics"]);
+            return super::reports::print_statistics(service, &path, output).await;
         }
         ComputeCommand::Logs {
             branch,

@@ -7,6 +7,93 @@ use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Has the form of `log_line_prefix = '%m %e [%p] user=%u,db=%d,app=%a '`, which pgBadger reads.
+fn format_log_line(line: &api::LogLine) -> String {
+    let escape = |text: &str| escape_controls(&text.replace('\t', "    ")).to_string();
+    match line.text.strip_prefix('\t') {
+        Some(continuation) => format!("\t{}\n", escape(continuation)),
+        None => {
+            let time = line.time.replace('T', " ").replace('Z', " UTC");
+            format!("{time} {}\n", escape(&line.text))
+        }
+    }
+}
+
+pub async fn print_statistics(
+    service: &Service,
+    path: &[&str],
+    output: Output,
+) -> anyhow::Result<()> {
+    let result: api::BranchStatistics = service
+        .call_without_body(api_client::Method::GET, path)
+        .await?;
+    output.print_result(&result, || {
+        let size = (
+            "Size",
+            result
+                .logical_bytes
+                .map(|bytes| ByteSize(bytes).to_string()),
+        );
+        let Some(compute) = &result.compute else {
+            return format_fields([size, ("Compute", Some("suspended".into()))]);
+        };
+        let fields = format_fields([
+            size,
+            ("Connections", Some(compute.connection_count.to_string())),
+            (
+                "Commits a second",
+                Some(format!("{:.0}", compute.commits_per_second)),
+            ),
+            (
+                "Commit latency",
+                compute.commit_latency_ms.map(|it| format!("{it:.2} ms")),
+            ),
+            (
+                "Cache misses a second",
+                Some(format!("{:.0}", compute.cache_misses_per_second)),
+            ),
+        ]);
+        let queries = compute.running_queries.iter().cloned().map(|it| {
+            let seconds = format!("{:.1}", it.transaction_seconds);
+            [
+                it.pid.to_string(),
+                it.role,
+                it.database,
+                it.application_name,
+                seconds,
+                it.state,
+                it.query,
+            ]
+        });
+        let statements = compute.statements.iter().cloned().map(|it| {
+            [
+                format!("{:.0}", it.total_ms),
+                it.call_count.to_string(),
+                it.role,
+                it.database,
+                it.query,
+            ]
+        });
+        let queries = format_table(
+            [
+                "PID",
+                "ROLE",
+                "DATABASE",
+                "APPLICATION",
+                "SECONDS",
+                "STATE",
+                "QUERY",
+            ],
+            queries,
+        );
+        let statements = format_table(
+            ["TOTAL MS", "CALLS", "ROLE", "DATABASE", "STATEMENT"],
+            statements,
+        );
+        [fields, queries, statements].join("\n")
+    })
+}
+
 pub async fn print_server_log(
     service: &Service,
     path: &[&str],
@@ -20,15 +107,8 @@ pub async fn print_server_log(
     }
     loop {
         let log: api::ServerLog = service.query_resource(path, &query).await?;
-        let format_line = |line: &api::LogLine| {
-            format!(
-                "{} {}\n",
-                line.time,
-                escape_controls(&line.text.replace('\t', "    "))
-            )
-        };
         if !follow || !log.lines.is_empty() {
-            output.print_result(&log, || log.lines.iter().map(format_line).collect())?;
+            output.print_result(&log, || log.lines.iter().map(format_log_line).collect())?;
         }
         if !follow {
             return Ok(());

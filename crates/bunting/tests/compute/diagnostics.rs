@@ -1,7 +1,9 @@
 //! A tenant can find a slow query, and load data without triggers.
 
 use futures::StreamExt;
-use test_cluster::{TestCluster, connect_client, get_current_time, query_i64, query_text};
+use test_cluster::{
+    TestCluster, connect_client, get_current_time, query_i64, query_text, wait_until,
+};
 use tokio_postgres::{AsyncMessage, NoTls};
 
 use crate::get_error_message;
@@ -136,4 +138,65 @@ async fn owner_uses_the_usual_extensions_and_settings_of_an_administrator() {
         let message = get_error_message(client, sql).await;
         assert!(message.contains("permission denied"), "{sql}: {message}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statistics_survive_a_suspension_and_log_lines_name_their_session() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let owner = main.connect_client().await;
+    for sql in [
+        "CREATE EXTENSION pg_stat_statements",
+        "CREATE ROLE web PASSWORD 'hunter2'",
+        "SET application_name = 'o''brien, inc'; SET log_min_duration_statement = 0",
+        "SELECT pg_sleep(0.5), 'private'",
+    ] {
+        owner.batch_execute(sql).await.unwrap();
+    }
+    let expected = "] user=owner,db=app,app=o'brien_ inc LOG:  duration: ";
+    wait_until("the slow statement is logged", async || {
+        let log = cluster
+            .run_command(&["compute", "logs", "shop", "main"])
+            .await;
+        assert!(!log.to_string().contains("private"), "{log}");
+        let mut lines = log["lines"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|line| line["text"].as_str().unwrap());
+        lines.any(|line| line.contains(expected) && line.contains("pg_sleep"))
+    })
+    .await;
+
+    let command = ["compute", "statistics", "shop", "main"];
+    cluster.suspend_compute(&main).await;
+    let statistics = cluster.run_command(&command).await;
+    assert!(
+        statistics["compute"].is_null() && statistics["logical_bytes"].is_u64(),
+        "{statistics}"
+    );
+    let owner = main.connect_client().await;
+    let commit_repeatedly = async {
+        loop {
+            query_text(&owner, "SELECT pg_current_xact_id()").await;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let statistics = tokio::select! {
+        mut statistics = cluster.run_command(&command) => statistics["compute"].take(),
+        never = commit_repeatedly => never,
+    };
+    assert_eq!(
+        statistics["statements"][0]["query"],
+        "SELECT pg_sleep($1), $2"
+    );
+    assert!(
+        statistics["commit_latency_ms"].as_f64() > Some(0.0),
+        "{statistics}"
+    );
+    let sql = "SELECT query FROM pg_stat_statements WHERE query LIKE 'CREATE ROLE%'";
+    assert_eq!(
+        query_text(&owner, sql).await,
+        "CREATE ROLE web PASSWORD ?????????"
+    );
 }

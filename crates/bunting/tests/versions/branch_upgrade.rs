@@ -265,3 +265,34 @@ async fn upgrade_survives_a_killed_controller_and_cleanup_of_its_log() {
     expect_state(&main, 18, &digest).await;
     cluster.run_command(&["verify", "shop"]).await;
 }
+
+#[tokio::test]
+async fn upgrade_and_reset_invalidate_the_replication_slots() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    let setting = ["tenant", "set", "shop", "--logical-replication=true"];
+    cluster.run_command(&setting).await;
+    cluster.suspend_compute(&main).await;
+    let creation = "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')";
+    execute_sql(&main.connect_client().await, creation).await;
+    cluster.run_command(&UPGRADE).await;
+    let status = "SELECT string_agg(slot_name || ' ' || wal_status, ',') FROM pg_replication_slots";
+    assert_eq!(
+        query_text(&main.connect_client().await, status).await,
+        "feed lost"
+    );
+
+    let copy = cluster.create_branch(&main, "copy").await;
+    let client = copy.connect_client().await;
+    for sql in [creation, INSERT_ITEM] {
+        execute_sql(&client, sql).await;
+    }
+    let changes = "SELECT count(*) FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data ^@ 'table'";
+    assert_eq!(query_i64(&client, changes).await, 1);
+    cluster
+        .run_command(&["branch", "reset", "shop", "copy"])
+        .await;
+    assert_eq!(
+        query_text(&copy.connect_client().await, status).await,
+        "feed lost"
+    );
+}

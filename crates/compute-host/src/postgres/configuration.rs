@@ -45,7 +45,6 @@ const DEFAULT_SETTINGS: &[(&str, &str)] = &[
     // pg_stat_statements is idle until CREATE EXTENSION turns this on for a database.
     ("compute_query_id", "off"),
     ("pg_stat_statements.max", "2000"),
-    ("pg_stat_statements.save", "off"),
     // Statements can hold passwords.
     ("log_min_error_statement", "panic"),
     ("log_error_verbosity", "terse"),

@@ -61,7 +61,7 @@ async fn forward_lines(
 ) {
     let codec = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LINE_BYTES_MAX);
     let mut lines = FramedRead::new(output, codec);
-    let mut redactor = Redactor::default();
+    let (mut redactor, mut session) = (Redactor::default(), String::new());
     while let Some(line) = lines.next().await {
         let Ok(line) = line else {
             // After an overlong line, the stream yields `None` once and then resumes.
@@ -73,6 +73,10 @@ async fn forward_lines(
             continue;
         };
         let line = String::from_utf8_lossy(&line);
+        if let Some(text) = line.strip_prefix(commit_channel::SESSION_LINE_MARKER) {
+            text.clone_into(&mut session);
+            continue;
+        }
         if !state.borrow().is_ready {
             tracing::debug!(%line, "postgres");
             state.send_modify(|state| {
@@ -86,13 +90,31 @@ async fn forward_lines(
             continue;
         };
         if let Some(capture) = &mut capture {
-            capture.capture_line(&line);
+            capture.capture_line(&add_session(&line, &session));
         }
         if is_operator_warning(&line) {
             tracing::warn!(%line, "postgres");
         } else {
             tracing::trace!(%line, "postgres");
         }
+    }
+}
+
+/// `session` is `[PID] user=...` of the latest backend that has written.
+fn add_session(line: &str, session: &str) -> String {
+    let split_line = || {
+        let (sqlstate, rest) = line
+            .split_at_checked(5)
+            .filter(|_| !line.starts_with('\t'))?;
+        Some((sqlstate, rest.strip_prefix(" [")?.split_once("] ")?))
+    };
+    match split_line() {
+        Some((sqlstate, (pid, message))) => {
+            let names = session.strip_prefix(&format!("[{pid}] "));
+            let names = names.unwrap_or("user=,db=,app=");
+            format!("{sqlstate} [{pid}] {names} {message}")
+        }
+        None => line.to_owned(),
     }
 }
 
@@ -124,6 +146,17 @@ mod tests {
         );
         writer.write_all(text.as_bytes()).await.unwrap();
         log.wait_until_ready().await.unwrap();
+    }
+
+    #[test]
+    fn a_session_is_added_to_its_own_messages_only() {
+        for (line, expected) in [
+            ("00000 [7] LOG:  a", "00000 [7] user=b LOG:  a"),
+            ("00000 [77] LOG:  a", "00000 [77] user=,db=,app= LOG:  a"),
+            ("\tabcd [7] e", "\tabcd [7] e"),
+        ] {
+            assert_eq!(add_session(line, "[7] user=b"), expected);
+        }
     }
 
     #[tokio::test]

@@ -44,6 +44,7 @@ const FILES: &[(&str, &str)] = &embed_files!(
     "main.js",
     "restore.js",
     "rows.js",
+    "statistics.js",
     "time.js",
     "timeline.js",
     "undo.js",

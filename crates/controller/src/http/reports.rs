@@ -1,4 +1,4 @@
-//! Reads server logs, usage and audit records from the object store. Starts no compute.
+//! Reads server logs, usage, audit records and a compute's statistics. Starts no compute.
 
 use super::{
     Routes, State,
@@ -38,6 +38,7 @@ const SIZE_TIMEOUT: Duration = Duration::from_secs(20);
 pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(read_server_log))
+        .routes(routes!(read_statistics))
         .routes(routes!(read_usage))
         .routes(routes!(read_audit_log))
 }
@@ -207,6 +208,31 @@ async fn read_logical_size(
         SIZE_TIMEOUT,
     )
     .await?)
+}
+
+/// Show a branch's size, and what its compute is doing
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/compute/statistics",
+    params(BranchPath), responses((status = OK, body = api::BranchStatistics)))]
+async fn read_statistics(
+    controller: State,
+    path: BranchPath,
+) -> HttpResult<Json<api::BranchStatistics>> {
+    let tenant = controller.get_current_tenant(&path.tenant).await?;
+    let branch = tenant.find_live_branch(&path.branch)?;
+    let request = rpc::statistics::GetComputeStatistics {
+        key: tenant.get_key(branch),
+    };
+    let (size, compute) = tokio::join!(
+        tokio::time::timeout(
+            SIZE_TIMEOUT,
+            read_logical_size(&controller, tenant.clone(), branch.id)
+        ),
+        call_while_up(&*controller.0, &branch.compute_host, &request, SIZE_TIMEOUT)
+    );
+    Ok(Json(api::BranchStatistics {
+        logical_bytes: size.ok().and_then(Result::ok),
+        compute: compute.map_err(Error::from)?,
+    }))
 }
 
 /// Show a tenant's compute time and log volume in a period, and its logical and stored bytes

@@ -6745,6 +6745,7 @@ pub const B_WAL_WRITER: BackendType = 10;
 pub const B_ARCHIVER: BackendType = 11;
 pub const B_LOGGER: BackendType = 12;
 pub type BackendType = ffi::c_uint;
+pub type shmem_request_hook_type = ::std::option::Option<unsafe extern "C" fn()>;
 pub type Relids = *mut Bitmapset;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7133,6 +7134,7 @@ pub union BufferDescPadded {
     pub bufferdesc: BufferDesc,
     pub pad: [ffi::c_char; 64usize],
 }
+pub type shmem_startup_hook_type = ::std::option::Option<unsafe extern "C" fn()>;
 pub const SUBXIDS_IN_ARRAY: subxids_array_status = 0;
 pub const SUBXIDS_MISSING: subxids_array_status = 1;
 pub const SUBXIDS_IN_SUBTRANS: subxids_array_status = 2;
@@ -7869,6 +7871,7 @@ unsafe extern "C" {
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
     pub fn has_rolreplication(roleid: Oid) -> bool;
+    pub static mut shmem_request_hook: shmem_request_hook_type;
     pub fn makeVar(
         varno: ffi::c_int,
         varattno: AttrNumber,
@@ -7929,6 +7932,7 @@ unsafe extern "C" {
     pub fn BufTableHashCode(tagPtr: *mut BufferTag) -> uint32;
     pub fn BufTableLookup(tagPtr: *mut BufferTag, hashcode: uint32) -> ffi::c_int;
     pub fn proc_exit(code: ffi::c_int) -> !;
+    pub static mut shmem_startup_hook: shmem_startup_hook_type;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn ForgetDatabaseSyncRequests(dbid: Oid);
     pub fn LogStandbySnapshot() -> XLogRecPtr;

@@ -7080,6 +7080,7 @@ pub const B_WAL_SUMMARIZER: BackendType = 15;
 pub const B_WAL_WRITER: BackendType = 16;
 pub const B_LOGGER: BackendType = 17;
 pub type BackendType = ffi::c_uint;
+pub type shmem_request_hook_type = ::std::option::Option<unsafe extern "C" fn()>;
 pub type planstate_tree_walker_callback = ::std::option::Option<
     unsafe extern "C" fn(planstate: *mut PlanState, context: *mut ffi::c_void) -> bool,
 >;
@@ -7587,6 +7588,7 @@ pub union BufferDescPadded {
     pub bufferdesc: BufferDesc,
     pub pad: [ffi::c_char; 64usize],
 }
+pub type shmem_startup_hook_type = ::std::option::Option<unsafe extern "C" fn()>;
 pub const SUBXIDS_IN_ARRAY: subxids_array_status = 0;
 pub const SUBXIDS_MISSING: subxids_array_status = 1;
 pub const SUBXIDS_IN_SUBTRANS: subxids_array_status = 2;
@@ -8341,6 +8343,7 @@ unsafe extern "C" {
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
     pub fn has_rolreplication(roleid: Oid) -> bool;
+    pub static mut shmem_request_hook: shmem_request_hook_type;
     pub fn makeVar(
         varno: ffi::c_int,
         varattno: AttrNumber,
@@ -8401,6 +8404,7 @@ unsafe extern "C" {
     pub fn BufTableHashCode(tagPtr: *mut BufferTag) -> uint32;
     pub fn BufTableLookup(tagPtr: *mut BufferTag, hashcode: uint32) -> ffi::c_int;
     pub fn proc_exit(code: ffi::c_int);
+    pub static mut shmem_startup_hook: shmem_startup_hook_type;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn ForgetDatabaseSyncRequests(dbid: Oid);
     pub fn LogStandbySnapshot() -> XLogRecPtr;

@@ -24,9 +24,11 @@ use crate::abi::{
     XactLastRecEnd, assign_synchronous_commit, emit_log_hook, synchronous_commit,
 };
 use std::{
+    cell::Cell,
     ffi::{CStr, c_int, c_void},
     ptr,
     sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed},
+    time::Instant,
 };
 
 const SYNCHRONOUS_COMMIT_ON: c_int = crate::abi::SYNCHRONOUS_COMMIT_REMOTE_FLUSH as c_int;
@@ -37,6 +39,10 @@ static SESSION_COMMIT_LEVEL: AtomicI32 = AtomicI32::new(SYNCHRONOUS_COMMIT_ON);
 static MUST_BE_DURABLE: AtomicBool = AtomicBool::new(false);
 /// The end of this process's commit record, from the commit event until its locks are released.
 static COMMIT_LSN: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static WAIT_START: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 pub fn install_hooks() {
     // SAFETY: the postmaster has one thread. The shim is the first preloaded library.
@@ -57,6 +63,7 @@ fn get_awaited_lsn() -> Option<u64> {
 fn wait_for_quorum(lsn: u64) {
     let channel = get_channel().expect("a server that waits for a quorum must have a channel");
     wal::publish_flushed();
+    WAIT_START.set(Some(Instant::now()));
     // SAFETY: the process is inside `SyncRepWaitForLSN` and holds no lightweight lock.
     unsafe {
         // Leaving PostgreSQL's queue before the sleep spares a woken group a convoy on its lock.
@@ -206,6 +213,10 @@ extern "C" fn handle_resource_release(
             wal::publish_flushed();
         }
         channel.wait_until_durable(get_waiter_index(), lsn);
+        if let Some(start) = WAIT_START.take() {
+            // SAFETY: reads a variable of this process.
+            channel.record_commit_wait(unsafe { crate::abi::MyProcPid } as u32, start.elapsed());
+        }
         early_release::finish_commit();
         output::record_durable_commit();
     }

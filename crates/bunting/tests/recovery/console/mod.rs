@@ -7,6 +7,7 @@ mod page;
 mod repair;
 mod restore;
 mod rows;
+mod statistics;
 mod timeline;
 mod touch;
 mod views;
