@@ -21,6 +21,9 @@ pub struct Branch {
     /// Its clients share a few backends, one transaction at a time.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub pooled_url: String,
+    /// Its read-only sessions see every commit that was acknowledged before each read began.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub replica_url: String,
     #[serde(default)]
     pub postgres_major_version: u32,
     /// The time of the last commit that the branch inherited.

@@ -71,6 +71,9 @@ pub struct TenantSettings {
     /// Whether the owner can create logical replication slots and stream changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub logical_replication: Option<bool>,
+    /// The read replicas over which each branch's replica URL spreads its sessions. The default is 1. Applies at once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replica_count: Option<u32>,
 }
 
 /// What keeps a compute host that was frozen together with its clock from answering a stale read.

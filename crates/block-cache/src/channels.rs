@@ -193,6 +193,10 @@ impl Backend {
                 channel.end.set_timeout(timeout)?;
             }
             request.lsn = state.get_read_lsn();
+            if let Some(follower) = self.cache.get_follower() {
+                let addresses = blocks.iter().map(|(_, address)| *address);
+                request.lsn = request.lsn.max(follower.get_change_lsn(addresses));
+            }
             state.load_ended_transactions(&mut request.ended);
             request.blocks.clear();
             for (position, (claim, address)) in blocks.iter().enumerate() {

@@ -56,6 +56,7 @@ pub(crate) struct Header {
     /// How often the host has halved the reserve since an allocation failed.
     pub reserve_halving_count: AtomicU32,
     pub channels: ChannelState,
+    pub follower: crate::Follower,
 }
 
 #[repr(C)]

@@ -61,6 +61,8 @@ pub struct ChannelOffer {
 pub enum ToWorker {
     /// Repeated until it is answered, because a worker that exits forgets its requests.
     AwaitBarrier { barrier: Barrier, period: u32 },
+    /// The oldest transaction that a read replica's snapshots take for running.
+    HoldHorizon { replica_id: u64, oldest_xid: u32 },
 }
 
 pub fn encode_message<'a>(

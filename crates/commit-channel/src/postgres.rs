@@ -262,6 +262,11 @@ impl PostgresEnd {
         is_verified
     }
 
+    /// Returns nanoseconds on `CLOCK_BOOTTIME`.
+    pub fn get_verified_time(&self) -> u64 {
+        self.shared.verification.verified_time.load(SeqCst)
+    }
+
     /// Like `request_verification`, but on failure sleeps until a verification, a signal or `timeout`.
     pub fn wait_for_verification(&self, time: Duration, timeout: Duration) -> bool {
         let event = &self.shared.verification.event;

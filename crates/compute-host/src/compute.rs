@@ -168,6 +168,11 @@ impl HostedCompute {
         })
     }
 
+    /// Unlike a guard, this does not defer a suspension.
+    pub fn get_storage(&self) -> Option<Arc<ComputeStorage>> {
+        self.get_endpoint()?.storage.upgrade()
+    }
+
     /// Notes that a successor on `host_name` watches this run, and returns the state to report.
     pub fn record_poll(&self, host_name: String) -> WriterState {
         let is_starting = matches!(*self.phase.borrow(), Phase::Starting);

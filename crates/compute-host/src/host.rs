@@ -48,6 +48,7 @@ pub struct Host {
     pub copy_starts: StartLimit,
     pub wakes: StartLimit,
     pub snapshots: Snapshots,
+    pub replicas: crate::replicas::Replicas,
     pub poolers: crate::pooling::Poolers,
     pub log_threads: LogThreads,
     pub storage: StorageHost,
@@ -106,6 +107,7 @@ impl Host {
             copy_starts: StartLimit::for_copies(options.concurrent_copy_starts),
             wakes: StartLimit::for_wakes(),
             snapshots: Snapshots::default(),
+            replicas: Default::default(),
             poolers: Default::default(),
             log_threads: start_log_threads(
                 &node.client,

@@ -37,6 +37,11 @@ async fn admit_client(host: &Arc<Host>, mut incoming: IncomingStream) -> anyhow:
         let socket_path = guard.as_ref().map(|guard| &*guard.socket_path);
         return hand_over_client(stream, secrets, socket_path, None).await;
     }
+    if let Some(target) = request.replica {
+        let socket_path =
+            crate::replicas::admit_client(host, *target, request.client_address).await;
+        return hand_over_client(stream, secrets, socket_path.as_deref(), None).await;
+    }
     let pooled_branch = request.pooled_branch.take();
     let guard = acquire_guard(host, request).await;
     if let Ok(guard) = &guard {
@@ -171,6 +176,7 @@ pub async fn cancel_query(host: &Host, request: CancelQuery) -> rpc::Result<()> 
     let socket_path = guard.as_ref().map(|it| it.get_socket_path().to_owned());
     let socket_path = socket_path
         .or_else(|| host.snapshots.instants.find_socket_path(postmaster_pid))
+        .or_else(|| host.replicas.find_socket_path(postmaster_pid))
         .ok_or_else(refuse_backend)?;
     let forward = async {
         let mut postmaster = connect_postmaster(&socket_path).await?;

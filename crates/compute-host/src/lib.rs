@@ -22,6 +22,7 @@ mod pooling;
 mod postgres;
 mod postmasters;
 mod readiness;
+mod replicas;
 mod server;
 mod service;
 mod service_sessions;

@@ -8,9 +8,10 @@ pub mod instants;
 
 use crate::{
     host::Host,
-    postgres::{DataDirectory, Process, ServerLog},
+    postgres::{CLIENT_SOCKET_DIRECTORY, DataDirectory, Process, SOCKET_FILE_NAME, ServerLog},
     postmasters::PendingServer,
     readiness::register_descriptor,
+    replicas::Feed,
 };
 use anyhow::Context;
 use commit_channel::{HostEnd, OPERATOR_SOCKET_DIRECTORY};
@@ -45,22 +46,26 @@ pub struct Snapshots {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Access {
+pub enum Access {
     Writable,
     /// A hot standby with no source of WAL, which admits only the owner. A writable server would
     /// acknowledge a client's commit, and discard it.
     ReadOnly,
+    /// A hot standby that replays the log from there on. See [`crate::replicas`].
+    Replica,
 }
 
 #[derive(Default)]
 pub struct Snapshot(OnceCell<SnapshotServer>);
 
 /// Dropping it kills the processes.
-struct SnapshotServer {
-    postmaster: Process,
-    channel: Arc<HostEnd>,
-    output: Arc<ServerLog>,
-    directory: Arc<DataDirectory>,
+pub struct SnapshotServer {
+    pub postmaster: Process,
+    pub channel: Arc<HostEnd>,
+    pub output: Arc<ServerLog>,
+    pub directory: Arc<DataDirectory>,
+    pub storage: Arc<ComputeStorage>,
+    pub feed: Option<Feed>,
 }
 
 impl Snapshots {
@@ -92,6 +97,30 @@ impl Snapshot {
 }
 
 impl SnapshotServer {
+    /// Like `start`, and runs the self-test if the build needs it. That test writes, which a standby refuses.
+    pub async fn start_standby(
+        host: &Arc<Host>,
+        spec: &ComputeSpec,
+        lsn: Lsn,
+        access: Access,
+    ) -> rpc::Result<Self> {
+        let test_build = async {
+            let installation = host.get_installation(spec.postgres_version);
+            if installation.is_ok_and(|it| it.check_build().is_ok_and(|it| it.needs_self_test)) {
+                Self::start(host, spec, lsn, Access::Writable).await?;
+            }
+            Ok(())
+        };
+        Ok(tokio::try_join!(Self::start(host, spec, lsn, access), test_build)?.0)
+    }
+
+    pub fn get_socket_path(&self) -> PathBuf {
+        let directory = self.directory.get_short_path();
+        directory
+            .join(CLIENT_SOCKET_DIRECTORY)
+            .join(SOCKET_FILE_NAME)
+    }
+
     async fn start(
         host: &Arc<Host>,
         spec: &ComputeSpec,
@@ -116,6 +145,7 @@ impl SnapshotServer {
         access: Access,
     ) -> anyhow::Result<Self> {
         let start_time = std::time::Instant::now();
+        let is_replica = access == Access::Replica;
         let build = host
             .get_installation(spec.postgres_version)?
             .check_build()?;
@@ -125,7 +155,11 @@ impl SnapshotServer {
         let _permit = host.copy_starts.acquire_permit().await;
         let prepared = host.storage.prepare_compute(
             spec,
-            ComputeRole::Snapshot,
+            if is_replica {
+                ComputeRole::Replica
+            } else {
+                ComputeRole::Snapshot
+            },
             lsn,
             directory.get_path(),
             owner,
@@ -136,11 +170,16 @@ impl SnapshotServer {
         channel.set_start_lsn(lsn.0 + prepared.checkpoint_wal.len() as u64);
         channel.set_unlogged_ephemeral(spec.settings.unlogged_tables == UnloggedTables::Ephemeral);
         channel.set_lease(u64::MAX);
-        channel.set_verified_time(u64::MAX);
+        if !is_replica {
+            channel.set_verified_time(u64::MAX);
+        }
         directory.write_file("postgresql.auto.conf", "autovacuum = off\n")?;
         if access == Access::ReadOnly {
             configure_standby(&directory).context("cannot configure a standby")?;
         }
+        let feed = is_replica
+            .then(|| Feed::configure_server(&directory))
+            .transpose()?;
         let wakeup = register_descriptor(channel.get_wakeup_descriptor().try_clone_to_owned()?)?;
         let started = pending.start_server(host, spec, &channel, &prepared.descriptors);
         let started = started.await?;
@@ -148,7 +187,8 @@ impl SnapshotServer {
             started.postmaster,
             Arc::new(ServerLog::start(started.output)),
         );
-        let serve_pages = track_page_shards(host.clone(), spec.clone(), prepared.storage);
+        let storage = Arc::new(prepared.storage);
+        let serve_pages = track_page_shards(host.clone(), spec.clone(), storage.clone());
         // The directory, its user ID and the control groups must outlive every process.
         let (server_log, resources) = (
             output.clone(),
@@ -160,7 +200,7 @@ impl SnapshotServer {
             active_count.increment(1);
             tokio::select! {
                 () = server_log.wait_until_closed() => {}
-                () = discard => {}
+                () = discard, if !is_replica => {}
                 never = serve_pages => match never {},
             }
             drop(resources);
@@ -170,7 +210,9 @@ impl SnapshotServer {
         match access {
             _ if !build.needs_self_test => {}
             Access::Writable => crate::postgres::run_self_test(&directory).await?,
-            Access::ReadOnly => crate::postgres::check_owner_authentication(&directory).await?,
+            Access::ReadOnly | Access::Replica => {
+                crate::postgres::check_owner_authentication(&directory).await?
+            }
         }
         tracing::info!(pid = postmaster.get_id(), total_time = ?start_time.elapsed(), "started");
         Ok(Self {
@@ -178,6 +220,8 @@ impl SnapshotServer {
             channel,
             output,
             directory,
+            storage,
+            feed,
         })
     }
 }
@@ -215,7 +259,7 @@ async fn discard_wal(channel: Arc<HostEnd>, wakeup: AsyncFd<OwnedFd>) {
 async fn track_page_shards(
     host: Arc<Host>,
     mut spec: ComputeSpec,
-    storage: ComputeStorage,
+    storage: Arc<ComputeStorage>,
 ) -> Infallible {
     loop {
         storage.wait_for_page_failure().await;

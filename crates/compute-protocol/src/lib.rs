@@ -6,7 +6,9 @@
 pub mod detector;
 mod holds;
 mod registry;
+mod replica_authority;
 pub mod run;
 
 pub use holds::{Assignment, HANDOVER_HOLD_DURATION};
 pub use registry::{Registry, Run, StopDecision};
+pub use replica_authority::ReplicaAuthority;

@@ -37,6 +37,8 @@ pub enum ComputeRole {
     /// Its WAL is discarded. It keeps every page that it writes, and leaves the branch's saved state and
     /// working set alone.
     Snapshot,
+    /// Replays the branch's log, and otherwise is like a snapshot.
+    Replica,
 }
 
 pub struct BootRequest {
@@ -59,6 +61,7 @@ impl BootRequest {
         let policy = match self.role {
             ComputeRole::Writer(_) => ReadPolicy::Writer,
             ComputeRole::Snapshot => ReadPolicy::Fixed,
+            ComputeRole::Replica => ReadPolicy::Follower,
         };
         let is_writer = policy == ReadPolicy::Writer;
         let pages = PageReader::new(
@@ -72,7 +75,12 @@ impl BootRequest {
             tokio::join!(biased; pages.get_boot_state(self.end_lsn), create_skeleton);
         created?;
         let state = state.context("cannot get the boot state")?;
-        let mut checkpoint = BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?;
+        let mut checkpoint = match self.role {
+            ComputeRole::Replica => {
+                crate::follower::build_boot_prefix(&pages, &state, self.end_lsn).await?
+            }
+            _ => BootCheckpoint::build(&state, self.end_lsn, Timestamp::now())?,
+        };
         let slots =
             is_writer.then(|| pg_boot::BootSlots::build(&state, &self.spec, &mut checkpoint));
         let slots = slots.transpose()?.unwrap_or_default();
@@ -104,6 +112,9 @@ impl BootRequest {
         if let Some(saved) = saved {
             checkpoint.control_file.set_unlogged_lsn(saved.unlogged_lsn);
             restore_state(saved, &storage.compute, &directory).await?;
+        }
+        if policy == ReadPolicy::Follower {
+            storage.compute.start_following();
         }
         storage.compute.start_tasks();
         warmup::prefetch_startup_blocks(&storage.compute, &state, &counters).await;

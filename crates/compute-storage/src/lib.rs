@@ -11,6 +11,7 @@ mod compute;
 mod disk_space;
 mod eviction;
 mod fetch;
+mod follower;
 mod misses;
 mod pins;
 mod saving;
@@ -18,6 +19,7 @@ mod spill;
 mod warmup;
 mod working_set;
 
+pub use block_cache::Follower;
 pub use boot::ComputeRole;
 pub use saved_state::{Terms, branch_files};
 pub use working_set::PreloadMode;

@@ -28,6 +28,7 @@ pub mod parking;
 pub mod placement;
 pub mod promotion;
 pub mod records;
+mod replicas;
 pub mod retention;
 pub mod reversed_failovers;
 pub mod revocations;

@@ -32,6 +32,13 @@ struct Suspension {
 #[derive(Clone, Debug, Default)]
 pub struct SuspendedBranches(BTreeMap<BranchId, Suspension>);
 
+impl SuspendedBranches {
+    /// Makes the next check count the suspension of the selected branches from its own start.
+    pub fn restart_suspensions(&mut self, is_selected: impl Fn(BranchId) -> bool) {
+        self.0.retain(|id, _| !is_selected(*id));
+    }
+}
+
 /// Parks each log of `tenant` whose branch has been suspended in the checks of at least `park_after`.
 pub async fn park_idle_logs(
     environment: &impl Environment,

@@ -17,7 +17,9 @@ use control_protocol::{
 use futures::TryFutureExt;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use types::Timestamp;
-use types::names::{DEFAULT_DATABASE, INSTANT_SEPARATOR, OWNER_ROLE, POOLED_SUFFIX};
+use types::names::{
+    DEFAULT_DATABASE, INSTANT_SEPARATOR, OWNER_ROLE, POOLED_SUFFIX, REPLICA_SUFFIX,
+};
 
 /// After this, a branch's details report the archived position instead of the head.
 const LATEST_INSTANT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,6 +49,12 @@ pub fn describe_branch(
             tenant,
             branch,
             &format!("{INSTANT_SEPARATOR}{POOLED_SUFFIX}"),
+        ),
+        replica_url: build_url(
+            controller,
+            tenant,
+            branch,
+            &format!("{INSTANT_SEPARATOR}{REPLICA_SUFFIX}"),
         ),
         postgres_major_version: tenant.get_postgres_version(branch).into(),
         last_inherited_commit: last_commit.map(|time| time.to_string()),

@@ -38,6 +38,7 @@ mod reingest;
 mod repair;
 mod repair_pass;
 mod repair_status;
+mod replicas;
 mod request_clock;
 mod routes;
 mod scrub;
@@ -186,6 +187,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         .add_route(controller.clone(), routes::reread_tenant)
         .add_route(controller.clone(), instants::resolve_instant)
         .add_route(controller.clone(), instants::renew_instant)
+        .add_route(controller.clone(), replicas::resolve_replicas)
         .add_route(controller.clone(), dns::resolve_host_name)
         .add_route(controller.clone(), dns::find_tenant_name)
         .add_route(controller.clone(), routes::designate_successor)

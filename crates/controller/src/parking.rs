@@ -38,6 +38,7 @@ pub async fn park_idle_logs(controller: Arc<Controller>) {
 
 async fn check_tenants(controller: &Controller, previous: &Suspensions) -> Result<Suspensions> {
     let computes = repair_pass::list_computes_quickly(controller).await;
+    let followed_branches = repair_pass::list_followed_branches(controller).await;
     let mut activations = controller.catalog.list_activations().await?;
     metrics::gauge!("bunting_controller_active_tenants").set(activations.len() as f64);
     for name in BTreeSet::from_iter(computes.into_iter().map(|compute| compute.tenant_name)) {
@@ -46,7 +47,8 @@ async fn check_tenants(controller: &Controller, previous: &Suspensions) -> Resul
     let (topology, own_name) = (controller.get_topology(), &controller.node.address.name);
     activations.retain(|name, _| topology.is_responsible(own_name, compute_hash(0, name)));
     let checks = futures::stream::iter(activations).map(async |(name, versions)| {
-        let suspended = previous.get(&name).cloned().unwrap_or_default();
+        let mut suspended = previous.get(&name).cloned().unwrap_or_default();
+        suspended.restart_suspensions(|id| followed_branches.contains(&id));
         let result = check_tenant(controller, &name, &versions, &suspended).await;
         let result = result.inspect_err(
             |error| tracing::debug!(tenant = name, %error, "cannot check for idle logs"),

@@ -195,6 +195,23 @@ pub async fn list_computes_quickly(controller: &Controller) -> Vec<ComputeStatus
     calls.await.into_values().flatten().collect()
 }
 
+/// Returns the branches with a running read replica.
+pub async fn list_followed_branches(controller: &Controller) -> BTreeSet<types::BranchId> {
+    let request = rpc::replicas::ListReplicas;
+    let calls = call_answering_nodes(
+        controller,
+        Role::ComputeHost,
+        &request,
+        COMPUTE_LISTING_TIMEOUT,
+    );
+    calls
+        .await
+        .into_values()
+        .flatten()
+        .map(|key| key.branch)
+        .collect()
+}
+
 /// Returns the tenants that may have an active log, those with a running compute first. The order is
 /// otherwise random, so that passes which are cancelled again and again still reach every tenant.
 pub async fn list_tenants_by_urgency(controller: &Controller) -> Result<Vec<String>> {

@@ -117,6 +117,9 @@ pub async fn update_settings(
         let subject = "--logical-replication";
         crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
     }
+    if new.replica_count.is_some() {
+        crate::format_version::require_format(controller, types::FormatVersion::V3, "--replicas")?;
+    }
     if new.read_verification.is_some() {
         let subject = "--read-verification";
         crate::format_version::require_format(controller, types::FormatVersion::V3, subject)?;
@@ -155,6 +158,7 @@ pub async fn update_settings(
         settings.early_lock_release = new.early_lock_release.or(settings.early_lock_release);
         settings.logical_replication =
             (new.logical_replication).unwrap_or(settings.logical_replication);
+        settings.replica_count = new.replica_count.or(settings.replica_count);
         settings.may_have_slots |= settings.logical_replication;
         settings.unlogged_tables = match new.unlogged_tables {
             None => settings.unlogged_tables,
@@ -248,6 +252,11 @@ pub async fn split_shards(
 
 /// Refuses values with which no compute would start.
 fn check_settings(settings: &api::TenantSettings) -> Result<()> {
+    let replica_count_max = crate::replicas::REPLICA_COUNT_MAX;
+    if settings.replica_count > Some(replica_count_max) {
+        let message = format!("replica_count must be at most {replica_count_max}");
+        return Err(Error::new_invalid_value(message));
+    }
     const MIB: u64 = 1 << 20;
     for (name, value, range) in [
         (

@@ -35,6 +35,9 @@ const CLOCK_SCENARIOS: [Scenario; 2] = [Scenario::StepClock, Scenario::StepOther
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// Also read each branch under load on its read replicas
+    #[arg(long)]
+    replica_reads: bool,
     /// The scenarios to run, in order [default: all]
     #[arg(value_name = "SCENARIO")]
     scenarios: Vec<Scenario>,
@@ -103,6 +106,7 @@ async fn start_workload(
         chain_count: ledger.map_or(ORDINARY_CHAIN_COUNT, |ledger| {
             ledger.get_chain_indexes().end
         }),
+        has_replica_reads: options.replica_reads,
         retention: convert_to_microseconds(options.retention),
         clock_tolerance: convert_to_microseconds(options.clock_tolerance),
     };

@@ -111,6 +111,9 @@ pub struct Settings {
     /// The number of chains in each branch.
     #[serde(default = "get_ordinary_chain_count")]
     pub chain_count: usize,
+    /// Whether each branch under load also has readers on its replicas.
+    #[serde(default)]
+    pub has_replica_reads: bool,
 }
 
 /// A record of 0.1.0 has no other chains.
@@ -187,6 +190,8 @@ pub enum ReadKind {
     /// Of a copy, before any write to it.
     First,
     Ordinary,
+    /// On a read replica, which can show a durable commit before the writer does.
+    Replica,
     /// After the last write to the branch and the last copy of it.
     Last,
 }

@@ -17,7 +17,7 @@ pub use log_protocol::{
     ClockError, Designations, EndedDesignations, LEASE_DURATION, LEASE_DURATION_MIN, LogPosition,
     MissingConfirmation, StopReason, WriterStart,
 };
-pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState};
+pub use maintenance::{CatalogLog, Head, MaintenanceError, MemberState, ReadIndex};
 pub use timer::get_monotonic_time;
 pub use writer::{CommitWatcher, CompressedWal, LogWriter, WriterObserver};
 

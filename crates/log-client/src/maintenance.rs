@@ -42,6 +42,18 @@ pub struct Head {
     pub addresses: Vec<String>,
 }
 
+/// A position at or above every commit acknowledged before `find_read_index` was called, unless
+/// `configuration` is sealed.
+#[derive(Clone, Debug)]
+pub struct ReadIndex {
+    pub lsn: types::Lsn,
+    /// Otherwise a later term may truncate `lsn`.
+    pub is_committed: bool,
+    /// The highest that the quorum has reported.
+    pub term: Term,
+    pub configuration: types::LogConfiguration,
+}
+
 /// What the catalog has published about one log.
 #[derive(Clone, Debug)]
 pub struct CatalogLog {
@@ -114,6 +126,17 @@ impl LogClient {
     pub async fn get_archived(&self, spec: &LogSpec) -> rpc::Result<LogPosition> {
         let (completion, _) = self.run_proposer(spec, &[], Goal::GetArchived).await?;
         Ok(completion.archived)
+    }
+
+    /// Takes one round trip to a quorum.
+    pub async fn find_read_index(&self, spec: &LogSpec) -> rpc::Result<ReadIndex> {
+        let (completion, spec) = self.run_proposer(spec, &[], Goal::FindReadIndex).await?;
+        Ok(ReadIndex {
+            lsn: completion.read_index,
+            is_committed: completion.commit.lsn >= completion.read_index,
+            term: completion.term,
+            configuration: spec.configuration,
+        })
     }
 
     /// Commits the log's head if it is undecided.

@@ -26,6 +26,7 @@ pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
     crate::history::traces::create_router(registry)
         .add_route(registry.clone(), open_branch)
         .add_route(registry.clone(), get_boot_state)
+        .add_route(registry.clone(), get_running_state)
         .add_route(registry.clone(), get_logical_size)
         .add_route(registry.clone(), get_pages)
         .add_route(registry.clone(), wait_for_ingest)
@@ -91,6 +92,20 @@ async fn get_boot_state(registry: Arc<BranchRegistry>, request: GetBootState) ->
             .await
     };
     query_instances(&registry, &spec, get_first_shard(&spec), read_boot_state).await
+}
+
+async fn get_running_state(
+    registry: Arc<BranchRegistry>,
+    request: rpc::page::GetRunningState,
+) -> Result<types::boot::RunningStateReply> {
+    let (spec, lsn) = (request.spec, request.lsn);
+    let read_running_state = |branch: BranchLease| async move {
+        branch.wait_until_readable(lsn).await?;
+        branch
+            .run_with_rebuild(|| branch.reader.read_running_state(lsn))
+            .await
+    };
+    query_instances(&registry, &spec, get_first_shard(&spec), read_running_state).await
 }
 
 async fn get_logical_size(registry: Arc<BranchRegistry>, request: GetLogicalSize) -> Result<u64> {

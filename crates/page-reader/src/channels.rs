@@ -51,7 +51,7 @@ impl PageReader {
     pub async fn open_channel(&self, route: &Route) -> rpc::Result<(OwnedFd, Option<ChannelKey>)> {
         let mut stream = self.clients.small.open_stream(&route.address).await?;
         let last_lsn = match self.position.policy {
-            ReadPolicy::Writer => Lsn(u64::MAX),
+            ReadPolicy::Writer | ReadPolicy::Follower => Lsn(u64::MAX),
             ReadPolicy::Fixed => self.position.boot_lsn,
         };
         let grant = Grant {

@@ -57,7 +57,7 @@ impl PageReader {
     /// fixed position, that never happens.
     pub async fn advance_position(&self, lsn: Lsn, ended: EndedTransactions) {
         match self.position.policy {
-            ReadPolicy::Writer => self.wait_for_ingest(lsn).await,
+            ReadPolicy::Writer | ReadPolicy::Follower => self.wait_for_ingest(lsn).await,
             ReadPolicy::Fixed => std::future::pending().await,
         }
         self.position.advance_read_lsn(lsn);

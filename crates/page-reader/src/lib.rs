@@ -16,7 +16,7 @@ use hedging::{CallKind, Hedger};
 use pacer::Pacer;
 use parking_lot::Mutex;
 use rpc::ErrorKind;
-use rpc::page::{GetBootState, OpenBranch, WaitForIngest};
+use rpc::page::{GetBootState, GetRunningState, OpenBranch, WaitForIngest};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -26,7 +26,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
-use types::boot::BootState;
+use types::boot::{BootState, RunningStateReply};
 use types::{BranchKey, ComputeSpec, Lsn, Replica, ShardId};
 
 /// A cold read may wait for a slow object store. A new shard assignment ends a call sooner.
@@ -256,16 +256,26 @@ impl PageReader {
         }
     }
 
-    /// Times out soon, because the caller can get a newer spec.
     pub async fn get_boot_state(&self, lsn: Lsn) -> rpc::Result<BootState> {
+        self.call_first_shard(|spec| GetBootState { spec, lsn })
+            .await
+    }
+
+    pub async fn get_running_state(&self, lsn: Lsn) -> rpc::Result<RunningStateReply> {
+        self.call_first_shard(|spec| GetRunningState { spec, lsn })
+            .await
+    }
+
+    /// Times out soon, because the caller can get a newer spec.
+    async fn call_first_shard<R: rpc::Request>(
+        &self,
+        build_request: impl FnOnce(types::BranchSpec) -> R,
+    ) -> rpc::Result<R::Response> {
         let spec = self.spec.borrow().clone();
         let shard = list_shards(&spec)
             .next()
             .ok_or_else(|| ErrorKind::InvalidRequest.with_message("the spec has no page shard"))?;
-        let request = GetBootState {
-            spec: spec.branch.clone(),
-            lsn,
-        };
+        let request = build_request(spec.branch.clone());
         let deadline = Instant::now() + BOOT_RETRY_TIMEOUT;
         loop {
             match self.send_control_request(&spec, shard, &request).await {

@@ -5,9 +5,11 @@ use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicU64, Ordering::SeqCst},
 };
-use types::{EndedTransactions, Lsn};
+use types::{BlockRange, EndedTransactions, FileId, Lsn};
 
 pub type LsnSource = Arc<dyn Fn() -> Lsn + Send + Sync>;
+
+type ChangeLsnSource = Box<dyn Fn(&mut dyn Iterator<Item = (FileId, u32)>) -> Lsn + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadPolicy {
@@ -16,6 +18,9 @@ pub enum ReadPolicy {
     Writer,
     /// The read LSN is constant, and the page nodes never have a page that the compute has written.
     Fixed,
+    /// The compute replays the log. The read LSN follows its barriers, and a block whose redo it has
+    /// skipped is read at that change or later.
+    Follower,
 }
 
 pub struct ReadPosition {
@@ -27,6 +32,7 @@ pub struct ReadPosition {
     /// The transactions for which fetched pages may carry hint bits.
     pub ended_transactions: Mutex<EndedTransactions>,
     committed_lsn_source: OnceLock<LsnSource>,
+    change_lsn_source: OnceLock<ChangeLsnSource>,
 }
 
 impl ReadPosition {
@@ -37,6 +43,7 @@ impl ReadPosition {
             read_lsn: AtomicU64::new(boot_lsn.0),
             ended_transactions: Mutex::default(),
             committed_lsn_source: OnceLock::new(),
+            change_lsn_source: OnceLock::new(),
         }
     }
 
@@ -44,7 +51,24 @@ impl ReadPosition {
         Lsn(self.read_lsn.load(SeqCst))
     }
 
-    /// Supplies the committed position of a writer's term.
+    /// Supplies the latest change of some blocks that a follower has skipped.
+    pub fn track_change_lsns(&self, source: ChangeLsnSource) {
+        self.change_lsn_source.get_or_init(|| source);
+    }
+
+    /// The blocks of `ranges` must have reserved slots.
+    pub(crate) fn choose_request_lsn(&self, ranges: &[BlockRange]) -> Lsn {
+        let mut blocks = ranges.iter().flat_map(|range| {
+            (0..range.block_count).map(|offset| (range.file, range.first_block + offset))
+        });
+        let change_lsn = self
+            .change_lsn_source
+            .get()
+            .map(|get_lsn| get_lsn(&mut blocks));
+        self.get_read_lsn().max(change_lsn.unwrap_or_default())
+    }
+
+    /// Supplies the committed position of a writer's term, or the replayed one of a follower.
     pub fn track_committed_lsn(&self, source: LsnSource) {
         self.committed_lsn_source.get_or_init(|| source);
     }
@@ -54,10 +78,10 @@ impl ReadPosition {
     }
 
     pub(crate) fn advance_read_lsn(&self, lsn: Lsn) {
-        assert_eq!(
+        assert_ne!(
             self.policy,
-            ReadPolicy::Writer,
-            "only a writer advances read_lsn"
+            ReadPolicy::Fixed,
+            "a fixed read_lsn must not advance"
         );
         self.read_lsn.fetch_max(lsn.0, SeqCst);
     }
@@ -65,7 +89,7 @@ impl ReadPosition {
     /// Handles a read below the cleanup horizon, and returns whether a retry can succeed.
     pub(crate) fn leave_expired_history(&self) -> bool {
         match self.policy {
-            ReadPolicy::Writer => {
+            ReadPolicy::Writer | ReadPolicy::Follower => {
                 if let Some(lsn) = self.get_committed_lsn() {
                     self.advance_read_lsn(lsn);
                 }

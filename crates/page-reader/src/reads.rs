@@ -131,7 +131,7 @@ impl PageReader {
         let request = GetPages {
             key: self.key,
             shard,
-            lsn: self.position.get_read_lsn(),
+            lsn: self.position.choose_request_lsn(&ranges),
             ranges,
             pages_per_second_max: get_node_read_rate(spec),
             hints: Some(hints),

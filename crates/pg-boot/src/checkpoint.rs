@@ -72,11 +72,11 @@ impl BootCheckpoint {
             layout::encode_page_header(version, position, 0, system_identifier, &mut header);
             parts.push((position, header.into()));
         }
-        let first_length = layout::get_page_remainder(self.start_lsn).min(self.wal.len());
-        parts.push((self.start_lsn, self.wal.slice(..first_length)));
-        if first_length < self.wal.len() {
-            let position = self.start_lsn + first_length as u64;
-            parts.push((position, self.wal.slice(first_length..)));
+        let (mut position, mut wal) = (self.start_lsn, self.wal.clone());
+        while !wal.is_empty() {
+            let remainder = layout::SEGMENT_BYTES - position.0 % layout::SEGMENT_BYTES;
+            parts.push((position, wal.split_to(wal.len().min(remainder as usize))));
+            position = position + remainder;
         }
         parts
     }

@@ -81,6 +81,22 @@ impl ControlFile {
         self.content[limit_offsets].fill(0);
     }
 
+    /// Makes a standby start at the online `checkpoint`, and admit no client before it has replayed `end_lsn`.
+    pub fn set_recovery_range(&mut self, checkpoint: &CheckPoint, end_lsn: Lsn) {
+        self.set_shutdown_checkpoint(checkpoint);
+        self.allow_hot_standby();
+        let (lsn_offset, timeline_offset) = with_version!(self.version, abi => (
+            offset_of!(abi::ControlFileData, minRecoveryPoint),
+            offset_of!(abi::ControlFileData, minRecoveryPointTLI),
+        ));
+        self.write_field(
+            STATE_OFFSET,
+            &pg_abi::DB_SHUTDOWNED_IN_RECOVERY.to_le_bytes(),
+        );
+        self.write_field(lsn_offset, &end_lsn.0.to_le_bytes());
+        self.write_field(timeline_offset, &checkpoint.timeline.to_le_bytes());
+    }
+
     /// Clears all but the format's versions and the build's constants, which suffice to launch a postmaster.
     pub fn into_placeholder(mut self) -> Self {
         let (constants_offset, nonce_offset) = with_version!(self.version, abi => (

@@ -6,6 +6,7 @@ mod control;
 mod directory;
 mod files;
 mod forks;
+mod replica_prefix;
 mod slot_files;
 
 pub use checkpoint::{BootCheckpoint, ends_with_checkpoint};

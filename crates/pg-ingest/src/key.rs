@@ -52,6 +52,8 @@ pub(crate) const DATABASES: Key = Kind::Databases.build_key(0);
 pub(crate) const SLOTS: Key = Kind::Databases.build_key(1);
 /// The `pg_control` of an upgrade.
 pub(crate) const CONTROL_FILE: Key = Kind::Databases.build_key(2);
+/// Only shard 0 writes it.
+pub(crate) const RUNNING_STATE: Key = Kind::Databases.build_key(3);
 pub(crate) const RECORD_INDEX: Key = Kind::RecordIndex.build_key(0);
 
 pub(crate) fn decode_fork(fork_number: u32) -> Option<Fork> {

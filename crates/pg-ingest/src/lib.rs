@@ -25,6 +25,7 @@ mod reader;
 mod rebuild;
 mod record_index;
 mod records;
+mod running_state;
 mod slot_table;
 mod slru;
 mod template;

@@ -31,6 +31,7 @@ impl Materializer for PostgresMaterializer {
                 slru::apply_delta(page, delta.value)
             })?,
             _ if key == key::SLOTS => crate::slot_table::apply_deltas(base, values)?,
+            _ if key == key::RUNNING_STATE => crate::running_state::apply_deltas(base, values)?,
             Some(Kind::Directory) => directory::apply_deltas(base, values)?,
             Some(Kind::Activity) => history::merge_activity([base].into_iter().chain(values))?,
             Some(Kind::History) => history::merge_history(

@@ -108,6 +108,7 @@ fn receive_assignment(socket: OwnedFd) -> io::Result<CString> {
 unsafe fn apply_assignment(tenant_name: &CStr) {
     files::initialize_storage();
     commit::initialize_commit_path();
+    crate::replica::install_hooks();
     // SAFETY: the caller's. An error of PostgreSQL ends a postmaster.
     unsafe {
         replace_control_file();

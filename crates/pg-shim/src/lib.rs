@@ -39,6 +39,7 @@ mod privileges;
 mod process;
 mod provenance;
 mod read_only;
+mod replica;
 mod report;
 mod self_test;
 mod sequences;
@@ -90,6 +91,7 @@ extern "C" fn _PG_init() {
     utility::install_hooks();
     verifiers::install_hooks();
     decoding::install_hooks();
+    replica::define_settings();
     settings::change_contexts();
 }
 

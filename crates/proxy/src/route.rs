@@ -2,13 +2,15 @@
 //!
 //! The route is the suffix of the user name `ROLE.TENANT.BRANCH`, the value of the setting
 //! `bunting.route`, or that of the TLS server name. Tenant and branch names contain no dot,
-//! so a role's name may contain any. `BRANCH~TIME` names a past instant of the branch, and `BRANCH~pooled` its pool.
+//! so a role's name may contain any. `BRANCH~TIME` names a past instant of the branch, `BRANCH~pooled` its pool,
+//! and `BRANCH~replica` its read replicas.
 
 use crate::refusal::Refusal;
 use bytes::Bytes;
 use types::Timestamp;
 use types::names::{
-    INSTANT_SEPARATOR, OWNER_ROLE, POOLED_SUFFIX, ROUTE_PARAMETER, parse_instant_suffix,
+    INSTANT_SEPARATOR, OWNER_ROLE, POOLED_SUFFIX, REPLICA_SUFFIX, ROUTE_PARAMETER,
+    parse_instant_suffix,
 };
 
 /// The length and the protocol version.
@@ -27,6 +29,7 @@ pub struct Route {
     /// The instant of a read-only session.
     pub time: Option<Timestamp>,
     pub is_pooled: bool,
+    pub is_replica: bool,
 }
 
 impl Route {
@@ -36,6 +39,7 @@ impl Route {
             branch,
             time: None,
             is_pooled: false,
+            is_replica: false,
         }
     }
 
@@ -51,9 +55,14 @@ impl Route {
             })
         };
         let is_pooled = suffix.is_some_and(|it| it.eq_ignore_ascii_case(POOLED_SUFFIX));
+        let is_replica = suffix.is_some_and(|it| it.eq_ignore_ascii_case(REPLICA_SUFFIX));
         Ok(Self {
             is_pooled,
-            time: suffix.filter(|_| !is_pooled).map(parse_time).transpose()?,
+            is_replica,
+            time: suffix
+                .filter(|_| !is_pooled && !is_replica)
+                .map(parse_time)
+                .transpose()?,
             tenant: node::parse_name(tenant).map_err(Refusal::new_rejection)?,
             branch: node::parse_name(branch).map_err(Refusal::new_rejection)?,
         })
@@ -130,7 +139,15 @@ fn resolve_user<'a>(
             if route == setting || setting.time.is_none() && route.has_same_branch(&setting) =>
         {
             let is_pooled = route.is_pooled || setting.is_pooled;
-            Ok((role, Route { is_pooled, ..route }))
+            let is_replica = route.is_replica || setting.is_replica;
+            Ok((
+                role,
+                Route {
+                    is_pooled,
+                    is_replica,
+                    ..route
+                },
+            ))
         }
         (Ok((role, route)), Some(setting))
             if role == OWNER_ROLE.as_bytes() || route.tenant == setting.tenant =>

@@ -5,6 +5,7 @@
 //! instead of reaching the wrong branch. A start uses a controller's spec whenever one answers.
 
 mod instants;
+mod replicas;
 
 use crate::{
     liveness::HostWatcher,
@@ -55,11 +56,18 @@ pub struct Admitted {
     pub spec: Arc<ComputeSpec>,
 }
 
+/// What a client reaches instead of the branch's writer.
+enum ReadOnlyTarget {
+    Instant(rpc::instants::InstantGrant),
+    Replica(Box<rpc::replicas::ReplicaTarget>),
+}
+
 pub struct Router {
     node: Node,
     hosts: HostWatcher,
     pub takeovers: Takeovers,
     specs: SpecCache,
+    replica_grants: Cache<Route, replicas::CachedGrant>,
     /// A label always stands for the same route.
     host_routes: Cache<HostLabel, Route>,
     /// The address of each compute host that has admitted a client, by name.
@@ -75,6 +83,7 @@ impl Router {
             takeovers: Takeovers::default(),
             node,
             specs: create_spec_cache(),
+            replica_grants: Cache::new(CACHED_ROUTES_MAX / 10),
             host_routes: Cache::new(CACHED_ROUTES_MAX),
             used_hosts: Mutex::default(),
             wake_limiter: governor::RateLimiter::keyed(
@@ -122,6 +131,9 @@ impl Router {
     pub async fn admit_client(&self, route: &Route, peer: IpAddr) -> Result<Admitted, Refusal> {
         if let Some(time) = route.time {
             return Box::pin(self.admit_at_instant(route, time, peer)).await;
+        }
+        if route.is_replica {
+            return Box::pin(self.admit_to_replica(route, peer)).await;
         }
         let Some(spec) = self.specs.get(route) else {
             return self.admit_by_route(route, peer).await;
@@ -195,7 +207,7 @@ impl Router {
     /// Returns once a session with the writer of `spec` can neither commit nor read, and its host
     /// may never close it.
     pub async fn wait_until_abandoned(&self, route: &Route, spec: &ComputeSpec) {
-        if route.time.is_some() {
+        if route.time.is_some() || route.is_replica {
             return self.wait_for_long_silence(spec).await;
         }
         tokio::select! {
@@ -373,14 +385,20 @@ impl Router {
         spec: &Arc<ComputeSpec>,
         may_start: bool,
         peer: IpAddr,
-        instant: Option<rpc::instants::InstantGrant>,
+        target: Option<ReadOnlyTarget>,
     ) -> rpc::Result<Admitted> {
+        let (instant, replica) = match target {
+            Some(ReadOnlyTarget::Instant(grant)) => (Some(grant), None),
+            Some(ReadOnlyTarget::Replica(target)) => (None, Some(target)),
+            None => (None, None),
+        };
         let connect = async {
             let mut stream = self.node.client.open_stream(&spec.host.address).await?;
             let request = ConnectClient {
                 service: None,
                 pooled_branch: route.is_pooled.then(|| route.branch.clone()),
                 instant,
+                replica,
                 spec: ComputeSpec::clone(spec),
                 may_start,
                 client_address: Some(peer),

@@ -46,6 +46,9 @@ pub struct ConnectClient {
     /// release would admit the client to the branch itself.
     #[serde(default)]
     pub instant: Option<crate::instants::InstantGrant>,
+    /// Present if the client reads on a replica. Needs format version 3 too.
+    #[serde(default)]
+    pub replica: Option<Box<crate::replicas::ReplicaTarget>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

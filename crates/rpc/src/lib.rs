@@ -22,6 +22,7 @@ pub mod page;
 pub mod peer;
 mod receive_window;
 pub mod recovery;
+pub mod replicas;
 mod request;
 mod response_memory;
 mod server;

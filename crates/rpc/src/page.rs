@@ -11,6 +11,7 @@ use types::{
 crate::define_requests! {
     OpenBranch => (),
     GetBootState => BootState,
+    GetRunningState => types::boot::RunningStateReply,
     GetLogicalSize => u64,
     FindUnchangedPages => Vec<bool>,
     WaitForIngest => IngestStatus,
@@ -50,6 +51,13 @@ pub struct StandbyStatus {
 /// Sent to shard 0. Opens the branch and waits until the committed position `lsn` is ingested.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetBootState {
+    pub spec: BranchSpec,
+    pub lsn: Lsn,
+}
+
+/// Like `GetBootState`, for the transactions that run at `lsn`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRunningState {
     pub spec: BranchSpec,
     pub lsn: Lsn,
 }

@@ -109,6 +109,7 @@ pub async fn request_admission(
 ) -> Result<Stream> {
     let request = ConnectClient {
         pooled_branch: None,
+        replica: None,
         client_address: None,
         spec: spec.clone(),
         may_start: true,

@@ -123,6 +123,18 @@ fn reaches_a_head_with_every_acknowledged_commit() {
     ));
 }
 
+/// The replica also announces a commit, which the oracle checks against every later writer's log.
+#[test]
+fn finds_a_read_index_with_every_acknowledged_commit() {
+    let actors = [
+        build_writer(1, 1),
+        build_controller(Goal::FindReadIndex, 1),
+        build_writer(2, 0),
+    ];
+    let events = [Event::Success { actor: 1 }];
+    run_model(build_model(&actors, Budget::default(), &events));
+}
+
 #[test]
 fn waits_for_the_lease_across_a_restart_or_release() {
     let actors = [build_writer(1, 0), build_writer(2, 0)];

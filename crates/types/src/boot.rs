@@ -47,3 +47,23 @@ pub struct SlruSegment {
     pub segment_number: u32,
     pub block_count: u32,
 }
+
+/// The transactions that run at one LSN.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningState {
+    /// Oldest first, without the subtransactions of `assignments`.
+    pub xids: Vec<u32>,
+    /// Top-level transactions, each with the subtransactions that the log has assigned to it.
+    pub assignments: Vec<(u32, Vec<u32>)>,
+    /// The transaction, database and relation of each `ACCESS EXCLUSIVE` lock.
+    pub locks: Vec<[u32; 3]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunningStateReply {
+    Known(RunningState),
+    /// A transaction has changed a relation map or a database, which the boot state shows only after its end.
+    HasDeferredEffects,
+    /// The writer started before format version 3.
+    Unrecorded,
+}

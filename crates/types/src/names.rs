@@ -19,6 +19,8 @@ pub const ROUTE_PARAMETER: &str = "bunting.route";
 pub const INSTANT_SEPARATOR: char = '~';
 /// Follows that separator in the pooled URL.
 pub const POOLED_SUFFIX: &str = "pooled";
+/// Follows it in the URL of the read replicas.
+pub const REPLICA_SUFFIX: &str = "replica";
 
 /// Returns `main~20270106T130509_120000Z`, which needs no escaping in a URL and has no dot.
 pub fn format_instant_name(branch: &str, time: crate::Timestamp) -> String {

@@ -100,6 +100,8 @@ pub struct ComputeSettings {
     /// Whether `logical_replication` has ever been set. Branches keep their slots without it.
     #[serde(default)]
     pub may_have_slots: bool,
+    #[serde(default)]
+    pub replica_count: Option<u32>,
 }
 
 /// What shows that a request was sent before any later writer started.

@@ -62,6 +62,9 @@ pub enum BranchCommand {
         /// Print the URL whose clients share a few backends, one transaction at a time
         #[arg(long, conflicts_with = "at")]
         pooled: bool,
+        /// Print the URL of the read replicas, whose reads see every acknowledged commit
+        #[arg(long, conflicts_with_all = ["at", "pooled"])]
+        replica: bool,
         /// Read the branch as of this time, with no restore
         #[arg(long, value_name = "TIME")]
         at: Option<String>,
@@ -253,6 +256,7 @@ pub async fn run_branch_command(
             branch,
             at,
             pooled,
+            replica,
         } => {
             let name = BranchName { tenant, branch };
             let Some(at) = at else {
@@ -260,6 +264,8 @@ pub async fn run_branch_command(
                     service.get_resource(&name.build_path(&["url"])).await?;
                 if pooled {
                     branch.url.clone_from(&branch.pooled_url);
+                } else if replica {
+                    branch.url.clone_from(&branch.replica_url);
                 }
                 return output.print_result(&branch, || branch.url.clone());
             };

@@ -26,6 +26,9 @@ pub struct PsqlOptions {
     /// Read the branch as of this time, with no restore
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
+    /// Read on a replica, which sees every acknowledged commit
+    #[arg(long, conflicts_with = "at")]
+    replica: bool,
     /// Arguments for psql, such as -c SQL. They come after this command's own options
     #[arg(allow_hyphen_values = true)]
     arguments: Vec<OsString>,
@@ -46,6 +49,10 @@ pub async fn open_psql(
         let argument = std::mem::replace(&mut options.branch, api::DEFAULT_BRANCH.to_owned());
         options.arguments.insert(0, argument.into());
     }
+    // psql has no such option, so it may also follow psql's own.
+    let argument_count = options.arguments.len();
+    options.arguments.retain(|argument| argument != "--replica");
+    let is_replica = options.replica || options.arguments.len() < argument_count;
     let mut arguments = parse_arguments(options.arguments)?;
     let build_path = |name| {
         [
@@ -56,7 +63,8 @@ pub async fn open_psql(
             name,
         ]
     };
-    let branch = match arguments.time.take().or(options.at) {
+    let mut branch = match arguments.time.take().or(options.at) {
+        Some(_) if is_replica => anyhow::bail!("--at and --replica exclude each other"),
         Some(at) => {
             let (path, query) = (build_path("instant"), api::GetInstant { at });
             let instant: api::BranchInstant = service.query_resource(&path, &query).await?;
@@ -64,6 +72,9 @@ pub async fn open_psql(
         }
         None => service.get_resource(&build_path("url")).await?,
     };
+    if is_replica {
+        branch.url.clone_from(&branch.replica_url);
+    }
     let mut command = build_psql_command(&branch, arguments)?;
     Err(command.exec()).with_context(|| format!("cannot run {}", command.get_program().display()))
 }

@@ -114,6 +114,9 @@ pub struct SettingOptions {
     /// Let the owner create logical replication slots and stream changes, from a compute's next start
     #[arg(long, value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     logical_replication: Option<bool>,
+    /// The read replicas over which a branch's replica URL spreads its sessions; 0 refuses them [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    replicas: Option<u32>,
     /// Accept clients and the tenant's tokens only from these addresses or networks. Replaces the list; "any" removes it
     #[arg(long, value_name = "CIDR", num_args = 1..)]
     allow_address: Option<Vec<String>>,
@@ -141,6 +144,7 @@ impl From<SettingOptions> for api::TenantSettings {
                 .map(|timeout| timeout.as_secs_f64().ceil() as u64),
             early_lock_release: options.early_lock_release,
             logical_replication: options.logical_replication,
+            replica_count: options.replicas,
             allowed_addresses: options.allow_address,
             unlogged_tables: options.unlogged_tables,
             read_verification: options.read_verification,
@@ -339,6 +343,10 @@ fn print_tenant(tenant: &api::Tenant, output: Output) -> anyhow::Result<()> {
         (
             "Logical replication",
             settings.logical_replication.map(|value| value.to_string()),
+        ),
+        (
+            "Replicas",
+            settings.replica_count.map(|count| count.to_string()),
         ),
         (
             "Allowed addresses",

@@ -13,6 +13,7 @@ mod import_rollback;
 mod import_values;
 mod instants;
 mod promotion_limits;
+mod replicas;
 mod row_history;
 mod sequences;
 mod timing;

@@ -103,6 +103,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
             idle_timeout: Some(Duration::from_secs(34)),
             early_lock_release: Some(false),
             logical_replication: false,
+            replica_count: None,
             may_have_slots: false,
             unlogged_tables: Default::default(),
         },

@@ -4,11 +4,7 @@
 //! the password of a catalog record that was read for that connection.
 
 use super::{Access, SnapshotServer};
-use crate::{
-    host::Host,
-    postgres::{CLIENT_SOCKET_DIRECTORY, SOCKET_FILE_NAME},
-    verifiers::VerifierSource,
-};
+use crate::{host::Host, verifiers::VerifierSource};
 use commit_channel::OWNER_VERIFIER_FILE;
 use parking_lot::Mutex;
 use rpc::{
@@ -114,15 +110,8 @@ pub async fn admit_client(
         *has_verifier = true;
     }
     drop(has_verifier);
-    guard.socket_path = get_socket_path(&server);
+    guard.socket_path = server.get_socket_path();
     Ok(guard)
-}
-
-fn get_socket_path(server: &SnapshotServer) -> PathBuf {
-    let directory = server.directory.get_short_path();
-    directory
-        .join(CLIENT_SOCKET_DIRECTORY)
-        .join(SOCKET_FILE_NAME)
 }
 
 fn count_computes(computes: &[Arc<InstantCompute>], grant: &InstantGrant) -> usize {
@@ -134,7 +123,7 @@ impl Instants {
         let computes = self.0.lock();
         let mut servers = computes.iter().filter_map(|it| it.get_server());
         let server = servers.find(|it| it.postmaster.get_id() == postmaster_pid)?;
-        Some(get_socket_path(&server))
+        Some(server.get_socket_path())
     }
 
     /// At the tenant's limit, evicts a compute without clients. Returns `None` if there is none.
@@ -239,16 +228,8 @@ impl InstantCompute {
 
     async fn run_server(self: &Arc<Self>, host: &Arc<Host>, spec: &ComputeSpec) -> rpc::Result<()> {
         let lsn = self.state.lock().grant.lsn;
-        let test_build = async {
-            let installation = host.get_installation(spec.postgres_version);
-            if installation.is_ok_and(|it| it.check_build().is_ok_and(|it| it.needs_self_test)) {
-                // The self-test writes, which a standby refuses.
-                SnapshotServer::start(host, spec, lsn, Access::Writable).await?;
-            }
-            Ok(())
-        };
-        let start = SnapshotServer::start(host, spec, lsn, Access::ReadOnly);
-        let server = Arc::new(tokio::try_join!(start, test_build)?.0);
+        let server =
+            Arc::new(SnapshotServer::start_standby(host, spec, lsn, Access::ReadOnly).await?);
         self.server.send_replace(Some(Ok(server.clone())));
         let is_over = || {
             let state = self.state.lock();

@@ -41,6 +41,7 @@ async fn get_instant(
     let [live_end, instant_end] =
         [name, &format_instant_name(name, request.time)].map(|name| format!(".{name}:"));
     branch.pooled_url.clear();
+    branch.replica_url.clear();
     branch.url = branch.url.replacen(&live_end, &instant_end, 1);
     Ok(Json(api::BranchInstant {
         branch,

@@ -56,6 +56,7 @@ fn describe_tenant(tenant: &TenantRecord) -> Json<api::Tenant> {
             idle_timeout_seconds: settings.idle_timeout.map(|timeout| timeout.as_secs()),
             early_lock_release: settings.early_lock_release,
             logical_replication: Some(settings.logical_replication),
+            replica_count: settings.replica_count,
             allowed_addresses: Some(settings.allowed_addresses.format_networks()),
             unlogged_tables: Some(match settings.unlogged_tables {
                 types::UnloggedTables::Logged => api::UnloggedTables::Logged,

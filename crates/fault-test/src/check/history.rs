@@ -61,7 +61,7 @@ impl<'a> Forest<'a> {
 struct Observation {
     head: TransactionId,
     time: Time,
-    /// Seen in a copy. The log can be ahead of what the source's compute has made visible.
+    /// Seen in a copy or on a replica. The log can be ahead of what the source's compute has made visible.
     is_from_copy: bool,
 }
 
@@ -163,7 +163,7 @@ impl<'a> ChainHistory<'a> {
                 report.add_violation(Promise::Atomicity, seen.time, message);
             } else if !self.contains_transaction(forest, id) {
                 let (promise, evidence) = if seen.is_from_copy {
-                    (Promise::ExactCopies, "is in a copy")
+                    (Promise::ExactCopies, "is in a copy or on a replica")
                 } else {
                     (Promise::Durability, "was acknowledged or read")
                 };
@@ -242,7 +242,13 @@ fn collect_observations<'a>(index: &EventIndex<'a>) -> HashMap<&'a str, Vec<Vec<
     }
     for read in index.reads_by_branch.values().flatten() {
         for (chain_index, &head) in read.heads.iter().enumerate() {
-            add_observation(&read.branch, chain_index, head, read.interval.end, false);
+            add_observation(
+                &read.branch,
+                chain_index,
+                head,
+                read.interval.end,
+                read.kind == ReadKind::Replica,
+            );
         }
     }
     for request in &index.copy_requests {

@@ -34,6 +34,7 @@ impl RecordBuilder {
             retention: 100 * SECOND,
             clock_tolerance: 0,
             chain_count: ORDINARY_CHAIN_COUNT,
+            has_replica_reads: false,
         };
         let (branch, interval) = (MAIN.to_owned(), build_interval(0, 1));
         let tenant = Tenant { branch, interval };
@@ -212,6 +213,12 @@ fn detects_the_loss_of_an_unacknowledged_commit_that_was_read() {
 #[test]
 fn detects_a_stale_read() {
     let record = build_record().add_read(MAIN, Ordinary, 33, &[1, 2]);
+    record.expect_violations(&[FreshReads]);
+}
+
+#[test]
+fn detects_a_stale_read_on_a_replica() {
+    let record = build_record().add_read(MAIN, Replica, 33, &[1, 2]);
     record.expect_violations(&[FreshReads]);
 }
 

@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::session::Session;
 use super::{Branch, LastCommit, Ledger, PROBE_CHAIN_INDEXES, WRITER_COUNT};
-use crate::record::{Event, ReadKind, convert_to_microseconds, get_time};
+use crate::record::{Event, convert_to_microseconds, get_time};
 
 /// A client opens a new connection when a request takes this long. Doubles while requests stall.
 const STALL_TIMEOUT_MIN: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ impl ClientKind {
             Self::DenseWriter { chain_index } => session.advance_ledger(chain_index).await,
             Self::DenseReader(ledger) => session.read_ledger(ledger.build_sample_query()).await,
             Self::HeadReader => session.read_heads().await,
-            Self::RowReader => session.read_all_rows(ReadKind::Ordinary).await.map(drop),
+            Self::RowReader => session.read_all_rows(session.read_kind).await.map(drop),
             Self::Maintainer => {
                 let statement = MAINTENANCE_STATEMENTS.choose(&mut rand::rng());
                 session.execute_sql(statement.unwrap_or(&"")).await
@@ -54,7 +54,21 @@ impl ClientKind {
         }
     }
 
-    async fn open_session(self, branch: Arc<Branch>) -> anyhow::Result<Session> {
+    fn is_reader(self) -> bool {
+        matches!(
+            self,
+            Self::DenseReader(_) | Self::HeadReader | Self::RowReader
+        )
+    }
+
+    async fn open_session(
+        self,
+        branch: Arc<Branch>,
+        uses_replica: bool,
+    ) -> anyhow::Result<Session> {
+        if uses_replica {
+            return Session::connect_to_replica(branch).await;
+        }
         let session = Session::connect(branch).await?;
         match self {
             // An acknowledged commit is durable whatever the client sets.
@@ -86,8 +100,14 @@ pub(super) fn start_clients(branch: &Arc<Branch>, commit_rate: f64, stop: &Cance
             .chain([reader])
     });
     for (kind, interval) in clients.chain(dense_clients) {
-        let client = run_client(branch.clone(), kind, interval);
-        tokio::spawn(stop.clone().run_until_cancelled_owned(client));
+        let has_replica_client = kind.is_reader() && branch.context.settings.has_replica_reads;
+        for uses_replica in [false]
+            .into_iter()
+            .chain(has_replica_client.then_some(true))
+        {
+            let client = run_client(branch.clone(), kind, uses_replica, interval);
+            tokio::spawn(stop.clone().run_until_cancelled_owned(client));
+        }
     }
     let prober = run_prober(branch.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(prober));
@@ -102,7 +122,12 @@ pub(super) fn spawn_request<T: Send + 'static>(
     branch.context.pending_requests.spawn(request)
 }
 
-async fn run_client(branch: Arc<Branch>, kind: ClientKind, mean_interval: Duration) {
+async fn run_client(
+    branch: Arc<Branch>,
+    kind: ClientKind,
+    uses_replica: bool,
+    mean_interval: Duration,
+) {
     let mut idle_session = None;
     let mut stall_timeout = STALL_TIMEOUT_MIN;
     loop {
@@ -110,7 +135,7 @@ async fn run_client(branch: Arc<Branch>, kind: ClientKind, mean_interval: Durati
         let request = spawn_request(&branch, async move {
             let session = match session {
                 Some(session) => session,
-                None => kind.open_session(target).await?,
+                None => kind.open_session(target, uses_replica).await?,
             };
             kind.send_request(&session).await.map(|()| session)
         });

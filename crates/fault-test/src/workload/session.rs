@@ -43,6 +43,8 @@ pub struct Session {
     branch_id: String,
     /// Whether the administrator changes this tenant's branch names and password.
     records_lookups: bool,
+    /// That of this session's ordinary reads.
+    pub read_kind: ReadKind,
     connection_time: Time,
     client: Client,
     _connection: ConnectionTask,
@@ -51,7 +53,12 @@ pub struct Session {
 impl Session {
     pub async fn connect(branch: Arc<Branch>) -> anyhow::Result<Self> {
         let password = branch.context.passwords.find_password(&branch);
-        Self::connect_with_password(branch, password).await
+        Self::open_session(branch, password, ReadKind::Ordinary).await
+    }
+
+    pub async fn connect_to_replica(branch: Arc<Branch>) -> anyhow::Result<Self> {
+        let password = branch.context.passwords.find_password(&branch);
+        Self::open_session(branch, password, ReadKind::Replica).await
     }
 
     /// `password` replaces the one in the URL.
@@ -59,7 +66,25 @@ impl Session {
         branch: Arc<Branch>,
         password: Option<Password>,
     ) -> anyhow::Result<Self> {
+        // A password that must fail is tried on the replicas too.
+        let is_replica = branch.context.settings.has_replica_reads && random_bool(0.5);
+        let read_kind = if is_replica {
+            ReadKind::Replica
+        } else {
+            ReadKind::Ordinary
+        };
+        Self::open_session(branch, password, read_kind).await
+    }
+
+    async fn open_session(
+        branch: Arc<Branch>,
+        password: Option<Password>,
+        read_kind: ReadKind,
+    ) -> anyhow::Result<Self> {
         let mut config: Config = branch.url.parse()?;
+        if read_kind == ReadKind::Replica {
+            config.user(format!("{}~replica", config.get_user().unwrap_or_default()));
+        }
         if let Some(password) = &password {
             config.password(&password.bytes);
         }
@@ -73,6 +98,7 @@ impl Session {
         let mut session = Self {
             branch_id: branch.id.clone(),
             records_lookups: password.is_some(),
+            read_kind,
             branch,
             connection_time: start,
             client,
@@ -297,7 +323,7 @@ impl Session {
     pub async fn read_heads(&self) -> anyhow::Result<()> {
         let start = get_time();
         let heads = self.query_integers(READ_HEADS).await?;
-        self.record_read(ReadKind::Ordinary, start, &heads, None);
+        self.record_read(self.read_kind, start, &heads, None);
         Ok(())
     }
 

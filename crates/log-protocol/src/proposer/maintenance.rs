@@ -51,6 +51,15 @@ impl Proposer {
             Goal::Fence { writer_generation } => poll.has_trusted_quorum(&self.outbox, |status| {
                 status.term >= Term::new(writer_generation, 0) && status.prior_term_lease.is_zero()
             }),
+            Goal::FindReadIndex => {
+                let completion = super::read_index::complete_read_index(
+                    poll,
+                    &best,
+                    completion,
+                    &mut self.outbox,
+                );
+                return self.enter_phase(Phase::Completed(completion));
+            }
             Goal::GetArchived => unreachable!("a trusted quorum is a quorum"),
             Goal::Write { .. } | Goal::Seal { .. } => unreachable!("a candidate sends no query"),
         };
@@ -69,6 +78,7 @@ impl Proposer {
         self.enter_phase(Phase::Completed(Completion {
             term,
             commit: position,
+            read_index: position.lsn,
             archived: position,
             holders: Vec::new(),
         }));
@@ -164,6 +174,7 @@ fn summarize_poll(poll: &Poll) -> Completion {
             .map(|(_, status)| status.term)
             .max()
             .expect("a quorum must have answered"),
+        read_index: commit.lsn,
         commit,
         archived,
         holders: holders.map(|(disk, _)| disk).collect(),
@@ -176,6 +187,7 @@ fn summarize_replicator(replicator: &Replicator) -> Completion {
     Completion {
         term: replicator.term,
         commit: replicator.commit,
+        read_index: replicator.commit.lsn,
         archived: replicator.get_archived(),
         holders: holders.map(|peer| peer.disk).collect(),
     }

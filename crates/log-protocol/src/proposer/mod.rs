@@ -1,6 +1,7 @@
 //! The active side of the protocol: a compute's writer, or one operation of a controller.
 
 mod maintenance;
+mod read_index;
 mod restarts;
 mod writer;
 
@@ -34,6 +35,8 @@ pub enum Goal {
     GetArchived,
     /// Finds a committed position at or above every commit acknowledged before the start.
     ReachHead { writer_generation: u32 },
+    /// Finds a position at or above every commit acknowledged before the start, with one query. It may be undecided.
+    FindReadIndex,
     /// Makes it safe to replace the joint configuration by its `next_members`.
     SynchronizeMembers { writer_generation: u32 },
     /// Confirms every member whose disk is not lost.
@@ -54,7 +57,7 @@ impl Goal {
             | Self::ConfirmMembers { writer_generation }
             | Self::Fence { writer_generation }
             | Self::Seal { writer_generation } => Some(writer_generation),
-            Self::GetArchived => None,
+            Self::GetArchived | Self::FindReadIndex => None,
         }
     }
 }
@@ -73,6 +76,8 @@ pub struct Completion {
     pub term: Term,
     /// Committed. For `ReachHead`, it is the head.
     pub commit: LogPosition,
+    /// That of `FindReadIndex`. For the other goals, the LSN of `commit`.
+    pub read_index: types::Lsn,
     pub archived: LogPosition,
     /// The members that know `commit` to be committed, and so can archive it.
     pub holders: Vec<DiskId>,

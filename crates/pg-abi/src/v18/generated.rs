@@ -875,6 +875,7 @@ pub const WL_SOCKET_MASK: u32 = 134;
 pub const NUM_BUFFER_PARTITIONS: u32 = 128;
 pub const BUFFER_MAPPING_LWLOCK_OFFSET: u32 = 54;
 pub const DEFAULT_LOCKMETHOD: u32 = 1;
+pub const PROC_AFFECTS_ALL_HORIZONS: u32 = 32;
 pub const SLRU_PAGES_PER_SEGMENT: u32 = 32;
 pub const SPGIST_LEAF: u32 = 4;
 pub const SPGIST_NULLS: u32 = 8;
@@ -937,6 +938,7 @@ pub const Anum_pg_database_datcollversion: u32 = 17;
 pub const Template1DbOid: u32 = 1;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
 pub const DbRoleSettingRelationId: u32 = 2964;
+pub const GUC_UNIT_MS: u32 = 268435456;
 pub const DependRelationId: u32 = 2608;
 pub const DependReferenceIndexId: u32 = 2674;
 pub const Anum_pg_depend_refclassid: u32 = 4;
@@ -1390,7 +1392,9 @@ pub struct ScanKeyData {
 }
 pub type ScanKey = *mut ScanKeyData;
 pub type XLogRecPtr = uint64;
+pub type XLogSegNo = uint64;
 pub type TimeLineID = uint32;
+pub type RepOriginId = uint16;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct FullTransactionId {
@@ -2529,6 +2533,119 @@ pub struct XLogRecord {
     pub xl_info: uint8,
     pub xl_rmid: RmgrId,
     pub xl_crc: pg_crc32c,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WALOpenSegment {
+    pub ws_file: ffi::c_int,
+    pub ws_segno: XLogSegNo,
+    pub ws_tli: TimeLineID,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WALSegmentContext {
+    pub ws_dir: [ffi::c_char; 1024usize],
+    pub ws_segsize: ffi::c_int,
+}
+pub type XLogPageReadCB = ::std::option::Option<
+    unsafe extern "C" fn(
+        xlogreader: *mut XLogReaderState,
+        targetPagePtr: XLogRecPtr,
+        reqLen: ffi::c_int,
+        targetRecPtr: XLogRecPtr,
+        readBuf: *mut ffi::c_char,
+    ) -> ffi::c_int,
+>;
+pub type WALSegmentOpenCB = ::std::option::Option<
+    unsafe extern "C" fn(
+        xlogreader: *mut XLogReaderState,
+        nextSegNo: XLogSegNo,
+        tli_p: *mut TimeLineID,
+    ),
+>;
+pub type WALSegmentCloseCB =
+    ::std::option::Option<unsafe extern "C" fn(xlogreader: *mut XLogReaderState)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogReaderRoutine {
+    pub page_read: XLogPageReadCB,
+    pub segment_open: WALSegmentOpenCB,
+    pub segment_close: WALSegmentCloseCB,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct DecodedBkpBlock {
+    pub in_use: bool,
+    pub rlocator: RelFileLocator,
+    pub forknum: ForkNumber,
+    pub blkno: BlockNumber,
+    pub prefetch_buffer: Buffer,
+    pub flags: uint8,
+    pub has_image: bool,
+    pub apply_image: bool,
+    pub bkp_image: *mut ffi::c_char,
+    pub hole_offset: uint16,
+    pub hole_length: uint16,
+    pub bimg_len: uint16,
+    pub bimg_info: uint8,
+    pub has_data: bool,
+    pub data: *mut ffi::c_char,
+    pub data_len: uint16,
+    pub data_bufsz: uint16,
+}
+#[repr(C)]
+pub struct DecodedXLogRecord {
+    pub size: usize,
+    pub oversized: bool,
+    pub next: *mut DecodedXLogRecord,
+    pub lsn: XLogRecPtr,
+    pub next_lsn: XLogRecPtr,
+    pub header: XLogRecord,
+    pub record_origin: RepOriginId,
+    pub toplevel_xid: TransactionId,
+    pub main_data: *mut ffi::c_char,
+    pub main_data_len: uint32,
+    pub max_block_id: ffi::c_int,
+    pub blocks: __IncompleteArrayField<DecodedBkpBlock>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogReaderState {
+    pub routine: XLogReaderRoutine,
+    pub system_identifier: uint64,
+    pub private_data: *mut ffi::c_void,
+    pub ReadRecPtr: XLogRecPtr,
+    pub EndRecPtr: XLogRecPtr,
+    pub abortedRecPtr: XLogRecPtr,
+    pub missingContrecPtr: XLogRecPtr,
+    pub overwrittenRecPtr: XLogRecPtr,
+    pub DecodeRecPtr: XLogRecPtr,
+    pub NextRecPtr: XLogRecPtr,
+    pub PrevRecPtr: XLogRecPtr,
+    pub record: *mut DecodedXLogRecord,
+    pub decode_buffer: *mut ffi::c_char,
+    pub decode_buffer_size: usize,
+    pub free_decode_buffer: bool,
+    pub decode_buffer_head: *mut ffi::c_char,
+    pub decode_buffer_tail: *mut ffi::c_char,
+    pub decode_queue_head: *mut DecodedXLogRecord,
+    pub decode_queue_tail: *mut DecodedXLogRecord,
+    pub readBuf: *mut ffi::c_char,
+    pub readLen: uint32,
+    pub segcxt: WALSegmentContext,
+    pub seg: WALOpenSegment,
+    pub segoff: uint32,
+    pub latestPagePtr: XLogRecPtr,
+    pub latestPageTLI: TimeLineID,
+    pub currRecPtr: XLogRecPtr,
+    pub currTLI: TimeLineID,
+    pub currTLIValidUntil: XLogRecPtr,
+    pub nextTLI: TimeLineID,
+    pub readRecordBuf: *mut ffi::c_char,
+    pub readRecordBufSize: uint32,
+    pub errormsg_buf: *mut ffi::c_char,
+    pub errormsg_deferred: bool,
+    pub nonblocking: bool,
 }
 pub type XidStatus = ffi::c_int;
 #[repr(C)]
@@ -4901,6 +5018,44 @@ pub struct XLogLongPageHeaderData {
     pub xlp_seg_size: uint32,
     pub xlp_xlog_blcksz: uint32,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_parameter_change {
+    pub MaxConnections: ffi::c_int,
+    pub max_worker_processes: ffi::c_int,
+    pub max_wal_senders: ffi::c_int,
+    pub max_prepared_xacts: ffi::c_int,
+    pub max_locks_per_xact: ffi::c_int,
+    pub wal_level: ffi::c_int,
+    pub wal_log_hints: bool,
+    pub track_commit_timestamp: bool,
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct LogicalDecodingContext {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct XLogRecordBuffer {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RmgrData {
+    pub rm_name: *const ffi::c_char,
+    pub rm_redo: ::std::option::Option<unsafe extern "C" fn(record: *mut XLogReaderState)>,
+    pub rm_desc:
+        ::std::option::Option<unsafe extern "C" fn(buf: StringInfo, record: *mut XLogReaderState)>,
+    pub rm_identify: ::std::option::Option<unsafe extern "C" fn(info: uint8) -> *const ffi::c_char>,
+    pub rm_startup: ::std::option::Option<unsafe extern "C" fn()>,
+    pub rm_cleanup: ::std::option::Option<unsafe extern "C" fn()>,
+    pub rm_mask:
+        ::std::option::Option<unsafe extern "C" fn(pagedata: *mut ffi::c_char, blkno: BlockNumber)>,
+    pub rm_decode: ::std::option::Option<
+        unsafe extern "C" fn(ctx: *mut LogicalDecodingContext, buf: *mut XLogRecordBuffer),
+    >,
+}
 pub const OAT_POST_CREATE: ObjectAccessType = 0;
 pub const OAT_DROP: ObjectAccessType = 1;
 pub const OAT_POST_ALTER: ObjectAccessType = 2;
@@ -5277,6 +5432,16 @@ pub const PGC_S_INTERACTIVE: GucSource = 11;
 pub const PGC_S_TEST: GucSource = 12;
 pub const PGC_S_SESSION: GucSource = 13;
 pub type GucSource = ffi::c_uint;
+pub type GucIntCheckHook = ::std::option::Option<
+    unsafe extern "C" fn(
+        newval: *mut ffi::c_int,
+        extra: *mut *mut ffi::c_void,
+        source: GucSource,
+    ) -> bool,
+>;
+pub type GucIntAssignHook =
+    ::std::option::Option<unsafe extern "C" fn(newval: ffi::c_int, extra: *mut ffi::c_void)>;
+pub type GucShowHook = ::std::option::Option<unsafe extern "C" fn() -> *const ffi::c_char>;
 pub const GUC_ACTION_SET: GucAction = 0;
 pub const GUC_ACTION_LOCAL: GucAction = 1;
 pub const GUC_ACTION_SAVE: GucAction = 2;
@@ -8067,6 +8232,7 @@ unsafe extern "C" {
     pub static mut BufferBlocks: *mut ffi::c_char;
     pub static mut NLocBuffer: ffi::c_int;
     pub static mut LocalBufferBlockPointers: *mut Block;
+    pub static mut LocalRefCount: *mut int32;
     pub fn PrefetchBuffer(
         reln: Relation,
         forkNum: ForkNumber,
@@ -8136,6 +8302,7 @@ unsafe extern "C" {
     pub fn slot_getsomeattrs_int(slot: *mut TupleTableSlot, attnum: ffi::c_int);
     pub fn smgropen(rlocator: RelFileLocator, backend: ProcNumber) -> SMgrRelation;
     pub fn smgrdestroyall();
+    pub fn smgrrelease(reln: SMgrRelation);
     pub fn smgrextend(
         reln: SMgrRelation,
         forknum: ForkNumber,
@@ -8181,7 +8348,9 @@ unsafe extern "C" {
     pub fn GetCurrentTimestamp() -> TimestampTz;
     pub fn LockHeldByMe(locktag: *const LOCKTAG, lockmode: LOCKMODE, orstronger: bool) -> bool;
     pub static mut MyProc: *mut PGPROC;
+    pub fn InitProcessPhase2();
     pub static mut ParallelWorkerNumber: ffi::c_int;
+    pub static mut RmgrTable: [RmgrData; 0usize];
     pub fn XLogBeginInsert();
     pub fn XLogSetRecordFlags(flags: uint8);
     pub fn XLogInsert(rmid: RmgrId, info: uint8) -> XLogRecPtr;
@@ -8217,6 +8386,20 @@ unsafe extern "C" {
         value: *const ffi::c_char,
         context: GucContext,
         source: GucSource,
+    );
+    pub fn DefineCustomIntVariable(
+        name: *const ffi::c_char,
+        short_desc: *const ffi::c_char,
+        long_desc: *const ffi::c_char,
+        valueAddr: *mut ffi::c_int,
+        bootValue: ffi::c_int,
+        minValue: ffi::c_int,
+        maxValue: ffi::c_int,
+        context: GucContext,
+        flags: ffi::c_int,
+        check_hook: GucIntCheckHook,
+        assign_hook: GucIntAssignHook,
+        show_hook: GucShowHook,
     );
     pub fn GetConfigOption(
         name: *const ffi::c_char,
@@ -8410,6 +8593,7 @@ unsafe extern "C" {
     pub fn LogStandbySnapshot() -> XLogRecPtr;
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
+    pub fn GetReplicationHorizons(xmin: *mut TransactionId, catalog_xmin: *mut TransactionId);
     pub fn GetCurrentVirtualXIDs(
         limitXmin: TransactionId,
         excludeXmin0: bool,

@@ -40,6 +40,7 @@ pub(crate) struct Translator {
     pub history: Option<Recorder>,
     /// Present on shard 0.
     change_index: Option<SegmentWriter>,
+    format: types::ClusterFormat,
     buffer: Vec<u8>,
 }
 
@@ -63,6 +64,7 @@ impl Translator {
             databases,
             record_index: (shard.index == 0).then(|| ChunkWriter::new(cursor)),
             change_index: (shard.index == 0).then(|| SegmentWriter::new(version, &cursor)),
+            format: reader.format.clone(),
             buffer: Vec::new(),
         }
     }
@@ -127,6 +129,12 @@ impl Translator {
             .advance_past_record(record.start_lsn, record.end_lsn, record.xid);
         if !self.intercept_invalid_mark(record, batch)? {
             self.translate_pages(record, batch)?;
+        }
+        if record.blocks.is_empty()
+            && self.shard.index == 0
+            && self.format.supports(types::FormatVersion::V3)
+        {
+            crate::running_state::push_change(record, batch)?;
         }
         match record.resource_manager {
             _ if slot_table::is_slot_change(record) && self.shard.index == 0 => {

@@ -59,6 +59,9 @@ fn record_input(input: &[u8], origin: InputOrigin) {
     let Some(channel) = get_channel() else { return };
     IS_INPUT_UNANSWERED.set(true);
     channel.record_request(PROCESS_ID.with(|id| *id));
+    if crate::replica::get_follower().is_some() {
+        return;
+    }
     let (now, lease) = (get_boot_time(), channel.get_lease(origin.is_remote));
     let is_within_lease = CLIENT_CLOCK
         .with_borrow_mut(|clock| clock.check_input(origin.timestamp, now, lease))
@@ -78,7 +81,8 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
     let earlier_flag = cancel_flag.swap(0, Relaxed);
     row_waits::admit_transaction();
     drain::hold_session(socket);
-    let result = wait_for_lease(socket);
+    let result =
+        wait_for_lease(socket).and_then(|()| crate::replica::wait_for_read_index(socket, input));
     if cancel_flag.fetch_or(earlier_flag, Relaxed) != 0 {
         HAS_DEFERRED_CANCEL.set(true);
     }

@@ -132,7 +132,25 @@ impl PendingBarrier {
     }
 }
 
-fn receive_request() -> Option<ToWorker> {
+/// # Safety
+///
+/// Must run in the background worker.
+pub unsafe fn wait_for_request(timeout_milliseconds: c_long) {
+    let (socket, events) = (get_backend().socket.as_raw_fd(), WAKE_EVENTS as c_int);
+    // SAFETY: the worker has a latch.
+    unsafe {
+        WaitLatchOrSocket(
+            MyLatch,
+            events,
+            socket,
+            timeout_milliseconds,
+            PG_WAIT_EXTENSION,
+        );
+        ResetLatch(MyLatch);
+    }
+}
+
+pub fn receive_request() -> Option<ToWorker> {
     let mut buffer = [0; MESSAGE_BYTES_MAX];
     match rustix::net::recv(&get_backend().socket, &mut buffer, RecvFlags::DONTWAIT) {
         Err(Errno::AGAIN | Errno::INTR) => None,
@@ -150,9 +168,24 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
     unsafe {
         pqsignal(libc::SIGTERM, Some(SignalHandlerForShutdownRequest));
         BackgroundWorkerUnblockSignals();
+        if let Some(follower) = crate::replica::get_follower() {
+            crate::replica::run_worker(follower);
+            crate::abi::proc_exit(1);
+        }
+        let mut horizons = crate::replica::HeldHorizons::default();
         let mut free_space = FreeSpaceLogger::start();
         while (&raw const ShutdownRequestPending).read_volatile() == 0 {
-            while let Some(ToWorker::AwaitBarrier { barrier, period }) = receive_request() {
+            while let Some(request) = receive_request() {
+                let (barrier, period) = match request {
+                    ToWorker::AwaitBarrier { barrier, period } => (barrier, period),
+                    ToWorker::HoldHorizon {
+                        replica_id,
+                        oldest_xid,
+                    } => {
+                        horizons.record_report(replica_id, oldest_xid);
+                        continue;
+                    }
+                };
                 let entry = &mut pending[barrier as usize];
                 entry.take_if(|started: &mut PendingBarrier| started.period != period);
                 entry.get_or_insert_with(|| PendingBarrier::start(barrier, period));
@@ -178,15 +211,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
             } else {
                 LOGGING_INTERVAL.as_millis() as c_long
             };
-            let socket = backend.socket.as_raw_fd();
-            WaitLatchOrSocket(
-                MyLatch,
-                WAKE_EVENTS as c_int,
-                socket,
-                timeout,
-                PG_WAIT_EXTENSION,
-            );
-            ResetLatch(MyLatch);
+            wait_for_request(timeout.min(horizons.apply_reports()));
         }
         free_space.log_pages();
         // After status 0, the postmaster would not replace a worker that only got a stray SIGTERM.

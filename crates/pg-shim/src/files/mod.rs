@@ -25,7 +25,10 @@ use block_cache::{Backend, BlockCache, CacheFiles, MEMORY_VARIABLE, SOCKET_VARIA
 use rustix::io::Errno;
 use std::sync::OnceLock;
 
-pub use barrier::{get_insert_boundary, get_library_path, register_background_worker};
+pub use barrier::{
+    get_insert_boundary, get_library_path, receive_request, register_background_worker,
+    wait_for_request,
+};
 pub use budget::open_stream;
 pub use database_copy::{begin_database_copy, finish_database_copy};
 
@@ -61,6 +64,11 @@ pub fn install_hooks() {
 /// For code that runs only on virtual files, which exist only after `initialize`.
 pub fn get_backend() -> &'static Backend {
     BACKEND.get().expect("the block cache must be attached")
+}
+
+#[inline]
+pub fn find_backend() -> Option<&'static Backend> {
+    BACKEND.get()
 }
 
 pub fn terminate_process(reason: &str) -> ! {

@@ -114,6 +114,8 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: mode_t) -> c_
             || call_next!(open(path: *const c_char, flags: c_int, mode: mode_t) -> c_int);
         let opened = match classify_path(path) {
             PathKind::Snapshot | PathKind::Other => return open_real(),
+            // A replica's walreceiver writes real segments.
+            PathKind::Wal { .. } if crate::replica::get_follower().is_some() => return open_real(),
             PathKind::QueryTexts => Ok((open_real(), Descriptor::QueryTexts)),
             PathKind::NewWal => Ok((open_real(), Descriptor::NewWal)),
             PathKind::Segment(name) => open_segment(name, flags),

@@ -78,6 +78,11 @@ pub unsafe fn read_segment(
         let is_cancelled = transfer.get_cancellation_check();
         let mut byte_count = 0;
         for (block, page) in (first_block..end_block).zip(pages) {
+            if crate::replica::is_discarded_file(segment.name) {
+                page.fill(0);
+                byte_count += PAGE_BYTES;
+                continue;
+            }
             let key = BlockKey::new(segment.file, block);
             let mut read = prefetch::Read::begin(segment.name, block);
             if block_count == 1 {
@@ -123,6 +128,10 @@ pub unsafe fn write_segment(
         let end_block = convert_to_block_count(offset + length as off_t)?;
         if end_block > FileName::get_segment_block_count(segment.name.file) {
             return Err(Errno::FBIG);
+        }
+        if crate::replica::is_discarded_file(segment.name) {
+            get_backend().extend_file(segment.file, end_block);
+            return Ok(length);
         }
         for (index, block) in (first_block..end_block).enumerate() {
             // Other processes may set hint bits meanwhile, so the checksum needs a private copy.

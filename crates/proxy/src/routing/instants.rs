@@ -1,7 +1,9 @@
 //! Admits a client to a past instant. No route is cached, because a compute there has no log that
 //! would refuse an outdated password or a deleted branch.
 
-use super::{Admitted, LONG_PAUSE_DURATION, REPEATED_ERROR_TIMEOUT, RETRY_DELAY, Router};
+use super::{
+    Admitted, LONG_PAUSE_DURATION, REPEATED_ERROR_TIMEOUT, RETRY_DELAY, ReadOnlyTarget, Router,
+};
 use crate::{refusal::Refusal, route::Route};
 use rpc::{
     ErrorKind,
@@ -30,13 +32,9 @@ impl Router {
             let attempt = async {
                 let InstantSpec { spec, grant } =
                     self.node.directory.call_controller(&request).await?;
-                let spec = Arc::new(spec);
-                tokio::select! {
-                    result = self.request_admission(route, &spec, true, peer, Some(grant)) => result,
-                    () = self.wait_for_long_silence(&spec) => {
-                        Err(ErrorKind::Unavailable.with_message("its compute host does not answer"))
-                    }
-                }
+                let (spec, target) = (Arc::new(spec), ReadOnlyTarget::Instant(grant));
+                self.request_read_only_admission(route, &spec, peer, target)
+                    .await
             };
             match attempt.await {
                 Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
@@ -46,6 +44,21 @@ impl Router {
                     return Err(Refusal::new_rejection(error.message));
                 }
                 result => return Ok(result?),
+            }
+        }
+    }
+
+    pub(super) async fn request_read_only_admission(
+        &self,
+        route: &Route,
+        spec: &Arc<ComputeSpec>,
+        peer: IpAddr,
+        target: ReadOnlyTarget,
+    ) -> rpc::Result<Admitted> {
+        tokio::select! {
+            result = self.request_admission(route, spec, true, peer, Some(target)) => result,
+            () = self.wait_for_long_silence(spec) => {
+                Err(ErrorKind::Unavailable.with_message("its compute host does not answer"))
             }
         }
     }

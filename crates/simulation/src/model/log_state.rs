@@ -90,7 +90,7 @@ struct Process {
     /// A started writer's last position.
     end: Option<LogPosition>,
     appended_count: u8,
-    /// What `ReachHead` must cover.
+    /// What `ReachHead` and `FindReadIndex` must cover.
     acknowledged_before_start: Lsn,
 }
 
@@ -462,7 +462,7 @@ impl LogState {
             end: None,
             appended_count: 0,
             acknowledged_before_start: match goal {
-                Goal::ReachHead { .. } => self.oracle.acknowledged_lsn,
+                Goal::ReachHead { .. } | Goal::FindReadIndex => self.oracle.acknowledged_lsn,
                 _ => Lsn::ZERO,
             },
         }));
@@ -622,7 +622,7 @@ impl LogState {
         if let Some(completion) = process.proposer.get_completion() {
             // A controller checks a head under a sealed configuration against the catalog.
             require!(
-                completion.commit.lsn >= process.acknowledged_before_start
+                completion.read_index >= process.acknowledged_before_start
                     || process.proposer.get_spec().configuration.is_sealed,
                 "head {completion:?} lacks an acknowledged commit"
             );

@@ -1,0 +1,27 @@
+//! A read replica: a hot standby whose redo skips the blocks that it has not cached, and whose sessions
+//! wait for a read index.
+
+mod filter;
+mod horizons;
+mod reads;
+mod redo;
+mod worker;
+
+pub use horizons::HeldHorizons;
+pub use reads::{define_settings, wait_for_read_index};
+pub use redo::install_hooks;
+pub use worker::run_worker;
+
+use block_cache::{FileName, Follower};
+use types::{FileId, Fork};
+
+/// Returns `None` unless this server is a replica.
+#[inline]
+pub fn get_follower() -> Option<&'static Follower> {
+    crate::files::find_backend()?.cache.get_follower()
+}
+
+/// Redo updates free-space maps, which a replica never uses. They read as zeros, so redo never waits for one.
+pub fn is_discarded_file(name: FileName) -> bool {
+    matches!(name.file, FileId::Relation(_, Fork::FreeSpaceMap)) && get_follower().is_some()
+}
