@@ -1,7 +1,10 @@
 //! How many of a plan's scattered reads are predicted, and how many pages are fetched in vain.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 use test_cluster::{Branch, TestCluster, query_i64, query_text};
+
+/// Twice the interval at which the host counts the misses on page channels.
+const CHANNEL_REPORT_DELAY: Duration = Duration::from_millis(200);
 
 /// Each large relation exceeds a quarter of the disk budget, so none is fetched whole.
 const SCHEMA: &str = "
@@ -117,6 +120,7 @@ async fn execute_on_copy(
     let client = copy.connect_client().await;
     let read_metric = |name| cluster.read_metric("compute-1", name);
     let read_counts = async || {
+        tokio::time::sleep(CHANNEL_REPORT_DELAY).await;
         let sql = "SELECT sum(pg_stat_get_xact_blocks_fetched(oid) - pg_stat_get_xact_blocks_hit(oid))::bigint
                    FROM pg_class";
         [
@@ -148,8 +152,6 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
         parallel_setup_cost=0;min_parallel_index_scan_size=0";
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_POSTGRES_SETTINGS", settings)
-        // The host counts a channel's misses only at intervals, so a short query would show none.
-        .with_environment("BUNTING_PAGE_CHANNELS", "0")
         .start()
         .await;
     let main = cluster.create_tenant("shop").await;
@@ -199,6 +201,20 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
             "{execution:?}"
         );
     }
+
+    // Each key depends on the previous row, so these misses are counted although they use a channel.
+    let sql = "WITH RECURSIVE chain (step, n) AS (SELECT 0, 1 UNION ALL SELECT step + 1,
+        (SELECT items.n + 97 FROM items WHERE id = md5(chain.n::text)::uuid) FROM chain WHERE step < 1500)
+        SELECT max(n) FROM chain";
+    let read_channel_pages =
+        || cluster.read_metric("compute-1", "bunting_compute_channel_pages_total");
+    let earlier_count = read_channel_pages().await;
+    let execution = execute_on_copy(&cluster, &main, "dependent", sql).await;
+    let channel_page_count = read_channel_pages().await - earlier_count;
+    assert!(
+        execution.miss_count > execution.read_count / 2.0 && channel_page_count > 100.0,
+        "{execution:?}, {channel_page_count} pages on channels"
+    );
 
     let sql = "SELECT n FROM items WHERE name > '4' ORDER BY name LIMIT 1";
     let execution = execute_on_copy(&cluster, &main, "limit", sql).await;
