@@ -226,12 +226,12 @@ impl Launcher {
         }
         let log_path = cluster.get_log_path(&node.name);
         let log_file = File::options().create(true).append(true).open(log_path)?;
-        let mut child = self
-            .build_command(cluster, node)
+        let mut command = self.build_command(cluster, node);
+        start_in_new_session(&mut command);
+        let mut child = command
             .stdin(Stdio::null())
             .stdout(log_file.try_clone()?)
             .stderr(log_file)
-            .process_group(0)
             .spawn()?;
         let process = ProcessId::find(child.id().try_into()?);
         let saved = replace_file(&cluster.get_process_path(&node.name), &process);
@@ -349,4 +349,13 @@ fn check_ports(nodes: &[NodeConfiguration], advice: &'static str) -> anyhow::Res
         }
     }
     Ok(())
+}
+
+/// A terminal's interrupt then does not reach the node. Linux can also divide CPU time equally between
+/// sessions, and each PostgreSQL process has its own, so nodes that shared one would together get the
+/// share of a single backend (journal/quorum-wait.md).
+#[allow(unsafe_code)]
+fn start_in_new_session(command: &mut Command) {
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
 }
