@@ -13,6 +13,7 @@ mod failures;
 mod hint_bits;
 mod hooks;
 mod host_resources;
+mod huge_pages;
 mod invalidations;
 mod pins;
 mod regression_upgrade;

@@ -14,7 +14,7 @@ const REQUIRED_IMPORTS: &str = "epoll_ctl epoll_wait ftruncate open prctl pread 
 const PASSED_FUNCTIONS: &[&str] = &[
     // Paths and descriptors that are never relation segments. On a segment these fail with ENOENT
     // or EBADF. `syncfs` only precedes recovery.
-    "chdir chmod chown copy_file_range dup dup2 fcntl getcwd link mkdir mmap munmap pipe
+    "chdir chmod chown copy_file_range dup dup2 fcntl getcwd link mkdir munmap pipe
      readlink realpath rmdir shm_open shm_unlink signalfd symlink syncfs umask utime",
     // Streams: configuration files, COPY, statistics and the server's log.
     "IO_getc IO_putc clearerr fclose feof ferror fflush fgetc fgets fileno fprintf fputc fputs

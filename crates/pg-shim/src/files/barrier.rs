@@ -1,5 +1,6 @@
 //! The background worker that tells the host when the transactions running at some moment have
-//! ended, so that the pages they wrote can be evicted. It also logs free-space maps.
+//! ended, so that the pages they wrote can be evicted. It also logs free-space maps, and collapses
+//! shared memory into huge pages.
 
 use super::{
     free_space::{FreeSpaceLogger, LOGGING_INTERVAL},
@@ -15,7 +16,7 @@ use crate::abi::{
     WL_SOCKET_READABLE, WL_TIMEOUT, WaitLatchOrSocket, XLogFlush, pfree, pqsignal,
     split_virtual_transaction_id,
 };
-use crate::symbols::pad_name;
+use crate::{shared_memory::huge_pages::HugePageCollapser, symbols::pad_name};
 use block_cache::{Barrier, MESSAGE_BYTES_MAX, ToHost, ToWorker};
 use rustix::{io::Errno, net::RecvFlags};
 use std::{
@@ -174,6 +175,7 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
         }
         let mut horizons = crate::replica::HeldHorizons::default();
         let mut free_space = FreeSpaceLogger::start();
+        let mut collapser = HugePageCollapser::new(get_insert_boundary());
         while (&raw const ShutdownRequestPending).read_volatile() == 0 {
             while let Some(request) = receive_request() {
                 let (barrier, period) = match request {
@@ -206,7 +208,8 @@ unsafe extern "C" fn run_barrier_worker(_argument: usize) {
                 }
             }
             free_space.log_pages_if_due();
-            let timeout = if pending.iter().any(Option::is_some) {
+            let is_collapse_due = collapser.collapse_due_pages(get_insert_boundary());
+            let timeout = if is_collapse_due || pending.iter().any(Option::is_some) {
                 POLL_INTERVAL_MILLISECONDS
             } else {
                 LOGGING_INTERVAL.as_millis() as c_long

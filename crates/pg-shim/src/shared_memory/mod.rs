@@ -1,5 +1,7 @@
 //! Memory that all processes of one server share.
 
+pub mod huge_pages;
+
 /// Returns a zeroed value that this process shares with its later children.
 ///
 /// # Safety
