@@ -97,6 +97,18 @@ head had been archived. The log quorum failed 0.2 s later. The archive alone can
 commit, eight seconds earlier, so the second request was refused with that instant. A fix must store the first request's proof
 (the time and the head) where every controller can read it.
 
+## At a high rate, with page channels
+
+Each of the dense writers' transactions changes four rows in two round trips, so it costs more than one of `bench dense`. All runs offered 15,000 a second to 96 or 128 writers, with 500,000 or 600,000 rows, in release builds.
+
+| Cluster | Faults | Commits a second | Acknowledged commits | Violations |
+|---|---|---|---|---|
+| The test's own, with 4 MiB of buffers and a cache of 16 MiB, on an otherwise idle machine whose host was busy | Both scenarios of page replicas, `pause-writer`, `kill-compute`, `lose-compute-host`, `overlap-faults` | 1,000 to 3,000 | 191,951 | None |
+| `bunting up` with two compute hosts and two page nodes, 32 MiB of buffers and a cache of 128 MiB, on an otherwise idle machine; `--observe 66s` | Ten kills and pauses of 2 s of compute hosts, page nodes and log nodes | 8,000 to 9,000 | 970,360 | None |
+
+So the recorded check has still not reached 15,000. `bench failover` has, and checks every row after each fault, but keeps no record of reads.
+Three runs beside other load were ended by a limit of 90 s during their last reads. The records of two were checked and had no violation, and the third was not kept.
+
 ## Not checked
 
 - Separate machines, power loss and one-way partitions.
