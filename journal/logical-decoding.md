@@ -30,7 +30,8 @@ The record holds fields instead of the file, so that an 18 compute can show a 15
 - **Inheriting the replaced branch's slots from the branch point.** The first test of a promotion found no slot: a branch point is a commit, and the slot's
   record came after the last one. A restore to before the slot's creation, or a reset, has the same gap. The promotion now reads the slots at the
   fenced head, and stores their names in the catalog.
-- **An invalid slot without a confirmed position.** Debezium delivered nothing and reported nothing for 25 s. Such a slot now has a position.
+- **Giving an invalid slot a confirmed position, so that Debezium fails.** After a promotion, Debezium 3.7.1 delivered nothing and logged no error about the slot for 25 s.
+  With that position it did the same, so the change is removed. It may be waiting for a restart position, which a stock server's lost slot lacks too.
 - **Skipping the checkpointer's saves.** Its save clears the dirty flag, after which the slot's holder saves nothing and still raises its horizon.
 - **PostgreSQL's `RUNNING_XACTS` every 15 s.** A slot then restarts up to 30 s back, which is over a gigabyte at 40 MB/s. The worker logs one after each second of progress.
 

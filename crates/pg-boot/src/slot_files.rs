@@ -53,10 +53,6 @@ impl BootSlots {
             (slot.restart_lsn, slot.confirmed_lsn) = (encoder.last_record_lsn, encoder.boundary);
             slot.snapshot.clear();
         }
-        // Debezium takes a slot without this position for an unfinished one, and waits.
-        for slot in table.slots.values_mut().filter(|slot| !slot.is_valid()) {
-            slot.confirmed_lsn = start_lsn;
-        }
         let change = Change::Table(table.clone()).encode();
         let record = NewRecord {
             resource_manager: ResourceManager::Xlog,
