@@ -109,6 +109,13 @@ fn branches_are_exact_prefixes_after_a_recovery_from_the_backup() {
 }
 
 #[test]
+fn promises_hold_across_an_interrupted_upgrade() {
+    if test_cluster::get_test_version() == test_cluster::MajorVersion::V15 {
+        run_fault_test(&["upgrade-branch"]);
+    }
+}
+
+#[test]
 fn each_scenario_is_an_argument_of_a_test() {
     let mut command = Command::new(test_cluster::get_binary_path());
     let help = command.args(["fault-test", "--help"]).output().unwrap();
