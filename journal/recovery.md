@@ -26,6 +26,10 @@ requests: its record, a listing of manifests, a root, a listing of the log, the 
 
 The listing of the log starts at the manifests' durable LSN, not at the horizon. A week of one active tenant is 60 pages of keys.
 
+`measure_recovery 30000` (an example of the crate `bunting`) took 30.6 s, and the first query was answered 1.6 s later. That is one run of a
+development build on a 32-core machine at a load average of 65, with the local store's default latency and its files in memory. Each tenant had one branch and
+12 kB of log, and no log node was left. It was not profiled.
+
 ## Catalog changes on log nodes
 
 | Option | Outcome |
@@ -58,3 +62,10 @@ The aim was to replace them with the recovery epoch. None could go, because each
 | Version copies | One earlier tenant record that is put back fences nothing |
 
 The backup adds no sixth: it has no identity until it is recovered, so no node accepts it.
+
+## What the fault test found
+
+| Failure | Cause |
+|---|---|
+| After `lose-bucket`, `verify` reported layers that end below the horizon, in 2 of 4 runs | A record from the log nodes had a later horizon than the backup's manifests. No row was wrong, because the backup had the log. Such a record now keeps the backup's cuts |
+| One branch had a lost interval after `lose-bucket` | Its log was parked while the backup node was down, before parking waited for the backup. `recover` reported the loss correctly |

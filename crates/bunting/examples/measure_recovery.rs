@@ -20,6 +20,7 @@ async fn main() {
     let tenant_count: usize = std::env::args().nth(1).unwrap().parse().unwrap();
     let builder = TestCluster::builder().with_short_timeouts();
     let builder = builder.with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s");
+    let builder = builder.with_environment("BUNTING_PAGE_FLUSH_INTERVAL", "1s");
     let cluster = builder.with_arguments(["--backup"]).start().await;
     let main = cluster.create_tenant("shop").await;
     let sql = "CREATE TABLE items AS SELECT generate_series(1, 100) AS id";

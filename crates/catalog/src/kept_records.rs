@@ -103,6 +103,27 @@ impl Catalog {
         }
     }
 
+    /// Like `restore_kept_record`, for a recovery. The backup's layers may not reach the horizons of
+    /// `kept`, so each branch keeps the stored record's cut, and with it the log that replaces them.
+    pub async fn restore_without_layers(&self, kept: &KeptRecord) -> Result<bool, Error> {
+        let Some(mut record) = self.decode_tenant(&kept.key, &kept.bytes) else {
+            return self.restore_kept_record(kept).await;
+        };
+        let object = self.objects.get_object(&kept.key).await?;
+        let stored = object.and_then(|object| self.decode_tenant(&kept.key, &object.bytes));
+        for branch in Arc::make_mut(&mut record).branches.values_mut() {
+            let previous = stored.as_ref().and_then(|it| it.branches.get(&branch.id));
+            let cut = previous.map_or(branch.start, |previous| previous.horizon.cut);
+            Arc::make_mut(branch).horizon.cut = cut;
+        }
+        let bytes = Entry::Tenant(record).encode(rand::random(), FormatVersion::NEWEST)?;
+        let adjusted = KeptRecord {
+            bytes: bytes.into(),
+            ..kept.clone()
+        };
+        self.restore_kept_record(&adjusted).await
+    }
+
     /// Returns `None` for a tombstone, or any other object.
     pub fn decode_tenant(&self, key: &str, bytes: &[u8]) -> Option<Arc<TenantRecord>> {
         match Entry::decode(key, bytes, &self.format) {

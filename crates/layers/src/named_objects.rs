@@ -7,12 +7,21 @@ use types::{BranchKey, Lsn};
 
 use crate::RunId;
 use crate::manifest::{Epoch, Manifest, SEGMENT_FORMAT, Segment, get_segment_key};
-use crate::run::Run;
+use crate::run::{Generation, Run};
 
 /// The root object of a shard's manifest.
 pub struct ShardRoot(Manifest);
 
 pub struct NamedRun(pub(crate) Arc<Run>);
+
+/// What a recovery from a backup needs of a manifest's root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RootSummary {
+    /// The assignment generation of its writer, or `None` if the shard was split.
+    pub assignment: Option<u32>,
+    pub durable_lsn: Lsn,
+    pub horizon: Lsn,
+}
 
 impl ShardRoot {
     pub fn decode(bytes: &[u8]) -> Result<Self, EnvelopeError> {
@@ -26,6 +35,15 @@ impl ShardRoot {
 
     pub fn get_durable_lsn(&self) -> Lsn {
         self.0.durable.lsn
+    }
+
+    pub fn get_summary(&self) -> RootSummary {
+        let generation = Some(self.0.generation).filter(|it| *it != Generation::SPLIT);
+        RootSummary {
+            assignment: generation.map(|it| it.assignment),
+            durable_lsn: self.0.durable.lsn,
+            horizon: self.0.horizon,
+        }
     }
 
     /// Yields a run repeatedly, and none that only a segment names.

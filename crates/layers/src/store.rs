@@ -211,15 +211,6 @@ impl Store {
         let _ = self.shared.cache.backup.set(source);
     }
 
-    /// Reads the stored manifest of `shard` and every run that it names, and checks them. Writes nothing.
-    pub async fn verify_stored_shard(
-        &self,
-        branch: BranchKey,
-        shard: types::ShardId,
-    ) -> crate::Result<crate::VerifyReport> {
-        crate::stored_root::verify_shard(&self.shared, branch, shard).await
-    }
-
     /// Tells the store that a client will wait for the next reads of `tenant`, one after another.
     pub fn expect_restore(&self, tenant: TenantId) {
         self.shared.cache.duplication.start_restore(tenant);

@@ -1,13 +1,19 @@
 //! Checks that a backup can be recovered. It only reads the backup bucket, and calls no node.
 
-use crate::{is_transient, log_end, shards::StoredShards, state::Backup, tenant::find_end};
+use crate::{
+    is_transient, log_end,
+    shards::{StoredShards, read_envelope},
+    state::Backup,
+    tenant::find_end,
+};
 use anyhow::Context;
 use catalog::{BranchRecord, BranchState, Catalog, TenantRecord};
 use futures::{StreamExt, stream};
+use layers::{NamedRun, ShardRoot};
 use log_archive::Archive;
 use object_client::ObjectClient;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use types::template::{TEMPLATE_FORMAT, Template};
 
 const CONCURRENT_TENANTS_MAX: usize = 64;
@@ -140,18 +146,22 @@ impl Drill {
         report.byte_count += log.byte_count;
         report.problems.extend(log.problems);
         let roots = shards.iter_roots(branch.id).flatten();
-        let mut shard_ids = Vec::from_iter(roots.map(|(shard, _)| shard));
-        shard_ids.sort_by_key(|shard| (shard.count, shard.index));
-        shard_ids.dedup();
-        for shard in shard_ids {
-            match self.layers.verify_stored_shard(key, shard).await {
-                Ok(layers) => {
-                    report.object_count += layers.object_count;
-                    report.byte_count += layers.byte_count;
-                    report.problems.extend(layers.problems);
-                }
+        let root_keys = roots.map(|(shard, _)| format!("manifests/{key}/{shard}"));
+        let mut runs = HashMap::new();
+        for root_key in BTreeSet::from_iter(root_keys) {
+            let root = read_envelope(&self.objects, &root_key, ShardRoot::decode).await?;
+            runs.extend(root.iter_runs().map(|run| (run.get_id(), run)));
+            for segment_key in root.iter_segment_keys(key) {
+                let segment = read_envelope(&self.objects, &segment_key, NamedRun::decode_segment);
+                runs.extend(segment.await?.into_iter().map(|run| (run.get_id(), run)));
+            }
+        }
+        for run in runs.values() {
+            report.object_count += run.list_object_keys(key).len() as u64;
+            report.byte_count += run.get_byte_count();
+            match self.layers.verify_named_run(key, run).await {
                 Err(error @ layers::Error::Unavailable(_)) => return Err(error.into()),
-                Err(error) => report.problems.push(error.to_string()),
+                result => (report.problems).extend(result.err().map(|it| it.to_string())),
             }
         }
         Ok(())

@@ -98,7 +98,7 @@ impl LogNodes {
             let request = ReadKeptRecord { key };
             for (_, name) in holders.into_iter().rev() {
                 if let Some(record) = self.call_node(name, &request).await? {
-                    return Ok(catalog.restore_kept_record(&record).await?);
+                    return Ok(catalog.restore_without_layers(&record).await?);
                 }
             }
             anyhow::Ok(false)

@@ -3,10 +3,10 @@
 use crate::Refusal;
 use catalog::{BranchRecord, TenantRecord};
 use futures::{StreamExt, TryStreamExt, stream};
-use layers::RootSummary;
+use layers::{RootSummary, ShardRoot};
 use object_client::ObjectClient;
 use std::collections::{BTreeMap, BTreeSet};
-use types::{BranchId, Lsn, PageShard, ShardId};
+use types::{BranchId, Lsn, PageShard, ShardId, envelope::EnvelopeError};
 
 const CONCURRENT_READS_MAX: usize = 128;
 
@@ -26,6 +26,18 @@ fn parse_root_key(key: &str) -> Option<(BranchId, u8, u8)> {
     Some((branch, count.parse().ok()?, index.parse().ok()?))
 }
 
+/// Reads a manifest's root or segment.
+pub async fn read_envelope<T>(
+    objects: &ObjectClient,
+    key: &str,
+    decode: impl FnOnce(&[u8]) -> Result<T, EnvelopeError>,
+) -> anyhow::Result<T> {
+    let object = objects.get_object(key).await?;
+    let object = object.ok_or_else(|| Refusal::Damaged(format!("object {key} is missing")))?;
+    let result = decode(&object.bytes);
+    Ok(result.map_err(|error| Refusal::Damaged(format!("object {key}: {error}")))?)
+}
+
 impl StoredShards {
     pub async fn read(objects: &ObjectClient, tenant: &TenantRecord) -> anyhow::Result<Self> {
         let prefix = format!("manifests/{}", tenant.id);
@@ -38,10 +50,8 @@ impl StoredShards {
                 return None;
             }
             Some(async move {
-                let bytes = objects.get_object(&info.key).await?.map(|it| it.bytes);
-                let summary = RootSummary::decode(&bytes.unwrap_or_default());
-                let describe = |error| Refusal::Damaged(format!("object {}: {error}", info.key));
-                anyhow::Ok((root, summary.map_err(describe)?))
+                let stored = read_envelope(objects, &info.key, ShardRoot::decode).await?;
+                anyhow::Ok((root, stored.get_summary()))
             })
         });
         let roots = stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_READS_MAX);

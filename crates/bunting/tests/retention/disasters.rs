@@ -11,6 +11,8 @@ const ROWS_QUERY: &str = "SELECT coalesce(string_agg(name, ',' ORDER BY id), '')
 
 async fn start_cluster() -> (TestCluster, Branch) {
     let builder = TestCluster::builder().with_short_timeouts();
+    let builder = builder.with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s");
+    let builder = builder.with_environment("BUNTING_PAGE_FLUSH_INTERVAL", "1s");
     let cluster = builder.with_arguments(["--backup"]).start().await;
     let main = create_tenant(&cluster, "shop").await;
     (cluster, main)
@@ -50,6 +52,22 @@ async fn wait_for_backup(cluster: &TestCluster) -> Value {
         },
     )
     .await
+}
+
+/// Recovers the bucket of `store` as on separate machines. The error is the command's stderr.
+async fn run_recovery(
+    cluster: &TestCluster,
+    store: &object_client::ObjectStoreOptions,
+    cluster_secret: &str,
+) -> Result<(), String> {
+    let mut command = cluster.build_command();
+    command.args(["recover", "--confirm", "--s3-endpoint", &store.endpoints[0]]);
+    command.env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id);
+    command.env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key);
+    command.env("BUNTING_CLUSTER_SECRET", cluster_secret);
+    let output = command.output().await.unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    output.status.success().then_some(()).ok_or(stderr)
 }
 
 async fn lose_region(cluster: &TestCluster) {
@@ -215,27 +233,35 @@ async fn wrong_bucket_is_refused_and_a_damaged_tenant_is_named() {
 
     let local = cluster.open_local_cluster();
     let store = local.get_object_store_options();
-    let mut command = cluster.build_command();
-    command.args(["recover", "--confirm", "--s3-endpoint", &store.endpoints[0]]);
-    command.env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id);
-    command.env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key);
-    command.env("BUNTING_CLUSTER_SECRET", local.get_cluster_secret());
-    let stderr = String::from_utf8(command.output().await.unwrap().stderr).unwrap();
-    assert!(stderr.contains("is no backup"), "{stderr}");
+    let stderr = run_recovery(&cluster, &store, local.get_cluster_secret()).await;
+    assert!(stderr.unwrap_err().contains("is no backup"));
     insert_row(&main, "first").await;
     wait_for_backup(&cluster).await;
 
-    lose_region(&cluster).await;
     let tenant_id = damaged.json["tenant_id"].as_str().unwrap();
-    let backup_directory = cluster.get_node("backup-store").data_dir;
-    for entry in walkdir::WalkDir::new(backup_directory.join("objects/log").join(tenant_id)) {
-        let path = entry.unwrap().into_path();
-        if path.is_file() {
-            let mut bytes = std::fs::read(&path).unwrap();
-            *bytes.last_mut().unwrap() ^= 1;
-            std::fs::write(&path, bytes).unwrap();
+    let objects_directory = cluster.get_node("backup-store").data_dir.join("objects");
+    let manifests = objects_directory.join("manifests").join(tenant_id);
+    cluster.suspend_compute(&damaged).await;
+    wait_until("the backup has layers", async || manifests.exists()).await;
+    lose_region(&cluster).await;
+    let flip_last_bits = |prefix| {
+        for entry in walkdir::WalkDir::new(objects_directory.join(prefix).join(tenant_id)) {
+            let path = entry.unwrap().into_path();
+            if path.is_file() {
+                let mut bytes = std::fs::read(&path).unwrap();
+                *bytes.last_mut().unwrap() ^= 1;
+                std::fs::write(&path, bytes).unwrap();
+            }
         }
-    }
+    };
+    flip_last_bits("layers");
+    let failure = cluster.expect_failure(&["recover", "--drill"]).await;
+    assert!(
+        failure.get_message().contains("damaged: layer layers/"),
+        "{failure:?}"
+    );
+    cluster.run_command(&["recover", "--drill", "shop"]).await;
+    flip_last_bits("log");
     for mode in ["--drill", "--confirm"] {
         let refusal = cluster.expect_failure(&["recover", mode]).await;
         let message = refusal.get_message();
@@ -251,4 +277,43 @@ async fn wrong_bucket_is_refused_and_a_damaged_tenant_is_named() {
     assert_eq!(read_rows(&main).await, "first");
     let failure = cluster.expect_failure(&["branch", "list", "damaged"]).await;
     assert_eq!(failure.get_code(), "not_found");
+}
+
+#[tokio::test]
+async fn named_bucket_is_recovered_only_without_controllers_and_then_no_writer_commits() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    wait_for_backup(&cluster).await;
+    let local = cluster.open_local_cluster();
+    let backup = local.get_backup_store_options();
+    let stderr = run_recovery(&cluster, &backup, "another secret of a cluster").await;
+    assert!(stderr.unwrap_err().contains("with another secret"));
+    let stderr = run_recovery(&cluster, &backup, local.get_cluster_secret()).await;
+    assert!(stderr.unwrap_err().contains("controller-1 answers"));
+    let client = main.connect_client().await;
+    cluster.kill_node("controller-1");
+    let stderr = run_recovery(&cluster, &backup, local.get_cluster_secret()).await;
+    assert!(
+        stderr
+            .unwrap_err()
+            .contains("a backup node still follows it")
+    );
+
+    cluster.pause_node("backup-1");
+    let sql = "INSERT INTO items (name) VALUES ('last')";
+    client.batch_execute(sql).await.unwrap();
+    let recovery = run_recovery(&cluster, &backup, local.get_cluster_secret());
+    recovery.await.unwrap();
+    cluster.resume_node("backup-1");
+    let has_exited = async || cluster.get_node("backup-1").state == NodeState::Down;
+    wait_until("the backup node exits", has_exited).await;
+    cluster.restart_node("log-1").await;
+    cluster.restart_node("log-2").await;
+    let late = tokio::time::timeout(Duration::from_secs(3), client.batch_execute(sql)).await;
+    assert!(!matches!(late, Ok(Ok(()))), "a frozen log has committed");
+
+    let report = cluster.run_command(&["recover", "--confirm"]).await;
+    assert_eq!(report["incomplete_branch_count"], 0, "{report}");
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first,last");
 }

@@ -25,7 +25,9 @@ use clients::{Clients, STEADY_TENANTS};
 /// Short enough for cleanup and purges to run before the disaster.
 const RETENTION: Duration = Duration::from_secs(6);
 const LOAD_MILLISECONDS: std::ops::Range<u64> = 9_000..16_000;
-const SETTINGS: [(&str, &str); 2] = [
+const SETTINGS: [(&str, &str); 4] = [
+    ("BUNTING_ARCHIVE_INTERVAL", "2s"),
+    ("BUNTING_BACKUP_LAYER_INTERVAL", "2s"),
     ("BUNTING_PARK_AFTER", "200ms"),
     ("BUNTING_MEMTABLE_SIZE", "512KiB"),
 ];
