@@ -309,6 +309,8 @@ async fn a_snapshot_keeps_its_rows_or_is_cancelled() {
         )
         .await;
         query_rows(&writer, &format!("VACUUM (TRUNCATE false) {table}")).await;
+        // VACUUM does not flush its log.
+        query_rows(&writer, "SELECT pg_current_xact_id()").await;
     };
     let replica = connect_client(&get_replica_url(&cluster, "main").await).await;
     query_rows(&replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await;
