@@ -190,3 +190,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} does not answer."
+      - alert: BuntingBackupHoldAbandoned
+        expr: increase(bunting_log_node_backup_abandoned_bytes_total[15m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has used half of its budget, and trims log that the backup lacks. The loss of the bucket would now lose commits."
+      - alert: BuntingBackupSilent
+        expr: bunting_log_node_backup_silence_seconds > 60
+        labels: { severity: page }
+        annotations:
+          summary: "No backup node has called {{ $labels.instance }} for a minute. It keeps its log meanwhile, and no log is parked."

@@ -123,6 +123,8 @@ pub trait LogNodes {
     async fn synchronize_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn confirm_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState;
+    /// Returns whether `member` holds no frame that only the backup needs. Waits briefly for that.
+    async fn wait_for_backup(&self, key: BranchKey, member: &LogMember) -> rpc::Result<bool>;
     /// Runs in the background, and may miss members.
     fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>);
     /// Limits the rate at which membership changes start.

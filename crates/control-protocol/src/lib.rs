@@ -7,6 +7,7 @@
 
 pub mod archived_positions;
 pub mod assignments;
+mod backup_holds;
 pub mod balancing;
 pub mod calls;
 pub mod clock;

@@ -1,7 +1,7 @@
 //! Changes the members of logs by joint consensus. Each step can be cancelled and repeated.
 
 use crate::{
-    Environment,
+    Environment, backup_holds,
     clock::run_until_timeout,
     computes, confirmation,
     deleted_logs::skip_deleted_log,
@@ -220,7 +220,7 @@ async fn repair_log(
     if !repair.is_urgent {
         environment.wait_for_repair_permit().await;
     }
-    let tenant = change_members(environment, tenant, branch.id, joint).await?;
+    let tenant = change_members(environment, topology, tenant, branch.id, joint).await?;
     let branch = tenant.get_branch(branch.id)?;
     confirmation::confirm_log(environment, topology, &tenant, branch).await?;
     check_members(topology, branch, true)
@@ -243,12 +243,15 @@ fn check_members(
 
 async fn change_members(
     environment: &impl Environment,
+    topology: &Topology,
     tenant: &TenantRecord,
     id: BranchId,
     joint: LogConfiguration,
 ) -> Result<Arc<TenantRecord>> {
     let tenant = publish_configuration(environment, tenant, id, joint.clone()).await?;
     logs::complete_joint_phase(environment, &tenant, tenant.get_branch(id)?).await?;
+    let key = tenant.get_key(tenant.get_branch(id)?);
+    backup_holds::check_removal(environment, topology, key, &joint).await?;
     let mut last = joint.clone();
     last.members = last
         .next_members

@@ -1,7 +1,7 @@
 //! Takes the members from the logs of idle branches, and gives a log new ones at its next wake.
 //!
 //! 1. Publish a *sealed* configuration with the same members, in a new writer generation.
-//! 2. Win a term under it, which fixes the log's end, and archive the log through that end.
+//! 2. Win a term under it, which fixes the log's end, and archive and back up the log through that end.
 //! 3. Publish a *parked* configuration, which has that end and no members, unless a wake has come first.
 //! 4. Send it to the previous members, which replace their copies by it.
 //!
@@ -9,7 +9,7 @@
 //! quorum of the previous members tells an outdated writer or reader that the log is sealed.
 
 use crate::{
-    Environment, assignments, computes,
+    Environment, assignments, backup_holds, computes,
     error::{Error, Result},
     fences, logs,
     placement::Topology,
@@ -104,6 +104,8 @@ pub async fn park_log(
     if branch.log_configuration.next_members.is_some() {
         return Err(Error::new_unavailable("its members are changing"));
     }
+    let key = tenant.get_key(branch);
+    backup_holds::check_parking(environment, key, &branch.log_configuration).await?;
     if !environment.get_topology().is_down(&branch.compute_host) {
         assignments::release_suspended_compute(environment, tenant, branch).await?;
     }
@@ -126,6 +128,7 @@ pub(crate) async fn complete_parking(
     }
     let head = logs::seal_log(environment, tenant, branch).await?;
     logs::archive_head(environment, &head).await?;
+    backup_holds::check_parking(environment, tenant.get_key(branch), &sealed).await?;
     let base = head.position.to_base(branch.writer_generation);
     let update = environment.update_logs(tenant, move |record| record.park_log(id, &sealed, base));
     let tenant = update.await?;

@@ -237,6 +237,12 @@ impl LogNodes for Controller {
         self.logs.probe_member(spec, member).await
     }
 
+    async fn wait_for_backup(&self, key: BranchKey, member: &LogMember) -> rpc::Result<bool> {
+        const TIMEOUT: Duration = Duration::from_secs(3);
+        let request = rpc::backup::WaitForBackup { key };
+        self.send_request(&member.node, &request, TIMEOUT).await
+    }
+
     fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>) {
         let logs = self.logs.clone();
         tokio::spawn(async move {

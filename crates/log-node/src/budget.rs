@@ -120,6 +120,11 @@ impl Budget {
         }
     }
 
+    /// Returns whether frames that only the backup needs must go, well before any writer is slowed.
+    pub fn is_low(&self, journal_bytes: u64) -> bool {
+        journal_bytes > self.get_usable_bytes() / 2 || self.index_bytes > self.index_bytes_max / 2
+    }
+
     /// Returns the journal size up to which nothing is reclaimed. It grows with the state records,
     /// which are rewritten once per cycle.
     pub fn get_retained_bytes(&self, state_bytes: u64) -> u64 {

@@ -260,6 +260,10 @@ impl FrameIndex {
         Some(first.end_lsn.max(last.unwrap_or(first).end_lsn))
     }
 
+    pub fn get_start_lsn(&self) -> Option<Lsn> {
+        Some(self.chunks.front()?.get_first().start_lsn)
+    }
+
     fn get_end_lsn(&self) -> Lsn {
         self.get_previous((self.chunks.len(), 0))
             .map_or(Lsn::ZERO, |last| last.end_lsn)

@@ -2,6 +2,7 @@
 
 use crate::{
     appender::ENTRY_WAL_BYTES_TARGET,
+    backup::release_while_budget_is_low,
     index::Extent,
     journal::ControlFile,
     reads::{ExtentRead, fetch_extents},
@@ -48,7 +49,12 @@ pub async fn reclaim_segments(
             end_lsns: contents.end_lsns.into_iter().collect(),
             end_position,
         };
-        segment.reclaim_entries(&journal).await?;
+        let release = release_while_budget_is_low(&shared, &segment.end_lsns);
+        tokio::select! {
+            biased;
+            result = release => result,
+            result = segment.reclaim_entries(&journal) => result,
+        }?;
     }
 }
 
@@ -127,7 +133,10 @@ impl StoredLogs for Store {
     type Extent = Extent;
 
     fn get_archived_lsn(&self, key: BranchKey) -> Lsn {
-        self.get_progress(key).archived
+        match self.active.get(&key) {
+            Some(log) => self.get_trimmable_lsn(log),
+            None => self.get_progress(key).archived,
+        }
     }
 
     fn get_state_position(&self, key: BranchKey) -> Option<u64> {

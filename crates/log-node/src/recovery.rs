@@ -179,6 +179,7 @@ fn recover_journal(
     });
     let initial_confirmation = Confirmation::new(state.incarnation);
     let mut store = Store::new(control.disk, state.incarnation, appender, budget);
+    store.backup_seen_at = crate::backup::read_hold(&settings.data_directory)?;
     for (key, log) in replay.logs {
         let confirmation = state
             .confirmations

@@ -2,7 +2,7 @@
 
 use crate::{
     append_loop::{AppendLoop, Task},
-    archive,
+    archive, backup,
     budget::BUDGET_BYTES_MIN,
     destroyed_disks::DestroyedDisksFile,
     erasure, freeze, kept_records,
@@ -118,6 +118,7 @@ impl LogService {
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));
         background_tasks.spawn(maintenance::sweep_logs(shared.clone(), disk.index_file));
         background_tasks.spawn(erasure::erase_pending_logs(shared.clone()));
+        background_tasks.spawn(backup::watch_hold(shared.clone()));
         background_tasks.spawn(scrub::scrub_journal(shared.clone()));
         background_tasks.spawn(crate::removal::watch_removal(
             shared.clone(),
@@ -172,9 +173,10 @@ impl LogService {
             .add_route(shared.clone(), reads::wait_for_commit)
             .add_route(shared.clone(), read_archived_records)
             .add_route(shared.clone(), reads::read_stored)
+            .add_route(shared.clone(), backup::wait_for_backup)
             .add_route(shared.clone(), archive::archive_log)
             .add_route(shared.clone(), archive::exchange_archived)
-            .add_route(shared.clone(), crate::backup::exchange_backed_up)
+            .add_route(shared.clone(), backup::exchange_backed_up)
             .add_route(shared.clone(), erasure::erase_tenant)
             .add_route(shared.clone(), kept_records::keep_record)
             .add_route(shared.clone(), kept_records::list_records)

@@ -26,7 +26,7 @@ const _: () = assert!(IDLE_TIMEOUT.as_millis() > log_protocol::GRANTED_LEASE_DUR
 /// A typical size of a state entry.
 const STATE_ENTRY_BYTES: u64 = 256;
 
-/// A log that was used recently or has unarchived frames.
+/// A log that was used recently, or has frames that the archive or the backup lacks.
 pub struct ActiveLog {
     pub acceptor: Acceptor,
     pub early_grants: EarlyGrants,
@@ -37,6 +37,8 @@ pub struct ActiveLog {
     pub requested_lsn: Lsn,
     /// As last reported by a backup node.
     pub backed_up_lsn: Lsn,
+    /// Frames below it are not held for the backup, although that may lack them.
+    pub released_lsn: Lsn,
     /// The rank of the member that last reported an upload, until the archiver takes it.
     pub reported_uploader_rank: Option<usize>,
     used_at: Duration,
@@ -54,6 +56,7 @@ impl ActiveLog {
             has_archiver: false,
             requested_lsn: Lsn::ZERO,
             backed_up_lsn: Lsn::ZERO,
+            released_lsn: Lsn::ZERO,
             reported_uploader_rank: None,
             used_at: Duration::ZERO,
             paused_until: Duration::ZERO,
@@ -107,6 +110,8 @@ pub struct Store {
     pub idle: BTreeMap<BranchKey, IdleLog>,
     pub appender: Appender,
     pub budget: Budget,
+    /// When a backup node last called, or `None` if the cluster has no backup.
+    pub backup_seen_at: Option<Duration>,
     /// The end of the segment files, as last read. It only grows.
     pub allocated_end_sector: u64,
     pub waiters: Waiters,
@@ -126,6 +131,7 @@ impl Store {
             idle: BTreeMap::new(),
             appender,
             budget,
+            backup_seen_at: None,
             allocated_end_sector: 0,
             waiters: Waiters::default(),
             notifications: Notifications::default(),
@@ -292,7 +298,7 @@ impl Store {
     /// Estimates the journal bytes that recovery needs.
     pub fn estimate_live_bytes(&self) -> u64 {
         let get_bytes =
-            |log: &ActiveLog| log.index.estimate_bytes_above(log.get_progress().archived);
+            |log: &ActiveLog| log.index.estimate_bytes_above(self.get_trimmable_lsn(log));
         self.active.values().map(get_bytes).sum::<u64>() + self.get_state_bytes()
     }
 
@@ -315,10 +321,13 @@ impl Store {
     }
 
     fn deactivate_log(&mut self, key: BranchKey) {
-        if let Entry::Occupied(log) = self.active.entry(key)
-            && let progress = log.get().get_progress()
-            && progress.archived == progress.end
-            && !log.get().has_archiver
+        let is_complete = |log: &ActiveLog| {
+            let progress = log.get_progress();
+            let is_held = self.backup_seen_at.is_some() && log.is_backup_pending();
+            progress.archived == progress.end && !log.has_archiver && !is_held
+        };
+        if self.active.get(&key).is_some_and(is_complete)
+            && let Entry::Occupied(log) = self.active.entry(key)
         {
             let log = log.remove();
             let idle_log = IdleLog {
@@ -335,11 +344,11 @@ impl Store {
             && let Some(log) = self.idle.remove(&key)
         {
             let acceptor = Acceptor::recover(log.decode_state(), log.confirmation, Duration::ZERO);
-            vacant.insert(ActiveLog::new(
-                acceptor,
-                FrameIndex::default(),
-                log.state_sector,
-            ));
+            let log = ActiveLog::new(acceptor, FrameIndex::default(), log.state_sector);
+            vacant.insert(ActiveLog {
+                backed_up_lsn: log.get_progress().end,
+                ..log
+            });
         }
     }
 

@@ -21,6 +21,7 @@ pub trait StoredExtent: Copy {
 pub trait StoredLogs {
     type Extent: StoredExtent;
 
+    /// Is lower than the log's archived position while frames are held for the backup.
     fn get_archived_lsn(&self, key: BranchKey) -> Lsn;
     /// Returns the position of the log's last state record.
     fn get_state_position(&self, key: BranchKey) -> Option<u64>;

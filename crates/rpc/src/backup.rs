@@ -6,6 +6,7 @@ use types::{BranchKey, Lsn, backup::BackupState};
 
 crate::define_requests! {
     ExchangeBackedUp => Vec<PendingLog>,
+    WaitForBackup => bool,
     RefreshBackupState => BackupState,
     FetchBackupObject => Option<Bytes>,
     FindBackupLog => Option<String>,
@@ -23,6 +24,13 @@ pub struct PendingLog {
     pub archived_lsn: Lsn,
     /// Includes frames that the node does not know to be committed.
     pub end_lsn: Lsn,
+}
+
+/// Returns whether a log node may leave the log: it holds no archived frame for the backup, or for a
+/// sealed log no committed one. Waits for up to 2 s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForBackup {
+    pub key: BranchKey,
 }
 
 /// Returns the stored state, once a backup node has asked the log nodes again.

@@ -1,6 +1,7 @@
 //! Log services in this process, with real sockets, disks, writers and readers.
 
 mod archive;
+mod backup_hold;
 mod erasure;
 mod full_device;
 mod harness;

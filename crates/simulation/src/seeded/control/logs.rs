@@ -176,6 +176,10 @@ impl LogNodes for Controller {
         }
     }
 
+    async fn wait_for_backup(&self, _: types::BranchKey, _: &LogMember) -> rpc::Result<bool> {
+        Ok(true)
+    }
+
     fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>) {
         self.world.record_event(
             "membership change",
