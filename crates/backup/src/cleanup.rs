@@ -4,9 +4,9 @@ use crate::{
     Backup,
     layer_copy::{LayerState, read_roots},
     record_copy::{TENANT_PREFIX, Tenant},
-    retention::{NamedObjects, find_oldest_kept},
 };
 use anyhow::Context;
+use backup_protocol::retention::{NamedObjects, find_oldest_kept};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use layers::{RunId, ShardRoot};

@@ -3,8 +3,12 @@
 //! The primary deletes a replaced run within seconds, so an attempt can fail. The next one keeps the
 //! verified runs, and so has less to copy.
 
-use crate::{Backup, jobs::NotReady, log_copy::Log, order, record_copy::Tenant};
+use crate::{Backup, jobs::NotReady, log_copy::Log, record_copy::Tenant};
 use anyhow::{Context, bail, ensure};
+use backup_protocol::{
+    order,
+    steps::{ManifestStep, choose_manifest_step},
+};
 use catalog::TenantRecord;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use layers::{NamedRun, RunId, ShardRoot};
@@ -120,7 +124,9 @@ impl Backup {
                 .await?;
         }
         for (manifest_key, next) in changed {
-            self.wait_for_log(log, next.root.get_durable_lsn()).await?;
+            if !self.wait_for_log(log, next.root.get_durable_lsn()).await? {
+                continue;
+            }
             self.destination.wait_for_permission().await;
             let version = stored.get(&manifest_key).map(|it| &it.object.version);
             let (objects, bytes) = (&self.destination.objects, next.object.bytes.clone());
@@ -133,17 +139,19 @@ impl Backup {
             }
         }
         if let Some(lsn) = find_covered_lsn(&stored) {
-            log.state.lock().covered_lsn = lsn;
+            log.state.lock().progress.covered_lsn = lsn;
         }
         Ok(())
     }
 
-    async fn wait_for_log(self: &Arc<Self>, log: &Log, lsn: Lsn) -> anyhow::Result<()> {
+    /// Returns whether a manifest with the durable LSN `lsn` may be written.
+    async fn wait_for_log(self: &Arc<Self>, log: &Log, lsn: Lsn) -> anyhow::Result<bool> {
         let deadline = Instant::now() + ARCHIVE_TIMEOUT;
         loop {
             self.copy_log(log, lsn).await?;
-            if log.get_backed_up_lsn() >= lsn {
-                return Ok(());
+            let step = choose_manifest_step(lsn, log.state.lock().progress);
+            if step != ManifestStep::CopyLog {
+                return Ok(step == ManifestStep::Write);
             }
             let is_in_time = Instant::now() < deadline;
             ensure!(is_in_time, NotReady(format!("{lsn} is not archived")));

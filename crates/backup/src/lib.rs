@@ -8,16 +8,14 @@
 //!
 //! `docs/backup.md` describes its use.
 
-mod backlog;
 mod cleanup;
 mod destination;
+mod frame_copy;
 mod jobs;
 mod layer_copy;
 mod log_copy;
 mod options;
-mod order;
 mod record_copy;
-mod retention;
 mod rounds;
 mod shared_objects;
 mod sweep;

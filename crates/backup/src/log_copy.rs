@@ -1,6 +1,7 @@
 //! Copies a branch's archive, without a gap.
 
 use crate::Backup;
+use backup_protocol::steps::BranchProgress;
 use catalog::BranchRecord;
 use futures::TryStreamExt;
 use log_archive::{Archive, ArchivedObject};
@@ -12,30 +13,31 @@ use types::{BranchKey, LogConfiguration, Lsn};
 const CONCURRENT_OBJECTS_MAX: usize = 32;
 
 pub struct Log {
-    key: BranchKey,
+    pub key: BranchKey,
     pub state: Mutex<LogState>,
     copy_lock: tokio::sync::Mutex<()>,
 }
 
 pub struct LogState {
-    /// The backup has the log up to here.
-    pub backed_up_lsn: Lsn,
+    pub progress: BranchProgress,
     /// The highest archived position that a log node has reported.
     pub archived_lsn: Lsn,
-    /// The backup's layers reach this.
-    pub covered_lsn: Lsn,
+    /// The log up to here does not wait for the archive.
+    pub overdue_lsn: Lsn,
+    /// The log nodes that have reported the log in the last round, the longest copy first.
+    pub reported_addresses: Vec<String>,
     /// The backup has all that was archived when this configuration was read.
     pub configuration: Option<LogConfiguration>,
 }
 
 impl Log {
     pub fn get_backed_up_lsn(&self) -> Lsn {
-        self.state.lock().backed_up_lsn
+        self.state.lock().progress.backed_up_lsn
     }
 
-    fn advance_backed_up(&self, lsn: Lsn) {
-        let mut state = self.state.lock();
-        state.backed_up_lsn = state.backed_up_lsn.max(lsn);
+    pub fn advance_backed_up(&self, lsn: Lsn) {
+        let progress = &mut self.state.lock().progress;
+        progress.backed_up_lsn = progress.backed_up_lsn.max(lsn);
     }
 }
 
@@ -57,9 +59,14 @@ impl Backup {
         let covered_lsn = crate::layer_copy::find_covered_lsn(&roots).unwrap_or(branch.start.lsn);
         let archive = Archive::new(self.destination.objects.clone(), key);
         let state = LogState {
-            backed_up_lsn: archive.find_contiguous_end(covered_lsn).await?,
+            progress: BranchProgress {
+                gap_end_lsn: Lsn::ZERO,
+                backed_up_lsn: archive.find_contiguous_end(covered_lsn).await?,
+                covered_lsn,
+            },
             archived_lsn: Lsn::ZERO,
-            covered_lsn,
+            overdue_lsn: Lsn::ZERO,
+            reported_addresses: Vec::new(),
             configuration: None,
         };
         let log = Arc::new(Log {
@@ -75,9 +82,17 @@ impl Backup {
             return Ok(());
         };
         let archived_lsn = log.state.lock().archived_lsn;
-        self.copy_log(&log, archived_lsn).await?;
+        if let Err(error) = self.copy_log(&log, archived_lsn).await {
+            crate::report_failure(format_args!("copy the archive of log {key}"), &error);
+        }
+        let overdue_lsn = log.state.lock().overdue_lsn;
+        self.copy_frames(&log, archived_lsn.max(overdue_lsn))
+            .await?;
         let lsn = log.get_backed_up_lsn();
-        anyhow::ensure!(lsn >= archived_lsn, "the primary's archive lacks {lsn}");
+        anyhow::ensure!(
+            lsn >= archived_lsn,
+            "neither the archive nor a log node has {lsn}"
+        );
         Ok(())
     }
 
@@ -100,6 +115,7 @@ impl Backup {
         self.copy_log(log, horizon).await?;
         if log.get_backed_up_lsn() < horizon {
             let _guard = log.copy_lock.lock().await;
+            log.state.lock().progress.gap_end_lsn = horizon;
             // Cleanup keeps the object that ends at the horizon, which a recovery reads.
             self.copy_objects(log, Lsn(horizon.0 - 1), horizon).await?;
         }

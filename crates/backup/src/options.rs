@@ -46,6 +46,10 @@ pub struct Options {
         conflicts_with = "backup_s3_access_key_id"
     )]
     backup_s3_credentials_command: Option<String>,
+    /// How long log waits for the archive before it is read from the log nodes. The lag exceeds it by
+    /// about a second. Below their --archive-interval, it costs one upload for each active log in this time
+    #[arg(long, env = "BUNTING_BACKUP_LOG_DELAY", default_value = "12s", value_name = "DURATION", value_parser = parse_interval)]
+    pub log_delay: Duration,
     /// The time between two copies of changed layers. The log and the catalog are copied at once
     #[arg(long, env = "BUNTING_BACKUP_LAYER_INTERVAL", default_value = "1m", value_name = "DURATION", value_parser = parse_interval)]
     pub layer_interval: Duration,

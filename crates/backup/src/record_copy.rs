@@ -4,9 +4,12 @@ use crate::{
     Backup,
     jobs::{Job, NotReady},
     layer_copy::LayerState,
-    order,
 };
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use backup_protocol::{
+    order,
+    steps::{RecordStep, choose_record_step},
+};
 use catalog::TenantRecord;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -128,18 +131,31 @@ impl Backup {
                 branch,
             })
         };
-        for (branch, lsn) in Vec::from_iter(order::iter_required_positions(&record)) {
-            let log =
-                find_log(branch).ok_or_else(|| NotReady("the tenant has left this node".into()))?;
-            self.copy_log(&log, lsn).await?;
-            let message = format!("{lsn} of branch {branch} is not archived");
-            ensure!(log.get_backed_up_lsn() >= lsn, NotReady(message));
+        let get_progress = |branch| {
+            let log = find_log(branch);
+            log.map(|log| log.state.lock().progress).unwrap_or_default()
+        };
+        let mut has_copied_layers = false;
+        loop {
+            match choose_record_step(stored, &record, has_copied_layers, get_progress) {
+                RecordStep::CopyLog(branch, lsn) => {
+                    let log = find_log(branch)
+                        .ok_or_else(|| NotReady("the tenant has left this node".into()))?;
+                    self.copy_log(&log, lsn).await?;
+                    let message = format!("{lsn} of branch {branch} is not archived");
+                    ensure!(log.get_backed_up_lsn() >= lsn, NotReady(message));
+                }
+                RecordStep::CopyLayers => {
+                    self.copy_layers(&tenant, &record).await?;
+                    has_copied_layers = true;
+                }
+                RecordStep::Retry(branch) => bail!(NotReady(format!(
+                    "the manifests of branch {branch} do not reach its horizon"
+                ))),
+                RecordStep::Write => break,
+            }
         }
-        let get_covered_lsn =
-            |branch| find_log(branch).map_or(Lsn::ZERO, |log| log.state.lock().covered_lsn);
-        if order::needs_layers_first(stored, &record, get_covered_lsn) {
-            self.copy_layers(&tenant, &record).await?;
-        } else if is_first_read {
+        if is_first_read && !has_copied_layers {
             self.request_job(Job::Layers(record.id), false);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Twice a second, asks the log nodes what the backup lacks, and stores how far it is complete.
 
-use crate::{Backup, backlog::Backlog, jobs::Job, order};
+use crate::{Backup, jobs::Job};
+use backup_protocol::{backlog::Backlog, order};
 use futures::future::join_all;
 use node::{NodeRecord, Ping, Role};
 use rpc::{
@@ -8,7 +9,7 @@ use rpc::{
     recovery::{KeptVersion, ListKeptRecords, ReleaseKeptRecords},
 };
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -81,8 +82,10 @@ impl Backup {
         let slots = self.update_slots(rounds).await;
         let started_at = Timestamp::now();
         let is_poll_complete = self.poll_log_nodes(rounds, slots).await;
-        self.update_log_backlog(rounds, slots, is_poll_complete);
         self.update_record_backlog(rounds, slots);
+        self.update_log_addresses(rounds);
+        self.update_log_backlog(rounds, slots, is_poll_complete);
+        self.request_overdue_logs(rounds);
         if is_poll_complete {
             rounds.polled_at = Some(started_at);
         }
@@ -189,10 +192,12 @@ impl Backup {
     }
 
     /// A record precedes its logs, so a log that no later record names belongs to a purged branch.
+    /// A record that only the log nodes have may name it.
     fn is_orphan(&self, rounds: &Rounds, key: BranchKey) -> bool {
         let times = rounds.unknown_logs.get(&key).zip(*self.last_sweep.lock());
         times.is_some_and(|(reported_at, sweep)| *reported_at < sweep.started_at)
             && !self.jobs.has_record_job()
+            && rounds.records.iter_keys().next().is_none()
             && self.find_log(key).is_none()
     }
 
@@ -212,7 +217,7 @@ impl Backup {
             if let Some(log) = self.find_log(pending.key) {
                 let mut state = log.state.lock();
                 state.archived_lsn = state.archived_lsn.max(pending.archived_lsn);
-                if state.archived_lsn > state.backed_up_lsn {
+                if state.archived_lsn > state.progress.backed_up_lsn {
                     self.request_job(Job::Log(pending.key), false);
                 }
             }
@@ -249,6 +254,34 @@ impl Backup {
             .unknown_logs
             .retain(|key, _| pending.contains(key) && self.find_log(*key).is_none());
         rounds.logs = logs;
+    }
+
+    fn update_log_addresses(&self, rounds: &Rounds) {
+        let mut copies = HashMap::<BranchKey, BTreeSet<(Lsn, &String)>>::new();
+        for NodeRecord { node, .. } in &rounds.nodes {
+            for log in rounds.replies.get(&node.name).iter().flat_map(|it| &it.0) {
+                copies
+                    .entry(log.key)
+                    .or_default()
+                    .insert((log.end_lsn, &node.address));
+            }
+        }
+        for (key, copies) in copies {
+            if let Some(log) = self.find_log(key) {
+                let addresses = copies.into_iter().rev().map(|(_, it)| it.clone());
+                log.state.lock().reported_addresses = addresses.collect();
+            }
+        }
+    }
+
+    fn request_overdue_logs(self: &Arc<Self>, rounds: &Rounds) {
+        let due_time = Timestamp::now() - self.options.log_delay;
+        for (key, end_lsn) in rounds.logs.iter_overdue(due_time) {
+            if let Some(log) = self.find_log(*key) {
+                log.state.lock().overdue_lsn = end_lsn;
+                self.request_job(Job::Log(*key), false);
+            }
+        }
     }
 
     fn update_record_backlog(self: &Arc<Self>, rounds: &mut Rounds, slots: SlotSet) {

@@ -64,6 +64,10 @@ impl EncodedObject {
         self.encoded.len()
     }
 
+    pub fn into_parts(self) -> (ArchivedObject, Bytes) {
+        (self.object, self.encoded)
+    }
+
     /// Keeps `guard` until the last request that sends this object has ended.
     pub fn attach_guard(self, guard: impl Send + 'static) -> Self {
         struct Guarded<T>(Bytes, T);

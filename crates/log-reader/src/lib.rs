@@ -6,11 +6,14 @@ mod follower;
 mod link;
 mod members;
 mod messages;
+mod object_frames;
 
 pub use log_archive::{Error, ReadBudget, ReadReservation, WalChunk};
 pub use messages::{
     EncodedFrames, READ_WAIT_MAX, ReadArchivedRecords, ReadCommitted, ReadOutcome, WaitForCommit,
 };
+
+pub use object_frames::read_object_frames;
 
 use follower::Follower;
 use log_archive::Archive;

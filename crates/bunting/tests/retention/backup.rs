@@ -15,7 +15,7 @@ use crate::support::*;
 
 const RECORD_KEY: &str = "catalog/tenants/ledger";
 
-fn connect_backup(cluster: &TestCluster) -> ObjectClient {
+pub fn connect_backup(cluster: &TestCluster) -> ObjectClient {
     ObjectClient::new(&cluster.open_local_cluster().get_backup_store_options()).unwrap()
 }
 
@@ -33,7 +33,7 @@ async fn read_lag(cluster: &TestCluster) -> Option<f64> {
 }
 
 /// Returns once the backup has all that was acknowledged before the call.
-async fn wait_for_backup(cluster: &TestCluster) {
+pub async fn wait_for_backup(cluster: &TestCluster) {
     let now = test_cluster::get_current_time();
     wait_for_value("the backup is current", LONG_TIMEOUT, async || {
         let status = cluster.run_command(&["backup", "status"]).await;
@@ -44,7 +44,7 @@ async fn wait_for_backup(cluster: &TestCluster) {
 }
 
 /// Asserts that the record and the manifest name only what the backup has. Returns the horizon and the log's end.
-async fn check_roots(objects: &ObjectClient) -> (Lsn, Lsn) {
+pub async fn check_roots(objects: &ObjectClient) -> (Lsn, Lsn) {
     let bytes = read_bytes(objects, RECORD_KEY).await.unwrap();
     let tenant = Catalog::new(objects)
         .decode_tenant(RECORD_KEY, &bytes)
@@ -203,28 +203,26 @@ async fn damage_is_not_copied_and_a_wrong_bucket_is_refused() {
         .unwrap();
     let manifest = read_bytes(&primary, &manifest_key).await.unwrap();
     let layer_keys = &list_keys(&primary, "layers").await - &list_keys(&objects, "layers").await;
-    for (damaged_keys, message) in [
-        (vec![new_log_key.clone()], "is unreadable"),
-        (Vec::from_iter(layer_keys), "damaged"),
-    ] {
-        damaged_keys.iter().for_each(|key| flip_bit(&cluster, key));
-        let log_length = cluster.read_log("backup-1").len();
-        cluster.start_node("backup-1").await;
-        wait_until("the damage is reported", async || {
-            cluster.read_log("backup-1")[log_length..].contains(message)
-        })
-        .await;
-        cluster.stop_node("backup-1").await;
-        assert_ne!(
-            read_bytes(&objects, &manifest_key)
-                .await
-                .unwrap_or_default(),
-            manifest
-        );
-        let copy = read_bytes(&objects, &new_log_key).await;
-        assert!(copy.is_none() || !damaged_keys.contains(&new_log_key));
-        damaged_keys.iter().for_each(|key| flip_bit(&cluster, key));
-    }
+    let flip_bits =
+        || (layer_keys.iter().chain([&new_log_key])).for_each(|key| flip_bit(&cluster, key));
+    flip_bits();
+    cluster.start_node("backup-1").await;
+    // The log nodes replace the damaged log, after which the copy reaches the layers.
+    wait_until("the damage is reported", async || {
+        let log = cluster.read_log("backup-1");
+        log.contains("is unreadable") && log.contains("damaged")
+    })
+    .await;
+    cluster.stop_node("backup-1").await;
+    assert_ne!(
+        read_bytes(&objects, &manifest_key).await,
+        Some(manifest.clone())
+    );
+    assert_ne!(
+        read_bytes(&objects, &new_log_key).await,
+        read_bytes(&primary, &new_log_key).await
+    );
+    flip_bits();
     primary.delete_object(RECORD_KEY).await.unwrap();
     cluster.start_node("backup-1").await;
     wait_until("the manifest is copied", async || {

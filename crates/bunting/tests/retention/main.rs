@@ -6,6 +6,8 @@
 mod aborted_log;
 mod archive;
 mod backup;
+mod backup_rates;
+mod backup_sources;
 mod branch_points;
 mod clock;
 mod damage;

@@ -7,7 +7,10 @@ const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
 /// `increase` misses a counter's first increment unless the series exists beforehand.
 #[tokio::test(flavor = "multi_thread")]
 async fn idle_cluster_exports_every_metric_that_an_alert_uses() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::builder()
+        .with_arguments(["--backup"])
+        .start()
+        .await;
     let words =
         ALERT_RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let mut missing: Vec<_> = words.filter(|word| word.starts_with("bunting_")).collect();

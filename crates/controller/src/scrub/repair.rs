@@ -3,15 +3,15 @@
 use crate::Controller;
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{ClusterView, calls::call_while_up, error::Result};
-use log_archive::{Archive, ArchivedObject, OBJECT_WAL_BYTES_MAX, decode_object};
-use log_reader::{ReadCommitted, ReadOutcome};
+use log_archive::{Archive, ArchivedObject, decode_object};
+use log_reader::read_object_frames;
 use node::Role;
 use rpc::{
     backup::{FindBackupLog, RefreshBackupState},
     integrity::RestoreTemplate,
 };
 use std::{ops::Range, time::Duration};
-use types::{BranchKey, Frame, Lsn, NodeAddress, TemplateId, Timestamp};
+use types::{BranchKey, Lsn, TemplateId, Timestamp};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -80,7 +80,11 @@ pub async fn restore_log(
     let key = tenant.get_key(branch);
     let archive = Archive::new(controller.node.objects.clone(), key);
     for member in Vec::from_iter(branch.log_configuration.iter_members()) {
-        while let Some(frames) = read_frames(controller, &member.node, key, &range).await {
+        let send_request = |request| async move {
+            call_while_up(controller, &member.node, &request, REQUEST_TIMEOUT).await
+        };
+        // The range of a damaged object fits into one, so the upload replaces it.
+        while let Some(frames) = read_object_frames(key, range.clone(), send_request).await {
             range.start = archive.upload_frames(frames).await?.end_lsn;
             if range.is_empty() {
                 return Ok(true);
@@ -124,44 +128,4 @@ async fn fetch_backup_log(
             .then_some((object, bytes))
     };
     tokio::task::spawn_blocking(verify).await.ok()?
-}
-
-/// Returns the committed frames from the start of `range`, as far as they fit into one object. The
-/// range of a damaged object does, so their upload replaces it.
-async fn read_frames(
-    controller: &Controller,
-    node: &NodeAddress,
-    key: BranchKey,
-    range: &Range<Lsn>,
-) -> Option<Vec<Frame>> {
-    let (mut frames, mut start_lsn) = (Vec::<Frame>::new(), range.start);
-    loop {
-        let request = ReadCommitted {
-            key,
-            start_lsn,
-            shard: None,
-        };
-        let outcome = call_while_up(controller, node, &request, REQUEST_TIMEOUT).await;
-        let Ok(ReadOutcome::Frames {
-            frames: encoded, ..
-        }) = outcome
-        else {
-            return None;
-        };
-        let received = encoded.decode_frames(start_lsn).ok()?;
-        for frame in received
-            .into_iter()
-            .filter(|frame| frame.get_end_lsn() > frame.start_lsn)
-        {
-            let first_lsn = frames.first().unwrap_or(&frame).start_lsn;
-            if frame.get_end_lsn().bytes_since(first_lsn) > OBJECT_WAL_BYTES_MAX {
-                return Some(frames);
-            }
-            start_lsn = frame.get_end_lsn();
-            frames.push(frame);
-            if start_lsn >= range.end {
-                return Some(frames);
-            }
-        }
-    }
 }

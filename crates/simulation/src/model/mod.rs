@@ -1,5 +1,6 @@
 //! Exhaustive checks of small configurations, with `stateright`.
 
+pub mod backup;
 pub mod horizon;
 pub mod log;
 mod log_state;

@@ -1,4 +1,4 @@
-//! Decides which node copies a tenant, and when its record may be copied. No I/O.
+//! Decides which node copies a tenant, and which of its data a record needs.
 
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use types::{
@@ -45,17 +45,6 @@ pub fn find_covered_lsn(shards: &[(ShardId, Lsn)]) -> Option<Lsn> {
         owners.max_by_key(|(it, _)| it.count).map(|(_, lsn)| *lsn)
     };
     (0..count_max).map(find_durable_lsn).min()?
-}
-
-/// Returns whether the manifests must be copied before `next` replaces `stored`.
-pub fn needs_layers_first(
-    stored: Option<&TenantRecord>,
-    next: &TenantRecord,
-    get_covered_lsn: impl Fn(BranchId) -> Lsn,
-) -> bool {
-    let get_layout = |it: &TenantRecord| (it.id, it.reingest_count, it.page_shards.len());
-    let lacks_layers = |branch: &BranchRecord| branch.horizon.cut.lsn > get_covered_lsn(branch.id);
-    stored.map(get_layout) != Some(get_layout(next)) || iter_needed_branches(next).any(lacks_layers)
 }
 
 #[cfg(test)]

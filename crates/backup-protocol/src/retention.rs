@@ -1,4 +1,4 @@
-//! Decides which objects of a tenant the backup keeps. No I/O.
+//! Decides which objects of a tenant the backup keeps.
 
 use layers::RunId;
 use log_archive::ArchivedObject;

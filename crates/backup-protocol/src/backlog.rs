@@ -1,4 +1,4 @@
-//! Tracks since when the backup lacks each position of a log, or version of a record. No I/O.
+//! Tracks since when the backup lacks each position of a log, or version of a record.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -58,6 +58,16 @@ impl<K: Eq + Hash, V: Copy + Ord> Backlog<K, V> {
 
     pub fn iter_keys(&self) -> impl Iterator<Item = &K> {
         self.targets.keys()
+    }
+
+    /// Yields each key of which something has been missing since before `time`, with its last target.
+    pub fn iter_overdue(&self, time: Timestamp) -> impl Iterator<Item = (&K, V)> {
+        let is_overdue = move |since: Option<Timestamp>| since.is_some_and(|since| since < time);
+        let overdue = self
+            .targets
+            .iter()
+            .filter(move |(_, targets)| is_overdue(targets[0].since));
+        overdue.map(|(key, targets)| (key, targets[targets.len() - 1].value))
     }
 
     /// Returns the time before which nothing is missing. The last complete poll began at `polled_at`.
