@@ -200,3 +200,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No backup node has called {{ $labels.instance }} for a minute. It keeps its log meanwhile, and no log is parked."
+      - alert: BuntingBackupLag
+        expr: max(bunting_backup_lag_seconds) > 15
+        labels: { severity: page }
+        annotations:
+          summary: "The loss of the region would lose {{ $value | humanizeDuration }} of commits. Run `bunting backup status`."
+      - alert: BuntingBackupFailing
+        expr: increase(bunting_backup_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot copy or delete some object. Its log names it."
