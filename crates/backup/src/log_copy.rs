@@ -20,6 +20,8 @@ pub struct Log {
 
 pub struct LogState {
     pub progress: BranchProgress,
+    /// Whether the backup's record of the tenant has the branch.
+    pub is_recorded: bool,
     /// The highest archived position that a log node has reported.
     pub archived_lsn: Lsn,
     /// The log up to here does not wait for the archive.
@@ -33,6 +35,16 @@ pub struct LogState {
 impl Log {
     pub fn get_backed_up_lsn(&self) -> Lsn {
         self.state.lock().progress.backed_up_lsn
+    }
+
+    /// A recovery finds no log whose branch the backup's record lacks.
+    pub fn get_recoverable_lsn(&self) -> Lsn {
+        let state = self.state.lock();
+        if state.is_recorded {
+            state.progress.backed_up_lsn
+        } else {
+            Lsn::ZERO
+        }
     }
 
     pub fn advance_backed_up(&self, lsn: Lsn) {
@@ -64,6 +76,7 @@ impl Backup {
                 backed_up_lsn: archive.find_contiguous_end(covered_lsn).await?,
                 covered_lsn,
             },
+            is_recorded: false,
             archived_lsn: Lsn::ZERO,
             overdue_lsn: Lsn::ZERO,
             reported_addresses: Vec::new(),

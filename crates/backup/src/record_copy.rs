@@ -61,7 +61,7 @@ impl Backup {
         let skipped_tenant = id.filter(|id| !self.slots.lock().contains_tenant(*id));
         if skipped_tenant.is_none() {
             let previous = stored.as_ref().and_then(decode);
-            match tenant {
+            match tenant.clone() {
                 Some(tenant) => self.copy_tenant_data(tenant, previous.as_deref()).await?,
                 None if key == CLUSTER_KEY => self.copy_templates().await?,
                 None => {}
@@ -69,6 +69,12 @@ impl Backup {
             if is_new {
                 self.destination.wait_for_permission().await;
                 self.catalog.restore_kept_record(newest).await?;
+            }
+            let keys = tenant
+                .iter()
+                .flat_map(|it| it.iter_branches().map(|branch| it.get_key(branch)));
+            for log in keys.filter_map(|key| self.find_log(key)) {
+                log.state.lock().is_recorded = true;
             }
             if let Some(previous) = previous.filter(|previous| Some(previous.id) != id) {
                 self.forget_tenant(previous.id);
@@ -112,6 +118,8 @@ impl Backup {
             let key = record.get_key(branch);
             async move {
                 let log = self.open_log(key, branch).await?;
+                log.state.lock().is_recorded |=
+                    stored.is_some_and(|it| it.get_branch(branch.id).is_ok());
                 let configuration = Some(branch.log_configuration.clone());
                 self.copy_log_past_horizon(&log, branch.horizon.cut.lsn)
                     .await?;

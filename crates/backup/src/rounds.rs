@@ -164,7 +164,7 @@ impl Backup {
     ) -> rpc::Result<(Vec<PendingLog>, Vec<KeptVersion>)> {
         let (logs, mut records) = rounds.replies.get(&node.name).cloned().unwrap_or_default();
         let find_position = |log: PendingLog| match self.find_log(log.key) {
-            Some(known) => Some((log.key, known.get_backed_up_lsn())),
+            Some(known) => Some((log.key, known.get_recoverable_lsn())),
             None => (self.is_orphan(rounds, log.key)).then_some((log.key, log.end_lsn)),
         };
         let positions = logs.into_iter().filter_map(find_position).collect();
@@ -246,7 +246,7 @@ impl Backup {
         let mut logs = std::mem::take(&mut rounds.logs);
         logs.remove_reached(|key, lsn| match self.find_log(*key) {
             _ if !slots.contains_tenant(key.tenant) => true,
-            Some(log) => log.get_backed_up_lsn() >= lsn,
+            Some(log) => log.get_recoverable_lsn() >= lsn,
             None => self.is_orphan(rounds, *key),
         });
         let pending = HashSet::<_>::from_iter(logs.iter_keys().chain(end_lsns.keys()));
