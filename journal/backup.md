@@ -8,17 +8,30 @@ primary's region. `docs/backup.md` has the behaviour.
 | Option | For | Against | Chosen |
 |---|---|---|---|
 | The provider's bucket replication | No code | Unordered: in an earlier trial 5 of 16 tenants were lost or damaged. Copies deletions and damage | No |
-| The log, with occasional images | About half the bytes (estimated) | A second ingest and compaction in the other region, or a long replay at recovery. Images of a week's window are most of the layers anyway | No. **Not built or measured** |
+| The log, with occasional images | A third to a half of the bytes: the archive was 35% and 55% of what two runs copied | A second ingest and compaction in the other region, or a long replay at recovery. Images of a week's window are most of the layers anyway | No. **Not built**; `docs/performance/backup.md` calculates $37,000 a month against $69,000 |
 | The log and every published layer | Recovery rewrites only records. No PostgreSQL knowledge in the copier | Sends compaction's output too | Yes |
 
 Manifests are copied once a minute, so most runs that live for seconds are never sent.
 
 ## Where the log comes from
 
-Reading frames from the log nodes would give a lag near one round trip. But the backup would then cut its own objects, one for each
-active log and interval, which is the same request cost as a shorter `--archive-interval`, with a second uploader to
-maintain. Copying archive objects keeps both buckets' keys equal, which also lets the scrubber repair from the backup. The cost: the lag
-reaches 11 s by default, and the aim of 2 s needs `--archive-interval 1s`.
+| Option | Lag | Against |
+|---|---|---|
+| Only the archive (the first version) | Up to 10.2 s | One damaged archive object, or an outage of the primary bucket, stops the backup while the log nodes hold that log |
+| Only the log nodes | Up to 1.7 s | Five times the uploads at 3,000 active tenants (calculated). One log's reads are serial, so it catches up slowly |
+| The archive, and the log nodes after `--log-delay` (chosen) | Either | The two buckets can divide a log into different objects |
+
+## Holding the log
+
+Making the archived position itself wait for the backup would have covered trimming, parking and membership changes at once. But a restore waits for
+that position, so a stalled backup would have stopped restores. The backed-up position is separate instead, and only in a log node's memory: the journal's
+format is unchanged, and a restart errs toward keeping.
+
+Reclaim reads the trimmable position twice, to evacuate and to trim, so it must never fall in between. Switching the hold off while the budget is low would
+break that. The node instead raises a second position over the oldest segment, and counts those bytes for the alert.
+
+A membership change does not copy held log to the new member, which would need frames below the archived position in the protocol. A planned change waits instead.
+A repair does not wait, because a missing copy of new commits is the larger risk.
 
 ## Finding changes
 
@@ -54,3 +67,18 @@ branch behind a summary that takes hours to copy.
 
 Lists of deletion candidates were the first design, and keep no earlier roots. Snapshots of the roots do both jobs: what no
 snapshot of the last three days names can go. They cost a listing of each tenant's objects a day.
+
+## The model check
+
+`simulation/src/model/backup.rs` has 7.9 million states with three log objects, and 671,000 with two and the backup's cleanup. Writing it, and reading the
+first version for it, found the first three faults. A cluster test found the last.
+
+| Fault | Effect | Rule |
+|---|---|---|
+| A record was written after one attempt to copy layers, whatever that achieved | If the primary had lost a manifest, the backup's cleanup deleted the only log | The backup's manifests must reach each horizon |
+| A manifest counted as reached once the log had skipped past it | Layers without the log that ends at them | A manifest from before a gap is skipped |
+| A log without a record counted as purged while only log nodes had the record | The log nodes released a new tenant's commits | No log is an orphan while a kept record is missing |
+| A log counted as backed up before its tenant's first record was written | `complete_until` passed commits that no recovery would find | A position counts once the backup's record has the branch |
+
+The first two are among five planted bugs, each of which fails the check within a minute. They were run as switches in one build. The last two lie in the
+rounds, which the model does not have, and neither does it have a second node, a split or a reingest.
