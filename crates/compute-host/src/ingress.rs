@@ -72,7 +72,8 @@ async fn serve_pooled_client(
     };
     ingress::write_value(&mut stream, &rpc::Result::Ok(admission)).await?;
     let (relay, startup) = ingress::accept_relay(&mut stream).await?;
-    match crate::pooling::serve_client(host, guard, branch_name, stream, &startup).await? {
+    let address = relay.client_address.ip();
+    match crate::pooling::serve_client(host, guard, branch_name, stream, address, &startup).await? {
         Some((guard, stream)) => {
             pass_relayed_client(stream, secrets, guard.get_socket_path(), relay, &startup).await
         }

@@ -149,9 +149,16 @@ async fn passwords_addresses_and_promotions_hold_through_the_pool() {
         0
     );
 
+    let client = pooled.connect_client().await;
+    run_command("tenant set shop --allow-address 127.0.0.0/8").await;
+    run_command("compute restart shop main").await;
+    query_rows(&client, "SELECT 1").await;
     run_command("tenant set shop --allow-address 192.0.2.0/24").await;
     assert_eq!(
         get_refusal(&pooled.url).await,
         SqlState::INVALID_AUTHORIZATION_SPECIFICATION
     );
+    query_rows(&client, "SELECT 1").await;
+    run_command("compute restart shop main").await;
+    assert!(client.batch_execute("SELECT 1").await.is_err());
 }

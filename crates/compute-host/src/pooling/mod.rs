@@ -19,6 +19,7 @@ use rpc::{Stream, ingress::CancelQuery};
 use rustix::process::{Resource, Signal, getrlimit};
 use std::{
     collections::HashMap,
+    net::IpAddr,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -176,6 +177,7 @@ pub async fn serve_client(
     guard: ComputeGuard,
     branch_name: String,
     client: Stream,
+    client_address: IpAddr,
     startup: &[u8],
 ) -> anyhow::Result<Option<(ComputeGuard, Stream)>> {
     let Some(login) = Login::from_startup(startup) else {
@@ -230,9 +232,10 @@ pub async fn serve_client(
             return refuse(client, "57P03", format!("cannot start the pool: {error:#}")).await;
         }
     };
+    let registration = pooler.register_address(client_address);
     let relay = clients::relay_client(&host.poolers, pooler, client, startup);
     let result = pooler.ended.run_until_cancelled(relay).await;
-    drop(permit);
+    drop((permit, registration));
     let linger = tokio::time::sleep(LINGER_DURATION);
     pooler.ended.run_until_cancelled(linger).await;
     result.transpose()?;

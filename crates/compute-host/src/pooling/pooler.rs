@@ -20,6 +20,8 @@ use rpc::{
 };
 use rustix::process::Signal;
 use std::{
+    collections::HashMap,
+    net::IpAddr,
     os::fd::AsFd,
     path::PathBuf,
     sync::Arc,
@@ -31,7 +33,7 @@ use tokio::{
     sync::watch,
 };
 use tokio_util::sync::CancellationToken;
-use types::ComputeSpec;
+use types::{ComputeSpec, Term};
 
 const READY_MESSAGE: &str = "process up";
 const WAKE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,10 +50,26 @@ pub struct Pooler {
     /// Of the compute that the last server connection reached.
     spec: Mutex<Arc<ComputeSpec>>,
     roles: Arc<RoleReader>,
+    /// The number of connected clients from each address.
+    client_counts: Mutex<HashMap<IpAddr, usize>>,
+    /// The last run of the compute that allowed all of those addresses.
+    allowing_term: Mutex<Option<Term>>,
     pub backend_count: watch::Sender<usize>,
     /// Disconnects the clients.
     pub ended: CancellationToken,
     _control_groups: ControlGroups,
+}
+
+/// Counts a client until it is dropped.
+pub struct AddressRegistration<'a>(&'a Pooler, IpAddr);
+
+impl Drop for AddressRegistration<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.client_counts.lock();
+        if let Some(count @ 2..) = counts.remove(&self.1) {
+            counts.insert(self.1, count - 1);
+        }
+    }
 }
 
 /// Prefers the operator's choice, then the directories into which `make` installs, then `PATH`.
@@ -113,6 +131,8 @@ impl Pooler {
             inherited_path,
             spec: Mutex::new(spec),
             roles,
+            client_counts: Mutex::default(),
+            allowing_term: Mutex::default(),
             backend_count: watch::Sender::new(0),
             ended: CancellationToken::new(),
             _control_groups: control_groups,
@@ -134,6 +154,22 @@ impl Pooler {
 
     pub fn send_signal(&self, signal: Signal) {
         self.process.send_signal(signal);
+    }
+
+    pub fn register_address(&self, address: IpAddr) -> AddressRegistration<'_> {
+        *self.client_counts.lock().entry(address).or_default() += 1;
+        AddressRegistration(self, address)
+    }
+
+    /// As with a direct session, a client's address stays allowed until the compute's run ends.
+    fn allows_clients(&self, guard: &ComputeGuard) -> bool {
+        let (mut allowing_term, term) = (self.allowing_term.lock(), guard.get_status().term);
+        let is_allowed =
+            |address: &IpAddr| guard.get_compute().check_address(Some(*address)).is_ok();
+        if *allowing_term != Some(term) && self.client_counts.lock().keys().all(is_allowed) {
+            *allowing_term = Some(term);
+        }
+        *allowing_term == Some(term)
     }
 
     pub async fn connect_client(&self) -> std::io::Result<UnixStream> {
@@ -164,7 +200,9 @@ impl Pooler {
             match self.pass_socket(host, &socket).await {
                 Ok(Some(backend)) => break backend,
                 Ok(None) => {
-                    bail!("the branch has moved or is replaced, or the role's login has changed")
+                    bail!(
+                        "the branch has moved or is replaced, or the role's login or the allowed addresses have changed"
+                    )
                 }
                 Err(error) if Instant::now() >= deadline => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,
@@ -186,6 +224,9 @@ impl Pooler {
         let Some(guard) = self.acquire_compute(host).await? else {
             return Ok(None);
         };
+        if !self.allows_clients(&guard) {
+            return Ok(None);
+        }
         guard.record_client();
         let verifier = self
             .roles
