@@ -54,6 +54,10 @@ pub enum Refusal {
         "the history of this branch starts at {start}, because it descends from the copy of a restricted token"
     )]
     HiddenHistory { start: Timestamp },
+    #[error(
+        "the users of branch {replaced:?} could read the past of {promoted:?}, which may not be masked; run `bunting branch reset TENANT {replaced} --from {promoted}`"
+    )]
+    ExposedHistory { promoted: String, replaced: String },
     #[error("branch {branch:?} is protected; run `bunting branch unprotect` first")]
     ProtectedBranch { branch: String },
     #[error("branch {branch:?} {reason}; name the branch to copy with --from")]

@@ -45,6 +45,17 @@ impl BranchRecord {
         Ok(())
     }
 
+    /// Refuses a promotion that would show this branch's own past to the restricted users of `replaced`.
+    pub fn check_history_exposure(&self, replaced: &Self) -> Result<(), Refusal> {
+        if replaced.history_start.is_limited() && !self.history_start.is_limited() {
+            return Err(Refusal::ExposedHistory {
+                promoted: self.name.clone(),
+                replaced: replaced.name.clone(),
+            });
+        }
+        Ok(())
+    }
+
     /// Keeps the users of `replaced`, whose password this branch takes, from the past that was hidden from them.
     pub(crate) fn limit_history(&mut self, replaced: HistoryStart) {
         if self.history_start != replaced {
@@ -97,6 +108,24 @@ impl TenantRecord {
             }),
             _ => Ok(source.history_start),
         }
+    }
+
+    /// Refuses to reset `branch` to a `time` of `source` that is hidden from its users, or from the tokens of `source`.
+    pub fn check_reset_time(
+        &self,
+        branch: &BranchRecord,
+        source: BranchId,
+        time: Timestamp,
+    ) -> Result<(), Refusal> {
+        let token_starts = self.tokens.values().filter_map(|scope| match scope {
+            TokenScope::CopiesOf { source: id, start } if *id == source => Some(start.time),
+            _ => None,
+        });
+        let start = (token_starts.min().unwrap_or_default()).max(branch.history_start.time);
+        if branch.history_start.is_limited() && time < start {
+            return Err(Refusal::HiddenHistory { start });
+        }
+        Ok(())
     }
 
     /// Returns the branch from which `branch` was created, unless another has taken its name since.

@@ -56,6 +56,7 @@ impl From<Refusal> for Error {
             Refusal::ForbiddenBranch { .. }
             | Refusal::ForbiddenSource { .. }
             | Refusal::HiddenHistory { .. }
+            | Refusal::ExposedHistory { .. }
             | Refusal::ProtectedBranch { .. } => ErrorCode::Forbidden,
             Refusal::NoResetSource { .. } | Refusal::UnfinishedUpgrade => ErrorCode::InvalidValue,
             Refusal::RevokedToken => ErrorCode::Unauthorized,

@@ -183,6 +183,9 @@ async fn prepare_exchange(
     let replaced = find_branch(replaced_name, request.expected.replaced_branch)?;
     promoted.check_unprotected()?;
     replaced.check_unprotected()?;
+    if promotion.reset_time.is_none() {
+        promoted.check_history_exposure(replaced)?;
+    }
     futures::try_join!(
         logs::resolve_head(environment, tenant, promoted),
         async {

@@ -1,7 +1,7 @@
 //! Protecting a branch, and resetting one to a copy of its parent.
 
 use crate::{Controller, branches::describe_branch, format_version::require_format, maintenance};
-use catalog::{ClientRequest, OperationId, Preconditions, Protection, Refusal};
+use catalog::{Authority, ClientRequest, OperationId, Preconditions, Protection, Refusal};
 use control_protocol::{
     ClusterView, Storage,
     clock::RequestClock,
@@ -88,6 +88,10 @@ pub async fn reset_branch(
                 "branch {:?} cannot be reset to itself; use `bunting restore` and `bunting branch promote`",
                 branch.name
             )));
+        }
+        // The copy enforces the limit of a token.
+        if let (Target::Time(time), Authority::Tenant) = (reset.target, request.authority) {
+            tenant.check_reset_time(branch, source.id, time)?;
         }
         let fork = ForkRequest {
             operation: copy_operation,

@@ -45,8 +45,10 @@ unsafe extern "C" fn restrict_session(port: *mut Port, status: c_int) {
         if status != STATUS_OK as c_int || crate::privileges::is_operator_socket((*port).sock) {
             return;
         }
-        let name = c"default_transaction_read_only";
-        SetConfigOption(name.as_ptr(), c"on".as_ptr(), PGC_USERSET, PGC_S_OVERRIDE);
+        // These also become the values for RESET, which 15 allows in the middle of a statement.
+        for name in [c"default_transaction_read_only", c"transaction_read_only"] {
+            SetConfigOption(name.as_ptr(), c"on".as_ptr(), PGC_USERSET, PGC_S_OVERRIDE);
+        }
         NEXT_START_HOOK.set(ExecutorStart_hook);
         ExecutorStart_hook = Some(start_executor);
         NEXT_UTILITY_HOOK.set(ProcessUtility_hook);

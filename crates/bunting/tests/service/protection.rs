@@ -87,6 +87,12 @@ async fn protected_branch_stays_and_a_read_only_one_refuses_every_write() {
             );
         }
     }
+    // On 15, a reset of the setting skips its check. A sequence keeps the change of an aborted transaction.
+    let client = report.connect_client().await;
+    let write = "SELECT set_config('transaction_read_only', NULL, true), setval('users_id_seq', 1)";
+    assert!(client.batch_execute(write).await.is_err());
+    let last_value = query_text(&client, "SELECT last_value::text FROM users_id_seq").await;
+    assert_ne!(last_value, "1");
     let undo = format!("undo shop --branch report --since {since} --until now");
     cluster.run_command(&split_words(&undo)).await;
     let failure = cluster
@@ -221,6 +227,23 @@ async fn copies_of_a_masked_branch_reach_no_earlier_state() {
     assert_eq!(read_emails(&preview).await, "mask");
     run_command("branch reset shop preview").await;
     check_past_is_hidden().await;
+
+    // The tenant's own commands must not give the preview's users an earlier state either.
+    let failure = cluster
+        .expect_failure(&["branch", "reset", "shop", "preview", "--at", &before])
+        .await;
+    assert!(failure.get_message().contains("restricted"), "{failure:?}");
+    let fresh = cluster.create_branch(&main, "fresh").await;
+    run_sql(&fresh, "UPDATE users SET email = 'mask'").await;
+    let failure = cluster
+        .expect_failure(&split_words("branch promote shop fresh --replace preview"))
+        .await;
+    assert!(
+        failure.get_message().contains("--from fresh"),
+        "{failure:?}"
+    );
+    run_command("branch reset shop preview --from fresh").await;
+    assert_eq!(read_emails(&preview).await, "mask");
 
     // The name now has data that is not masked.
     run_command("branch reset shop masked").await;
