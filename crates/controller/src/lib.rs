@@ -45,6 +45,7 @@ mod scrub;
 mod service_sessions;
 mod shared_state;
 mod shedding;
+mod stale_statistics;
 mod stored_window;
 mod templates;
 mod tenant_deletion;

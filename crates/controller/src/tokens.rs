@@ -1,9 +1,13 @@
 //! The API tokens that reach one tenant.
 
-use crate::{Controller, changes::QUERY_TIMEOUT, format_version::require_format};
-use catalog::{ClientRequest, HistoryStart, Refusal, TenantRecord, TokenHash, TokenScope};
+use crate::{Controller, changes::QUERY_TIMEOUT, format_version::require_format, stale_statistics};
+use catalog::{
+    BranchRecord, ClientRequest, HistoryStart, Protection, Refusal, TenantRecord, TokenHash,
+    TokenScope,
+};
 use control_protocol::{
     Storage,
+    clock::RequestClock,
     error::{Error, Result},
     fork, logs,
     records::{READ_TIMEOUT, RECORD_AGE_MAX},
@@ -31,30 +35,51 @@ pub async fn find_restricted_scope(
     after: Option<&str>,
 ) -> Result<TokenScope> {
     require_format(controller, FormatVersion::V3, "a token with --from")?;
-    let clock = controller.start_clock_for(after.as_slice()).await?;
-    let tenant = controller.get_current_tenant(name).await?;
-    let source = tenant.find_live_branch(source_name)?;
-    let start = match after {
-        Some(text) => {
-            let time = api::time::parse_time(text, clock.received_at)?;
-            if time <= clock.received_at {
-                controller.wait_for_host_clocks(time).await;
-            }
-            let (_, cut) = fork::find_instant(controller, &tenant, source, time, clock).await?;
-            HistoryStart { time, lsn: cut.lsn }
+    let mut may_delete_statistics = after.is_none();
+    loop {
+        let clock = controller.start_clock_for(after.as_slice()).await?;
+        let tenant = controller.get_current_tenant(name).await?;
+        let source = tenant.find_live_branch(source_name)?;
+        let start = find_history_start(controller, &tenant, source, after, clock).await?;
+        let (id, is_writable) = (source.id, source.protection != Protection::ReadOnly);
+        let tables = stale_statistics::find_tables(controller, &tenant, id, start.lsn).await?;
+        let Some(table) = tables.first() else {
+            return Ok(TokenScope::CopiesOf { source: id, start });
+        };
+        if !std::mem::take(&mut may_delete_statistics) || !is_writable {
+            return Err(Error::new_invalid_value(format!(
+                "the statistics of the empty table {} in database {:?} hold its former values; to delete them, repeat the command without --after, while {source_name:?} is not read-only",
+                table.name, table.database
+            )));
         }
-        None => {
-            let head = logs::resolve_head(controller, &tenant, source)
-                .await?
-                .position;
-            let time = head.max_commit_time.max(clock.received_at);
-            let cut = fork::find_cut(controller, &tenant, source, time, head.lsn, QUERY_TIMEOUT);
-            let lsn = cut.await?.lsn;
-            HistoryStart { time, lsn }
+        for table in tables {
+            stale_statistics::delete_statistics(controller, &tenant, id, table.database).await?;
         }
+    }
+}
+
+async fn find_history_start(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    source: &BranchRecord,
+    after: Option<&str>,
+    clock: RequestClock,
+) -> Result<HistoryStart> {
+    let Some(text) = after else {
+        let head = logs::resolve_head(controller, tenant, source)
+            .await?
+            .position;
+        let time = head.max_commit_time.max(clock.received_at);
+        let cut = fork::find_cut(controller, tenant, source, time, head.lsn, QUERY_TIMEOUT);
+        let lsn = cut.await?.lsn;
+        return Ok(HistoryStart { time, lsn });
     };
-    let source = source.id;
-    Ok(TokenScope::CopiesOf { source, start })
+    let time = api::time::parse_time(text, clock.received_at)?;
+    if time <= clock.received_at {
+        controller.wait_for_host_clocks(time).await;
+    }
+    let (_, cut) = fork::find_instant(controller, tenant, source, time, clock).await?;
+    Ok(HistoryStart { time, lsn: cut.lsn })
 }
 
 /// The secret is derived from `request.operation`, so a repeated request returns the same token.

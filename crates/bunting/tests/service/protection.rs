@@ -170,11 +170,28 @@ async fn copies_of_a_masked_branch_reach_no_earlier_state() {
     let run_command = async |command: &str| cluster.run_command(&split_words(command)).await;
     let main = cluster.create_tenant("shop").await;
     run_sql(&main, SETUP).await;
+    let create_audit = "CREATE TABLE audit AS SELECT n / 5 AS id, email FROM users, generate_series(1, 9) n;
+        CREATE INDEX ON audit (upper(email)); CREATE STATISTICS pairs ON id, email FROM audit; ANALYZE audit";
+    run_sql(&main, create_audit).await;
     let masked = cluster.create_branch(&main, "masked").await;
     let before = get_current_time().to_string();
     run_sql(&masked, "UPDATE users SET email = 'mask'").await;
     let history = run_command("history shop --branch masked --all-commits").await;
     let masking_lsn = history["events"][0]["lsn"].clone();
+    run_sql(&masked, "TRUNCATE audit; ANALYZE").await;
+    let count_samples = async |branch: &Branch| {
+        let sql = "SELECT count(*)::text FROM (
+            SELECT most_common_vals::text FROM pg_stats UNION ALL SELECT most_common_vals::text FROM pg_stats_ext
+        ) samples WHERE most_common_vals ~* '[{,]real}'";
+        query_text(&branch.connect_client().await, sql).await
+    };
+    assert_eq!(count_samples(&masked).await, "3");
+    let command = "tenant create-token shop --scope branches --from masked --after now";
+    let failure = cluster.expect_failure(&split_words(command)).await;
+    assert!(
+        failure.get_message().contains("public.audit"),
+        "{failure:?}"
+    );
     let response = run_command("tenant create-token shop --scope branches --from masked").await;
     let token = TokenClient::from_response(&cluster, &response);
     let body = json!({"name": "preview", "from": "masked"});
@@ -182,6 +199,7 @@ async fn copies_of_a_masked_branch_reach_no_earlier_state() {
 
     let check_past_is_hidden = async || {
         assert_eq!(read_emails(&preview).await, "mask");
+        assert_eq!(count_samples(&preview).await, "0");
         for (status, path, body) in [
             (403, "branches", json!({"name": "other"})),
             (403, "restores", json!({"at": "now"})),

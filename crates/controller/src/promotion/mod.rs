@@ -8,6 +8,8 @@ pub mod resets;
 mod sequence;
 mod server;
 
+pub(crate) use {encoding::decode_name, server::Server};
+
 use crate::{Controller, maintenance};
 use api::ErrorCode;
 use catalog::TenantRecord;

@@ -64,7 +64,7 @@ impl Server {
         Ok(())
     }
 
-    async fn open_session(&self, database: &Database) -> Result<Session> {
+    pub async fn open_session(&self, database: &Database) -> Result<Session> {
         let open = |is_closed: bool| {
             open_session(
                 &self.service,
