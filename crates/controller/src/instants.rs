@@ -46,6 +46,7 @@ pub async fn renew_instant(
             tenant.get_key(branch) == grant.key
                 && tenant.derive_password(branch) == grant.password
                 && tenant.reingest_count == grant.reingest_count
+                && (tenant.settings.allowed_addresses).covers_list(&grant.allowed_addresses)
         })
     };
     let read = async {
@@ -125,6 +126,7 @@ impl Controller {
             branch_name: branch.name.clone(),
             password: spec.owner_password.clone(),
             reingest_count: tenant.reingest_count,
+            allowed_addresses: allowed.clone(),
             lsn: cut.lsn,
             time: request.time,
             duration: self.get_grant_duration(tenant, request.time),

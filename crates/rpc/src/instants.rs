@@ -38,6 +38,9 @@ pub struct InstantGrant {
     /// That of the tenant. A reingest ends the grant, because the compute may have cached wrong pages.
     #[serde(default)]
     pub reingest_count: u32,
+    /// Those of the tenant. The removal of one ends the grant, as a rotation does.
+    #[serde(default)]
+    pub allowed_addresses: types::AllowedAddresses,
     pub lsn: Lsn,
     pub time: Timestamp,
     /// Until `time` leaves the retention window.

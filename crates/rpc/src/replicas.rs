@@ -36,7 +36,12 @@ pub struct ReplicaGrant {
 impl ReplicaGrant {
     /// Whether a replica that started under one of the grants may serve under the other.
     pub fn has_same_replicas(&self, other: &Self) -> bool {
-        self.spec.branch.log.key == other.spec.branch.log.key
+        let mut specs = [&self.spec, &other.spec];
+        specs.sort_by_key(|spec| spec.branch.catalog_version);
+        let [earlier, later] = specs.map(|spec| &spec.settings.allowed_addresses);
+        // No restart of a compute would end the sessions from a removed address.
+        later.covers_list(earlier)
+            && self.spec.branch.log.key == other.spec.branch.log.key
             && self.spec.owner_password == other.spec.owner_password
             && (&self.branch_name, self.reingest_count)
                 == (&other.branch_name, other.reingest_count)

@@ -54,6 +54,12 @@ impl AllowedAddresses {
         self.0.iter().map(IpNet::to_string).collect()
     }
 
+    /// Returns whether each network of `earlier` lies within one of this list.
+    pub fn covers_list(&self, earlier: &Self) -> bool {
+        let is_covered = |old: &IpNet| self.0.iter().any(|network| network.contains(old));
+        self.is_unrestricted() || !earlier.is_unrestricted() && earlier.0.iter().all(is_covered)
+    }
+
     /// `None` stands for a node of the cluster, which is always allowed.
     pub fn check_address(&self, client: Option<IpAddr>) -> Result<(), ForbiddenAddress> {
         let is_listed = |address| self.0.iter().any(|network| network.contains(&address));

@@ -1,7 +1,7 @@
 //! A tenant's allowed addresses. Each client binds its own loopback address.
 
 use serde_json::Value;
-use test_cluster::{TestCluster, query_rows};
+use test_cluster::{TestCluster, connect_client, query_rows, wait_until};
 use tokio::net::TcpSocket;
 use tokio_postgres::{Config, NoTls, error::SqlState};
 
@@ -70,4 +70,29 @@ async fn other_addresses_reach_no_route_and_wake_no_compute() {
     token
         .expect_status(200, "GET", "branches", Value::Null)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_of_an_address_ends_the_sessions_that_no_restart_reaches() {
+    let cluster = TestCluster::start().await;
+    cluster.create_tenant("shop").await;
+    allow_addresses(&cluster, "127.0.0.1").await;
+    let mut sessions = Vec::new();
+    for option in ["--at=now", "--replica"] {
+        let command = ["branch", "url", "shop", "main", option];
+        let output = cluster.run_command(&command).await;
+        sessions.push(connect_client(output["url"].as_str().unwrap()).await);
+    }
+    allow_addresses(&cluster, "127.0.0.0/16").await;
+    for session in &sessions {
+        // An instant's grant is renewed meanwhile.
+        query_rows(session, "SELECT pg_sleep(1)").await;
+    }
+    allow_addresses(&cluster, OFFICE).await;
+    for session in &sessions {
+        wait_until("the session ends", async || {
+            session.batch_execute("SELECT 1").await.is_err()
+        })
+        .await;
+    }
 }

@@ -199,6 +199,7 @@ impl InstantCompute {
         let grant = &self.state.lock().grant;
         (grant.key, grant.lsn, &grant.branch_name) == (other.key, other.lsn, &other.branch_name)
             && (&grant.password, grant.reingest_count) == (&other.password, other.reingest_count)
+            && grant.allowed_addresses == other.allowed_addresses
     }
 
     fn has_tenant_of(&self, grant: &InstantGrant) -> bool {
