@@ -16,6 +16,9 @@ A proxy reaches a running compute, and starts one during a controller outage, fr
 The first design only marked the log. That has a hole: a host whose disk has a newer password verifier may start from an old spec, and would have used that spec's list.
 So the list is stored with the verifier. The test kills the controller and restarts the host, with the old list in the proxy's cache.
 
+"Until `compute restart`" was at first true only for direct sessions: pooled clients, replicas and instants all outlive a restart. A pool now checks its clients' addresses
+in each new run of the compute, and ends as a whole, because PgBouncer may already hold a statement of that client. Replicas and instants end when the list loses a network, but not when it gains one.
+
 Undo, diff and row history return rows through the API, so the list also applies to the tenant's tokens. It covers all of their calls, so that a later operation cannot be forgotten.
 
 ## Read-only branches
@@ -34,6 +37,10 @@ A change revokes the writer, so an open transaction cannot commit afterwards, an
 Restricting the token was the obvious design, and is not enough: a preview's URL opens a session at any instant with no token at all.
 So the limit is a field of the branch, which copies inherit. A reset by the tenant would have removed it while the preview's users kept their
 password, so it follows the password. The token names its source by ID, because a nightly reset puts unmasked rows under the same name.
+
+Three leaks remained after that. The tenant's `reset --at` could choose an instant before the masking, and a branch that was promoted over a preview brought its own unmasked past. Both are refused.
+`ANALYZE` leaves the statistics of an empty table as they were, so `pg_stats` showed the values of a truncated one. A refusal alone would leave the owner on 15 no remedy but to
+recreate the table, so the token's creation deletes those statistics.
 
 ## Reset
 
