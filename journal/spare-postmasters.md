@@ -51,12 +51,16 @@ A spare is keyed by all inputs of its settings, in one structure from which its 
 | A new copy prefetches the first blocks of its 32 largest relations | 7 serial misses, at about 30 ms each with an empty page node | Not counted again | The host's trace of misses |
 | A session at an instant prefetches its catalogs | | | Not measured apart |
 
-[The dense benchmark](../docs/performance/dense.md#restores-reads-undo-and-promotion) has the sum.
+[The dense benchmark](../docs/performance/dense.md#restores-reads-undo-and-promotion) has the sum: a restore's median fell from 159 and 121 ms to 86 and 100, all of it in the connection and the query.
+
+**Wrong guesses.** The request still takes 70 ms, so the command's second read was not what it waited for. A session at an instant did not get measurably faster, and
+I have not found why; its command alone takes about 50 ms. The earlier load of a promoted copy's working set showed no gain either: at 15,000 commits a second and 6 GB, both versions
+reach the full rate within 2 s.
 
 ## Roofline
 
 With the store's default profile, the fastest of three audit uploads takes about 13 ms and the catalog write 25. The command's own start and its first request take about 10, a login
-8, and a first query 5 without misses. That is about 60 ms, and an instant of the last seconds adds an upload of the log beside the audit record.
+8, and a first query 5 without misses. That is about 60 ms by estimate, and an instant of the last seconds adds an upload of the log beside the audit record.
 
 | Further step | Why not |
 |---|---|
