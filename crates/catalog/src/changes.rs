@@ -341,7 +341,7 @@ impl TenantRecord {
         slots: Option<Vec<(String, u32, String)>>,
     ) -> Result<(), Refusal> {
         let event_id = operation.0 | 1;
-        self.get_branch_mut(id)?.lost_slots = types::LostSlots { event_id, slots };
+        self.get_branch_mut(id)?.lost_slots = types::LostSlots::new(event_id, slots);
         Ok(())
     }
 

@@ -21,6 +21,7 @@ const FORMAT: Format = Format {
 };
 const PREFIX: &str = "catalog-versions/";
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+const NAME_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const CONCURRENT_WRITES_MAX: usize = 16;
 
 /// By tenant name, the versions that this process has written and not copied yet.
@@ -75,6 +76,19 @@ impl Catalog {
         // In this order, because a copy follows its record.
         let names = list_names(PREFIX).await?;
         Ok(&names - &list_names(crate::stored::TENANT_PREFIX).await?)
+    }
+
+    /// Fails if `name` is among the lost tenants. The backup would take a new tenant of that name for
+    /// the successor of a purged one, and drop the only record of the lost one.
+    pub async fn check_record_not_lost(&self, name: &str) -> Result<(), Error> {
+        let objects = self.objects.with_timeout(crate::store::STORE_TIMEOUT);
+        let key = crate::stored::get_tenant_key(name);
+        let version = tokio::time::timeout(NAME_CHECK_TIMEOUT, self.read_newest_version(name));
+        if matches!(version.await, Ok(Some(_))) && objects.get_object(&key).await?.is_none() {
+            let reason = "it is missing, although a tenant has this name; put it back from the backup or from the bucket's versions, or choose another name";
+            return Err(Error::new_corrupt_record(&key, reason));
+        }
+        Ok(())
     }
 
     /// Replaces a damaged or missing record with `copy`, which the caller knows to have every change

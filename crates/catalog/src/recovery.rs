@@ -221,6 +221,7 @@ impl TenantRecord {
             lost_slots: types::LostSlots {
                 event_id: recovery.epoch,
                 slots: None,
+                continued: Some(Box::new((branch.id, branch.lost_slots.clone()))),
             },
             ..branch.clone()
         };

@@ -75,12 +75,13 @@ pub async fn create_tenant(
         compute_host: topology.choose_compute_host(branch_id)?.record.node.clone(),
     })?;
     // No earlier instant will ever be restorable.
-    control_protocol::log_clocks::confirm_request_time(
+    let confirm_time = control_protocol::log_clocks::confirm_request_time(
         controller,
         record.get_branch(branch_id)?,
         clock,
-    )
-    .await?;
+    );
+    let check_name = async { Ok(controller.catalog.check_record_not_lost(name).await?) };
+    tokio::try_join!(confirm_time, check_name)?;
     match controller.catalog.create_tenant(record.clone()).await {
         Err(catalog::Error::Refused(Refusal::Outdated)) => {
             let deleted = controller.catalog.read_unfinished_deletion(name).await?;

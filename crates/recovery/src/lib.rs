@@ -42,6 +42,10 @@ pub enum Refusal {
         "the primary still runs: {0}. Nothing is changed. If its bucket is lost, stop its controllers and backup nodes, and repeat the command"
     )]
     RunningPrimary(String),
+    #[error(
+        "{name} at {address} runs with another cluster secret. Nothing is changed. Use the cluster's current secret, or stop that process if it belongs to another cluster"
+    )]
+    OtherSecret { name: String, address: String },
     #[error("{0}")]
     Damaged(String),
 }
@@ -108,8 +112,16 @@ impl Plan {
                 _ => Ok(()),
             }
         };
-        let (log_nodes, ()) = tokio::try_join!(
-            LogNodes::find_survivors(client, &backup, &records),
+        let check_secret = async {
+            match state.as_ref().and_then(|state| state.report.as_ref()) {
+                // The records are those of the recovered cluster, which has another epoch.
+                Some(_) => Ok(()),
+                None => log_nodes::check_secret(&client, &records).await,
+            }
+        };
+        let (log_nodes, (), ()) = tokio::try_join!(
+            LogNodes::find_survivors(client.clone(), &backup, &records),
+            check_secret,
             check_backup
         )?;
         Ok(Self {

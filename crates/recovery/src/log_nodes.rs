@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use node::{NodeRecord, NodeStatus, Ping, Role};
 use rpc::recovery::{FreezeLogs, ListKeptRecords, ReadKeptRecord};
 use std::{collections::BTreeMap, time::Duration};
+use types::NodeAddress;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -20,6 +21,18 @@ pub struct LogNodes {
     pub reachable: BTreeMap<String, String>,
     /// The names of the others, and of those that have lost their disk.
     pub unreachable: Vec<String>,
+}
+
+/// The bucket also accepts each secret from before a rotation, with which running log nodes would count as lost.
+pub async fn check_secret(client: &rpc::Client, records: &[NodeRecord]) -> anyhow::Result<()> {
+    let log_nodes = records.iter().filter(|it| it.role == Role::LogNode);
+    let checks = log_nodes.map(async |record| {
+        let NodeAddress { name, address } = record.node.clone();
+        let has_other_secret = client.has_other_credentials(&address).await;
+        anyhow::ensure!(!has_other_secret, Refusal::OtherSecret { name, address });
+        Ok(())
+    });
+    join_all(checks).await.into_iter().collect()
 }
 
 impl LogNodes {

@@ -124,6 +124,12 @@ impl Client {
         zones.get(address).copied().unwrap_or(PeerZone::Other)
     }
 
+    /// Returns whether a process answers at `address`, and proves other credentials than this client's.
+    pub async fn has_other_credentials(&self, address: &str) -> bool {
+        let connection = (self.inner.connector).connect_stream(address, ConnectionKind::Calls);
+        (connection.await).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+    }
+
     /// Sends `request` once and waits up to 10 s. Dropping the future is safe.
     pub async fn send_request<R: Request>(
         &self,

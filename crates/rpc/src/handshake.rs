@@ -156,7 +156,9 @@ async fn exchange_proofs(
     let is_proven =
         |secret| compute_proof(secret, peer_role, &peer_nonce, &own_nonce) == peer_proof;
     if !credentials.secrets.iter().any(is_proven) {
-        return Err(io::Error::other(
+        // A TLS certificate of another secret gives the same kind.
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
             "the peer has a different cluster secret, or a recovery from a backup separates it from this node",
         ));
     }

@@ -135,6 +135,11 @@ impl SlotTable {
 
     /// Turns the table at the end of the log into that with which a writer of `branch` starts.
     pub fn select_branch(&mut self, branch: BranchId, lost: &LostSlots) {
+        if let Some((previous_branch, previous_lost)) = lost.continued.as_deref()
+            && self.event_id != lost.event_id
+        {
+            self.select_branch(*previous_branch, previous_lost);
+        }
         let is_inherited = self.branch.replace(branch) != Some(branch);
         let is_new_event = std::mem::replace(&mut self.event_id, lost.event_id) != lost.event_id;
         if is_new_event && lost.event_id != 0 && lost.slots.is_none() {
@@ -205,7 +210,7 @@ mod tests {
             (1, 3, list_slot("b"), [Some(true), Some(false)]),
             (1, 3, list_slot("a"), [Some(false), None]),
         ] {
-            let (mut table, lost) = (table.clone(), LostSlots { event_id, slots });
+            let (mut table, lost) = (table.clone(), LostSlots::new(event_id, slots));
             table.select_branch(BranchId(branch), &lost);
             let states = ["a", "b"].map(|name| table.slots.get(name).map(Slot::is_valid));
             assert_eq!(states, expected);

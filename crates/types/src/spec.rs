@@ -135,6 +135,19 @@ pub struct LostSlots {
     pub event_id: u64,
     /// Each slot's name, database and plugin. `None` stands for all that the branch has or inherits.
     pub slots: Option<Vec<(String, u32, String)>>,
+    /// For a recovery: the branch that is continued, and its own event, which its log may not show yet.
+    #[serde(default)]
+    pub continued: Option<Box<(crate::BranchId, LostSlots)>>,
+}
+
+impl LostSlots {
+    pub fn new(event_id: u64, slots: Option<Vec<(String, u32, String)>>) -> Self {
+        Self {
+            event_id,
+            slots,
+            continued: None,
+        }
+    }
 }
 
 /// A secret that `Debug` does not print.

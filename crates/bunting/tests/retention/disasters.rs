@@ -210,6 +210,16 @@ async fn emptied_bucket_loses_no_commit_and_no_catalog_change_that_the_backup_la
     cluster.kill_node("log-2");
     cluster.wipe_node("log-2");
 
+    // A rotation leaves the claim of the earlier secret.
+    let earlier_secret = "the cluster secret before a rotation";
+    let store = cluster.open_local_cluster().get_backup_store_options();
+    let objects = object_client::ObjectClient::new(&store).unwrap();
+    let claim = node::StoreClaim::from_secrets(earlier_secret, None);
+    claim.write_claim(&objects).await.unwrap();
+    let result = run_recovery(&cluster, &store, earlier_secret).await;
+    let message = result.unwrap_err();
+    assert!(message.contains("runs with another cluster"), "{message}");
+
     let report = cluster.run_command(&["recover", "--confirm"]).await;
     assert_eq!(report["incomplete_branch_count"], 0, "{report}");
     assert_eq!(report["unreachable_log_nodes"][0], "log-2", "{report}");
@@ -316,4 +326,58 @@ async fn named_bucket_is_recovered_only_without_controllers_and_then_no_writer_c
     assert_eq!(report["incomplete_branch_count"], 0, "{report}");
     cluster.start_all_nodes().await;
     assert_eq!(read_rows(&main).await, "first,last");
+}
+
+#[tokio::test]
+async fn recovery_invalidates_exactly_the_slots_that_each_branch_had() {
+    let (cluster, main) = start_cluster().await;
+    let setting = ["tenant", "set", "shop", "--logical-replication", "true"];
+    cluster.run_command(&setting).await;
+    let restart = ["compute", "restart", "shop", "main"];
+    cluster.run_command(&restart).await;
+    let create_slot = async |branch: &Branch, name: &str| {
+        let sql = format!("SELECT pg_create_logical_replication_slot('{name}', 'test_decoding')");
+        let client = branch.wait_for_connection().await;
+        client.batch_execute(&sql).await.unwrap();
+    };
+    create_slot(&main, "feed").await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    let preview = cluster.create_branch(&main, "preview").await;
+    create_slot(&preview, "preview_feed").await;
+    let reset = ["branch", "reset", "shop", "preview"];
+    cluster.run_command(&reset).await;
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+
+    let sql = "SELECT coalesce(string_agg(slot_name || ' ' || wal_status, ','), '') FROM pg_replication_slots";
+    for (branch, expected) in [
+        (&preview, "preview_feed lost"),
+        (&main, "feed lost"),
+        (&copy, ""),
+    ] {
+        let client = branch.wait_for_connection().await;
+        assert_eq!(query_text(&client, sql).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn name_of_a_tenant_whose_record_is_missing_is_not_given_to_a_new_one() {
+    let cluster = TestCluster::start().await;
+    let main = create_tenant(&cluster, "shop").await;
+    insert_row(&main, "first").await;
+    let objects = cluster.open_local_cluster().get_object_store_options();
+    let objects = object_client::ObjectClient::new(&objects).unwrap();
+    let read_object = async |key| objects.get_object(key).await.unwrap();
+    let has_version = async || read_object("catalog-versions/shop").await.is_some();
+    wait_until("the record's version is copied", has_version).await;
+    let key = "catalog/tenants/shop";
+    let record = read_object(key).await.unwrap();
+    objects.delete_object(key).await.unwrap();
+
+    let refusal = cluster.expect_failure(&["tenant", "create", "shop"]).await;
+    assert!(refusal.get_message().contains("is missing"), "{refusal:?}");
+    objects.put_object(key, record.bytes).await.unwrap();
+    assert_eq!(read_rows(&main).await, "first");
 }
