@@ -73,7 +73,7 @@ impl<'a> Applier<'a> {
         let (source, lsn) = (import.source.connect()?, progress.applied_lsn);
         claim_slot(import, &source, &progress.plan, lsn)?;
         // A cut-over may have been killed while it had stopped them.
-        crate::write_guard::resume_writes(import, &source)?;
+        crate::write_guard::acquire_guard(import, &source, &progress.target)?;
         progress.target.execute_sql(APPLIER_SETTINGS)?;
         let tables = progress.plan.iter_followed_tables().map(|table| {
             let key_indexes = table.iter_key().map(|(index, _)| index).collect();

@@ -27,9 +27,9 @@ const SEQUENCES_PER_STATEMENT: usize = 500;
 const LIST_SEQUENCES: &str = "SELECT oid::regclass FROM pg_class c WHERE relkind = 'S' AND relpersistence <> 't'
   AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))";
 
-/// The import has created each view after those that it reads.
+/// In the target, the import has created each view after those that it reads.
 const LIST_MATERIALIZED_VIEWS: &str =
-    "SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid";
+    "SELECT oid::regclass, relispopulated FROM pg_class WHERE relkind = 'm' ORDER BY oid";
 
 /// They would stay read-only.
 const END_OTHER_SESSIONS: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
@@ -85,8 +85,14 @@ fn prepare_switch(import: &Import, target: &Target, applier: &mut Applier) -> Re
     (import.report_progress)("Comparing both sides");
     let row_count = compare_tables(import, target, applier)?;
     let connection = target.endpoint.connect()?;
+    let source_views = applier.source.execute_sql(LIST_MATERIALIZED_VIEWS)?;
     applier.apply_during(move || {
-        let views = connection.query_column(LIST_MATERIALIZED_VIEWS)?;
+        let mut views = connection.execute_sql(LIST_MATERIALIZED_VIEWS)?;
+        // The source may have populated a view since the copy.
+        views.retain(|view| {
+            let mut versions = source_views.iter().chain([view]);
+            versions.any(|it| it[0] == view[0] && it[1] == "t")
+        });
         // Their queries need the database's settings.
         connection.execute_sql(
             "RESET ALL; SET default_transaction_read_only = off; SET statement_timeout = 0",
@@ -96,7 +102,7 @@ fn prepare_switch(import: &Import, target: &Target, applier: &mut Applier) -> Re
                 .execute_sql(&format!("REFRESH MATERIALIZED VIEW {view}"))
                 .map(drop)
         };
-        views.iter().try_for_each(refresh)
+        views.iter().map(|view| &view[0]).try_for_each(refresh)
     })?;
     write_guard::create_triggers(import, &applier.source, &applier.progress.plan.tables)?;
     for _ in 0..CATCH_UP_ROUNDS_MAX {
@@ -132,13 +138,9 @@ fn switch_writes(import: &Import, applier: &mut Applier) -> Result<Duration> {
         import.check_cancellation()
     };
     if let Err(error) = drain() {
-        let resumption = import.source.connect().and_then(|source| {
-            // Another process may have taken over, and completed the cut-over.
-            ensure!(source.query_flag(&format!(
-                "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = '{}')",
-                import.name
-            ))?);
-            write_guard::resume_writes(import, &source)
+        // A process that takes over ends this session of the source before it stops the writes.
+        let resumption = write_guard::resume_writes(import, &applier.source).or_else(|_| {
+            write_guard::acquire_guard(import, &import.source.connect()?, &applier.progress.target)
         });
         return Err(error.context(match resumption {
             Ok(()) => "nothing was switched, and the source admits writes again",

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use types::{Lsn, is_earlier_id};
 
 /// The keys of advisory locks: that of the process which applies, and one that only a cut-over holds too.
-const LOCK_KEY: u32 = 0x4255_4e54;
+pub const LOCK_KEY: u32 = 0x4255_4e54;
 const CUT_OVER_KEY: u32 = LOCK_KEY + 1;
 const FIND_TABLE: &str = "SELECT to_regclass('bunting_import.progress') IS NOT NULL";
 
@@ -75,7 +75,7 @@ pub struct Plan {
     /// Forced row security would apply to the changes, so it is off until the cut-over.
     pub forced_policy_tables: Vec<String>,
     pub schema_lines: Vec<String>,
-    /// Large objects and extensions' configuration tables may stay as they were in the snapshot.
+    /// The source had large objects at the start, and the user has accepted that they are copied once.
     pub accepts_differences: bool,
 }
 

@@ -21,6 +21,9 @@ pub const READ_IDENTITY: &str =
 
 const LIST_UNSTREAMED_DATA: &str =
     "SELECT 'large objects' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)";
+/// Their workers fire no trigger on statements, so the write guard cannot stop them.
+const LIST_ENABLED_SUBSCRIPTIONS: &str = "SELECT subname FROM pg_subscription
+  WHERE subenabled AND subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())";
 const LIST_CONFIGURATION_TABLES: &str =
     "SELECT id::regclass FROM pg_extension, unnest(extconfig) id ORDER BY 1";
 
@@ -156,7 +159,14 @@ fn check_same_schema(import: &Import, expected: &[String]) -> Result<()> {
 pub fn check_unstreamed_changes(import: &Import, source: &Connection, plan: &Plan) -> Result<()> {
     ensure!(
         plan.accepts_differences || source.query_column(LIST_UNSTREAMED_DATA)?.is_empty(),
-        "the source has got large objects, which no stream has"
+        "the source has large objects that the initial copy lacks, and no stream has them. \
+         Remove them, or run the import with --abandon and begin again"
+    );
+    let subscriptions = source.query_column(LIST_ENABLED_SUBSCRIPTIONS)?;
+    ensure!(
+        subscriptions.is_empty(),
+        "the source's subscriptions {} would write after the cut-over; run ALTER SUBSCRIPTION ... DISABLE, and repeat it",
+        format_items(&subscriptions)
     );
     check_same_schema(import, &plan.schema_lines)
 }
@@ -168,6 +178,7 @@ pub struct Preparation {
     tables: Vec<Table>,
     schema_lines: Vec<String>,
     start_lsn: Lsn,
+    has_large_objects: bool,
 }
 
 impl Preparation {
@@ -189,6 +200,7 @@ impl Preparation {
              run the import with --abandon to remove it"
         );
         Ok(Self {
+            has_large_objects: !source.query_column(LIST_UNSTREAMED_DATA)?.is_empty(),
             source,
             tables: Vec::new(),
             schema_lines: Vec::new(),
@@ -257,7 +269,7 @@ impl Preparation {
             forced_policy_tables: connection
                 .query_column("SELECT oid::regclass FROM pg_class WHERE relforcerowsecurity")?,
             schema_lines: self.schema_lines.clone(),
-            accepts_differences,
+            accepts_differences: accepts_differences && self.has_large_objects,
         };
         create_progress(&connection, &plan, self.start_lsn)
     }
@@ -325,8 +337,9 @@ pub fn remove_slot(import: &Import, source: &Connection) -> Result<()> {
             result => drop(result?),
         }
     }
+    let exemption = write_guard::format_exemption(import);
     source
-        .execute_sql(&format!("DROP PUBLICATION IF EXISTS {name}"))
+        .execute_sql(&format!("{exemption} DROP PUBLICATION IF EXISTS {name}"))
         .map(drop)
 }
 

@@ -6,6 +6,7 @@
 use crate::{
     Import,
     connection::{Connection, has_sqlstate},
+    progress::LOCK_KEY,
     source::format_items,
     tables::Table,
 };
@@ -32,10 +33,16 @@ pub fn run_without_blocking(import: &Import, source: &Connection, sql: &str) -> 
     })
 }
 
+/// Returns a statement that lets its transaction write after the stop. The import's own DDL needs that,
+/// because it can fire an event trigger that writes to a table.
+pub fn format_exemption(import: &Import) -> String {
+    format!("SET LOCAL {}.is_exempt = on;", import.name)
+}
+
 fn define_function(import: &Import, source: &Connection, statement: &str) -> Result<()> {
-    let name = &import.name;
+    let (name, exemption) = (&import.name, format_exemption(import));
     source.execute_sql(&format!(
-        "CREATE SCHEMA IF NOT EXISTS {name};
+        "{exemption} CREATE SCHEMA IF NOT EXISTS {name};
          CREATE OR REPLACE FUNCTION {name}.check_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {statement}; END$$"
     ))?;
     Ok(())
@@ -53,6 +60,25 @@ pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
         create_function(import, source)?;
     }
     Ok(())
+}
+
+/// Makes `source` the only session that stops or resumes the writes, and resumes them. Fails if `target`
+/// has lost the progress row's lock, since its next holder may have cut over.
+pub fn acquire_guard(import: &Import, source: &Connection, target: &Connection) -> Result<()> {
+    let key = format!("{LOCK_KEY}, hashtext('{}') & {}", import.name, i32::MAX);
+    import.poll_until(|| {
+        let is_locked = source.query_flag(&format!("SELECT pg_try_advisory_lock({key})"))?;
+        // Unlike a query, this also succeeds in a failed transaction.
+        target.execute_sql("ROLLBACK")?;
+        if !is_locked {
+            source.execute_sql(&format!(
+                "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE (locktype, classid::int8, objid::int8) = ('advisory', {key})
+                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
+            ))?;
+        }
+        Ok(is_locked.then_some(()))
+    })?;
+    resume_writes(import, source)
 }
 
 fn list_guarded_tables(import: &Import, source: &Connection) -> Result<Vec<String>> {
@@ -89,7 +115,11 @@ pub fn remove_triggers(import: &Import, source: &Connection) -> Result<()> {
 pub fn stop_writes(import: &Import, source: &Connection) -> Result<()> {
     let refusal = "RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved, and accepts no writes', \
         HINT = 'Use the URL of its new branch. `bunting tenant import --abandon` allows writes here again.'";
-    define_function(import, source, refusal)?;
+    let statement = format!(
+        "IF pg_catalog.current_setting('{}.is_exempt', true) = 'on' THEN RETURN NULL; END IF; {refusal}",
+        import.name
+    );
+    define_function(import, source, &statement)?;
     // A transaction sees the new function from its next lock on. A prepared one has no process.
     let list_writers = format!(
         "SELECT DISTINCT virtualtransaction, pid FROM pg_locks JOIN pg_trigger ON (tgrelid, tgname) = (relation, '{}')
@@ -117,8 +147,9 @@ pub fn stop_writes(import: &Import, source: &Connection) -> Result<()> {
 /// Returns a position after every earlier commit, which the stream reaches without any further write.
 pub fn write_marker(import: &Import, source: &Connection) -> Result<Lsn> {
     let position = source.query_text(&format!(
-        "SET LOCAL synchronous_commit = local; COMMENT ON SCHEMA {} IS 'Created by bunting tenant import --cut-over';
+        "{} SET LOCAL synchronous_commit = local; COMMENT ON SCHEMA {} IS 'Created by bunting tenant import --cut-over';
          SELECT pg_current_wal_insert_lsn()",
+        format_exemption(import),
         import.name
     ))?;
     position.parse().map_err(anyhow::Error::msg)

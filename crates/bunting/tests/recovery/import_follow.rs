@@ -4,8 +4,8 @@ use std::process::Stdio;
 
 use stock_postgres::StockPostgres;
 use test_cluster::{
-    Branch, Client, TestCluster, connect_client, get_binary_path, get_postgres_program, query_i64,
-    query_rows, query_text, try_connect, wait_until,
+    Branch, Client, ProcessId, Signal, TestCluster, connect_client, get_binary_path,
+    get_postgres_program, query_i64, query_rows, query_text, try_connect, wait_until,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -299,6 +299,95 @@ async fn refuses_what_it_would_break_or_miss_and_leaves_nothing_in_the_source() 
         "{COUNT_IMPORT_OBJECTS} + (SELECT count(*) FROM pg_namespace WHERE nspname ~ '^bunting')"
     );
     assert_eq!(query_i64(&source, &query).await, 0);
+}
+
+/// The event trigger writes to a table for each of the import's own statements. The subscription gets no worker.
+const AUDITED_SCHEMA: &str = "
+CREATE TABLE audit (id serial PRIMARY KEY);
+CREATE MATERIALIZED VIEW late AS SELECT 7 WITH NO DATA;
+CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit DEFAULT VALUES; END';
+\\c shop postgres
+CREATE EVENT TRIGGER log_ddl ON ddl_command_start EXECUTE FUNCTION log_ddl();
+CREATE SUBSCRIPTION upstream CONNECTION 'dbname=shop' PUBLICATION feed WITH (connect = false)";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over() {
+    let (server, url) = start_source(
+        "wal_level = logical\nmax_logical_replication_workers = 0",
+        AUDITED_SCHEMA,
+    );
+    let cluster = TestCluster::start().await;
+    let mut follower = start_follower(&cluster, &url, "Following").await;
+    follower.kill().await.unwrap();
+    for (change, expected, reversal) in [
+        (
+            "SELECT lo_create(9000)",
+            "large objects",
+            "SELECT lo_unlink(9000)",
+        ),
+        (
+            "ALTER SUBSCRIPTION upstream ENABLE",
+            "subscriptions upstream",
+            "ALTER SUBSCRIPTION upstream DISABLE",
+        ),
+    ] {
+        server.run_sql(&format!("\\c shop\n{change}"));
+        expect_refusal(
+            &cluster,
+            &["--from", &url, "--cut-over"],
+            &["nothing was switched", expected],
+        )
+        .await;
+        server.run_sql(&format!("\\c shop\n{reversal}"));
+    }
+    let (source, main) = (connect_client(&url).await, get_main(&cluster).await);
+    query_rows(&source, "REFRESH MATERIALIZED VIEW late").await;
+
+    // Each cut-over waits for this lock after it has stopped the source's writes.
+    let (blocker, observer) = (main.connect_client().await, main.connect_client().await);
+    query_rows(
+        &blocker,
+        "BEGIN READ WRITE; ALTER SEQUENCE audit_id_seq CACHE 1",
+    )
+    .await;
+    let start_blocked_cut_over = async || {
+        let list_waiters = "SELECT coalesce(max(pid), 0) FROM pg_locks WHERE relation = 'audit_id_seq'::regclass AND NOT granted";
+        let earlier_pid = query_i64(&observer, list_waiters).await;
+        let mut command = cluster.build_command();
+        let mut child = command
+            .args(list_arguments(&url, "--cut-over"))
+            .spawn()
+            .unwrap();
+        wait_until("the cut-over waits for the sequence", async || {
+            assert!(child.try_wait().unwrap().is_none());
+            ![0, earlier_pid].contains(&query_i64(&observer, list_waiters).await)
+        })
+        .await;
+        child
+    };
+    let send_signal = |child: &Child, signal| {
+        let process = ProcessId::find(child.id().unwrap() as _).unwrap();
+        process.send_signal(signal).unwrap();
+    };
+    let mut first = start_blocked_cut_over().await;
+    send_signal(&first, Signal::STOP);
+    let mut second = start_blocked_cut_over().await;
+    send_signal(&first, Signal::CONT);
+    assert!(!first.wait().await.unwrap().success());
+    drop(blocker);
+    assert!(second.wait().await.unwrap().success());
+
+    let insertion = "INSERT INTO audit DEFAULT VALUES";
+    let refusal = source.batch_execute(insertion).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
+    assert_eq!(
+        query_i64(&main.connect_client().await, "TABLE late").await,
+        7
+    );
+    cluster
+        .run_command(&list_arguments(&url, "--abandon"))
+        .await;
+    query_rows(&source, insertion).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
