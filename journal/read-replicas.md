@@ -20,10 +20,16 @@ A tenant had one compute for all its reads. A stock standby lags, so an applicat
 
 The rejected options were not built, so they have no numbers.
 
-## Failure
+## Failures
 
 The first feed cut its messages every 256 KiB. Redo then reported a wrong checksum and stopped the walreceiver, at any bulk write. For a record that
 continues on the next page, PostgreSQL copies the rest of the first page without waiting for it. So a message must end on a record or a page.
+
+Redo at first used a session's readahead. A start prefetches 4 blocks of each large relation, and redo of those 4 opened a window.
+Its blocks then counted as cached, so redo read them and extended the window: a `DELETE` over 89 blocks read all 89. Without readahead it reads at most 4.
+
+That also hid a planted bug, which publishes a block before the conflict is resolved. The test's table was always cached, so redo never used a placeholder,
+whatever the table's size. The test now removes rows only from the ninth block, and finds 1,900 of 2,000 rows under that bug in 3 of 3 runs.
 
 ## Measurements
 

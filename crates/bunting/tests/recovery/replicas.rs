@@ -298,14 +298,15 @@ async fn a_snapshot_keeps_its_rows_or_is_cancelled() {
     let builder = TestCluster::builder().with_arguments(["--compute-hosts", "2"]);
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
+    // A replica's start caches the first blocks of each table, so only rows of the last block are removed.
     let schema =
-        "CREATE TABLE kept AS SELECT generate_series(1, 100); CREATE TABLE lost AS TABLE kept";
+        "CREATE TABLE kept AS SELECT generate_series(1, 2000); CREATE TABLE lost AS TABLE kept";
     run_sql(&main, schema).await;
     let writer = main.connect_client().await;
     let remove_rows = async |table| {
         query_rows(
             &writer,
-            &format!("DELETE FROM {table} WHERE generate_series > 1"),
+            &format!("DELETE FROM {table} WHERE generate_series > 1900"),
         )
         .await;
         query_rows(&writer, &format!("VACUUM (TRUNCATE false) {table}")).await;
@@ -316,7 +317,13 @@ async fn a_snapshot_keeps_its_rows_or_is_cancelled() {
     query_rows(&replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     remove_rows("kept").await;
-    assert_eq!(query_i64(&replica, "SELECT count(*) FROM kept").await, 100);
+    assert_eq!(query_i64(&replica, "SELECT count(*) FROM kept").await, 2000);
+    // This caches the catalogs, so that the last statement can finish before its cancellation.
+    query_rows(
+        &replica,
+        "DO $$ BEGIN END $$; EXPLAIN SELECT count(*) FROM lost",
+    )
+    .await;
 
     // The writer forgets the horizon of a silent replica. Redo then meets the snapshot, and has not cached `lost`.
     query_rows(&replica, "SET bunting.max_staleness = '1h'").await;
@@ -335,11 +342,36 @@ async fn a_snapshot_keeps_its_rows_or_is_cancelled() {
     );
     cluster.resume_node(replica_host);
     match try_query_text(&replica, &sql).await {
-        Ok(count) => assert_eq!(count, "100"),
+        Ok(count) => assert_eq!(count, "2000"),
         Err(error) => assert_eq!(
             error.code(),
             Some(&SqlState::T_R_SERIALIZATION_FAILURE),
             "{error:?}"
         ),
     }
+}
+
+#[tokio::test]
+async fn redo_reads_no_block_beyond_those_that_are_cached() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(
+        &main,
+        "CREATE TABLE items AS SELECT generate_series(1, 20000) id",
+    )
+    .await;
+    let replica = connect_client(&get_replica_url(&cluster, "main").await).await;
+    // This changes each of 89 blocks in order, of which the replica's start has cached 4.
+    run_sql(&main, "DELETE FROM items WHERE id % 100 = 0").await;
+    query_rows(&replica, "BEGIN").await;
+    assert_eq!(
+        query_i64(&replica, "SELECT count(*) FROM items").await,
+        19_800
+    );
+    let hit_count = query_i64(
+        &replica,
+        "SELECT pg_stat_get_xact_blocks_hit('items'::regclass)",
+    )
+    .await;
+    assert!(hit_count <= 4, "redo has read {hit_count} blocks");
 }

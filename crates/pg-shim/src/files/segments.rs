@@ -88,7 +88,9 @@ pub unsafe fn read_segment(
             if block_count == 1 {
                 read.request_known_pages(key);
             }
-            backend.read_ahead(key, &mut segment.readahead, read.is_hinted());
+            if !crate::replica::is_redo_process() {
+                backend.read_ahead(key, &mut segment.readahead, read.is_hinted());
+            }
             backend.read_block(key, page, is_cancelled, |is_absent| {
                 if is_absent {
                     backend.prefetch_blocks(segment.file, block + 1..end_block);

@@ -12,6 +12,7 @@ pub use reads::{define_settings, wait_for_read_index};
 pub use redo::install_hooks;
 pub use worker::run_worker;
 
+use crate::abi::{B_STARTUP, MyBackendType};
 use block_cache::{FileName, Follower};
 use types::{FileId, Fork};
 
@@ -19,6 +20,12 @@ use types::{FileId, Fork};
 #[inline]
 pub fn get_follower() -> Option<&'static Follower> {
     crate::files::find_backend()?.cache.get_follower()
+}
+
+/// Such a process must not read ahead. Redo changes each block that has a slot, so it would sustain its own window.
+pub fn is_redo_process() -> bool {
+    // SAFETY: reads a variable of this process.
+    unsafe { MyBackendType == B_STARTUP && get_follower().is_some() }
 }
 
 /// Redo updates free-space maps, which a replica never uses. They read as zeros, so redo never waits for one.
