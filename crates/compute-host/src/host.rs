@@ -364,9 +364,10 @@ fn create_shim_file(version: MajorVersion) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let mut file = File::from(rustix::fs::memfd_create("libpg_shim.so", flags)?);
     file.write_all(compute_storage::get_shim_library(version))?;
+    // `WRITE` fails with EBUSY while the kernel holds a page, as it may for a migration.
     rustix::fs::fcntl_add_seals(
         &file,
-        SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK,
+        SealFlags::FUTURE_WRITE | SealFlags::GROW | SealFlags::SHRINK,
     )?;
     Ok(file)
 }
