@@ -30,8 +30,10 @@ const WORKLOAD: &str = "
 #[tokio::test(flavor = "multi_thread")]
 async fn filtered_batches_yield_identical_layers_and_a_gap_is_an_error() {
     let recording = Recording::new(StockPostgres::initialize(""), |server| {
+        // A copy ends a run. The compression of a small next run would depend on the timing of that upload.
+        server.run_sql("CREATE DATABASE copy STRATEGY FILE_COPY");
         server.run_sql(&WORKLOAD.repeat(4));
-        server.run_sql("CREATE DATABASE copy STRATEGY FILE_COPY; DROP DATABASE copy;");
+        server.run_sql("DROP DATABASE copy");
     });
     let split = split_wal(recording.start.lsn, &recording.wal, SHARD_COUNT).unwrap();
     let sent_bytes: usize = split
