@@ -248,6 +248,7 @@ async fn get_target_range<'a>(
 ) -> std::result::Result<SearchRange<'a>, Failure> {
     let start = tenant.find_copy_history_start(source, request.authority)?;
     if let Target::Time(time) = request.target
+        && start.is_limited()
         && time < start.time
     {
         let now = request.clock.get_current_time(environment);
