@@ -119,8 +119,12 @@ pub fn create_progress(target: &Connection, plan: &Plan, lsn: Lsn) -> Result<()>
 pub fn has_progress(server: &crate::Endpoint, database: &str, target: &Target) -> Result<bool> {
     let name = quote_literal(database);
     let query = format!("SELECT EXISTS (SELECT FROM pg_database WHERE datname = {name})");
-    Ok(server.connect()?.query_flag(&query)?
-        && target.endpoint.connect()?.query_flag(FIND_TABLE)?)
+    let find_table = || -> Result<bool> {
+        Ok(server.connect()?.query_flag(&query)?
+            && target.endpoint.connect()?.query_flag(FIND_TABLE)?)
+    };
+    // An import that is starting can drop the database between the two connections.
+    find_table().or_else(|_| find_table())
 }
 
 /// Which holder of the lock a process replaces. It waits for any other.
