@@ -51,17 +51,21 @@ pub fn cut_over(import: &Import, target: &Target) -> Result<CutOver> {
             break (progress, CutOver::default());
         }
         let prepared = Applier::start(import, progress).and_then(|mut applier| {
-            prepare_switch(import, target, &mut applier).map(|row_count| (applier, row_count))
+            let column_versions = read_column_versions(import, &applier.source)?;
+            let row_count = prepare_switch(import, target, &mut applier)?;
+            Ok((applier, column_versions, row_count))
         });
         attempt_count += 1;
-        let (mut applier, row_count) = match prepared {
+        let (mut applier, column_versions, row_count) = match prepared {
             // The replaced follower may have taken the slot before it noticed.
             Err(error) if is_transient(&error) && attempt_count < ATTEMPT_COUNT_MAX => continue,
             result => result.context("nothing was switched")?,
         };
         let outcome = CutOver {
             compared_row_count: Some(row_count),
-            write_stop_seconds: Some(switch_writes(import, &mut applier)?.as_secs_f64()),
+            write_stop_seconds: Some(
+                switch_writes(import, &mut applier, &column_versions)?.as_secs_f64(),
+            ),
         };
         break (applier.progress, outcome);
     };
@@ -113,6 +117,16 @@ fn prepare_switch(import: &Import, target: &Target, applier: &mut Applier) -> Re
     Ok(row_count)
 }
 
+/// Returns a digest that each `ALTER COLUMN` of a published table changes. With `TYPE ... USING`, such a
+/// statement rewrites values that the stream lacks, and can leave the definition as it was.
+fn read_column_versions(import: &Import, source: &Connection) -> Result<String> {
+    source.query_text(&format!(
+        "SELECT md5(string_agg(a.xmin::text, ' ' ORDER BY attrelid, attnum)) FROM pg_attribute a
+         JOIN pg_publication_rel ON prrelid = attrelid JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '{}'",
+        import.name
+    ))
+}
+
 /// Applies every commit so far, and returns how long that took.
 fn catch_up(import: &Import, applier: &mut Applier) -> Result<Duration> {
     let start_time = Instant::now();
@@ -120,8 +134,12 @@ fn catch_up(import: &Import, applier: &mut Applier) -> Result<Duration> {
     Ok(start_time.elapsed())
 }
 
-/// Returns how long neither side admitted writes.
-fn switch_writes(import: &Import, applier: &mut Applier) -> Result<Duration> {
+/// Returns how long neither side admitted writes. `column_versions` precedes the comparison.
+fn switch_writes(
+    import: &Import,
+    applier: &mut Applier,
+    column_versions: &str,
+) -> Result<Duration> {
     (import.report_progress)("Stopping the source's writes");
     let start_time = Instant::now();
     let mut drain = || -> Result<()> {
@@ -129,6 +147,10 @@ fn switch_writes(import: &Import, applier: &mut Applier) -> Result<Duration> {
         catch_up(import, applier)?;
         let (source, Progress { target, plan, .. }) = (&applier.source, &applier.progress);
         check_unstreamed_changes(import, source, plan)?;
+        ensure!(
+            read_column_versions(import, source)? == column_versions,
+            "a column of the source was altered during the cut-over, which can change its values; repeat --cut-over to compare them"
+        );
         copy_sequences(source, target)?;
         let reset = format_database_change("RESET default_transaction_read_only");
         target.execute_sql(&format!(

@@ -343,28 +343,35 @@ async fn cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over() {
     let (source, main) = (connect_client(&url).await, get_main(&cluster).await);
     query_rows(&source, "REFRESH MATERIALIZED VIEW late").await;
 
-    // Each cut-over waits for this lock after it has stopped the source's writes.
     let (blocker, observer) = (main.connect_client().await, main.connect_client().await);
-    query_rows(
-        &blocker,
-        "BEGIN READ WRITE; ALTER SEQUENCE audit_id_seq CACHE 1",
-    )
-    .await;
     let start_blocked_cut_over = async || {
-        let list_waiters = "SELECT coalesce(max(pid), 0) FROM pg_locks WHERE relation = 'audit_id_seq'::regclass AND NOT granted";
+        let list_waiters = "SELECT coalesce(max(pid), 0) FROM pg_locks WHERE relation IN ('audit_id_seq'::regclass, 'late'::regclass) AND NOT granted";
         let earlier_pid = query_i64(&observer, list_waiters).await;
         let mut command = cluster.build_command();
         let mut child = command
             .args(list_arguments(&url, "--cut-over"))
             .spawn()
             .unwrap();
-        wait_until("the cut-over waits for the sequence", async || {
+        wait_until("the cut-over waits for a lock", async || {
             assert!(child.try_wait().unwrap().is_none());
             ![0, earlier_pid].contains(&query_i64(&observer, list_waiters).await)
         })
         .await;
         child
     };
+    // The refresh follows the comparison.
+    query_rows(&blocker, "BEGIN READ WRITE; REFRESH MATERIALIZED VIEW late").await;
+    let mut outdated = start_blocked_cut_over().await;
+    query_rows(&source, "ALTER TABLE audit ALTER id TYPE int USING id + 0").await;
+    query_rows(&blocker, "ROLLBACK").await;
+    assert!(!outdated.wait().await.unwrap().success());
+
+    // Each cut-over waits for this lock after it has stopped the source's writes.
+    query_rows(
+        &blocker,
+        "BEGIN READ WRITE; ALTER SEQUENCE audit_id_seq CACHE 1",
+    )
+    .await;
     let send_signal = |child: &Child, signal| {
         let process = ProcessId::find(child.id().unwrap() as _).unwrap();
         process.send_signal(signal).unwrap();
