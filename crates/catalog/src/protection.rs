@@ -47,7 +47,7 @@ impl BranchRecord {
 
     /// Refuses a promotion that would show this branch's own past to the restricted users of `replaced`.
     pub fn check_history_exposure(&self, replaced: &Self) -> Result<(), Refusal> {
-        if replaced.history_start.is_limited() && !self.history_start.is_limited() {
+        if replaced.history_start.is_limited() && self.history_start != replaced.history_start {
             return Err(Refusal::ExposedHistory {
                 promoted: self.name.clone(),
                 replaced: replaced.name.clone(),

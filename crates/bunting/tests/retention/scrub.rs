@@ -178,3 +178,28 @@ async fn backup_repairs_what_no_node_has_a_copy_of() {
     cluster.run_command(&["verify", "ledger"]).await;
     database.check_head().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: no copy of the manifest has the present assignment")]
+async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 100, 1).await;
+    cluster.suspend_compute(&database.branch).await;
+    // The shard flushes as it stops.
+    cluster.stop_node("page-1").await;
+    cluster.start_node("page-1").await;
+    for action in ["hold", "release"] {
+        cluster.run_command(&["tenant", action, "ledger"]).await;
+    }
+    let manifests = database.list_objects(&cluster, "manifests").await;
+    flip_bit(&cluster, &manifests[0].key);
+    let problems = &wait_for_pass(&cluster).await["problems"];
+    assert!(
+        problems.as_array().unwrap().is_empty(),
+        "known issue: no copy of the manifest has the present assignment: {problems}"
+    );
+}

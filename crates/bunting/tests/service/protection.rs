@@ -260,6 +260,18 @@ async fn copies_of_a_masked_branch_reach_no_earlier_state() {
         failure.get_message().contains("--from fresh"),
         "{failure:?}"
     );
+    let response = run_command("tenant create-token shop --scope branches --from fresh").await;
+    let body = json!({"name": "second", "from": "fresh"});
+    let second_token = TokenClient::from_response(&cluster, &response);
+    second_token
+        .expect_status(200, "POST", "branches", body)
+        .await;
+    let command = split_words("branch promote shop second --replace preview");
+    let failure = cluster.expect_failure(&command).await;
+    assert!(
+        failure.get_message().contains("--from second"),
+        "{failure:?}"
+    );
     run_command("branch reset shop preview --from fresh").await;
     assert_eq!(read_emails(&preview).await, "mask");
 
