@@ -103,3 +103,13 @@ fn decrypts_or_rejects_mutated_tls_records() {
 fn decodes_or_rejects_mutated_page_encodings() {
     check_target("page");
 }
+
+#[test]
+fn decodes_or_rejects_mutated_replication_messages() {
+    check_target("replication");
+}
+
+#[test]
+fn decodes_or_rejects_mutated_slot_tables() {
+    check_target("slots");
+}

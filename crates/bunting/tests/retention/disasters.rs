@@ -381,3 +381,21 @@ async fn name_of_a_tenant_whose_record_is_missing_is_not_given_to_a_new_one() {
     objects.put_object(key, record.bytes).await.unwrap();
     assert_eq!(read_rows(&main).await, "first");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the new tenant would replace the lost one in the backup")]
+async fn name_of_a_tenant_without_its_record_and_its_version_is_not_given_to_a_new_one() {
+    let (cluster, _) = start_cluster().await;
+    wait_for_backup(&cluster).await;
+    let keys = ["catalog/tenants/shop", "catalog-versions/shop"];
+    let objects = cluster.connect_object_store();
+    objects.delete_batch(&keys).await.unwrap();
+    cluster.restart_node("controller-1").await;
+    assert!(
+        cluster
+            .try_run(&["tenant", "create", "shop"])
+            .await
+            .is_err(),
+        "known issue: the new tenant would replace the lost one in the backup"
+    );
+}

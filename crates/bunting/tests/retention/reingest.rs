@@ -174,3 +174,47 @@ async fn hold_keeps_the_log_for_a_reingest_from_the_horizon_under_load() {
     database.check_head().await;
     cluster.run_command(&["verify", "ledger"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(
+    not(debug_assertions),
+    ignore = "only a debug build has the planted bug"
+)]
+#[should_panic(expected = "known issue: a recovery brings back the layers before a reingest")]
+async fn reingest_that_the_backup_lacks_survives_the_loss_of_the_bucket() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--page-nodes=2", "--backup"])
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s")
+        .start()
+        .await;
+    restart_page_nodes(&cluster, MARKER).await;
+    let main = cluster.create_tenant("shop").await;
+    write_table(&main.wait_for_connection().await, "orders").await;
+    cluster.suspend_compute(&main).await;
+    assert_eq!(count_intact_rows(&main, "orders").await, 0);
+    cluster.suspend_compute(&main).await;
+    restart_page_nodes(&cluster, "").await;
+    let options = cluster.open_local_cluster().get_backup_store_options();
+    let backup = object_client::ObjectClient::new(&options).unwrap();
+    let primary = cluster.connect_object_store();
+    wait_until("the backup has the wrong layers", async || {
+        let key = &list_objects(&cluster, "manifests").await[0].key;
+        let (copy, original) =
+            tokio::try_join!(backup.get_object(key), primary.get_object(key)).unwrap();
+        copy.map(|it| it.bytes) == original.map(|it| it.bytes)
+    })
+    .await;
+
+    cluster.kill_node("backup-1");
+    cluster.run_command(&["reingest", "shop"]).await;
+    assert_eq!(count_intact_rows(&main, "orders").await, ROW_COUNT);
+    cluster.run_command(&["down", "--kill"]).await;
+    cluster.wipe_node("object-store");
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert!(
+        count_intact_rows(&main, "orders").await == ROW_COUNT,
+        "known issue: a recovery brings back the layers before a reingest"
+    );
+}
