@@ -24,3 +24,10 @@ None but the last was built, so there are no numbers for the others.
 ## Test
 A debug build zeroes a given text in every page that it replays. The test checks that main, a child and a past instant return wrong rows from a corrected page node,
 and right ones after the command, with the computes still warm and again from empty disks.
+
+## With a backup
+
+A test showed that the loss of the bucket soon after a reingest brought the wrong layers back: the log nodes had the record,
+and the backup had the earlier manifests. `recover` could rewind them, but it does not know `--since`, so a large tenant would replay its whole window.
+Instead a reingest succeeds only once the backup has its record, which follows the rewound manifests. The cost: it fails while the
+backup is down, although the tenant already serves correct pages, and cleanup stays held until it is repeated.

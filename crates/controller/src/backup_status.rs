@@ -10,11 +10,18 @@ use types::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Other backup nodes take over within this time.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
 
+struct Progress {
+    complete_until: Option<Timestamp>,
+    unreachable_nodes: Vec<String>,
+}
+
 /// Returns `None` if no backup node is registered.
-pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
-    let now = Timestamp::now();
+async fn read_progress(node: &Node) -> Option<Progress> {
     let nodes = node.directory.get_recent_nodes(Role::BackupNode).await;
     nodes.first()?;
     let calls = nodes.into_iter().map(|record| async move {
@@ -38,12 +45,49 @@ pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
         merged.merge_state(&state);
         merged
     });
-    let complete_until = merged.and_then(|state| state.get_complete_until());
+    Some(Progress {
+        complete_until: merged.and_then(|state| state.get_complete_until()),
+        unreachable_nodes,
+    })
+}
+
+/// Returns `None` if no backup node is registered.
+pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
+    let now = Timestamp::now();
+    let Progress {
+        complete_until,
+        unreachable_nodes,
+    } = read_progress(node).await?;
     Some(api::BackupStatus {
         lag_seconds: complete_until.map(|time| now.duration_since(time).as_secs_f64()),
         complete_until: complete_until.map(|time| time.to_string()),
         unreachable_nodes,
     })
+}
+
+/// Returns whether the backup, if there is one, has all that was acknowledged before the call.
+/// Stops waiting after `timeout`, or soon if a backup node does not answer.
+pub async fn wait_for_backup(node: &Node, timeout: Duration) -> bool {
+    let (time, started_at) = (Timestamp::now(), tokio::time::Instant::now());
+    loop {
+        let Some(status) = read_progress(node).await else {
+            return true;
+        };
+        if status.complete_until > Some(time) {
+            return true;
+        }
+        let is_reachable = status.unreachable_nodes.is_empty();
+        if started_at.elapsed()
+            > if is_reachable {
+                timeout
+            } else {
+                TAKEOVER_TIMEOUT
+            }
+        {
+            return false;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// An unknown lag is infinite, and a cluster without a backup has none.

@@ -75,6 +75,12 @@ pub async fn reingest_tenant(
                 log_bytes: end_lsn.bytes_since(start_lsn),
             });
         }
+        // The backup copies the rewound manifests before the record that counts the rewind.
+        if !crate::backup_status::wait_for_backup(&controller.node, REQUEST_TIMEOUT).await {
+            return Err(Error::new_unavailable(
+                "the tenant serves its new layers, but the backup may still have the earlier ones, which `bunting recover` would bring back; see `bunting backup status`",
+            ));
+        }
         let count = rewind.tenant.reingest_count;
         let release = controller.update_tenant(&rewind.tenant, move |record| {
             // A later reingest releases the hold itself.

@@ -180,8 +180,7 @@ async fn hold_keeps_the_log_for_a_reingest_from_the_horizon_under_load() {
     not(debug_assertions),
     ignore = "only a debug build has the planted bug"
 )]
-#[should_panic(expected = "known issue: a recovery brings back the layers before a reingest")]
-async fn reingest_that_the_backup_lacks_survives_the_loss_of_the_bucket() {
+async fn reingest_succeeds_only_once_it_survives_the_loss_of_the_bucket() {
     let cluster = TestCluster::builder()
         .with_arguments(["--page-nodes=2", "--backup"])
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
@@ -207,14 +206,17 @@ async fn reingest_that_the_backup_lacks_survives_the_loss_of_the_bucket() {
     .await;
 
     cluster.kill_node("backup-1");
-    cluster.run_command(&["reingest", "shop"]).await;
+    let failure = cluster.expect_failure(&["reingest", "shop"]).await;
+    assert!(
+        failure.get_message().contains("backup status"),
+        "{failure:?}"
+    );
     assert_eq!(count_intact_rows(&main, "orders").await, ROW_COUNT);
+    cluster.start_node("backup-1").await;
+    cluster.run_command(&["reingest", "shop"]).await;
     cluster.run_command(&["down", "--kill"]).await;
     cluster.wipe_node("object-store");
     cluster.run_command(&["recover", "--confirm"]).await;
     cluster.start_all_nodes().await;
-    assert!(
-        count_intact_rows(&main, "orders").await == ROW_COUNT,
-        "known issue: a recovery brings back the layers before a reingest"
-    );
+    assert_eq!(count_intact_rows(&main, "orders").await, ROW_COUNT);
 }
