@@ -1,7 +1,7 @@
 //! The backup's lag, which grows also while no backup node answers.
 
 use futures::future::join_all;
-use node::{Node, Role};
+use node::{Node, NodeRecord, Role};
 use rpc::backup::RefreshBackupState;
 use std::time::Duration;
 use types::{
@@ -11,8 +11,6 @@ use types::{
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Other backup nodes take over within this time.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Progress {
@@ -20,9 +18,8 @@ struct Progress {
     unreachable_nodes: Vec<String>,
 }
 
-/// Returns `None` if no backup node is registered.
-async fn read_progress(node: &Node) -> Option<Progress> {
-    let nodes = node.directory.get_recent_nodes(Role::BackupNode).await;
+/// Returns `None` if `nodes`, the backup nodes, is empty.
+async fn read_progress(node: &Node, nodes: Vec<NodeRecord>) -> Option<Progress> {
     nodes.first()?;
     let calls = nodes.into_iter().map(|record| async move {
         let address = &record.node.address;
@@ -54,10 +51,11 @@ async fn read_progress(node: &Node) -> Option<Progress> {
 /// Returns `None` if no backup node is registered.
 pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
     let now = Timestamp::now();
+    let nodes = node.directory.get_recent_nodes(Role::BackupNode).await;
     let Progress {
         complete_until,
         unreachable_nodes,
-    } = read_progress(node).await?;
+    } = read_progress(node, nodes).await?;
     Some(api::BackupStatus {
         lag_seconds: complete_until.map(|time| now.duration_since(time).as_secs_f64()),
         complete_until: complete_until.map(|time| time.to_string()),
@@ -65,29 +63,24 @@ pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
     })
 }
 
-/// Returns whether the backup, if there is one, has all that was acknowledged before the call.
-/// Stops waiting after `timeout`, or soon if a backup node does not answer.
+/// Returns whether the cluster is known to have no backup, or one with all that was acknowledged before
+/// the call. Stops waiting after `timeout`, or once no backup node answers.
 pub async fn wait_for_backup(node: &Node, timeout: Duration) -> bool {
     let (time, started_at) = (Timestamp::now(), tokio::time::Instant::now());
-    loop {
-        let Some(status) = read_progress(node).await else {
-            return true;
-        };
-        if status.complete_until > Some(time) {
-            return true;
+    let Ok(mut nodes) = node.directory.list_current_nodes().await else {
+        return false;
+    };
+    nodes.retain(|record| record.role == Role::BackupNode);
+    while let Some(progress) = read_progress(node, nodes.clone()).await {
+        if progress.complete_until > Some(time) {
+            break;
         }
-        let is_reachable = status.unreachable_nodes.is_empty();
-        if started_at.elapsed()
-            > if is_reachable {
-                timeout
-            } else {
-                TAKEOVER_TIMEOUT
-            }
-        {
+        if progress.unreachable_nodes.len() == nodes.len() || started_at.elapsed() > timeout {
             return false;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+    true
 }
 
 /// An unknown lag is infinite, and a cluster without a backup has none.

@@ -279,6 +279,16 @@ async fn start_cluster() -> TestCluster {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
+    check_half_of_cuts(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_at_any_cut_of_the_other_kinds_equals_stock_recovery_and_accepts_writes() {
+    check_half_of_cuts(1).await;
+}
+
+/// Each kind of cut is in exactly one half, by the length of its name. Together they take over seven minutes.
+async fn check_half_of_cuts(half_index: usize) {
     let read_variable = |name| Some(std::env::var(name).ok()?.parse::<usize>().unwrap());
     let random_count = read_variable("BUNTING_TEST_CUT_COUNT");
     let seed = read_variable("BUNTING_TEST_SEED").unwrap_or(1);
@@ -292,7 +302,7 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
     }
     let log = Arc::new(StockLog::download(&cluster, &main).await);
     let counts = random_count.map_or((3, 1), |count| (count, count.div_ceil(50)));
-    let cuts = select_cuts(
+    let mut cuts = select_cuts(
         &log,
         &statements,
         counts,
@@ -300,6 +310,8 @@ async fn branch_at_any_cut_equals_stock_recovery_and_accepts_writes() {
     );
     let kinds = BTreeSet::from_iter(cuts.iter().map(|cut| &cut.kind));
     assert!(kinds.len() >= KIND_COUNT_MIN, "only {kinds:#?}");
+    cuts.retain(|cut| cut.kind.len() % 2 == half_index);
+    assert!(!cuts.is_empty());
     check_cuts(&cluster, &log, &cuts).await;
 }
 

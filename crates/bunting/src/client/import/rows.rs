@@ -18,7 +18,7 @@ const STATEMENT_BYTES_PER_PROCESS: usize = 128 << 10;
 
 /// A larger table is copied in ranges of this size, 32 MiB.
 const BLOCKS_PER_TASK: u32 = 4096;
-const HELPER_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const WORKER_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 const JOIN_SNAPSHOT: &str = concat!(
     include_str!("dump_settings.sql"),
@@ -130,23 +130,23 @@ pub async fn copy_rows(
     for task in configuration {
         run_transfers(session, target_url, &task.transfers, progress).await?;
     }
-    let helper_count = job_count.min(tasks.len()).saturating_sub(1);
+    let worker_count = job_count.min(tasks.len()).saturating_sub(1);
     let mut snapshot_name = String::new();
-    if helper_count > 0 {
+    if worker_count > 0 {
         let output = session
             .run_script("SELECT pg_export_snapshot()", &[])
             .await?;
         snapshot_name = str::from_utf8(output.trim_ascii())?.to_owned();
     }
     let queue = Mutex::new(tasks);
-    let run_helper = async || {
+    let run_worker = async || {
         let variables = [
             ("snapshot", &*snapshot_name),
             ("dump_encoding", source.encoding.get_dump_encoding()),
         ];
         // The source may have no further connection, or a pooler may queue this one.
         let open = Session::open(&source.url, JOIN_SNAPSHOT, &variables);
-        let Ok(Ok(mut session)) = tokio::time::timeout(HELPER_CONNECTION_TIMEOUT, open).await
+        let Ok(Ok(mut session)) = tokio::time::timeout(WORKER_CONNECTION_TIMEOUT, open).await
         else {
             return Ok(());
         };
@@ -164,8 +164,8 @@ pub async fn copy_rows(
         }
         anyhow::Ok(())
     };
-    let helpers = try_join_all((0..helper_count).map(|_| run_helper()));
-    tokio::try_join!(run_tasks(session, target_url, &queue, progress), helpers)?;
+    let workers = try_join_all((0..worker_count).map(|_| run_worker()));
+    tokio::try_join!(run_tasks(session, target_url, &queue, progress), workers)?;
     run_tasks(session, target_url, &queue, progress).await?;
     if !snapshot.contents.has_large_objects {
         return Ok(());
