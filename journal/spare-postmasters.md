@@ -66,3 +66,9 @@ With the store's default profile, the fastest of three audit uploads takes about
 |---|---|
 | Write the audit record beside the catalog write | It would save about 10 ms, but a crash could then leave a branch that no record explains |
 | Let the first client in beside the host's first session | It shortens only the compute's chain, and data of 0.1.0 needs that session's changes first |
+
+## At 20 GB
+
+Three alternating runs of 5cff9dc5 and 38f6a7a7 on an otherwise idle machine gave a restore p50 of 141, 119 and 114 ms against 91, 71 and 75 ms,
+with 15,000 commits a second offered. The second commit also has the catalog prefetch and one request fewer, so the spares' own share is not separated.
+A first series was discarded: its host was contended, and the 0.8% cache of one step apparently stayed for the later rounds. It gave 137, 144 and 140 ms against 86, 105 and 86 ms.
