@@ -50,17 +50,19 @@ impl Backup {
         let stored = stored.context("in the backup")?;
         let primary = self.read_record(&self.primary, key).await?;
         let get_version = |it: &Option<KeptRecord>| it.as_ref().map(|it| it.version);
-        let is_new = get_version(&primary) > get_version(&stored);
+        let decode = |it: &KeptRecord| self.catalog.decode_tenant(key, &it.bytes);
+        let previous = stored.as_ref().and_then(decode);
+        let is_displaced = (previous.as_ref().zip(get_version(&primary)))
+            .is_some_and(|(previous, version)| previous.is_displaced_by(version));
+        let is_new = !is_displaced && get_version(&primary) > get_version(&stored);
         // The logs of a record that the primary has lost are still copied.
         let Some(newest) = (if is_new { &primary } else { &stored }) else {
             return Ok(());
         };
-        let decode = |it: &KeptRecord| self.catalog.decode_tenant(key, &it.bytes);
         let tenant = decode(newest);
         let id = tenant.as_ref().map(|tenant| tenant.id);
         let skipped_tenant = id.filter(|id| !self.slots.lock().contains_tenant(*id));
         if skipped_tenant.is_none() {
-            let previous = stored.as_ref().and_then(decode);
             match tenant.clone() {
                 Some(tenant) => self.copy_tenant_data(tenant, previous.as_deref()).await?,
                 None if key == CLUSTER_KEY => self.copy_templates().await?,
@@ -80,6 +82,11 @@ impl Backup {
                 self.forget_tenant(previous.id);
             }
         }
+        ensure!(
+            !is_displaced,
+            "the primary lost {key}, and the name was used again. The backup keeps the lost tenant, and lacks the new one. \
+             Recover the lost tenant from a copy of the backup, and then delete that object from the backup"
+        );
         let version = newest.version;
         let record = ReadRecord {
             version,

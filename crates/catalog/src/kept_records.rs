@@ -73,7 +73,7 @@ impl Catalog {
     }
 
     /// Stores `kept` unless the store has that version or a later one, and returns whether it did.
-    /// A tenant whose name has passed on is queued for its purge.
+    /// A tenant whose name has passed on is queued for its purge. One that `kept` would displace stays.
     pub async fn restore_kept_record(&self, kept: &KeptRecord) -> Result<bool, Error> {
         let key = &kept.key;
         let version = self.decode_kept_version(key, &kept.bytes)?;
@@ -88,6 +88,9 @@ impl Catalog {
             if let Some(previous) = stored_bytes.and_then(|bytes| self.decode_tenant(key, bytes))
                 && tenant.as_ref().is_none_or(|next| next.id != previous.id)
             {
+                if previous.is_displaced_by(version) {
+                    return Ok(false);
+                }
                 self.store_deleted_tenant(previous).await?;
             }
             if let Some(tenant) = tenant.as_ref().filter(|tenant| tenant.is_deleted) {

@@ -78,8 +78,8 @@ impl Catalog {
         Ok(&names - &list_names(crate::stored::TENANT_PREFIX).await?)
     }
 
-    /// Fails if `name` is among the lost tenants. The backup would take a new tenant of that name for
-    /// the successor of a purged one, and drop the only record of the lost one.
+    /// Fails if `name` is among the lost tenants. The backup cannot hold both that tenant and a new
+    /// one of its name.
     pub async fn check_record_not_lost(&self, name: &str) -> Result<(), Error> {
         let objects = self.objects.with_timeout(crate::store::STORE_TIMEOUT);
         let key = crate::stored::get_tenant_key(name);

@@ -250,7 +250,10 @@ impl Catalog {
                 }
                 None => {
                     let mut record = record.clone();
-                    record.version = snapshot.get_version() + 1;
+                    record.version = match &snapshot.stored {
+                        Some((tombstone, _)) => tombstone.get_version() + 1,
+                        None => stored::get_first_version(record.created_at),
+                    };
                     let inherited = self.read_final_operations(&name, &snapshot).await?;
                     if operation.is_some_and(|id| inherited.contains(&id)) {
                         return Err(Refusal::RemovedResult { subject: "tenant" }.into());

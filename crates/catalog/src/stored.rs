@@ -10,7 +10,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use types::{ClusterFormat, FormatVersion};
+use types::{ClusterFormat, FormatVersion, Timestamp};
 
 pub(crate) const TENANT_PREFIX: &str = "catalog/tenants/";
 
@@ -70,6 +70,21 @@ impl Entry {
         let envelope =
             zstd::decode_all(bytes).map_err(|error| Error::new_corrupt_record(key, error))?;
         Ok(decode_record::<Write>(key, &envelope, format)?.entry)
+    }
+}
+
+/// Returns the version with which an absent key starts. Every write adds 1, also across tombstones, so
+/// a key that the store has lost and that is created again never continues its earlier versions.
+pub(crate) fn get_first_version(created_at: Timestamp) -> u64 {
+    (created_at.duration_since(Timestamp::ZERO).as_secs() << u32::BITS) + 1
+}
+
+impl TenantRecord {
+    /// Returns whether the entry with `version` was written to this record's key after the store had
+    /// lost that key. This tenant was then never deleted, and that entry must not replace its record.
+    pub fn is_displaced_by(&self, version: u64) -> bool {
+        let is_purging = self.is_deleted && self.recoverable_since.is_none();
+        !is_purging && version >> u32::BITS > self.version >> u32::BITS
     }
 }
 

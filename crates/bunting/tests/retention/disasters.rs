@@ -383,19 +383,42 @@ async fn name_of_a_tenant_whose_record_is_missing_is_not_given_to_a_new_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the new tenant would replace the lost one in the backup")]
-async fn name_of_a_tenant_without_its_record_and_its_version_is_not_given_to_a_new_one() {
-    let (cluster, _) = start_cluster().await;
+async fn backup_keeps_a_tenant_whose_record_is_lost_and_whose_name_is_used_again() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    cluster.suspend_compute(&main).await;
     wait_for_backup(&cluster).await;
+    cluster.kill_node("controller-1");
     let keys = ["catalog/tenants/shop", "catalog-versions/shop"];
     let objects = cluster.connect_object_store();
     objects.delete_batch(&keys).await.unwrap();
-    cluster.restart_node("controller-1").await;
-    assert!(
+    cluster.start_node("controller-1").await;
+
+    let count_reports = || {
         cluster
-            .try_run(&["tenant", "create", "shop"])
-            .await
-            .is_err(),
-        "known issue: the new tenant would replace the lost one in the backup"
-    );
+            .read_log("backup-1")
+            .matches("the name was used again")
+            .count()
+    };
+    cluster.create_tenant("shop").await;
+    wait_until("the backup reports the new tenant", async || {
+        count_reports() > 0
+    })
+    .await;
+    let failures = cluster.read_metric("backup-1", "bunting_backup_failures_total");
+    assert!(failures.await > 0.0);
+    cluster
+        .run_command(&["tenant", "delete", "shop", "--purge"])
+        .await;
+    // The first of these reports may come from a read that preceded the tombstone.
+    let report_count = count_reports();
+    wait_until("the backup reports the tombstone", async || {
+        count_reports() > report_count + 1
+    })
+    .await;
+
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first");
 }
