@@ -29,8 +29,30 @@ pub async fn call_while_up<R: rpc::Request>(
     request: &R,
     timeout: Duration,
 ) -> rpc::Result<R::Response> {
+    call_with_down_time(environment, node, request, timeout, Duration::ZERO).await
+}
+
+/// Like `call_while_up`, but fails only once `node` has been down for `down_time_max`. It suits a
+/// long request that cannot be repeated. The exit of the node's process still fails it at once.
+pub async fn call_with_down_time<R: rpc::Request>(
+    environment: &impl Environment,
+    node: &NodeAddress,
+    request: &R,
+    timeout: Duration,
+    down_time_max: Duration,
+) -> rpc::Result<R::Response> {
     let call = pin!(environment.send_request(node, request, timeout));
-    match select(call, pin!(wait_until_down(environment, node))).await {
+    let failure = pin!(async {
+        loop {
+            let error = wait_until_down(environment, node).await;
+            let topology = environment.get_topology();
+            let view = topology.find_node(&node.name);
+            if !topology.is_listed(node) || view.is_none_or(|it| it.down_time >= down_time_max) {
+                return error;
+            }
+        }
+    });
+    match select(call, failure).await {
         Either::Left((response, _)) => response,
         Either::Right((error, _)) => Err(error),
     }

@@ -9,7 +9,7 @@
 //! Invariant: only the write of step 4 changes what the branch's name reaches.
 
 use crate::{
-    calls::call_while_up,
+    calls::call_with_down_time,
     closed_branches::has_stayed_closed,
     error::{Error, Result},
     fences, logs,
@@ -28,6 +28,10 @@ use types::{BranchId, Lsn, MajorVersion, upgrade::Upgrade};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const INGEST_TIMEOUT: Duration = Duration::from_secs(55);
+/// How long a node may miss its pings while the branch still serves its clients.
+const REHEARSAL_DOWN_TIME_MAX: Duration = Duration::from_secs(30);
+/// The same while the branch is closed, so clients wait.
+const CLOSED_DOWN_TIME_MAX: Duration = Duration::from_secs(5);
 
 #[expect(async_fn_in_trait, reason = "the simulation's futures are not `Send`")]
 pub trait UpgradeEnvironment: PromotionEnvironment {
@@ -108,7 +112,9 @@ impl<E: UpgradeEnvironment> Steps<'_, E> {
         fences::schedule_fences(environment, &self.tenant.name).await?;
         let tenant = environment.get_current_tenant(&self.tenant.name).await?;
         let (copy, _) = environment.generate_branch_identity();
-        let result = self.write_copy(&tenant, copy).await;
+        let result = self
+            .write_copy(&tenant, copy, REHEARSAL_DOWN_TIME_MAX)
+            .await;
         self.discard_copy(copy, None).await;
         result.map(drop)
     }
@@ -135,7 +141,7 @@ impl<E: UpgradeEnvironment> Steps<'_, E> {
             let steps = pin!(async {
                 fences::fence_if_needed(environment, &closed, branch).await?;
                 fenced_generation = Some(branch.writer_generation);
-                let end_lsn = self.write_copy(&closed, copy).await?;
+                let end_lsn = self.write_copy(&closed, copy, CLOSED_DOWN_TIME_MAX).await?;
                 self.promote_copy(&closed, copy, end_lsn).await
             });
             match select(steps, pin!(self.renew_closure(&closed))).await {
@@ -165,7 +171,12 @@ impl<E: UpgradeEnvironment> Steps<'_, E> {
     }
 
     /// Runs step 3, and returns the end of the upgrade in the archived log of `copy`.
-    async fn write_copy(&self, tenant: &Arc<TenantRecord>, copy: BranchId) -> Result<Lsn> {
+    async fn write_copy(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        copy: BranchId,
+        down_time_max: Duration,
+    ) -> Result<Lsn> {
         let (environment, branch) = (self.environment, tenant.get_live_branch(self.id)?);
         let head = logs::resolve_head(environment, tenant, branch).await?;
         let request = ResolveLsn {
@@ -173,8 +184,15 @@ impl<E: UpgradeEnvironment> Steps<'_, E> {
             lsn: head.position.lsn,
         };
         let page_node = &tenant.page_shards[0].node;
+        let start = call_with_down_time(
+            environment,
+            page_node,
+            &request,
+            INGEST_TIMEOUT,
+            down_time_max,
+        );
         let (start, ()) = futures::try_join!(
-            async { Ok(call_while_up(environment, page_node, &request, INGEST_TIMEOUT).await?) },
+            async { Ok(start.await?) },
             logs::archive_head(environment, &head)
         )?;
         let now = environment.get_trusted_time();
@@ -198,7 +216,9 @@ impl<E: UpgradeEnvironment> Steps<'_, E> {
             upgrade,
         };
         let host = &target.compute_host;
-        let end_lsn = call_while_up(environment, host, &request, UPGRADE_TIMEOUT).await?;
+        let end_lsn =
+            call_with_down_time(environment, host, &request, UPGRADE_TIMEOUT, down_time_max)
+                .await?;
         let archive = async {
             let head = logs::resolve_head(environment, &tenant, target).await?;
             logs::archive_head(environment, &head).await

@@ -267,6 +267,33 @@ async fn upgrade_survives_a_killed_controller_and_cleanup_of_its_log() {
 }
 
 #[tokio::test]
+async fn upgrade_continues_after_its_host_has_missed_pings() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    let digest = query_text(&main.connect_client().await, READ_DIGEST).await;
+    let computes_directory = cluster.get_node("compute-1").data_dir.join("computes");
+    let pause_host = async {
+        wait_until("the host runs the upgrade", async || {
+            let mut entries = std::fs::read_dir(&computes_directory).unwrap().flatten();
+            entries.any(|it| it.file_name().to_string_lossy().starts_with("upgrade"))
+        })
+        .await;
+        let count_reports = || {
+            cluster
+                .read_log("controller-1")
+                .matches("node is down name=\"compute-1\"")
+                .count()
+        };
+        let report_count = count_reports();
+        cluster.pause_node("compute-1");
+        wait_until("the host is down", async || count_reports() > report_count).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.resume_node("compute-1");
+    };
+    tokio::join!(cluster.run_command(&UPGRADE), pause_host);
+    expect_state(&main, 18, &digest).await;
+}
+
+#[tokio::test]
 async fn upgrade_and_reset_invalidate_the_replication_slots() {
     let (cluster, main) = start_with_items(TestCluster::builder()).await;
     let setting = ["tenant", "set", "shop", "--logical-replication=true"];
