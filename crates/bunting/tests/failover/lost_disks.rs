@@ -583,9 +583,10 @@ async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() 
     let (main, client) = create_shop(&cluster).await;
     let host = cluster.show_branch(&main).await["compute"]["host"].take();
     let host = cluster.get_process(host.as_str().unwrap());
-    // The proxy would end the session.
-    cluster.restart_node("proxy-1").await;
+    // A proxy that has the session's socket would end it. A restarted one gets it from a running host.
+    cluster.kill_node("proxy-1");
     host.send_signal(test_cluster::Signal::STOP).unwrap();
+    cluster.start_node("proxy-1").await;
     for name in LOST_NODES {
         cluster.kill_node(name);
     }
