@@ -1,6 +1,6 @@
 # Documented limits that stay
 
-An independent model listed where the documents promise less than the brief. These limits remain. Every option below was rejected by
+An independent model listed where the documents promise less than the design goals. These limits remain. Every option below was rejected by
 reasoning, and none was built.
 
 ## Unlogged tables are empty after a crash and in a copy

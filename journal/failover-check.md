@@ -8,7 +8,7 @@ No run violated a promise. Two partitions stalled commits for longer than necess
 
 ## Promises
 
-| Promise of the requirements or of `docs/guarantees.md` | Rule of `bunting fault-test` | Check on the dense tenant |
+| Promise of the design goals or of `docs/guarantees.md` | Rule of `bunting fault-test` | Check on the dense tenant |
 |---|---|---|
 | An acknowledged or observed commit survives | `Durability` | The head has each acknowledged payment once |
 | No partial transaction; indexes agree with tables | `Atomicity` | Balances equal sums of payments, by index and by scan |

@@ -33,6 +33,19 @@ whatever the table's size. The test now removes rows only from the ninth block, 
 
 ## Measurements
 
-[The figures](../docs/replicas.md#measured) are from a debug build beside other load. A strict read costs a round trip to the log nodes' journal loop, a second one for the log, and
+`scripts/measure-replicas WRITER_URL REPLICA_URL 2000 5`, with pgbench at scale 20 on PostgreSQL 15. The ranges cover three alternating runs of a debug build, on a 32-core
+machine beside other load of about 65 runnable processes. Bunting's disks were in memory and the stock server's were not, so the commit times are not comparable.
+
+| At 2,000 commits a second | Replica | Stock standby under `remote_apply` |
+|---|---|---|
+| Stale reads | 0 of 1,227 | 0 of 1,657 |
+| Read after a write, median | 3.6–7.6 ms | 0.4–0.8 ms |
+| Its p99 | 16–40 ms | 5–8 ms |
+| That p99 above the writer's own. The target of 5 ms is **missed** | 12–23 ms | At most 1 ms |
+| Short reads cancelled | 0 of 5,317 | 0 of 412,039 |
+
+One cold start took 164 ms to the first result. Not measured: 15,000 commits a second, a large database, the rate of four replicas, and their cost to the writer.
+
+A strict read costs a round trip to the log nodes' journal loop, a second one for the log, and
 four wake-ups of processes; rounds do not overlap, so a request waits for 1.5 of them on average. The roofline is one round trip.
 Next: answer the query on the log node's lease thread, overlap rounds, and keep the log reader polling between rounds.

@@ -3,7 +3,7 @@
 ## Problem
 
 The [fault test](fault-test.md) checked the table of promises in `docs/guarantees.md`, and passed. The
-requirements, the README and the other pages promise more. A model that wrote none of the service listed
+design goals, the README and the other pages promise more. A model that wrote none of the service listed
 those promises, and added a recorded check for the ones that a failing node is most likely to break.
 
 ## Promises
@@ -14,20 +14,20 @@ to promises by their names, and did not run them. The trials are described [belo
 
 | Promise | Made in | Checked by |
 |---|---|---|
-| An acknowledged commit survives the loss of one log node, the page service and compute, even if unarchived | Requirements, guarantees | `Durability` |
+| An acknowledged commit survives the loss of one log node, the page service and compute, even if unarchived | Design goals, guarantees | `Durability` |
 | It survives power loss on all nodes, and `synchronous_commit = off` | guarantees | `Durability`; power loss only on separate machines |
 | A commit that was read is as durable | guarantees | `Durability` |
 | An empty, old or damaged log disk loses nothing | guarantees | `Durability` in `*-log-disk*` and `roll-back-election` |
-| The archive has no gap after failed, lost or late uploads | Requirements | `ExactCopies` in `disturb-object-store`, and the final `bunting verify` |
-| A paused writer that returns neither commits nor answers | Requirements, guarantees | `Durability`, `FreshReads` |
-| No acknowledgement with fewer than two log nodes | Requirements, guarantees | `Quorum` |
-| A read sees every earlier commit | Requirements, guarantees | `FreshReads` |
-| No partial transaction; indexes agree with tables | Requirements, guarantees | `Atomicity` |
-| A restore is exactly the prefix before T, and a branch starts at its parent's head | Requirements, README, guarantees | `ExactCopies` |
-| Copies never change their source, and outlive its deletion, compaction and cleanup | Requirements, guarantees | `Independence`, `ExactCopies` |
-| An unreachable time is refused with a restorable nearest instant | Requirements, guarantees, cli | `Refusals` |
+| The archive has no gap after failed, lost or late uploads | Design goals | `ExactCopies` in `disturb-object-store`, and the final `bunting verify` |
+| A paused writer that returns neither commits nor answers | Design goals, guarantees | `Durability`, `FreshReads` |
+| No acknowledgement with fewer than two log nodes | Design goals, guarantees | `Quorum` |
+| A read sees every earlier commit | Design goals, guarantees | `FreshReads` |
+| No partial transaction; indexes agree with tables | Design goals, guarantees | `Atomicity` |
+| A restore is exactly the prefix before T, and a branch starts at its parent's head | Design goals, README, guarantees | `ExactCopies` |
+| Copies never change their source, and outlive its deletion, compaction and cleanup | Design goals, guarantees | `Independence`, `ExactCopies` |
+| An unreachable time is refused with a restorable nearest instant | Design goals, guarantees, cli | `Refusals` |
 | Recovery and repair need no operator; commits continue in an object-store outage | guarantees, operations | `Recovery` |
-| All this holds through 2,000 compute restarts | Requirements | Every rule, with `--restarts` |
+| All this holds through 2,000 compute restarts | Design goals | Every rule, with `--restarts` |
 | After a promotion the URL reaches only the promoted branch, both writers are revoked, and the expiry is gone | recovery | `Routing`; trials 1 and 8 |
 | The replaced branch stays whole, and a promotion can be undone | recovery | `Durability`, `Independence`, `Routing` |
 | A promotion whose controller dies is fenced later | recovery | `Recovery` and `Routing` in `interrupt-promotion` |
@@ -50,7 +50,7 @@ to promises by their names, and did not run them. The trials are described [belo
 | Tenant limits and the nodes' memory budgets | operations, deployment | `compute/limits.rs`, `page_service/limits.rs`, `retention/*_memory.rs` |
 | Damaged objects are named and rebuilt; a deleted tenant leaves none; stored bytes level off | cli, operations | Trials 6 and 11; `retention/` |
 | Stored formats stay readable | formats | `service/fixture.rs` |
-| A copy opens within a minute at any size; 15,000 commits a second; 30,000 tenants | Requirements, README | The benchmarks in `docs/performance.md`, not this check |
+| A copy opens within a minute at any size; 15,000 commits a second; 30,000 tenants | Design goals, README | The benchmarks in `docs/performance.md`, not this check |
 
 ## How the new rules work
 
@@ -208,7 +208,7 @@ Trials 6 to 10 also ran on the separate machines. These are the totals of the th
 
 ## Not checked
 
-- Faults at the requirements' scale. These runs had up to 12 small tenants, some 600 commits a second, and a window of
+- Faults at the target scale. These runs had up to 12 small tenants, some 600 commits a second, and a window of
   20 or 60 s in place of seven days.
 - Amazon S3, disks that tear a 4 KiB block or lie about `fsync`, and a real reboot: after a power loss, the
   run removed the log node's restart record itself.

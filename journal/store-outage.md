@@ -22,5 +22,21 @@ The rejected ones were calculated, not built.
 | Descriptors | One sparse file | Chosen. It also removed their accounting |
 
 ## Result
-[The manual](../docs/store-outages.md#four-hours-at-full-load) has the run. The changes were not measured one by one. The journal takes 0.67 bytes for each byte of log,
+One tenant commits 15,000 times a second with 40 MB of log, through an outage of 40 s. It is a single run, with all nodes on one 32-core machine beside
+other load and their disks in memory. Memtables of 4 MiB give it the flushes of ten minutes, and its compute reads 3,000 pages a second from the page node.
+
+```sh
+cargo build --release
+BUNTING_TEST_BINARY=$PWD/target/release/bunting cargo nextest run --workspace --test retention --run-ignored only --no-capture outage_at_the_full
+```
+
+The rate stays at 15,000 in each 10 s, and the longest time without a commit is 39 ms. Afterwards every row is read from empty caches and checked. Four hours have not been run.
+
+| Budget | Measured | In four hours, extrapolated | The default allows that on |
+|---|---|---|---|
+| Journal | 27 MB a second | 387 GB | A disk of 450 GB. **The 0.4 TB of the [fleet's table](../docs/performance/fleet.md) miss it,** and last 3.6 hours |
+| Frame indexes | About 4,500 appends a second | 20 MB of memory, and 2 GB of disk | Any log node |
+| Spilled layers | 18 MB a second | 260 GB, in about 60 layers | A disk with 330 GB beside 1.4 times its current pages |
+
+The changes were not measured one by one. The journal takes 0.67 bytes for each byte of log,
 of which compression explains 0.5; the rest is probably the padding of each batch to 4 KiB. So the fleet's 0.4 TB disks miss four hours by a tenth.

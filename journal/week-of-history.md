@@ -43,6 +43,6 @@ tails of 34 runs, the record index, the boot state, and one for each of the firs
 
 | Change | Verdict |
 |---|---|
-| Send a restore's first 256 small downloads twice | Kept. The first query fell from 332 to 274 ms, and without a quorum from 350 to 278 ms, with 190 more requests. Other changes landed between the two builds |
+| Send a restore's first 256 small downloads twice | Kept. The first query fell from 332 to 274 ms, and without a quorum from 350 to 278 ms, with 190 more requests. The two builds also differ in other changes |
 | Prefetch the leaves of the runs' indexes | Not built. The serial requests were for blocks, since the leaves had come with the tails |
 | Fetch each run's first bytes with its tail | Not built. It would help only runs as small as this benchmark's |

@@ -1,6 +1,6 @@
 # A move to a host with another ICU gave wrong index results
 
-**Found by** an independent model that compared the documented limits with the brief.
+**Found by** an independent model that compared the documented limits with the design goals.
 
 **Symptom and cause.** An index is ordered by the library that built it. With another version PostgreSQL sends a warning, which
 drivers discard, and uses the index. Its standbys have the same fault, but there an operator chooses the machine.

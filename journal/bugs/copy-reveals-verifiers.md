@@ -1,6 +1,6 @@
 # A copy's owner could read its source's password verifiers
 
-**Found by** an independent model that compared the documented limits with the brief.
+**Found by** an independent model that compared the documented limits with the design goals.
 
 **Symptom and cause.** `owner` can grant itself `pg_read_all_data`, which covers `pg_authid`. A password that is guessed from a verifier opens the source too.
 

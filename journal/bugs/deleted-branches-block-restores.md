@@ -1,6 +1,6 @@
 # Deleted branches kept a tenant from restoring
 
-**Found by** an independent model that compared the documented limits with the brief.
+**Found by** an independent model that compared the documented limits with the design goals.
 
 **Symptom and cause.** A deleted branch counts toward its tenant's limit until its purge. At 500 branches an hour, one tenant
 reached the limit of 50,000 after 100 hours. Every restore then failed until the first purge, three days later.

@@ -1,6 +1,6 @@
 # A move to a host with an older extension was not detected
 
-**Found by** an independent model that compared the documented limits with the brief.
+**Found by** an independent model that compared the documented limits with the design goals.
 
 **Symptom and cause.** PostgreSQL never compares an extension's recorded version with its library. After a failover, an older library
 would read and write the values and indexes of a newer one. No wrong result was reproduced: the test machine has one version of each package.

@@ -1,6 +1,6 @@
 # A host that was frozen with its clock served stale reads
 
-**Found by** an independent model that compared the documented assumptions with the brief.
+**Found by** an independent model that compared the documented assumptions with the design goals.
 
 **Symptom.** A compute host was stopped, its successor committed a row, and the host resumed with clocks that had not
 advanced. An open session then counted no rows.

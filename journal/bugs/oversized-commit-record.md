@@ -1,6 +1,6 @@
 # A commit record above 256 MiB restarted the compute
 
-**Found by** an independent model that compared the documented limits with the brief.
+**Found by** an independent model that compared the documented limits with the design goals.
 
 **Symptom and cause.** A frame ends on a record boundary and holds at most 256 MiB. A transaction with 17 million catalog invalidations
 stopped the log writer, which ended every session of the branch and emptied its unlogged tables.

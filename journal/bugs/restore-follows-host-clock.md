@@ -1,7 +1,7 @@
 # A restore was off by the error of the compute host's clock
 
 **Found by** the restore check of the fleet benchmark ([fleet-scale.md](../fleet-scale.md)), and listed as a bug by an
-independent model that compared the documents with the requirements.
+independent model that compared the documents with the design goals.
 
 **Symptom.** With a host's clock 300 ms ahead, a copy lacked commits that were acknowledged before its time. With
 the clock 300 ms behind, it held commits that were sent after it, which can be the mistake that it should precede.
