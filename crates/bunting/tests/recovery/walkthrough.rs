@@ -1,8 +1,13 @@
-//! Runs the commands of `docs/recovery.md`, and compares their output with the document.
+//! Runs the commands of `docs/recovery.md` and of the pages that continue it, and compares their
+//! output with the documented one.
 
 use test_cluster::{TestCluster, get_binary_path};
 
-const DOCUMENT: &str = include_str!("../../../../docs/recovery.md");
+const DOCUMENT: &str = concat!(
+    include_str!("../../../../docs/recovery.md"),
+    include_str!("../../../../docs/undo-conflicts.md"),
+    include_str!("../../../../docs/promotion.md"),
+);
 
 /// Times, log positions and URLs differ from run to run.
 fn is_variable(word: &str) -> bool {

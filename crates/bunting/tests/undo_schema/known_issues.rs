@@ -1,4 +1,4 @@
-//! Expected failures. The README describes each.
+//! Expected failures. `docs/known-issues.md` describes each.
 
 use crate::{run_target_commits, run_transactions, run_undo};
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
