@@ -1,16 +1,25 @@
 //! The instant and the database that a dialog names, and what a change of the view removes.
 
 use super::{
-    DESKTOP_WIDTH, finish_restore, load_view, locate_element, open_dialog,
-    start_with_deleted_orders,
+    DESKTOP_WIDTH, create_token, finish_restore, load_view, locate_element, open_console,
+    open_dialog, start_with_deleted_orders,
 };
 use crate::{run_for_text, run_sql};
-use test_cluster::get_current_time;
+use test_cluster::{TestCluster, get_current_time};
 
 #[tokio::test]
 async fn a_bar_restores_to_before_its_first_destructive_event() {
-    let (_cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    // An earlier delete in the bar's second would count as part of it.
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(
+        &main,
+        "CREATE TABLE orders AS SELECT generate_series(1, 100) id",
+    )
+    .await;
     run_sql(&main, "CREATE TABLE notes ()").await;
+    let token = create_token(&cluster, "shop").await;
+    let browser = open_console(&cluster, DESKTOP_WIDTH, &token).await;
     let since = get_current_time();
     run_sql(&main, "DROP TABLE notes").await;
     run_sql(&main, "DELETE FROM orders").await;
