@@ -29,6 +29,6 @@ SELECT coalesce(json_agg(tables ORDER BY id), '[]') FROM (
   FROM pg_class c LEFT JOIN pg_index key_index ON indrelid = c.oid AND indimmediate AND indisvalid AND NOT indisexclusion
     AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')
-  WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND relpersistence <> 't'
+  WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'information_schema'::regnamespace
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))
 ) tables

@@ -86,7 +86,17 @@ use undo_plan::statements::stage::copy_added_values;
 use undo_plan::target::{TableDefinition, Target};
 
 /// A superuser must run this in a database before `Executor::execute_transaction` or a script runs there.
-pub const SETUP_SQL: &str = include_str!("setup.sql");
+pub fn build_setup(options: &undo_plan::options::Options) -> &'static str {
+    // Controllers of format version 2 look for the ledger among the users' OIDs.
+    if options.packs_ledger {
+        include_str!("setup.sql")
+    } else {
+        concat!(
+            include_str!("setup.sql"),
+            include_str!("unpublished_ledger.sql")
+        )
+    }
+}
 
 pub const SCRIPT_HEADER: &str = "\
 -- Reverses the named commits in one transaction that fires no trigger. It checks each row and each

@@ -44,13 +44,14 @@ use undo_plan::steps::{
 const ID_RANGE_COUNT: u64 = 3;
 const ID_RANGE_SHIFT: u32 = 32;
 
-/// The logged tables that users have created, and the catalogs with the OIDs $1.
+/// The logged tables that users have created, the ledger, and the catalogs with the OIDs $1.
 const LIST_TABLES: &str = "
 SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, format('%s.%I', relnamespace::regnamespace, relname) AS name,
        root::oid::int8 AS root_oid, root::text AS root_name,
        (SELECT oid::int8 FROM pg_database WHERE datname = current_database()) AS database_oid
 FROM pg_class c, coalesce(CASE WHEN relispartition THEN pg_partition_root(c.oid) END, c.oid::regclass) root
-WHERE relkind = 'r' AND relpersistence = 'p' AND (c.oid >= 16384 OR c.oid = ANY ($1))";
+WHERE relkind = 'r' AND relpersistence = 'p' AND (c.oid >= 16384 OR c.oid = ANY ($1)
+    OR relname = 'bunting_undo')";
 
 #[derive(Deserialize)]
 pub struct Table {

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, SessionFilter};
 use types::history::WriteCounts;
 use types::{RelationId, Timestamp};
-use undo_executor::{Executor, SCRIPT_HEADER, SETUP_SQL, applied_requests::read_applied_result};
+use undo_executor::{Executor, SCRIPT_HEADER, applied_requests::read_applied_result, build_setup};
 use undo_facts::{read_facts, steps::list_steps, tables::list_unselected_files};
 use undo_plan::Result;
 use undo_plan::steps::{Step, append_changes, format_period_hint, halve_selection};
@@ -189,19 +189,15 @@ impl Undo {
     /// compute of the branch's head, so that it locks nothing on the branch. Also returns that head.
     async fn open_target(&self) -> Result<(Session, Cut)> {
         let (branch, name) = (&self.branch, &self.task.database);
-        let mut live = None;
+        let (mut live, setup) = (None, build_setup(&self.task.options));
         // A script needs the set-up on the branch too.
         if self.task.mode != UndoMode::Preview {
-            live = Some(branch.open_database(None, name, SETUP_SQL).await?);
+            live = Some(branch.open_database(None, name, setup).await?);
         }
         let head = branch.call_controller(ResolveHead).await?;
         let database = match live {
             Some(live) if self.task.mode == UndoMode::Apply => live,
-            _ => {
-                branch
-                    .open_database(Some(head.lsn), name, SETUP_SQL)
-                    .await?
-            }
+            _ => branch.open_database(Some(head.lsn), name, setup).await?,
         };
         Ok((database.open_session().await?, head))
     }

@@ -2,7 +2,9 @@
 
 use std::{process::Stdio, time::Duration};
 use test_cluster::{
-    Branch, TestCluster, get_postgres_program, query_rows, query_text, try_connect, wait_until,
+    Branch, TestCluster, get_postgres_program, query_rows, query_text, try_connect,
+    undo::{run_target_commits, run_undo},
+    wait_until,
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -314,4 +316,41 @@ async fn a_stock_subscriber_follows_through_a_suspension_a_move_and_a_failover()
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publication_of_all_tables_has_the_rows_of_an_undo_and_not_its_ledger() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_publisher(&cluster).await;
+    let statements = [
+        "INSERT INTO items SELECT generate_series(1, 1000)",
+        "CREATE PUBLICATION everything FOR ALL TABLES",
+    ];
+    run_statements(&client, &statements).await;
+    let undo_delete = async |condition: &str| {
+        let undo = run_target_commits(&main, &format!("DELETE FROM items WHERE {condition}")).await;
+        run_undo(&cluster, &undo, &[]).await.unwrap();
+        run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+    };
+    undo_delete("id > 500").await;
+
+    let subscriber =
+        stock_postgres::StockPostgres::initialize("max_logical_replication_workers = 4");
+    subscriber.start();
+    subscriber.run_sql(&format!(
+        "CREATE TABLE items (id int PRIMARY KEY);
+        CREATE SUBSCRIPTION feed CONNECTION '{}' PUBLICATION everything;",
+        main.url
+    ));
+    let state = "SELECT string_agg(srsubstate::text, '') FROM pg_subscription_rel";
+    wait_until("the subscriber has copied the table", async || {
+        subscriber.run_sql(state) == "r"
+    })
+    .await;
+    undo_delete("id <= 100").await;
+    run_statements(&client, &["INSERT INTO items VALUES (1001)"]).await;
+    wait_until("the subscriber has all rows", async || {
+        subscriber.run_sql("SELECT count(*) || ' ' || sum(id) FROM items") == "1001 501501"
+    })
+    .await;
 }
