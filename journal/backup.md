@@ -82,3 +82,17 @@ first version for it, found the first three faults. A cluster test found the las
 
 The first two are among five planted bugs, each of which fails the check within a minute. They were run as switches in one build. The last two lie in the
 rounds, which the model does not have, and neither does it have a second node, a split or a reingest.
+
+## A lost record whose name is used again
+
+If the primary lost a tenant's record and the copy of its version, `tenant create` accepted the name. The new record started at version 1.
+The backup ignored it until it passed the old record's version, and then took it for the successor of a purged tenant and deleted the old one.
+
+| Option | Result |
+|---|---|
+| `tenant create` asks a backup node | Rejected. Creation would depend on the backup, or proceed without the evidence |
+| The backup looks for the old tenant's objects in the primary | Rejected. A lifecycle rule that deleted the record deletes those too |
+| A field with the version at creation | Not exact. A tombstone has 64 bytes and no room for it, and purging the new tenant is the operator's first reaction |
+| An absent key starts at 2³² times the current second | Chosen. Tombstones and later tenants inherit the upper half with no new field, and the cluster record already did this |
+
+The backup keeps the old tenant, does not copy the new one, and alerts. Putting the old record back is no way out: log nodes keep the highest version of a key.

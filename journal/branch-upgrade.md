@@ -47,3 +47,9 @@ The same mode makes each server end with its host, through `O_ASYNC` on a pipe. 
 
 Of a gap of 3.8 to 4.7 s, `pg_upgrade` and its last statements take 2.2 to 2.9 s, `initdb` beside the download 0.6 to 0.8 s, and the log 0.2 to 0.7 s.
 `initdb` could run before the closure. Running `pg_dump` against a snapshot compute, without `pg_upgrade`, would save its server restarts, and lose its checks.
+
+## Missed pings
+
+One whole test run lost an upgrade to `compute-1 is down`, and 12 repetitions passed. The request to the host ended, like every other, as soon as the failure
+detector had missed two pings. That suits a request which can go elsewhere, and this one cannot. It now outlasts 30 s of silence in the rehearsal, and 5 s while clients wait.
+Repeating the request was rejected, because the first attempt may have written part of the child's log. A test that pauses the host fails without the change.

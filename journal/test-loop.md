@@ -48,3 +48,15 @@ Fault tests counted as three threads for a while, which lowered the load that th
 ## Open
 
 `make check` waits for its longest tests. Under load, two checks of the log model ran for over 90 s, and the after-images of the isolation suite for 92 s.
+
+## Tests that failed once
+
+A run of 1,995 tests on a clean clone failed three, each of which passes when repeated. Its output had the details of only the first.
+
+| Test | Cause | Change |
+|---|---|---|
+| Returning log nodes reject an old writer | The restarted proxy took its sessions back before the test had paused the host | The pause precedes the proxy's start |
+| A console bar restores to its first event | Inferred, and 0 of 36 repetitions failed: a browser that starts within a second puts the fixture's delete into the bar | The test has no earlier delete |
+| A shard leaves a slow page node | Unknown. 0 of 40 repetitions failed, also on two thirds of a core and beside three writers that saturate the disk | None |
+
+The guess that load causes such failures was wrong for these. Cluster tests kept passing at a load average of 200.
