@@ -65,7 +65,9 @@ impl EntryKind {
             ["ROW", "SECURITY", ..] => Self::RowSecurity,
             ["MATERIALIZED", "VIEW", "DATA", ..] if catalog_id == 0 => Self::ViewData,
             ["EVENT", "TRIGGER", ..] => Self::Unsupported("an event trigger needs a superuser"),
-            ["PUBLICATION", ..] => Self::Unsupported("logical replication is not supported"),
+            ["PUBLICATION", ..] => {
+                Self::Unsupported("an import copies no publication; create it again")
+            }
             ["SECURITY", "LABEL", ..] => Self::Unsupported("no label provider is loaded"),
             _ if catalog_id == DEFAULT_ACL_CATALOG_ID => Self::Unsupported(
                 "it applies to a role of the source; run ALTER DEFAULT PRIVILEGES as owner",
