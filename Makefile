@@ -101,7 +101,7 @@ test-seaweedfs: postgresql
 	BUNTING_TEST_WEED=$(WEED) cargo test --locked --package bunting --test main_job restores_during_load
 
 fault-test: build faketime
-	$(TARGET)/release/bunting fault-test --tenants 10 --rate 1000 --rounds 2 --restarts 2000
+	$(TARGET)/release/bunting fault-test --tenants 10 --rate 1000 --rounds 2 --restarts 2000 --replica-reads
 
 # Stores a stopped cluster as the fixture of a new format version: make fixture VERSION=2
 # VERSION=2-stopped stops it cleanly. BUNTING_TEST_FIXTURE_BINARY names an earlier release that writes it.

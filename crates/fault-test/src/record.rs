@@ -313,9 +313,24 @@ pub struct ListedMigration {
     /// The event's `restore_at`, which precedes its whole action.
     #[serde(default)]
     pub action_restore_time: Time,
+    /// How many commits of its action lie between `action_restore_time` and the migration.
+    #[serde(default)]
+    pub earlier_commit_count: usize,
     /// When the client began to connect the session that ran it.
     #[serde(default)]
     pub connection_time: Time,
+}
+
+impl ListedMigration {
+    /// Returns each instant that precedes the migration, and how many earlier commits of its session a copy then lacks.
+    pub fn list_restore_times(&self) -> Vec<(Time, usize)> {
+        let mut times = vec![
+            (self.action_restore_time, self.earlier_commit_count),
+            (self.restore_time, 0),
+        ];
+        times.dedup_by_key(|(time, _)| *time);
+        times
+    }
 }
 
 /// The attempts of `bunting undo --apply` to reverse `statement`, and sums over its table.

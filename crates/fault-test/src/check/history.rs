@@ -70,6 +70,8 @@ pub(super) struct ChainHistory<'a> {
     pub path: Vec<&'a Transaction>,
     /// For each transaction of `path`, when a client first knew that it was committed. Ascending.
     confirmation_times: Vec<Time>,
+    /// Like `confirmation_times`, but counts what copies and replicas have shown too.
+    durability_times: Vec<Time>,
     /// How many transactions the branch started with.
     pub inherited_depth: usize,
 }
@@ -81,10 +83,16 @@ impl<'a> ChainHistory<'a> {
             .partition_point(|&confirmation_time| confirmation_time < time)
     }
 
+    /// Returns how many transactions were known to be in the committed log before `time`.
+    pub fn get_durable_depth(&self, time: Time) -> usize {
+        self.durability_times
+            .partition_point(|&durability_time| durability_time < time)
+    }
+
     pub fn describe_transaction(&self, index: usize) -> String {
         let transaction = self.path[index];
         let confirmation = match self.confirmation_times[index] {
-            Time::MAX => "seen in a copy".to_owned(),
+            Time::MAX => "seen in a copy or on a replica".to_owned(),
             time => format!("confirmed at {}", format_time(time)),
         };
         format!(
@@ -125,6 +133,7 @@ impl<'a> ChainHistory<'a> {
         let path = Self::choose_path(forest, observations);
         let mut history = Self {
             confirmation_times: vec![Time::MAX; path.len()],
+            durability_times: Vec::new(),
             inherited_depth: origin.map_or(0, |(_, head)| forest.get_depth(head).min(path.len())),
             path,
         };
@@ -135,18 +144,31 @@ impl<'a> ChainHistory<'a> {
                 .take(history.inherited_depth)
                 .for_each(|(time, source)| *time = *source);
         }
-        for seen in observations.iter().filter(|seen| !seen.is_from_copy) {
-            if seen.head != NO_TRANSACTION && history.contains_transaction(forest, seen.head) {
-                let time = &mut history.confirmation_times[forest.get_depth(seen.head) - 1];
+        let own_observations = observations.iter().filter(|seen| !seen.is_from_copy);
+        history.confirmation_times = history.compute_earliest_times(forest, own_observations);
+        history.durability_times = history.compute_earliest_times(forest, observations.iter());
+        history
+    }
+
+    /// Returns `confirmation_times`, each lowered to the first of `observations` that holds its transaction.
+    fn compute_earliest_times<'b>(
+        &self,
+        forest: &Forest,
+        observations: impl Iterator<Item = &'b Observation>,
+    ) -> Vec<Time> {
+        let mut times = self.confirmation_times.clone();
+        for seen in observations {
+            if seen.head != NO_TRANSACTION && self.contains_transaction(forest, seen.head) {
+                let time = &mut times[forest.get_depth(seen.head) - 1];
                 *time = seen.time.min(*time);
             }
         }
         let mut earliest_time = Time::MAX;
-        for time in history.confirmation_times.iter_mut().rev() {
+        for time in times.iter_mut().rev() {
             earliest_time = earliest_time.min(*time);
             *time = earliest_time;
         }
-        history
+        times
     }
 
     fn report_conflicts(

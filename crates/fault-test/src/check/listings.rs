@@ -39,17 +39,20 @@ pub(super) fn check_listings(
             if restore_time + 1 + tolerance < chains[chain_index].path[depth - 1].commit_sent_at {
                 report_problem(id, "has a commit_time before its COMMIT was sent");
             }
-            let restores = index.copy_requests.iter().filter(|request| {
-                request.restore_time == Some(restore_time) && request.source == listing.branch
-            });
-            let mut heads = restores.filter_map(|request| {
-                index
-                    .find_first_read(&request.branch)?
-                    .heads
-                    .get(chain_index)
-            });
-            if heads.any(|&head| forest.get_depth(head) >= depth) {
-                report_problem(id, "is in a copy from before its commit_time");
+            for (time, earlier_commit_count) in migration.list_restore_times() {
+                let restores = index.copy_requests.iter().filter(|request| {
+                    request.restore_time == Some(time) && request.source == listing.branch
+                });
+                let mut heads = restores.filter_map(|request| {
+                    index
+                        .find_first_read(&request.branch)?
+                        .heads
+                        .get(chain_index)
+                });
+                if heads.any(|&head| forest.get_depth(head) + earlier_commit_count >= depth) {
+                    let time = format_time(time);
+                    report_problem(id, &format!("or its action is in a copy at {time}"));
+                }
             }
         }
         for chain in chains {

@@ -19,6 +19,7 @@ pub struct Report {
     pub read_count: usize,
     /// Reads that compared a digest of all rows.
     pub full_read_count: usize,
+    pub replica_read_count: usize,
     pub branch_count: usize,
     pub restore_count: usize,
     pub refusal_count: usize,
@@ -88,6 +89,7 @@ impl Report {
                 Event::Read(read) => {
                     report.read_count += 1;
                     report.full_read_count += usize::from(read.digest.is_some());
+                    report.replica_read_count += usize::from(read.kind == ReadKind::Replica);
                 }
                 Event::CopyRequest(request) => match (&request.outcome, request.restore_time) {
                     (CopyOutcome::Created, None) => report.branch_count += 1,
@@ -155,6 +157,7 @@ impl Report {
             ("unacknowledged commits", self.unacknowledged_commit_count),
             ("reads", self.read_count),
             ("reads of all rows", self.full_read_count),
+            ("reads on replicas", self.replica_read_count),
             ("branches", self.branch_count),
             ("restores", self.restore_count),
             ("refusals", self.refusal_count),

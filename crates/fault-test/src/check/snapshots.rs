@@ -62,7 +62,10 @@ fn check_content(read: &Read, chain_count: usize, forest: &Forest, report: &mut 
 fn check_freshness(read: &Read, forest: &Forest, chains: &[ChainHistory], report: &mut Report) {
     let threshold = get_last_commit_time(forest, &read.heads).max(read.interval.start);
     for (chain, &head) in chains.iter().zip(&read.heads) {
-        let confirmed_depth = chain.get_confirmed_depth(threshold);
+        let confirmed_depth = match read.kind {
+            ReadKind::Replica => chain.get_durable_depth(threshold),
+            _ => chain.get_confirmed_depth(threshold),
+        };
         let (promise, required_depth) = match read.kind {
             ReadKind::Last => (Promise::Durability, chain.path.len()),
             _ => (

@@ -137,6 +137,7 @@ impl RecordBuilder {
             id,
             restore_time: time * SECOND,
             action_restore_time: time * SECOND,
+            earlier_commit_count: 0,
             connection_time: 0,
         });
         self.add_event(Event::HistoryListing(HistoryListing {
@@ -145,6 +146,13 @@ impl RecordBuilder {
             since: since * SECOND,
             migrations: migrations.collect(),
         }))
+    }
+
+    fn edit_first_migration(self, edit: impl FnOnce(&mut ListedMigration)) -> Self {
+        self.edit_last_event(|event| match event {
+            Event::HistoryListing(listing) => edit(&mut listing.migrations[0]),
+            _ => panic!("the last event must be a listing"),
+        })
     }
 
     fn edit_last_event(mut self, edit: impl FnOnce(&mut Event)) -> Self {
@@ -220,6 +228,21 @@ fn detects_a_stale_read() {
 fn detects_a_stale_read_on_a_replica() {
     let record = build_record().add_read(MAIN, Replica, 33, &[1, 2]);
     record.expect_violations(&[FreshReads]);
+}
+
+#[test]
+fn requires_a_commit_that_a_replica_has_shown_only_on_replicas() {
+    for (kind, time, expected) in [
+        (Replica, 51, &[][..]),
+        (Replica, 53, &[FreshReads]),
+        (Ordinary, 53, &[]),
+    ] {
+        build_record()
+            .send_commit(MAIN, 5, 3)
+            .add_read(MAIN, Replica, 52, &[1, 2, 3, 4, 5])
+            .add_read(MAIN, kind, time, &[1, 2, 3, 4])
+            .expect_violations(expected);
+    }
 }
 
 #[test]
@@ -572,15 +595,28 @@ fn detects_a_listed_instant_whose_copy_holds_the_migration() {
     }
 }
 
+/// The COMMIT of transaction 1 is in flight at second 11, so only the listing decides about it.
+#[test]
+fn detects_a_restore_at_whose_copy_holds_the_first_commit_of_the_action() {
+    for (ids, expected) in [(&[][..], &[][..]), (&[1], &[History])] {
+        build_record()
+            .list_migrations(0, &[(3, 31), (4, 41)])
+            .edit_first_migration(|migration| {
+                migration.action_restore_time = 11 * SECOND;
+                migration.earlier_commit_count = 1;
+            })
+            .copy_main(Some(11), ids)
+            .expect_violations(expected);
+    }
+}
+
 #[test]
 fn detects_an_action_that_starts_before_its_session() {
     for (connection_second, expected) in [(20, &[][..]), (35, &[History])] {
-        let mut record = build_record().list_migrations(0, &[(3, 31), (4, 41)]);
-        let Some(Event::HistoryListing(listing)) = record.events.last_mut() else {
-            panic!("the last event must be the listing");
-        };
-        listing.migrations[0].connection_time = connection_second * SECOND;
-        record.expect_violations(expected);
+        build_record()
+            .list_migrations(0, &[(3, 31), (4, 41)])
+            .edit_first_migration(|it| it.connection_time = connection_second * SECOND)
+            .expect_violations(expected);
     }
 }
 

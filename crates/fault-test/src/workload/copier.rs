@@ -76,8 +76,8 @@ impl Copier {
         if random_bool(0.15) {
             let migrations = list_migrations(&source).await?;
             let migration = migrations.choose(&mut rand::rng()).copied();
-            if let Some(migration) = migration {
-                source.check_restore(migration.restore_time).await?;
+            for (time, _) in migration.iter().flat_map(|it| it.list_restore_times()) {
+                source.check_restore(time).await?;
             }
         }
         let restore_time = self.choose_restore_time(&source);
