@@ -216,6 +216,22 @@ async fn package_has_a_unit_for_each_role_with_its_own_ports() {
             .lines()
             .find_map(|line| line.strip_prefix("ExecStart="));
         let help = run_script(&format!("root{} --help", command.unwrap())).await;
+        let settings_path = format!("root/etc/bunting/{role}.env");
+        assert_eq!(
+            run_script(&format!("stat -c %a {settings_path}")).await,
+            "600\n"
+        );
+        let settings = run_script(&format!("cat {settings_path}")).await;
+        for line in settings
+            .lines()
+            .filter_map(|line| line.strip_prefix("#BUNTING_"))
+        {
+            let name = line.trim_end_matches('=');
+            assert!(
+                help.contains(&format!("env: BUNTING_{name}")),
+                "{role} lacks {name}"
+            );
+        }
         let words = unit
             .split([' ', '\n'])
             .map(|word| word.trim_start_matches("Environment="));
