@@ -245,6 +245,9 @@ impl Case<'_> {
                 later: &self.statements[range.end..],
                 named: &self.statements[range],
                 selects_table: name.is_some(),
+                selects_unknown_table: name.is_some()
+                    && period.before == period.after
+                    && actual.values().all(|table| table.name != name),
                 selects_operation: operation.is_some(),
                 cascades,
                 merges_columns: options.iter().any(|it| it == "--merge-columns"),

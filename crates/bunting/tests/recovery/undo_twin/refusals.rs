@@ -29,6 +29,8 @@ pub struct Circumstances<'a> {
     pub named: &'a [Statement],
     pub later: &'a [Statement],
     pub selects_table: bool,
+    /// The period changed nothing, and no table has the selected name any more.
+    pub selects_unknown_table: bool,
     pub selects_operation: bool,
     pub cascades: bool,
     pub merges_columns: bool,
@@ -133,6 +135,11 @@ impl Circumstances<'_> {
             .filter(|it| it.table_id == PARTITIONED_TABLE && it.has_keyword(KEY_UPDATES));
         let has_moves = moves.next().is_some();
         let causes = [
+            (
+                "not_found: table of an empty period",
+                "has no table",
+                self.selects_unknown_table,
+            ),
             (
                 "conflict: later write",
                 "conflicts with later commits",
