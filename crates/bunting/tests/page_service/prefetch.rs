@@ -1,7 +1,7 @@
 //! How many of a plan's scattered reads are predicted, and how many pages are fetched in vain.
 
 use std::{ops::Range, time::Duration};
-use test_cluster::{Branch, TestCluster, query_i64, query_text};
+use test_cluster::{Branch, TestCluster, query_i64, query_text, wait_until};
 
 /// Twice the interval at which the host counts the misses on page channels.
 const CHANNEL_REPORT_DELAY: Duration = Duration::from_millis(200);
@@ -219,6 +219,59 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
     let sql = "SELECT n FROM items WHERE name > '4' ORDER BY name LIMIT 1";
     let execution = execute_on_copy(&cluster, &main, "limit", sql).await;
     assert!(execution.fetch_count < 12.0, "{execution:?}");
+}
+
+/// PostgreSQL may reuse a buffer between the prediction of its page and the read.
+#[tokio::test]
+async fn stream_fetches_pages_that_are_only_in_buffers() {
+    const BUFFERED_PAGE_COUNT: i64 = 400;
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off;jit=off")
+        .with_environment("BUNTING_SHARED_BUFFERS", "64MiB")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    // Each row has its own page.
+    let schema = "CREATE TABLE items WITH (fillfactor = 10) AS
+        SELECT n, repeat('p', 800) FROM generate_series(1, 12000) n";
+    let source = main.connect_client().await;
+    source.batch_execute(schema).await.unwrap();
+    source.batch_execute("VACUUM ANALYZE").await.unwrap();
+    cluster
+        .run_command(&["tenant", "set", "shop", "--disk-budget", "16MiB"])
+        .await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    let client = copy.connect_client().await;
+    let read_blocks = async |step: i64| {
+        let query = format!(
+            "SELECT count(n) FROM items WHERE ctid = ANY (ARRAY(
+                SELECT format('(%s,1)', generate_series(1, {BUFFERED_PAGE_COUNT} * 8, {step}))::tid))"
+        );
+        query_i64(&client, &select_scan_type("tidscan", &query)).await
+    };
+    let count_reads = async || {
+        let sql = "SELECT pg_stat_get_xact_blocks_fetched(oid) - pg_stat_get_xact_blocks_hit(oid)
+                   FROM pg_class WHERE relname = 'items'";
+        query_i64(&client, sql).await
+    };
+    let count_fetches = || cluster.read_metric("compute-1", "bunting_compute_pages_fetched_total");
+
+    assert_eq!(read_blocks(8).await, BUFFERED_PAGE_COUNT);
+    // This scan replaces the cache's pages. It has a ring of buffers, so it leaves the others.
+    let scan = select_scan_type("seqscan", "SELECT count(n) FROM items");
+    for _ in 0..2 {
+        assert_eq!(query_i64(&client, &scan).await, 12000);
+    }
+    client.batch_execute("BEGIN").await.unwrap();
+    let (earlier_read_count, earlier_fetch_count) = (count_reads().await, count_fetches().await);
+    assert_eq!(read_blocks(4).await, 2 * BUFFERED_PAGE_COUNT);
+    let read_count = count_reads().await - earlier_read_count;
+    assert!(read_count <= BUFFERED_PAGE_COUNT, "{read_count} reads");
+    let fetch_count_min = earlier_fetch_count + (read_count + BUFFERED_PAGE_COUNT / 2) as f64;
+    wait_until("the buffered pages are fetched", async || {
+        count_fetches().await >= fetch_count_min
+    })
+    .await;
 }
 
 /// Each scan stops at its first row. The next outer row's longer name then overwrites the memory of its

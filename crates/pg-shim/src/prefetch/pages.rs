@@ -13,6 +13,7 @@ pub struct CachedPages {
     batch: HintBatch<'static>,
     /// Avoids the lock of the file table.
     last_segment: Option<(FileName, FileHandle)>,
+    requests_buffered_pages: bool,
 }
 
 impl CachedPages {
@@ -20,6 +21,16 @@ impl CachedPages {
         Self {
             batch: HintBatch::new(get_backend()),
             last_segment: None,
+            requests_buffered_pages: false,
+        }
+    }
+
+    /// A stream finds a page up to a window before its read, and PostgreSQL may reuse the page's buffer
+    /// in between. So the block cache gets or keeps such a page too.
+    pub fn for_stream() -> Self {
+        Self {
+            requests_buffered_pages: true,
+            ..Self::new()
         }
     }
 
@@ -28,6 +39,7 @@ impl CachedPages {
         Self {
             batch: HintBatch::for_misses(get_backend()),
             last_segment: None,
+            requests_buffered_pages: false,
         }
     }
 
@@ -89,6 +101,12 @@ impl CachedPages {
             visit_shared_buffer(tag, copy)
         };
         if is_in_buffer {
+            if self.requests_buffered_pages
+                && !file.is_temporary
+                && let Some(key) = self.locate_block(page)
+            {
+                self.batch.request_block(key, None);
+            }
             return BlockStatus::Cached;
         }
         let key = self.locate_block(page);

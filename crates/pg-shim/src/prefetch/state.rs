@@ -128,7 +128,7 @@ impl State {
     pub fn refill_waiting_streams(&mut self) {
         for source in &mut self.sources {
             if source.stream.is_waiting() {
-                source.stream.refill_window(&mut CachedPages::new());
+                source.stream.refill_window(&mut CachedPages::for_stream());
             }
         }
     }
@@ -136,7 +136,9 @@ impl State {
     pub fn record_read(&mut self, page: PageId) {
         for source in &mut self.sources {
             if source.stream.has_requested(page) {
-                source.stream.record_read(page, &mut CachedPages::new());
+                source
+                    .stream
+                    .record_read(page, &mut CachedPages::for_stream());
                 if source.stream.count_requests() >= SHARED_WINDOW_MIN {
                     source
                         .share
@@ -196,7 +198,7 @@ impl State {
     pub fn restart_stream(&mut self, id: SourceId, tasks: Vec<Task>, has_lookups: bool) {
         let source = self.get_source(id);
         (source.has_lookups, source.has_started) = (has_lookups, true);
-        source.stream.restart(tasks, &mut CachedPages::new());
+        source.stream.restart(tasks, &mut CachedPages::for_stream());
     }
 
     /// Follows an insertion's unpredicted miss on `page` of its table.
