@@ -24,6 +24,9 @@ const TASK_COUNT_MAX: usize = 1 << 18;
 /// A scan's filter is not evaluated. Once the unused pages exceed the used ones by this number, it
 /// rejects most rows, and their lookups are no longer predicted.
 const EXCESS_UNUSED_COUNT_MAX: usize = 32;
+/// This many unused pages of conditional scans count as one. They are no evidence of a filter, and a
+/// wait for one page takes longer than the prefetch of this many.
+const CONDITIONAL_UNUSED_DIVISOR: usize = 8;
 
 pub struct Stream {
     /// In the order of the expected reads. The first `window` tasks have requested their pages.
@@ -34,6 +37,7 @@ pub struct Stream {
     window_increment: usize,
     used_count: usize,
     unused_count: usize,
+    conditional_unused_count: usize,
     used_count_at_refill: usize,
     is_waiting: bool,
     has_reported_success: bool,
@@ -48,6 +52,7 @@ impl Default for Stream {
             window_increment: WINDOW_INCREMENT,
             used_count: 0,
             unused_count: 0,
+            conditional_unused_count: 0,
             used_count_at_refill: 0,
             is_waiting: false,
             has_reported_success: false,
@@ -116,6 +121,21 @@ impl Stream {
         self.window = self.window.saturating_sub(page_count).max(WINDOW_MIN);
     }
 
+    fn record_unused_page(&mut self, task: &Task) {
+        if task.is_conditional() {
+            self.conditional_unused_count += 1;
+            if !self
+                .conditional_unused_count
+                .is_multiple_of(CONDITIONAL_UNUSED_DIVISOR)
+            {
+                return;
+            }
+        }
+        self.unused_count += 1;
+        self.window_increment = WINDOW_INCREMENT;
+        self.shrink_window(1);
+    }
+
     /// Records that the query has read `page`, and moves the window.
     pub fn record_read(&mut self, page: PageId, pages: &mut impl Pages) {
         if !self.requested.remove(&page) {
@@ -140,9 +160,7 @@ impl Stream {
             if let Some(task) = self.tasks.pop_front()
                 && self.requested.remove(&task.page)
             {
-                self.unused_count += 1;
-                self.window_increment = WINDOW_INCREMENT;
-                self.shrink_window(1);
+                self.record_unused_page(&task);
             }
         }
         self.window = (self.window + self.window_increment).min(*pages.get_window_limits().end());
@@ -191,15 +209,16 @@ impl Stream {
                 duplicate_count += 1;
                 continue;
             }
-            let presence = if matches!(task.action, Action::AwaitUse) || copied_page == Some(page) {
-                Presence::Cached
-            } else if needs_content {
-                let presence = pages.copy_page(page, &mut content);
-                copied_page = (presence == Presence::Cached).then_some(page);
-                presence
-            } else {
-                pages.request_page(page)
-            };
+            let presence =
+                if matches!(task.action, Action::AwaitUse { .. }) || copied_page == Some(page) {
+                    Presence::Cached
+                } else if needs_content {
+                    let presence = pages.copy_page(page, &mut content);
+                    copied_page = (presence == Presence::Cached).then_some(page);
+                    presence
+                } else {
+                    pages.request_page(page)
+                };
             if presence == Presence::Deferred {
                 is_waiting = true;
                 retained.push(task);
@@ -228,7 +247,8 @@ impl Stream {
                     .for_each(|task| self.tasks.push_front(task));
             }
             if retained.last().is_none_or(|last| last.page != page) && self.has_requested(page) {
-                let action = Action::AwaitUse;
+                let is_conditional = task.is_conditional();
+                let action = Action::AwaitUse { is_conditional };
                 retained.push(Task { page, action });
             }
         }

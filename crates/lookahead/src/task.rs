@@ -11,8 +11,12 @@ pub struct Task {
 pub(crate) enum Action {
     /// Nothing follows from the page's content.
     Read,
+    /// The same, for a leaf of a conditional scan.
+    ConditionalRead,
     /// The page was requested, and the query has not read it yet.
-    AwaitUse,
+    AwaitUse {
+        is_conditional: bool,
+    },
     Row {
         table: Rc<Table>,
         item: u16,
@@ -102,9 +106,17 @@ impl Task {
         Some(Tid { block, item: 1 })
     }
 
+    pub(crate) fn is_conditional(&self) -> bool {
+        match self.action {
+            Action::ConditionalRead => true,
+            Action::AwaitUse { is_conditional } => is_conditional,
+            _ => false,
+        }
+    }
+
     pub(crate) fn needs_content(&self, follows_rows: bool) -> bool {
         match &self.action {
-            Action::Read | Action::AwaitUse => false,
+            Action::Read | Action::ConditionalRead | Action::AwaitUse { .. } => false,
             Action::Row { table, .. } | Action::Scan { table, .. } => {
                 follows_rows && !table.lookups.is_empty()
             }
@@ -120,7 +132,7 @@ impl Task {
         tasks: &mut Vec<Self>,
     ) {
         match &self.action {
-            Action::Read | Action::AwaitUse => None,
+            Action::Read | Action::ConditionalRead | Action::AwaitUse { .. } => None,
             Action::Row { table, item } => table.expand_row(content, *item, tasks),
             Action::Scan {
                 table, first_item, ..

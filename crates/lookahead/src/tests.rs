@@ -46,9 +46,17 @@ fn simulate_reads(blocks: impl Iterator<Item = u32>) -> SimulatedCache {
     simulate_stream(Stream::default(), blocks)
 }
 
-fn simulate_stream(mut stream: Stream, blocks: impl Iterator<Item = u32>) -> SimulatedCache {
+fn simulate_stream(stream: Stream, blocks: impl Iterator<Item = u32>) -> SimulatedCache {
+    simulate_tasks(stream, Task::read_page, blocks)
+}
+
+fn simulate_tasks(
+    mut stream: Stream,
+    create_task: fn(PageId) -> Task,
+    blocks: impl Iterator<Item = u32>,
+) -> SimulatedCache {
     let mut cache = SimulatedCache::default();
-    let tasks = (0..100_000).map(|block| Task::read_page(FILE.locate_page(block)));
+    let tasks = (0..100_000).map(|block| create_task(FILE.locate_page(block)));
     stream.restart(tasks.collect(), &mut cache);
     for page in blocks.map(|block| FILE.locate_page(block)) {
         if cache.request_page(page) == Presence::Pending {
@@ -100,6 +108,19 @@ fn the_window_stays_small_while_most_pages_are_skipped() {
         "{}",
         cache.in_flight_count_max
     );
+}
+
+#[test]
+fn conditional_pages_shrink_the_window_only_if_nearly_all_are_skipped() {
+    let create_task = |page| Task {
+        page,
+        action: task::Action::ConditionalRead,
+    };
+    let simulate = |step| simulate_tasks(Stream::default(), create_task, (0..50_000).step_by(step));
+    let round_trip_count = simulate(5).round_trip_count;
+    assert!(round_trip_count < 200, "{round_trip_count} round trips");
+    let in_flight_count = simulate(50).in_flight_count_max;
+    assert!(in_flight_count < 40, "{in_flight_count} pages in flight");
 }
 
 /// Returns other garbage for each read, with enough small values to pass the first bounds checks.

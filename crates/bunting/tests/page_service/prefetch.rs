@@ -221,6 +221,44 @@ async fn scattered_reads_are_predicted_for_each_kind_of_plan() {
     assert!(execution.fetch_count < 12.0, "{execution:?}");
 }
 
+/// Four of five updates are HOT, and so read none of the leaves that are predicted for them.
+#[tokio::test]
+async fn hot_updates_do_not_end_the_prediction_of_a_join() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off;jit=off")
+        .start()
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let schema = "
+        CREATE TABLE items WITH (fillfactor = 50) AS
+        SELECT n, repeat(md5(n::text), 10) AS name, repeat(md5((-n)::text), 10) AS code, 0 AS rank
+        FROM generate_series(1, 60000) n;
+        CREATE UNIQUE INDEX ON items (n);
+        CREATE INDEX ON items (name);
+        CREATE INDEX ON items (name DESC);
+        CREATE INDEX ON items (code);
+        CREATE INDEX ON items (code DESC, rank);
+        CREATE TABLE changes AS
+        SELECT id * 7919 % 60000 + 1 AS n, (id % 5 = 1)::int AS rank FROM generate_series(1, 2000) id";
+    let source = main.connect_client().await;
+    source.batch_execute(schema).await.unwrap();
+    source.batch_execute("VACUUM ANALYZE").await.unwrap();
+    cluster
+        .run_command(&["tenant", "set", "shop", "--disk-budget", "64MiB"])
+        .await;
+    let query = "WITH updated AS (
+        UPDATE items SET rank = changes.rank FROM changes WHERE items.n = changes.n RETURNING 1)
+        SELECT count(*) FROM updated";
+    let sql = select_scan_type("indexscan", query);
+    let execution = execute_on_copy(&cluster, &main, "copy", &sql).await;
+    println!("{execution:?}");
+    assert_eq!(execution.answer, "2000");
+    assert!(
+        execution.miss_count < execution.read_count / 20.0,
+        "{execution:?}"
+    );
+}
+
 /// PostgreSQL may reuse a buffer between the prediction of its page and the read.
 #[tokio::test]
 async fn stream_fetches_pages_that_are_only_in_buffers() {

@@ -40,6 +40,8 @@ pub struct IndexScan {
     pub stops_at_first_match: bool,
     /// Whether the scan omits the leaves inside its range that hold no match.
     pub skips_leaves: bool,
+    /// Whether the query omits the scan for some rows, as an `UPDATE` does its insertions for a HOT update.
+    pub is_conditional: bool,
     pub output: Output,
     /// The metapage, until the root is known.
     start_block: Cell<u32>,
@@ -55,6 +57,7 @@ impl IndexScan {
             is_backward: false,
             stops_at_first_match: false,
             skips_leaves: false,
+            is_conditional: false,
             output,
             start_block: Cell::new(page::METAPAGE_BLOCK),
         }

@@ -181,7 +181,13 @@ impl Search {
         for number in self.order_matches((start - offset..end).filter(may_match)) {
             let tuple = IndexTuple::read(page, number)?;
             if level == 1 && matches!(scan.output, Output::Nothing) {
-                tasks.push(Task::read_page(scan.file.locate_page(tuple.pointer.block)));
+                let page = scan.file.locate_page(tuple.pointer.block);
+                let action = if scan.is_conditional {
+                    Action::ConditionalRead
+                } else {
+                    Action::Read
+                };
+                tasks.push(Task { page, action });
             } else if level > 0 {
                 tasks.push(self.create_task(tuple.pointer.block, level));
             } else if !tuple.is_dead {

@@ -253,6 +253,7 @@ pub unsafe fn describe_insertions(
             let scan = Rc::get_mut(&mut lookup.scan)?;
             let reads_rows = matches!(scan.output, Output::Rows(_));
             (scan.is_backward, scan.stops_at_first_match) = (true, !reads_rows);
+            scan.is_conditional = (*node).operation == CMD_UPDATE;
             let has_missed =
                 |relation| update_state(|state| state.has_missed(describe_file(relation)));
             (has_missed(index) || reads_rows && has_missed((*target).ri_RelationDesc))
