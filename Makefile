@@ -109,7 +109,7 @@ fixture: postgresql
 	BUNTING_TEST_NEW_FIXTURE=$(VERSION) cargo test --locked --package bunting --test service fixture
 
 simulate:
-	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),140000) --thread-count $$(nproc)
+	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),145000) --thread-count $$(nproc)
 
 plant-bugs:
 	scripts/plant-bugs

@@ -6,7 +6,7 @@ use crate::{
     placement::Topology,
 };
 use futures::future::join_all;
-use types::{BranchKey, LogConfiguration, LogMember};
+use types::{BranchKey, LogConfiguration, LogMember, Lsn};
 
 const BACKUP_LAGS: &str = "the backup lacks log that its members hold; see `bunting backup status`";
 
@@ -15,24 +15,26 @@ async fn ask_members(
     environment: &impl Environment,
     key: BranchKey,
     members: impl Iterator<Item = &LogMember>,
+    end_lsn: Option<Lsn>,
 ) -> Vec<bool> {
-    let calls = members.map(|member| environment.wait_for_backup(key, member));
+    let calls = members.map(|member| environment.wait_for_backup(key, member, end_lsn));
     join_all(calls).await.into_iter().flatten().collect()
 }
 
-/// Succeeds if the log may lose all the members of `configuration`.
+/// Succeeds if the log may lose all the members of `configuration`. `end_lsn` is its end, once it is sealed.
 pub(crate) async fn check_parking(
     environment: &impl Environment,
     key: BranchKey,
     configuration: &LogConfiguration,
+    end_lsn: Option<Lsn>,
 ) -> Result<()> {
     let topology = environment.get_topology();
     let members = configuration.members.iter();
     let members = members.filter(|member| !topology.is_down(&member.node));
-    match ask_members(environment, key, members).await {
-        answers if answers.is_empty() => {
-            Err(Error::new_unavailable("no member of its log answers"))
-        }
+    match ask_members(environment, key, members, end_lsn).await {
+        answers if answers.is_empty() => Err(Error::new_unavailable(
+            "no member that has the end of its log answers",
+        )),
         answers if answers.contains(&false) => Err(Error::new_unavailable(BACKUP_LAGS)),
         _ => Ok(()),
     }
@@ -50,7 +52,7 @@ pub(crate) async fn check_removal(
         |member: &&LogMember| !joint.next_members.iter().flatten().any(|it| it == *member);
     let removed = joint.members.iter().filter(is_removed);
     if is_degraded
-        || !ask_members(environment, key, removed)
+        || !ask_members(environment, key, removed, None)
             .await
             .contains(&false)
     {

@@ -124,7 +124,13 @@ pub trait LogNodes {
     async fn confirm_members(&self, log: &CatalogLog) -> StdResult<(), MaintenanceError>;
     async fn probe_member(&self, spec: &LogSpec, member: &LogMember) -> MemberState;
     /// Returns whether `member` holds no frame that only the backup needs. Waits briefly for that.
-    async fn wait_for_backup(&self, key: BranchKey, member: &LogMember) -> rpc::Result<bool>;
+    /// `end_lsn` is the end of a sealed log. A member that lacks it fails.
+    async fn wait_for_backup(
+        &self,
+        key: BranchKey,
+        member: &LogMember,
+        end_lsn: Option<Lsn>,
+    ) -> rpc::Result<bool>;
     /// Runs in the background, and may miss members.
     fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>);
     /// Limits the rate at which membership changes start.

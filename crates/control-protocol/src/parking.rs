@@ -105,7 +105,7 @@ pub async fn park_log(
         return Err(Error::new_unavailable("its members are changing"));
     }
     let key = tenant.get_key(branch);
-    backup_holds::check_parking(environment, key, &branch.log_configuration).await?;
+    backup_holds::check_parking(environment, key, &branch.log_configuration, None).await?;
     if !environment.get_topology().is_down(&branch.compute_host) {
         assignments::release_suspended_compute(environment, tenant, branch).await?;
     }
@@ -128,7 +128,7 @@ pub(crate) async fn complete_parking(
     }
     let head = logs::seal_log(environment, tenant, branch).await?;
     logs::archive_head(environment, &head).await?;
-    backup_holds::check_parking(environment, tenant.get_key(branch), &sealed).await?;
+    backup_holds::check_parking(environment, head.key, &sealed, Some(head.position.lsn)).await?;
     let base = head.position.to_base(branch.writer_generation);
     let update = environment.update_logs(tenant, move |record| record.park_log(id, &sealed, base));
     let tenant = update.await?;

@@ -237,9 +237,14 @@ impl LogNodes for Controller {
         self.logs.probe_member(spec, member).await
     }
 
-    async fn wait_for_backup(&self, key: BranchKey, member: &LogMember) -> rpc::Result<bool> {
+    async fn wait_for_backup(
+        &self,
+        key: BranchKey,
+        member: &LogMember,
+        end_lsn: Option<Lsn>,
+    ) -> rpc::Result<bool> {
         const TIMEOUT: Duration = Duration::from_secs(3);
-        let request = rpc::backup::WaitForBackup { key };
+        let request = rpc::backup::WaitForBackup { key, end_lsn };
         self.send_request(&member.node, &request, TIMEOUT).await
     }
 

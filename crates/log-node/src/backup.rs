@@ -114,21 +114,21 @@ pub async fn exchange_backed_up(
 }
 
 pub async fn wait_for_backup(shared: Arc<Shared>, request: WaitForBackup) -> rpc::Result<bool> {
-    let (deadline, mut required_lsn) = (Instant::now() + WAIT_TIMEOUT, None);
+    let (deadline, mut required_lsn) = (Instant::now() + WAIT_TIMEOUT, request.end_lsn);
     loop {
         {
             let store = shared.store.lock();
-            let (Some(log), Some(_)) = (store.active.get(&request.key), store.backup_seen_at)
-            else {
+            if store.backup_seen_at.is_none() {
+                return Ok(true);
+            }
+            // Such a node holds nothing for the backup, which does not show that the backup has the end.
+            if store.get_state(request.key).map(|state| state.end.lsn) < request.end_lsn {
+                return Err(ErrorKind::Unavailable.with_message("the log ends below end_lsn"));
+            }
+            let Some(log) = store.active.get(&request.key) else {
                 return Ok(true);
             };
-            let state = log.acceptor.get_state();
-            let position = if state.spec.configuration.is_sealed {
-                state.commit
-            } else {
-                state.get_archived()
-            };
-            if log.get_retained_lsn() >= *required_lsn.get_or_insert(position.lsn) {
+            if log.get_retained_lsn() >= *required_lsn.get_or_insert(log.get_progress().archived) {
                 return Ok(true);
             }
         }

@@ -26,11 +26,12 @@ pub struct PendingLog {
     pub end_lsn: Lsn,
 }
 
-/// Returns whether a log node may leave the log: it holds no archived frame for the backup, or for a
-/// sealed log no committed one. Waits for up to 2 s.
+/// Returns whether a log node may leave the log: it holds no archived frame for the backup. Waits for up to 2 s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForBackup {
     pub key: BranchKey,
+    /// The end of a sealed log, which replaces the archived position. A node that lacks it answers `Unavailable`.
+    pub end_lsn: Option<Lsn>,
 }
 
 /// Returns the stored state, once a backup node has asked the log nodes again.

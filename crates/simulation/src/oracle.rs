@@ -6,6 +6,30 @@ use log_protocol::{LogPosition, Proposer, WriterStart};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use types::{DiskId, Frame, LogBase, LogConfiguration, LogMember, LogPoint, Lsn, Term, Timestamp};
 
+/// The highest acknowledged position, by the generation of the writer's configuration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Acknowledgements(BTreeMap<u32, Lsn>);
+
+impl Acknowledgements {
+    fn get_lsn(&self, generation_max: u32) -> Lsn {
+        let lsns = self.0.range(..=generation_max).map(|(_, lsn)| *lsn);
+        lsns.max().unwrap_or(Lsn::ZERO)
+    }
+
+    /// A head covers every commit. If it was found under a sealed `configuration`, it may lack only those
+    /// of later configurations, which its reader detects in the catalog.
+    pub fn check_head(&self, lsn: Lsn, configuration: &LogConfiguration) -> Result<(), Violation> {
+        let generation = configuration.generation;
+        let sealed_generation = configuration.is_sealed.then_some(generation);
+        let acknowledged_lsn = self.get_lsn(sealed_generation.unwrap_or(u32::MAX));
+        require!(
+            lsn >= acknowledged_lsn,
+            "head {lsn} of configuration {generation} lacks the acknowledged commit {acknowledged_lsn}"
+        );
+        Ok(())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct LogOracle {
     start: LogPosition,
@@ -15,6 +39,7 @@ pub struct LogOracle {
     committed: LogPosition,
     /// The highest position that a writer has acknowledged to its clients.
     pub acknowledged_lsn: Lsn,
+    pub acknowledgements: Acknowledgements,
     started_terms: Vec<Term>,
     /// No writer below this term may serve a read.
     lowest_readable_term: Term,
@@ -28,6 +53,7 @@ impl LogOracle {
             frames: BTreeMap::new(),
             committed: start,
             acknowledged_lsn: start.lsn,
+            acknowledgements: Acknowledgements::default(),
             started_terms: Vec::new(),
             lowest_readable_term: Term::ZERO,
         }
@@ -90,18 +116,35 @@ impl LogOracle {
         Ok(())
     }
 
-    pub fn record_acknowledgement(&mut self, position: LogPosition) -> Result<(), Violation> {
+    /// `generation` is that of the writer's configuration.
+    pub fn record_acknowledgement(
+        &mut self,
+        position: LogPosition,
+        generation: u32,
+    ) -> Result<(), Violation> {
+        if position.lsn
+            > self
+                .acknowledgements
+                .get_lsn(generation)
+                .max(self.start.lsn)
+        {
+            self.acknowledgements.0.insert(generation, position.lsn);
+        }
         self.acknowledged_lsn = self.acknowledged_lsn.max(position.lsn);
         self.record_commit(position)
     }
 
-    pub fn record_writer_start(&mut self, start: WriterStart) -> Result<(), Violation> {
+    pub fn record_writer_start(
+        &mut self,
+        start: WriterStart,
+        generation: u32,
+    ) -> Result<(), Violation> {
         let Err(index) = self.started_terms.binary_search(&start.term) else {
             return Err(format!("two writers have term {}", start.term));
         };
         self.started_terms.insert(index, start.term);
         self.record_fence(start.term);
-        self.record_acknowledgement(start.end)
+        self.record_acknowledgement(start.end, generation)
     }
 
     pub fn record_fence(&mut self, term: Term) {

@@ -148,6 +148,19 @@ fn passes_seeds_with_parked_logs_and_the_decisions_of_hosts() {
 }
 
 #[test]
+fn passes_seeds_with_a_stalling_backup() {
+    let events = run_seeds(140_000..140_250);
+    for event in [
+        "backup hold",
+        "member without the sealed end",
+        "wake",
+        "membership change",
+    ] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
 fn passes_the_seed_with_a_future_creation_time() {
     assert!(run_seeds(48_770..48_771).contains("branch"));
 }

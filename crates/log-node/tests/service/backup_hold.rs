@@ -45,14 +45,24 @@ async fn archived_frames_stay_until_the_backup_has_them() {
     log.wait_until_archived(&cluster, 0).await;
     log.close_writer().await;
     cluster.restart_node(0).await;
-    assert!(!call_first_node(&cluster, WaitForBackup { key }).await);
+    let build_wait = |end_lsn| WaitForBackup { key, end_lsn };
+    assert!(!call_first_node(&cluster, build_wait(None)).await);
     assert!(has_frame(&cluster, key, START_LSN).await);
     let pending = report_progress(&cluster, &[]).await;
     let positions = Vec::from_iter(pending.iter().map(|it| (it.key, it.archived_lsn)));
     assert_eq!(positions, [(key, log.end_lsn)]);
 
     assert_eq!(report_progress(&cluster, &[(key, log.end_lsn)]).await, []);
-    assert!(call_first_node(&cluster, WaitForBackup { key }).await);
+    assert!(call_first_node(&cluster, build_wait(None)).await);
+    assert!(call_first_node(&cluster, build_wait(Some(log.end_lsn))).await);
+    // A node that lacks the end of a sealed log cannot tell whether the backup has it.
+    let (address, wait) = (&cluster.nodes[0].address, build_wait(Some(Lsn::MAX)));
+    let error = cluster
+        .client
+        .send_request(address, &wait)
+        .await
+        .unwrap_err();
+    assert_eq!(error.kind, rpc::ErrorKind::Unavailable);
     let wait_for_trim = async {
         while has_frame(&cluster, key, START_LSN).await {
             tokio::time::sleep(Duration::from_millis(20)).await;

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     Violation,
     fixture::{LOG_START, build_log_spec},
-    oracle::LogOracle,
+    oracle::{Acknowledgements, LogOracle},
     replica::Replica,
     require,
 };
@@ -16,7 +16,7 @@ use log_protocol::{
     Output, Proposer, Read, Record, Reply, Request, StopReason,
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use types::{DiskId, Frame, Incarnation, LogBase, LogConfiguration, Lsn, Term, Timestamp};
+use types::{DiskId, Frame, Incarnation, LogBase, LogConfiguration, Term, Timestamp};
 
 /// Two candidates of one generation can outbid each other for ever, so later votes are dropped.
 /// A model with a rollback has no such candidates, and needs an election for each round.
@@ -90,8 +90,8 @@ struct Process {
     /// A started writer's last position.
     end: Option<LogPosition>,
     appended_count: u8,
-    /// What `ReachHead` and `FindReadIndex` must cover.
-    acknowledged_before_start: Lsn,
+    /// What `ReachHead`, `FindReadIndex` and `Seal` must cover.
+    acknowledged_before_start: Acknowledgements,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -462,8 +462,10 @@ impl LogState {
             end: None,
             appended_count: 0,
             acknowledged_before_start: match goal {
-                Goal::ReachHead { .. } | Goal::FindReadIndex => self.oracle.acknowledged_lsn,
-                _ => Lsn::ZERO,
+                Goal::ReachHead { .. } | Goal::FindReadIndex | Goal::Seal { .. } => {
+                    self.oracle.acknowledgements.clone()
+                }
+                _ => Acknowledgements::default(),
             },
         }));
     }
@@ -612,20 +614,17 @@ impl LogState {
             }
         }
         let oracle = Arc::make_mut(&mut self.oracle);
+        let configuration = &process.proposer.get_spec().configuration;
         if let (None, Some(start)) = (process.end, process.proposer.get_writer_start()) {
             process.end = Some(start.end);
-            oracle.record_writer_start(start)?;
+            oracle.record_writer_start(start, configuration.generation)?;
         }
         if let Some(commit) = process.proposer.get_commit() {
-            oracle.record_acknowledgement(commit)?;
+            oracle.record_acknowledgement(commit, configuration.generation)?;
         }
         if let Some(completion) = process.proposer.get_completion() {
-            // A controller checks a head under a sealed configuration against the catalog.
-            require!(
-                completion.read_index >= process.acknowledged_before_start
-                    || process.proposer.get_spec().configuration.is_sealed,
-                "head {completion:?} lacks an acknowledged commit"
-            );
+            let acknowledgements = &process.acknowledged_before_start;
+            acknowledgements.check_head(completion.read_index, configuration)?;
             oracle.record_commit(completion.commit)?;
             if let Goal::Fence { writer_generation } | Goal::Seal { writer_generation } =
                 model.actors[actor].goal

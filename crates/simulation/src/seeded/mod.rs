@@ -95,6 +95,8 @@ async fn run_scenario(world: Rc<World>, is_complete: Rc<Cell<bool>>) {
         .then(|| scheduler.spawn_task(removals::remove_log_nodes(world.clone())));
     let _parking = (world.profile.has_parking)
         .then(|| scheduler.spawn_task(control::park_logs(world.clone())));
+    let _backup = (world.profile.has_backup)
+        .then(|| scheduler.spawn_task(control::back_up_logs(world.clone())));
     let ((), standby) = futures::join!(
         page_node::run_page_nodes(&world),
         standby::run_standbys(&world)

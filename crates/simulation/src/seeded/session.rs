@@ -244,18 +244,21 @@ impl Session {
             return Ok(());
         };
         let spec = proposer.get_spec();
+        let generation = spec.configuration.generation;
         if !self.has_started.replace(true) {
             self.world
                 .record_event("writer start", (spec.key.branch, start));
-            self.world
-                .update_oracle(spec, |oracle| oracle.log.record_writer_start(start))?;
+            self.world.update_oracle(spec, |oracle| {
+                oracle.log.record_writer_start(start, generation)
+            })?;
         }
         require!(
             commit.max_commit_time <= self.world.get_true_wall_time() + CLOCK_SKEW_MAX * 2,
             "{commit:?} is committed with a time in the future"
         );
-        self.world
-            .update_oracle(spec, |oracle| oracle.log.record_acknowledgement(commit))?;
+        self.world.update_oracle(spec, |oracle| {
+            oracle.log.record_acknowledgement(commit, generation)
+        })?;
         self.check_leases()
     }
 

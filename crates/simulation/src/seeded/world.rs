@@ -30,6 +30,7 @@ const REMOVALS_WITH_FAULTS_SEED_MIN: u64 = 115_000;
 const HOST_PROCESSES_SEED_MIN: u64 = 120_000;
 const PARKING_SEED_MIN: u64 = 130_000;
 const PARKING_WITH_HOSTS_SEED_MIN: u64 = 135_000;
+const BACKUP_SEED_MIN: u64 = 140_000;
 const WALL_CLOCK_ORIGIN: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// The mix of faults, which differs by seed so that no fault always hides another.
@@ -61,6 +62,8 @@ pub struct Profile {
     pub has_host_processes: bool,
     /// Logs are parked at random, also beside a running writer, and wake.
     pub has_parking: bool,
+    /// A backup copies the archive and stalls, which delays parking and the removal of members.
+    pub has_backup: bool,
 }
 
 pub struct Host {
@@ -80,6 +83,8 @@ pub struct BranchOracle {
     pub configuration: LogConfiguration,
     /// The object store has held every byte below this.
     pub archived_lsn: Lsn,
+    /// The backup has every byte below this.
+    pub backed_up_lsn: Lsn,
     /// Cleanup may have deleted the objects that end below this. It can exceed `archived_lsn`.
     pub expired_lsn: Lsn,
     /// The members of all configurations so far.
@@ -126,7 +131,9 @@ impl World {
     pub fn new(seed: u64, is_tracing: bool, pool: &LocalPool) -> Rc<Self> {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut draw_index = || random.random_range(0..3);
-        let has_parking_faults = (PARKING_SEED_MIN..PARKING_WITH_HOSTS_SEED_MIN).contains(&seed);
+        let has_backup = seed >= BACKUP_SEED_MIN;
+        let has_parking_faults =
+            (PARKING_SEED_MIN..PARKING_WITH_HOSTS_SEED_MIN).contains(&seed) || has_backup;
         let profile = Profile {
             fault_interval_milliseconds: [150, 500, 1500][draw_index()],
             message_loss_rate: [0.0, 0.002, 0.02][draw_index()],
@@ -146,6 +153,7 @@ impl World {
             has_node_faults: !(REMOVALS_SEED_MIN..REMOVALS_WITH_FAULTS_SEED_MIN).contains(&seed),
             has_host_processes: seed >= HOST_PROCESSES_SEED_MIN && !has_parking_faults,
             has_parking: seed >= PARKING_SEED_MIN,
+            has_backup,
         };
         let hosts = (0..HOST_COUNT).map(|host| Host {
             clock_rate: random.random_range(980..=1020),
@@ -293,6 +301,7 @@ impl World {
                 configuration: spec.configuration.clone(),
                 start: spec.start,
                 archived_lsn: spec.start.lsn,
+                backed_up_lsn: spec.start.lsn,
                 expired_lsn: spec.start.lsn,
                 member_disks: BTreeSet::new(),
                 published_generation: 0,

@@ -11,7 +11,7 @@ use log_client::{CatalogLog, Head, MaintenanceError, MemberState};
 use log_protocol::{Command, Completion, Goal, LogPosition, Reply, Request, StopReason};
 use rpc::ErrorKind;
 use std::time::Duration;
-use types::{LogMember, LogSpec, NodeAddress, Term, Timestamp};
+use types::{BranchKey, LogMember, LogSpec, Lsn, NodeAddress, Term, Timestamp};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -39,22 +39,20 @@ impl Controller {
         })
     }
 
-    /// `logs::resolve_head` checks a head under a sealed configuration against the catalog.
     async fn find_head(&self, spec: &LogSpec, goal: Goal) -> Result<Head, MaintenanceError> {
         let world = &self.world;
-        let acknowledged_lsn = world.update_oracle(spec, |oracle| oracle.log.acknowledged_lsn);
+        let acknowledgements =
+            world.update_oracle(spec, |oracle| oracle.log.acknowledgements.clone());
         let (head, final_spec) = self.run_goal(spec, goal).await?;
-        let is_sealed = final_spec.configuration.is_sealed;
-        if head.commit.lsn < acknowledged_lsn && !is_sealed {
-            world.check_result(Err(format!("{head:?} is below {acknowledged_lsn}")));
-        }
+        let configuration = &final_spec.configuration;
+        world.check_result(acknowledgements.check_head(head.commit.lsn, configuration));
         world.record_event("head", (spec.key.branch, head.commit));
         let holder =
             (!head.holders.is_empty()).then(|| LogNode::get_host(world.draw_choice(&head.holders)));
         Ok(Head {
             term: head.term,
-            configuration_generation: final_spec.configuration.generation,
-            is_sealed,
+            configuration_generation: configuration.generation,
+            is_sealed: configuration.is_sealed,
             position: head.commit,
             archived: head.archived,
             key: spec.key,
@@ -107,6 +105,7 @@ impl LogNodes for Controller {
     }
 
     async fn seal_log(&self, log: &CatalogLog) -> Result<Head, MaintenanceError> {
+        self.clear_backup_holds(log.spec.key.branch);
         let writer_generation = log.writer_generation;
         self.find_head(&log.spec, Goal::Seal { writer_generation })
             .await
@@ -150,6 +149,7 @@ impl LogNodes for Controller {
     }
 
     async fn synchronize_members(&self, log: &CatalogLog) -> Result<(), MaintenanceError> {
+        self.clear_backup_holds(log.spec.key.branch);
         let goal = Goal::SynchronizeMembers {
             writer_generation: log.writer_generation,
         };
@@ -176,8 +176,16 @@ impl LogNodes for Controller {
         }
     }
 
-    async fn wait_for_backup(&self, _: types::BranchKey, _: &LogMember) -> rpc::Result<bool> {
-        Ok(true)
+    async fn wait_for_backup(
+        &self,
+        key: BranchKey,
+        member: &LogMember,
+        end_lsn: Option<Lsn>,
+    ) -> rpc::Result<bool> {
+        if !self.world.profile.has_backup {
+            return Ok(true);
+        }
+        self.request_backup_wait(key.branch, member, end_lsn).await
     }
 
     fn retire_members(&self, spec: LogSpec, removed: Vec<LogMember>) {
@@ -185,6 +193,8 @@ impl LogNodes for Controller {
             "membership change",
             (spec.key.branch, spec.configuration.generation),
         );
+        let result = self.check_removed_members(spec.key.branch, &removed);
+        self.world.check_result(result);
         for member in spec.configuration.iter_members().chain(&removed) {
             if !self.world.draw_fault(0.5) {
                 drop(self.call_member(&spec, member, Command::Query));

@@ -1,5 +1,6 @@
 //! A controller's environment on a simulated host. The decisions are those of `control_protocol`.
 
+mod backup;
 mod logs;
 mod network;
 mod operations;
@@ -10,6 +11,7 @@ mod revocations;
 mod storage;
 mod view;
 
+pub use backup::back_up_logs;
 pub use operations::{create_tenant, run_operations};
 pub use parking::park_logs;
 pub use view::get_host;
@@ -21,8 +23,14 @@ use super::{
 use crate::fixture::TENANT_NAME;
 use catalog::{Catalog, PasswordSeed, TenantRecord};
 use control_protocol::{BranchFactory, Clock, Storage};
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
-use types::{BranchId, LogSpec, Timestamp};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+use types::{BranchId, DiskId, LogSpec, Timestamp};
 
 pub struct Controller {
     world: Rc<World>,
@@ -31,6 +39,8 @@ pub struct Controller {
     /// The open branches of the page node that this controller reaches, if there is one.
     pub page_branches: RefCell<BTreeMap<BranchId, layers::Branch>>,
     background_tasks: RefCell<Vec<super::scheduler::Task>>,
+    /// The members that have answered, in the current attempt, that the backup lacks their frames.
+    backup_holds: RefCell<BTreeSet<(BranchId, DiskId)>>,
     pub store: Rc<StoreClient>,
     catalog: Arc<Catalog>,
 }
@@ -44,6 +54,7 @@ impl Controller {
             view: RefCell::new(view::View::new(world)),
             page_branches: RefCell::default(),
             background_tasks: RefCell::default(),
+            backup_holds: RefCell::default(),
             catalog: Catalog::new(&store.objects),
             store,
         }

@@ -19,10 +19,9 @@ fn observe_record(world: &World, record: &TenantRecord) {
             }
             oracle.log.record_fence(fenced_term)
         });
-        world.check_result(super::parking::check_base(
-            world,
-            &record.build_log_spec(branch),
-        ));
+        let spec = record.build_log_spec(branch);
+        world.check_result(super::parking::check_base(world, &spec));
+        world.check_result(super::backup::check_parked_log(world, &spec));
     }
 }
 
