@@ -58,3 +58,10 @@ The backlog was 100,000 transactions on PostgreSQL 15, read by pg_recvlogical in
 | `test_decoding` | 53, 30 | 19 |
 
 About 9 µs of that is user time, mostly PostgreSQL's decoder. The rest is one `send` for each message and one `recv` for each record.
+
+## A slot that passes its own decoder
+
+An independent recorded check saw `there is no contrecord flag` without any fault. PostgreSQL keeps a proposed restart position in shared memory after its decoder has gone.
+The next consumer's first confirmation applies it, while that walsender still reads from the old one, and the shim made up empty pages for all log before the new one.
+Keeping the position of the first read is not enough, because the confirmation can precede that read. Clearing the proposal races with the previous walsender's exit.
+The shim now notes each slot's position when a replication command arrives.

@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use test_cluster::{TestCluster, query_i64};
+use test_cluster::{Branch, TestCluster, query_i64};
 use tokio::process::Command;
 
 use crate::run_command;
@@ -23,12 +23,28 @@ pub async fn install_driver(language: &str) -> PathBuf {
 async fn check_program(command: &mut Command, table: &str, expected_row_count: i64) {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
+    check_program_on(&cluster, &main, command, table, expected_row_count).await;
+}
+
+async fn check_consumer(command: &mut Command, table: &str, expected_row_count: i64) {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
     let setting = ["tenant", "set", "shop", "--logical-replication=true"];
     cluster.run_command(&setting).await;
     cluster.suspend_compute(&main).await;
+    check_program_on(&cluster, &main, command, table, expected_row_count).await;
+}
+
+async fn check_program_on(
+    cluster: &TestCluster,
+    main: &Branch,
+    command: &mut Command,
+    table: &str,
+    expected_row_count: i64,
+) {
     run_command(command.env("DATABASE_URL", &main.url)).await;
     let copy = cluster
-        .create_branch(&main, "copy")
+        .create_branch(main, "copy")
         .await
         .connect_client()
         .await;
@@ -46,6 +62,12 @@ pub async fn build_python_command(script: &str) -> Command {
 async fn psycopg_copies_cancels_and_listens() {
     let mut command = build_python_command("python/check_psycopg.py").await;
     check_program(&mut command, "items", 10_100).await;
+}
+
+#[tokio::test]
+async fn consumer_that_confirms_at_its_start_gets_the_next_change() {
+    let mut command = build_python_command("python/check_early_confirmation.py").await;
+    check_consumer(&mut command, "items", 100_002).await;
 }
 
 #[tokio::test]
@@ -78,5 +100,5 @@ async fn jdbc_copies_cancels_listens_and_streams_changes() {
     let archive = directory.join("usr/share/java/postgresql.jar");
     command.arg("--class-path").arg(archive);
     command.arg(get_source_path("java/CheckJdbc.java"));
-    check_program(&mut command, "items", 10_100).await;
+    check_consumer(&mut command, "items", 10_100).await;
 }

@@ -120,6 +120,7 @@ unsafe extern "C" fn check_message(message: *mut ErrorData) {
             if !get_bytes(abi::debug_query_string).is_some_and(slots::is_command_allowed) {
                 PHYSICAL.raise_error();
             }
+            super::restart_positions::record_positions();
         }
         if (*message).elevel == abi::ERROR as c_int
             && (INVALID_SLOT_MESSAGES.iter()).any(|prefix| format.starts_with(prefix))

@@ -146,10 +146,10 @@ fn try_read_log(lsn: Lsn, end_lsn: Lsn, restart_lsn: Lsn, output: &mut [u8]) -> 
 ///
 /// The process must hold a slot. May raise a PostgreSQL error.
 pub unsafe fn read_log(lsn: Lsn, output: &mut [u8]) {
-    // SAFETY: as for this function. Only the slot's holder changes its position.
+    // SAFETY: as for this function.
     unsafe {
         super::access::check_enabled();
-        let restart_lsn = Lsn((*MyReplicationSlot).data.restart_lsn);
+        let restart_lsn = super::restart_positions::get_position();
         if lsn < layout::get_page_start(restart_lsn) {
             return output.copy_from_slice(&create_empty_page(lsn)[..output.len()]);
         }

@@ -9,6 +9,7 @@ mod log_stream;
 mod owner_commands;
 mod records;
 mod replies;
+mod restart_positions;
 mod shared_slots;
 mod worker;
 
