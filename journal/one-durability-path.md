@@ -72,12 +72,16 @@ A move whose catalog write is late can still meet a conversion that began after 
 revokes the other hosts before its election, and a converting host answers only after its commit. A controller's fence
 waits in the same way: without that, a suspension after such a move left 0 of 6,000 rows.
 
-A controller of the earlier release does not check for a marker, so a crash during a conversion still empties the
-tables if it picks an earlier host. That is what the earlier release does after any crash. These would close it:
+A controller of the earlier release does not check for a marker, so a crash during a conversion emptied the
+tables if it picked an earlier host. Now no conversion begins while both a controller and another compute host may run that
+release. A node that does not answer counts as one. The refusal precedes the marker and the first frame, so either release can still load the state.
+The price is that such a branch has no service on an upgraded host until the controllers, or all hosts, are upgraded. That price
+first seemed too high for a crash within seconds, but it costs only time, and only in one order of the upgrade.
 
 | Option | Why not |
 |---|---|
-| Convert only at format version 3, or once no earlier controller is registered | Every tenant with an unlogged table is out of service for part of the rollout, to guard against a crash within seconds |
+| Convert only at format version 3, or once no earlier controller is registered | Also refuses where no earlier host exists, and for as long as an operator keeps the way back open |
+| Refuse a spec from an earlier controller | Another controller may perform the failover |
 | Copy the state to keys that the earlier release does not delete, and log a shared relation map with a wrong checksum until the commit | Every copy of an instant inside the conversion inherits a deliberately damaged catalog |
 | Raise the log's generation or credentials version, which an earlier host checks before it deletes | Neither can be lowered again |
 

@@ -119,6 +119,7 @@ impl Host {
                 node.client.clone(),
                 node.objects.clone(),
                 node.directory.clone(),
+                node.format.clone(),
                 node.address.name.clone(),
                 &node.data_directory,
             )?,

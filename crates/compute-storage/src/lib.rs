@@ -153,6 +153,7 @@ impl StorageHost {
         client: rpc::Client,
         objects: ObjectClient,
         nodes: node::NodeDirectory,
+        format: types::ClusterFormat,
         name: String,
         host_directory: &Path,
     ) -> anyhow::Result<Self> {
@@ -193,6 +194,7 @@ impl StorageHost {
                 store: saved_store.clone(),
                 client: client.clone(),
                 nodes,
+                format,
                 host_name: name,
             },
             client,

@@ -14,6 +14,7 @@ use crate::*;
 /// More than the state object holds itself, so that the state has page objects.
 pub const ROW_COUNT: u64 = 6000;
 const DENY_UPLOADS: [&str; 3] = ["--denial-rate=1", "--method=PUT", "--prefix=compute/"];
+pub const REFUSAL: &str = "upgrade the controllers first";
 pub const SUSPEND: [&str; 4] = ["compute", "suspend", "shop", "main"];
 pub const RESTART: [&str; 4] = ["compute", "restart", "shop", "main"];
 
@@ -240,7 +241,7 @@ async fn start_waits_for_a_host_that_has_staged_the_rows_whichever_release_uploa
 
         cluster.set_binary(binary);
         cluster.start_node("compute-1").await;
-        cluster.set_binary(get_binary_path());
+        upgrade_node(&mut cluster, "controller-1").await;
         check_converted(&cluster, &main).await;
     }
 }
@@ -314,6 +315,17 @@ async fn branch_keeps_its_rows_while_it_moves_between_hosts_of_both_releases() {
             .await;
         };
         let _client = connect_repeatedly(&main);
+        if !upgrades_controller {
+            let arguments = ["compute", "move", "shop", "main", "--to", "compute-2"];
+            wait_until("the start is refused", async || {
+                drop(cluster.try_run(&arguments).await);
+                cluster.read_log("compute-2").contains(REFUSAL)
+            })
+            .await;
+            move_branch(&cluster, "compute-1").await;
+            check_table(&main.wait_for_connection().await, "items", ROW_COUNT).await;
+            upgrade_node(&mut cluster, "controller-1").await;
+        }
         move_branch(&cluster, "compute-2").await;
         check_converted(&cluster, &main).await;
 

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use catalog::Catalog;
-use test_cluster::{get_binary_path, get_earlier_binary_path, query_i64, wait_until};
+use test_cluster::{get_binary_path, get_earlier_binary_path, wait_until};
 use tokio::time::sleep;
 use types::{ClusterFormat, FormatVersion, NodeAddress};
 
@@ -19,6 +19,16 @@ async fn run_during_stall(cluster: &TestCluster, operation: impl Future) {
         sleep(STALL_DURATION).await;
         cluster.resume_node("compute-1");
     });
+}
+
+async fn wait_for_hosts(cluster: &TestCluster) {
+    wait_until("both hosts are up", async || {
+        let list = cluster.try_run(&["node", "list"]).await.unwrap_or_default();
+        let nodes = list["nodes"].as_array().into_iter().flatten();
+        let hosts = nodes.filter(|it| it["role"] == "compute-host" && it["state"] == "up");
+        hosts.count() == 2
+    })
+    .await;
 }
 
 async fn check_rows(branch: &Branch) {
@@ -63,14 +73,6 @@ async fn check_late_move(controller_binary: PathBuf, command: &[&str]) {
     let (mut cluster, main) = start_earlier_cluster().await;
     block_page_objects(&cluster).await;
     upgrade_node(&mut cluster, "compute-1").await;
-    cluster.set_binary(get_earlier_binary_path());
-    let name = cluster.add_node("compute-host").await;
-    let address = cluster
-        .open_local_cluster()
-        .get_node(&name)
-        .unwrap()
-        .get_internal_address()
-        .to_string();
     let client = connect_repeatedly(&main);
     wait_until("the conversion starts", async || {
         count_log_lines(&cluster, "converting the unlogged") > 0
@@ -79,6 +81,15 @@ async fn check_late_move(controller_binary: PathBuf, command: &[&str]) {
     sleep(Duration::from_secs(1)).await;
     drop(client);
     cluster.kill_node("proxy-1");
+    // No conversion starts beside both a controller and a host of the earlier release.
+    cluster.set_binary(get_earlier_binary_path());
+    let name = cluster.add_node("compute-host").await;
+    let address = cluster
+        .open_local_cluster()
+        .get_node(&name)
+        .unwrap()
+        .get_internal_address()
+        .to_string();
 
     // The write of a failover that began while `compute-1` was restarting.
     let format = ClusterFormat::new(FormatVersion::V2);
@@ -94,13 +105,7 @@ async fn check_late_move(controller_binary: PathBuf, command: &[&str]) {
     cluster.set_binary(controller_binary);
     cluster.restart_node("controller-1").await;
     // The earlier release's controller revokes only the hosts that have answered it.
-    wait_until("both hosts are up", async || {
-        let list = cluster.try_run(&["node", "list"]).await.unwrap_or_default();
-        let nodes = list["nodes"].as_array().into_iter().flatten();
-        let hosts = nodes.filter(|it| it["role"] == "compute-host" && it["state"] == "up");
-        hosts.count() == 2
-    })
-    .await;
+    wait_for_hosts(&cluster).await;
     sleep(Duration::from_secs(1)).await;
     cluster.start_node("proxy-1").await;
     tokio::join!(cluster.try_run(command), async {
@@ -153,24 +158,37 @@ async fn upgraded_successor_leaves_a_stalled_writer_its_unlogged_rows() {
     })
     .await;
     sleep(Duration::from_secs(1)).await;
-    run_during_stall(&cluster, check_rows(&main)).await;
+    // After a failover, the upgraded host has found the saved rows, and waits for an upgraded controller.
+    let refusal = wait_until("the start is refused", async || {
+        cluster.read_log("compute-2").contains(REFUSAL)
+    });
+    run_during_stall(&cluster, async {
+        tokio::select! {
+            () = refusal => {}
+            () = check_rows(&main) => {}
+        }
+    })
+    .await;
+    upgrade_node(&mut cluster, "controller-1").await;
+    check_rows(&main).await;
 }
 
-/// A controller and a host of the previous release treat this like any crash of a compute.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the previous release does not resume a conversion")]
 async fn conversion_survives_a_crash_before_the_controllers_are_upgraded() {
     let (mut cluster, main) = start_earlier_cluster().await;
     block_page_objects(&cluster).await;
     upgrade_node(&mut cluster, "compute-1").await;
     cluster.set_binary(get_earlier_binary_path());
     cluster.add_node("compute-host").await;
-    interrupt_conversion(&cluster, &main, Duration::from_secs(2)).await;
+    wait_for_hosts(&cluster).await;
+    let client = connect_repeatedly(&main);
+    wait_until("the start is refused", async || {
+        count_log_lines(&cluster, REFUSAL) > 0
+    })
+    .await;
+    assert_eq!(count_log_lines(&cluster, "converting the unlogged"), 0);
+    cluster.kill_node("compute-1");
+    drop(client);
     cluster.clear_faults().await;
-    let client = main.wait_for_connection().await;
-    assert_eq!(
-        query_i64(&client, "SELECT count(*) FROM items").await as u64,
-        ROW_COUNT,
-        "known issue: the previous release does not resume a conversion"
-    );
+    check_rows(&main).await;
 }

@@ -7,6 +7,7 @@
 //! **Invariant:** no client is served in a marked term before the conversion has committed, and no
 //! object of the state is deleted before that.
 
+mod failover_targets;
 mod stops;
 mod uploads;
 
@@ -44,6 +45,7 @@ pub struct ConversionSource {
     pub store: SavedStore,
     pub client: rpc::Client,
     pub nodes: node::NodeDirectory,
+    pub format: types::ClusterFormat,
     /// This compute host's.
     pub host_name: String,
 }
@@ -97,10 +99,12 @@ impl ConversionSource {
                 Some(lsn) => listing.iter_lsns("state").fold(lsn, Lsn::max),
                 None => {
                     let stop_lsns = stops::list_stop_lsns(self, pages, log, boot_state).await?;
-                    match wait_for_upload(self, branch, listing, &stop_lsns).await? {
-                        Some(lsn) => lsn,
-                        None => return Ok(None),
-                    }
+                    let Some(lsn) = wait_for_upload(self, branch, listing, &stop_lsns).await?
+                    else {
+                        return Ok(None);
+                    };
+                    failover_targets::check_failover_targets(self).await?;
+                    lsn
                 }
             };
             let mut state = read_uploaded_state(self, branch, stop_lsn).await?;
