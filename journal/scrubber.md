@@ -18,6 +18,12 @@ A controller's cached record may lack another controller's last write, and stori
 after its position has passed the moment at which the damage was seen.
 An outdated manifest is safe, because the log above the horizon replaces what it lacks.
 
+A copy from before a reingest is not: it names the wrong layers. Requiring the present assignment excluded those, but a failover and the end of a hold
+raise it too, and an idle branch never writes a newer copy. Now the controller says whether the tenant has had a reingest or has a hold. If not, any
+earlier assignment counts. A copy on disk must then still have all its objects, because another owner may have compacted them, and its restoration would make that
+owner's runs orphans. Comparing the copy's ETag with the damaged object's would need no such fact, but fails for a missing or overwritten object.
+A reingested tenant keeps the strict rule, because its record does not say at which assignment the reingest happened.
+
 ## Limit
 One controller reads the archive, 8 objects at once. At 25 ms each that is 770 million objects in 28 days (calculated), or the weeks of 12,000 tenants that always write.
 Beyond that, divide the cursor between the controllers.

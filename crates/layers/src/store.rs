@@ -196,14 +196,16 @@ impl Store {
         crate::branch::rewind_branch(self.shared.clone(), options, horizon, since).await
     }
 
-    /// Replaces a damaged or missing manifest with this assignment's copy on disk or in the backup, if that reaches
-    /// `horizon`. Returns whether it has. That fences every handle of the branch.
+    /// Replaces a damaged or missing manifest with the copy on disk or in the backup, if that reaches `horizon`, and
+    /// is this assignment's or the branch `is_never_rewound`. Returns whether it has. That fences every handle of the branch.
     pub async fn restore_manifest(
         &self,
         options: BranchOptions,
         horizon: types::Lsn,
+        is_never_rewound: bool,
     ) -> crate::Result<bool> {
-        crate::branch::restore_manifest(self.shared.clone(), options, horizon).await
+        crate::branch::restore_manifest(self.shared.clone(), options, horizon, is_never_rewound)
+            .await
     }
 
     /// Adds the last source for the repair of damaged objects. Only the first call has an effect.

@@ -50,6 +50,7 @@ pub(crate) async fn scrub_layers(
         spec,
         shard,
         horizon_lsn,
+        is_never_rewound,
         cursor,
         byte_count,
     } = request;
@@ -57,7 +58,9 @@ pub(crate) async fn scrub_layers(
     let mut repair_count = 0;
     if cursor.is_none() {
         let options = describe_branch(&registry, &spec, shard).await?;
-        let restore = registry.store.restore_manifest(options, horizon_lsn);
+        let restore = registry
+            .store
+            .restore_manifest(options, horizon_lsn, is_never_rewound);
         if restore.await.map_err(convert_error)? {
             registry.close_shard(spec.log.key.tenant, shard).await;
             repair_count += 1;

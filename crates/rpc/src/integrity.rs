@@ -18,6 +18,9 @@ pub struct ScrubLayers {
     pub shard: ShardId,
     /// The log below this position may be deleted, so the layers must reach it.
     pub horizon_lsn: Lsn,
+    /// The tenant has had no reingest, and none is running, so no copy of the manifest precedes one.
+    #[serde(default)]
+    pub is_never_rewound: bool,
     /// From the previous response. A node that cannot decode it starts again.
     pub cursor: Option<Bytes>,
     pub byte_count: u64,

@@ -180,7 +180,6 @@ async fn backup_repairs_what_no_node_has_a_copy_of() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: no copy of the manifest has the present assignment")]
 async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
@@ -197,9 +196,9 @@ async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
     }
     let manifests = database.list_objects(&cluster, "manifests").await;
     flip_bit(&cluster, &manifests[0].key);
-    let problems = &wait_for_pass(&cluster).await["problems"];
-    assert!(
-        problems.as_array().unwrap().is_empty(),
-        "known issue: no copy of the manifest has the present assignment: {problems}"
+    assert_eq!(
+        wait_for_pass(&cluster).await["problems"],
+        serde_json::json!([])
     );
+    database.check_head().await;
 }

@@ -275,6 +275,7 @@ impl BranchScrub<'_> {
             spec,
             shard,
             horizon_lsn,
+            is_never_rewound: tenant.reingest_count == 0 && tenant.cleanup_hold.is_none(),
             cursor,
             byte_count,
         };

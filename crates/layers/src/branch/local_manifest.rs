@@ -99,8 +99,15 @@ impl BranchCore {
         Ok((stored, false))
     }
 
+    /// Returns the copy of any assignment.
+    pub(super) fn read_local_copy(&self) -> Option<Manifest> {
+        let bytes = std::fs::read(self.get_local_manifest_path()).ok()?;
+        let (manifest, _): StoredManifest = LOCAL_MANIFEST_FORMAT.decode(&bytes).ok()?;
+        Some(manifest)
+    }
+
     /// The inner `None` is a recorded absence.
-    pub(super) fn read_local_manifest(&self) -> Option<Option<StoredManifest>> {
+    fn read_local_manifest(&self) -> Option<Option<StoredManifest>> {
         let bytes = std::fs::read(self.get_local_manifest_path()).ok()?;
         if ABSENCE_FORMAT.decode(&bytes).ok() == Some(self.assignment_generation) {
             return Some(None);

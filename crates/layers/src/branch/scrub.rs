@@ -3,6 +3,7 @@
 //! A pass visits the epochs in order, and each one's runs by ID. A run that enters the manifest behind
 //! the cursor is skipped, because it was written during the pass.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -185,6 +186,22 @@ impl BranchCore {
         };
         Ok(segment.epochs.clone())
     }
+
+    /// Returns whether the object store has every object that `manifest` names.
+    async fn has_all_runs(&self, manifest: &Manifest) -> Result<bool> {
+        let epochs = match self.load_epochs(manifest).await {
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            Err(_) => return Ok(false),
+            Ok(epochs) => epochs,
+        };
+        let prefix = format!("layers/{}", self.key);
+        let objects = self.store.cache.objects.list_objects(&prefix).await?;
+        let stored_keys = BTreeSet::from_iter(objects.into_iter().map(|object| object.key));
+        let runs = epochs.iter().flat_map(Epoch::iter_runs);
+        let mut keys =
+            (runs.chain(&manifest.inherited)).flat_map(|run| run.list_object_keys(self.key));
+        Ok(keys.all(|key| stored_keys.contains(&key)))
+    }
 }
 
 /// See [`crate::Store::restore_manifest`]. The copy may be outdated. The log from
@@ -193,6 +210,7 @@ pub(crate) async fn restore_manifest(
     store: Arc<StoreCore>,
     options: BranchOptions,
     horizon: Lsn,
+    is_never_rewound: bool,
 ) -> Result<bool> {
     let branch = Branch::create(store, options, None);
     let core = &branch.core;
@@ -208,20 +226,30 @@ pub(crate) async fn restore_manifest(
     if object.as_ref().is_some_and(|it| !is_damaged(&it.bytes)) {
         return Ok(false);
     }
-    let copy = match core.read_local_manifest().flatten() {
-        Some((manifest, _)) => Some(manifest),
-        None => {
+    // A copy of an earlier assignment may precede a rewind.
+    let is_usable = |copy: &Manifest| {
+        let assignment = copy.generation.assignment;
+        let is_earlier = assignment < core.assignment_generation;
+        (assignment == core.assignment_generation || is_earlier && is_never_rewound)
+            && copy.durable.lsn >= horizon
+    };
+    let copy = match core.read_local_copy().filter(is_usable) {
+        // Another owner may have replaced the runs of an earlier assignment since.
+        Some(copy)
+            if copy.generation.assignment == core.assignment_generation
+                || core.has_all_runs(&copy).await? =>
+        {
+            Some(copy)
+        }
+        _ => {
             let bytes = core.store.cache.fetch_backup_object(&key).await;
             bytes.and_then(|bytes| Manifest::decode(&bytes).ok())
         }
     };
-    // A copy of an earlier assignment may precede a reingest.
-    let is_usable = |copy: &Manifest| {
-        copy.generation.assignment == core.assignment_generation && copy.durable.lsn >= horizon
-    };
     let Some(mut manifest) = copy.filter(is_usable) else {
         return Ok(false);
     };
+    manifest.generation.assignment = core.assignment_generation;
     // An open handle must not take this write for one of its own.
     (manifest.version, manifest.writer_id) = (manifest.version + 1, core.writer_id);
     manifest.generation.takeover_count = manifest.generation.takeover_count.saturating_add(1);

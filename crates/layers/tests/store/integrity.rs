@@ -50,6 +50,12 @@ async fn scrub_in_steps_finds_damage_in_every_object() {
     }
 }
 
+async fn damage_manifest(bucket: &Bucket) {
+    let manifests = bucket.list_objects("manifests").await;
+    let root = manifests.iter().find(|it| it.key.ends_with("0of1"));
+    bucket.flip_bit(&root.unwrap().key).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn manifest_is_restored_only_from_a_copy_that_reaches_the_horizon() {
     let (bucket, log) = create_history().await;
@@ -60,19 +66,49 @@ async fn manifest_is_restored_only_from_a_copy_that_reaches_the_horizon() {
     node.open_root().get_checkpoint().await.unwrap();
     let restore = async |horizon| {
         node.store
-            .restore_manifest(describe_root(&node), horizon)
+            .restore_manifest(describe_root(&node), horizon, false)
             .await
             .unwrap()
     };
     assert!(!restore(end_lsn).await);
-    let manifests = bucket.list_objects("manifests").await;
-    let root = manifests
-        .iter()
-        .find(|it| it.key.ends_with("0of1"))
-        .unwrap();
-    bucket.flip_bit(&root.key).await;
+    damage_manifest(&bucket).await;
     assert!(!restore(end_lsn + 1).await);
     assert!(restore(end_lsn).await);
+    let branch = bucket.start_node(2, create_small_options()).open_root();
+    log.check_history(&branch, 0..KEY_COUNT, START_LSN, 97)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn local_copy_of_an_earlier_assignment_needs_its_runs_and_no_rewind() {
+    let (bucket, log) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    branch.get_checkpoint().await.unwrap();
+    branch.close().await;
+    let restore = async |is_never_rewound| {
+        let options = BranchOptions {
+            assignment_generation: 2,
+            ..describe_root(&node)
+        };
+        let store = &node.store;
+        let restore = store.restore_manifest(options, START_LSN, is_never_rewound);
+        restore.await.unwrap()
+    };
+    damage_manifest(&bucket).await;
+    assert!(!restore(false).await);
+
+    let (client, mut layers) = (bucket.create_client(), Vec::new());
+    for info in bucket.list_objects("layers").await {
+        let object = client.get_object(&info.key).await.unwrap().unwrap();
+        client.delete_object(&info.key).await.unwrap();
+        layers.push((info.key, object.bytes));
+    }
+    assert!(!restore(true).await);
+    for (key, bytes) in layers {
+        client.put_object(&key, bytes).await.unwrap();
+    }
+    assert!(restore(true).await);
     let branch = bucket.start_node(2, create_small_options()).open_root();
     log.check_history(&branch, 0..KEY_COUNT, START_LSN, 97)
         .await;
