@@ -8,6 +8,17 @@
 **Fix.** A session that committed before an idle time, or that was reset or renamed, gives its action no undo and no period.
 Each event covers only its own commit, in the text, the JSON and the console.
 
-**Remaining.** A pooled session that has not yet been idle for 2 s after a commit writes the same log as a script with a backfill.
-A rule such as "rows before the first DDL are other work" would be a guess, and wrong for a data migration. That case keeps
-the warning and the second undo, and has an expected-failure test.
+**The first run.** A pooled session that has not yet been idle for 2 s after a commit writes the same log as a script with a backfill.
+A warning beside a default undo was no fix: scripts and the console used the default.
+
+| Option | Verdict |
+|---|---|
+| Leave out the row commits before the first DDL | A guess. It undoes half of a data migration, and other clients' commits also lie between and after the steps |
+| Take the session's end after the run as proof | A pooler closes a connection after a transaction too, at its lifetime |
+| No default for any action of several commits | Exact, but every migration then needs a choice, although an application's requests run no DDL |
+| No default if a commit has neither DDL nor a bookkeeping write, and two undos to choose from | Chosen |
+
+`pg_restore` loads each table in a commit of its own. It keeps its default, because a pooler forwards each client's
+`application_name` or none, and a change of that name marks the session as shared.
+
+**Remaining.** Two clients that both run DDL within that first run count as one action, like two migrations of one script.

@@ -68,8 +68,8 @@ pub struct HistoryEvent {
     pub group: Option<HistoryGroup>,
     /// The number of commits in the group, or 1.
     pub commit_count: u64,
-    /// Absent for an event of a whole database, which only a restore reverses, and for an action of
-    /// more than 1,000 commits with other commits between them.
+    /// Absent for an event of a whole database, which only a restore reverses, for an action with
+    /// `undo_choices`, and for one of more than 1,000 commits with other commits between them.
     pub undo: Option<UndoSelection>,
 }
 
@@ -86,8 +86,11 @@ pub struct HistoryAction {
     pub commits: Vec<ActionCommit>,
     /// The instant just before the first commit.
     pub restore_at: Option<String>,
-    /// Covers exactly `commits`. Absent if `is_session_shared`.
+    /// Covers exactly `commits`. Absent if `is_session_shared`, or if there are `undo_choices`.
     pub undo: Option<UndoSelection>,
+    /// Present if some commits have neither DDL nor a bookkeeping write. The log does not show whether
+    /// those are the migration's or, behind a transaction pooler, other clients', so the caller chooses.
+    pub undo_choices: Option<UndoChoices>,
     /// The session has served other work too, so a pooler or an application may have added commits.
     /// Each event then has the instant and the undo of its own commit.
     pub is_session_shared: bool,
@@ -98,6 +101,15 @@ pub struct HistoryAction {
     /// The period of this action and all adjacent ones, with every other session's commits in it. Its
     /// `since` is the instant to restore. Present if `undo` may not cover the whole task, unless `is_session_shared`.
     pub period: Option<UndoSelection>,
+}
+
+/// Each is absent if it has more than 1,000 commits, with other commits between them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UndoChoices {
+    /// For a session that served only the migration.
+    pub all_commits: Option<UndoSelection>,
+    /// The commits with DDL or a bookkeeping write.
+    pub schema_commits: Option<UndoSelection>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

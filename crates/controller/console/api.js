@@ -31,10 +31,15 @@ import { localizeTimes } from "./time.js";
  * @property {string | null} application_name
  * @property {"burst" | "migration" | null} group
  * @property {number} commit_count
+ * @property {number | null} [action]
+ * @property {UndoChoices | null | undefined} [undo_choices] Those of its action.
  * @property {{branch: string} | null} undo The body of its undo request.
+ *
+ * @typedef {Record<"all_commits" | "schema_commits", {branch: string} | null>} UndoChoices
  *
  * @typedef {object} History
  * @property {HistoryEvent[]} events
+ * @property {{undo_choices: UndoChoices | null}[]} [actions]
  * @property {string | null} next_until
  *
  * @typedef {object} Interval
@@ -226,7 +231,10 @@ export async function listEvents(target, { query, signal }, eventCount) {
   for (;;) {
     /** @type {History} */
     const page = await callApi(buildBranchPath(target, "history"), { query: pageQuery, signal });
-    events.push(...page.events);
+    for (const event of page.events) {
+      const undo_choices = page.actions?.[(event.action ?? 0) - 1]?.undo_choices;
+      events.push({ ...event, undo_choices });
+    }
     if (page.next_until === null || events.length >= eventCount) return { ...page, events };
     pageQuery.until = page.next_until;
   }

@@ -27,6 +27,7 @@ export function renderEvents(events, actions) {
 function renderEvent(event, { selectEvent, undoEvent }) {
   const group = event.group && `(${formatGroup(event)})`;
   const session = formatSession(event);
+  const canUndo = event.undo || (event.undo_choices && !event.kind.endsWith("_database"));
   const detail = createElement(
     "span",
     { class: "hint" },
@@ -50,7 +51,7 @@ function renderEvent(event, { selectEvent, undoEvent }) {
     createElement(
       "span",
       {},
-      event.undo ? createButton("Undo", () => undoEvent(event), buildAttributes("undo")) : "",
+      canUndo ? createButton("Undo", () => undoEvent(event), buildAttributes("undo")) : "",
       createButton("Restore before", () => selectEvent(event), buildAttributes("restore")),
     ),
   ];

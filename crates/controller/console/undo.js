@@ -69,7 +69,8 @@ export function openUndoDialog(context, event, rowSelection) {
   );
   rowOption.hidden = !rowSelection;
   const path = ["tenants", context.tenant, "undo"];
-  const getSelection = () => ({ ...event.undo, ...(rowInput.checked ? rowSelection : {}) });
+  let undo = event.undo;
+  const getSelection = () => ({ ...undo, ...(rowInput.checked ? rowSelection : {}) });
   let canApply = false;
   let shownConflictCount = 0;
 
@@ -109,7 +110,7 @@ export function openUndoDialog(context, event, rowSelection) {
         "More rows conflict than the preview showed, so this attempt changed nothing.";
       throw new ApiError({ code: "conflict", message });
     }
-    conflictOptions.hidden = true;
+    for (const element of [conflictOptions, ...choices]) element.hidden = true;
     dialog.submitButton.hidden = true;
     dialog.cancelButton.textContent = "Close";
     if (dialog.signal.aborted) showNotice(`Applied the undo of ${formatEvent(event)}.`);
@@ -177,17 +178,19 @@ export function openUndoDialog(context, event, rowSelection) {
 
   const transaction = rowSelection ? "the transaction" : "the whole transaction";
   const commits = event.group ? `the ${formatGroup(event)}` : transaction;
-  const sessionNote =
-    event.group === "migration"
-      ? " They are the commits of one session. If it is pooled or an application's, some may be other work, so check the row changes."
-      : "";
+  const choices = renderChoices(event, (selection) => {
+    undo = selection;
+    skipInput.checked = false;
+    void previewUndo();
+  });
   const dialog = new Dialog({
     title: `Undo ${formatEvent(event)}`,
     content: [
       createParagraph(
-        `Reverses ${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.${sessionNote}`,
+        `Reverses ${undo ? "" : "the chosen commits of "}${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.`,
         "hint",
       ),
+      ...choices,
       rowOption,
       conflictOptions,
       report,
@@ -198,7 +201,30 @@ export function openUndoDialog(context, event, rowSelection) {
   });
   conflictOptions.addEventListener("change", previewUndo);
   rowOption.addEventListener("change", previewUndo);
-  void previewUndo();
+  if (undo) void previewUndo();
+  else dialog.submitButton.disabled = true;
+}
+
+/**
+ * Returns the options of an event that has no default undo. None is selected.
+ * @param {HistoryEvent} event
+ * @param {(selection: {branch: string}) => void} selectUndo
+ */
+function renderChoices({ undo, undo_choices }, selectUndo) {
+  if (undo || !undo_choices) return [];
+  const options = /** @type {const} */ ([
+    ["all_commits", "All commits: the session served only this migration"],
+    ["schema_commits", "Only the commits with DDL or a write of the migration tool's table"],
+  ]).flatMap(([name, label]) => {
+    const selection = undo_choices[name];
+    if (!selection) return [];
+    const input = createElement("input", { type: "radio", name: "undo-choice", value: name });
+    input.addEventListener("change", () => selectUndo(selection));
+    return [createElement("label", { class: "checkbox" }, input, label)];
+  });
+  const text =
+    "Some commits only changed rows. Behind a transaction pooler or in an application's session, they may be other clients' work.";
+  return [createParagraph(text, "warning"), ...options];
 }
 
 /** @param {UndoResult} result */

@@ -80,6 +80,8 @@ pub struct ActionCommit {
     pub time: Timestamp,
     /// The tags of its DDL statements and truncations.
     pub commands: Vec<String>,
+    #[serde(default)]
+    pub has_ddl: bool,
     pub has_bookkeeping_write: bool,
 }
 

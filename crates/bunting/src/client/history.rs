@@ -109,6 +109,9 @@ fn format_history(history: &api::History) -> String {
             (Some(undo), _) if undo.commits.len() <= INLINE_COMMIT_COUNT_MAX => {
                 format_undo_options(undo)
             }
+            (None, Some(action)) if action.undo_choices.is_some() => {
+                format!("choose in action {}", action.number)
+            }
             (_, Some(action)) if action.commits.len() > INLINE_COMMIT_COUNT_MAX => {
                 format!("see action {}", action.number)
             }
@@ -182,26 +185,17 @@ fn format_changes(commands: &[String], has_bookkeeping_write: bool) -> String {
     changes.join(", ")
 }
 
-/// A transaction pooler leaves no trace in a session until its first idle time, reset or new `application_name`.
-fn format_row_commits(action: &api::HistoryAction) -> Option<String> {
-    let mut commits = Vec::from_iter(&action.commits);
-    commits.retain(|it| !it.commands.is_empty() || it.has_bookkeeping_write);
-    if commits.len() == action.commits.len() {
-        return None;
-    }
-    let mut text = "  If the session is pooled or an application's, the commits marked \"rows\" may be other work.\n".to_owned();
-    if let Some(undo) = &action.undo
-        && (1..=types::history::LISTED_COMMIT_COUNT_MAX).contains(&commits.len())
-    {
-        let undo = api::UndoSelection {
-            branch: undo.branch.clone(),
-            database: undo.database.clone(),
-            commits: commits.iter().map(|it| it.lsn.clone()).collect(),
-            ..api::UndoSelection::default()
-        };
-        text += &format!("  Without them: {}\n", format_undo_options(&undo));
-    }
-    Some(text)
+fn format_undo_choices(choices: &api::UndoChoices) -> String {
+    let [all_commits, schema_commits] =
+        [&choices.all_commits, &choices.schema_commits].map(|undo| {
+            let options = undo.as_ref().map(format_undo_options);
+            options.unwrap_or("none, because the commits are too many to name".into())
+        });
+    format!(
+        "  Behind a transaction pooler or in an application's session, the commits without DDL or bookkeeping may be other clients' work. Choose the undo:\n  \
+         If all commits are the migration's, as on a connection of its own: {all_commits}\n  \
+         Only the commits with DDL or bookkeeping: {schema_commits}\n"
+    )
 }
 
 fn format_action(action: &api::HistoryAction) -> String {
@@ -215,6 +209,9 @@ fn format_action(action: &api::HistoryAction) -> String {
         (Some(time), Some(undo)) => {
             format!("  Restore at: {time}\n  Undo with: {}\n", format_undo_options(undo))
         }
+        (Some(time), None) if let Some(choices) = &action.undo_choices => {
+            format!("  Restore at: {time}\n{}", format_undo_choices(choices))
+        }
         (Some(time), None) if action.is_session_shared => format!(
             "  Restore at: {time}\n  The session has served other work too, so other clients may have made some of these commits. \
              Each event covers only its own commit. To reverse more, name those that you know with --commit.\n"
@@ -224,9 +221,6 @@ fn format_action(action: &api::HistoryAction) -> String {
         ),
         (None, _) => "  Its commits are too many to list, or some are no longer retained. Each event covers only its own commit.\n".into(),
     };
-    if !action.is_session_shared {
-        text.extend(format_row_commits(action));
-    }
     if action.adjacent_change_count > 0 {
         text += "  Several sessions may have taken part. Adjacent schema changes:\n";
         for change in &action.adjacent_changes {

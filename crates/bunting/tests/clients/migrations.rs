@@ -9,6 +9,10 @@ use crate::drivers::build_python_command;
 use crate::programs::build_command;
 use crate::run_command;
 
+const DEFAULT_UNDO: &str = "/events/0/undo";
+const CHOSEN_UNDO: &str = "/actions/0/undo_choices/all_commits";
+const PERIOD_UNDO: &str = "/actions/0/period";
+
 /// Returns the lines of a dump in ascending order. An undo never sets a sequence back.
 async fn read_state(branch: &Branch) -> Vec<String> {
     let dump = run_command(&mut build_command("pg_dump", branch)).await;
@@ -30,13 +34,8 @@ async fn read_state(branch: &Branch) -> Vec<String> {
     lines
 }
 
-/// Runs `tool`, and checks the copy and the undo that its newest event or their period gives.
-async fn check_tool(
-    cluster: &TestCluster,
-    main: &Branch,
-    tool: &mut Command,
-    has_several_sessions: bool,
-) {
+/// Runs `tool`, and checks the copy and the undo at `undo_pointer` in the history.
+async fn check_tool(cluster: &TestCluster, main: &Branch, tool: &mut Command, undo_pointer: &str) {
     let expected = read_state(main).await;
     // The set-up would otherwise be adjacent.
     tokio::time::sleep(Duration::from_millis(2100)).await;
@@ -51,11 +50,13 @@ async fn check_tool(
         &history["events"][0],
         history["actions"].as_array().unwrap(),
     );
-    assert_eq!(actions.len() > 1, has_several_sessions, "{history}");
-    let (time, undo) = if has_several_sessions {
-        (&actions[0]["period"]["since"], &actions[0]["period"])
+    assert_eq!(actions.len() > 1, undo_pointer == PERIOD_UNDO, "{history}");
+    let undo = history.pointer(undo_pointer).filter(|it| it.is_object());
+    let undo = undo.unwrap_or_else(|| panic!("no {undo_pointer} in {history}"));
+    let time = if undo_pointer == PERIOD_UNDO {
+        &undo["since"]
     } else {
-        (&event["restore_at"], &event["undo"])
+        &event["restore_at"]
     };
     let copy = cluster.restore_branch(main, time.as_str().unwrap()).await;
     assert_eq!(read_state(&copy).await, expected);
@@ -63,7 +64,12 @@ async fn check_tool(
     assert_eq!(read_state(main).await, expected);
 }
 
-async fn check_python_tool(script: &str, setup_arguments: &[&str], arguments: &[&str]) {
+async fn check_python_tool(
+    script: &str,
+    setup_arguments: &[&str],
+    arguments: &[&str],
+    undo_pointer: &str,
+) {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let mut setup = build_python_command(script).await;
@@ -72,23 +78,30 @@ async fn check_python_tool(script: &str, setup_arguments: &[&str], arguments: &[
         &cluster,
         &main,
         build_python_command(script).await.args(arguments),
-        false,
+        undo_pointer,
     )
     .await;
 }
 
 #[tokio::test]
 async fn a_django_migration_without_a_transaction_is_one_action() {
-    check_python_tool("python/migrate_with_django.py", &["0001"], &["0002"]).await;
+    let script = "python/migrate_with_django.py";
+    check_python_tool(script, &["0001"], &["0002"], CHOSEN_UNDO).await;
 }
 
 #[tokio::test]
 async fn an_alembic_downgrade_is_one_action() {
     let script = "python/migrate_with_alembic.py";
-    check_python_tool(script, &["upgrade", "head"], &["downgrade", "base"]).await;
+    check_python_tool(
+        script,
+        &["upgrade", "head"],
+        &["downgrade", "base"],
+        DEFAULT_UNDO,
+    )
+    .await;
 }
 
-async fn check_dump_load(job_count: u32) {
+async fn check_dump_load(job_count: u32, undo_pointer: &str) {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
     let schema = "CREATE TABLE users (id serial PRIMARY KEY); INSERT INTO users DEFAULT VALUES;
@@ -107,15 +120,15 @@ async fn check_dump_load(job_count: u32) {
     restore
         .args(["--clean", &format!("--jobs={job_count}")])
         .arg(&path);
-    check_tool(&cluster, &main, &mut restore, job_count > 1).await;
+    check_tool(&cluster, &main, &mut restore, undo_pointer).await;
 }
 
 #[tokio::test]
 async fn the_load_of_a_dump_is_one_action() {
-    check_dump_load(1).await;
+    check_dump_load(1, DEFAULT_UNDO).await;
 }
 
 #[tokio::test]
 async fn a_parallel_load_of_a_dump_has_one_period() {
-    check_dump_load(3).await;
+    check_dump_load(3, PERIOD_UNDO).await;
 }

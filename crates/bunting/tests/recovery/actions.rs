@@ -122,7 +122,8 @@ async fn an_action_has_every_commit_of_its_session_and_no_other() {
         query_text(&copy.connect_client().await, READ_STATE).await,
         expected
     );
-    fixture.apply_undo(&event["undo"]).await;
+    let undo = &action["undo_choices"]["all_commits"];
+    fixture.apply_undo(undo).await;
     assert_eq!(query_text(&application, READ_STATE).await, expected);
     assert_eq!(
         query_text(&application, "SELECT count(*) FROM carts").await,
@@ -280,7 +281,7 @@ async fn a_long_action_has_a_period_as_its_undo_only_if_that_is_exact() {
     let client = fixture
         .run_session("load", &["DROP TABLE carts", inserts])
         .await;
-    let undo = fixture.find_action("load").await["undo"].take();
+    let undo = fixture.find_action("load").await["undo_choices"]["all_commits"].take();
     assert_eq!(undo["commits"], json!([]));
     fixture.apply_undo(&undo).await;
     let sql = "SELECT (count(*), (SELECT count(*) FROM clicks)) FROM carts";
@@ -293,7 +294,9 @@ async fn a_long_action_has_a_period_as_its_undo_only_if_that_is_exact() {
     let history = fixture.list_history(&["--application", "busy"]).await;
     assert_eq!(count_commits(&history["actions"][0]), 1001);
     assert_eq!(history["events"][0]["undo"], Value::Null);
-    assert!(history["actions"][0]["period"]["since"].is_string());
+    let action = &history["actions"][0];
+    assert_eq!(action["undo_choices"]["all_commits"], Value::Null);
+    assert!(action["period"]["since"].is_string());
 }
 
 #[tokio::test]
@@ -324,43 +327,49 @@ async fn filters_events_by_role_and_application() {
 
 /// A transaction pooler shares a session in this way, without a reset or another `application_name`.
 #[tokio::test]
-async fn an_action_with_row_commits_says_that_they_may_be_other_work() {
+async fn the_undo_of_a_pooled_session_without_an_idle_time_keeps_other_commits() {
     let fixture = Fixture::start().await;
-    let insert = "INSERT INTO clicks VALUES (1)";
-    let client = fixture
-        .run_session("pool", &[insert, "DROP TABLE carts", insert])
-        .await;
-    let arguments = ["history", "shop", "--application", "pool"];
-    let text = run_for_text(&fixture.cluster, &arguments).await;
-    assert!(text.contains("may be other work"), "{text}");
-    let (_, options) = text.split_once("Without them: ").expect(&text);
-    let mut undo = vec!["undo", "shop", "--apply"];
-    undo.extend(options.lines().next().unwrap().split(' '));
-    fixture.cluster.run_command(&undo).await;
-    let query = "SELECT ((SELECT count(*) FROM carts), (SELECT count(*) FROM clicks))";
-    assert_eq!(query_text(&client, query).await, "(100,2)");
-
-    fixture
-        .run_session("migrate", &["CREATE TABLE a ()", INSERT_ROW])
-        .await;
-    let arguments = ["history", "shop", "--application", "migrate"];
-    let text = run_for_text(&fixture.cluster, &arguments).await;
-    assert!(!text.contains("may be other work"), "{text}");
+    let (insert, drop) = ("INSERT INTO clicks VALUES (1)", "DROP TABLE carts");
+    let (all, schema) = ("connection of its own: ", "with DDL or bookkeeping: ");
+    for (name, statements, label, expected) in [
+        ("leading", &[insert, drop][..], schema, "(100,1)"),
+        ("trailing", &[drop, insert], schema, "(100,2)"),
+        ("inner", &[drop, insert, INSERT_ROW], schema, "(100,3)"),
+        ("direct", &[insert, drop, insert], all, "(100,3)"),
+        ("truncation", &["TRUNCATE clicks", drop], schema, "(100,0)"),
+    ] {
+        let client = fixture.run_session(name, statements).await;
+        let history = fixture.list_history(&["--application", name]).await;
+        assert_eq!(
+            json!([history["events"][0]["undo"], history["actions"][0]["undo"]]),
+            json!([null, null]),
+            "{name}"
+        );
+        let arguments = ["history", "shop", "--application", name];
+        let text = run_for_text(&fixture.cluster, &arguments).await;
+        assert!(text.contains("choose in action 1"), "{text}");
+        assert_eq!(text.matches("--commit 0/").count(), 2, "{text}");
+        let (_, options) = text.split_once(label).expect(&text);
+        let mut undo = vec!["undo", "shop", "--apply"];
+        undo.extend(options.lines().next().unwrap().split(' '));
+        fixture.cluster.run_command(&undo).await;
+        let query = "SELECT ((SELECT count(*) FROM carts), (SELECT count(*) FROM clicks))";
+        assert_eq!(query_text(&client, query).await, expected, "{name}");
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a pooled session's first run counts as one client's")]
-async fn the_undo_of_a_pooled_session_without_an_idle_time_keeps_other_commits() {
+async fn an_action_of_ddl_and_bookkeeping_writes_needs_no_choice() {
     let fixture = Fixture::start().await;
-    let statements = ["INSERT INTO clicks VALUES (1)", "DROP TABLE carts"];
-    let client = fixture.run_session("pool", &statements).await;
-    let history = fixture.list_history(&["--application", "pool"]).await;
-    fixture.apply_undo(&history["events"][0]["undo"]).await;
-    assert_eq!(
-        query_text(&client, "SELECT count(*) FROM clicks").await,
-        "1",
-        "known issue: a pooled session's first run counts as one client's"
-    );
+    let statements = [
+        "CREATE INDEX CONCURRENTLY ON carts (id)",
+        "ALTER TABLE users ADD note text; UPDATE users SET note = 'new'",
+        INSERT_ROW,
+    ];
+    fixture.run_session("migrate", &statements).await;
+    let action = fixture.find_action("migrate").await;
+    assert_eq!(action["undo_choices"], Value::Null);
+    assert_eq!(count_commits(&action["undo"]), count_commits(&action));
 }
 
 #[tokio::test]

@@ -117,6 +117,7 @@ impl ChangeIndex<'_> {
                 lsn,
                 time: commit.time,
                 commands: effects.list_commands(),
+                has_ddl: effects.has_ddl,
                 has_bookkeeping_write: effects.has_bookkeeping_write,
             });
             next = previous_lsn.map(Lsn);

@@ -5,7 +5,7 @@ use super::{
     open_dialog, start_with_deleted_orders,
 };
 use crate::{run_for_text, run_sql};
-use test_cluster::{TestCluster, get_current_time};
+use test_cluster::{TestCluster, get_current_time, query_i64};
 
 #[tokio::test]
 async fn a_bar_restores_to_before_its_first_destructive_event() {
@@ -63,9 +63,6 @@ async fn dialogs_name_the_group_and_the_database_of_an_event() {
     browser
         .wait_for_texts("dialog .hint", &["in database billing on main"])
         .await;
-    browser
-        .wait_for_texts("dialog .hint", &["some may be other work"])
-        .await;
     open_dialog(&browser, "main", "#events .restore").await;
     browser
         .wait_for_texts(
@@ -79,6 +76,28 @@ async fn dialogs_name_the_group_and_the_database_of_an_event() {
         browser.get_input_value("#compare-database").await,
         "billing"
     );
+}
+
+#[tokio::test]
+async fn the_undo_of_a_migration_with_row_commits_needs_a_choice() {
+    let (_cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_sql(&main, "CREATE TABLE notes ()").await;
+    let sql = "DO $$ BEGIN INSERT INTO orders VALUES (101); COMMIT; DROP TABLE notes; END $$";
+    run_sql(&main, sql).await;
+    open_dialog(&browser, "main", "#events .undo").await;
+    browser.find_element("#dialog-submit:disabled").await;
+    for (choice, expected) in [("all_commits", &["orders"][..]), ("schema_commits", &[])] {
+        browser.click_element(&format!("[value={choice}]")).await;
+        browser.find_element("#dialog-submit:enabled").await;
+        let selector = ".counts tbody td:first-child";
+        browser.wait_for_texts(selector, expected).await;
+    }
+    browser.click_element("#dialog-submit:enabled").await;
+    browser
+        .wait_for_texts("#undo-report", &["is applied"])
+        .await;
+    let sql = "SELECT count(*) FROM orders WHERE NOT EXISTS (TABLE notes)";
+    assert_eq!(query_i64(&main.connect_client().await, sql).await, 101);
 }
 
 #[tokio::test]

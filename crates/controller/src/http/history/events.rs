@@ -1,9 +1,14 @@
 //! Gives each event and action the instant to restore and the undo that reverses it. No I/O.
 
-use api::{HistoryAction, HistoryEvent, HistoryGroup, RowChangeKind, UndoSelection};
+use api::{HistoryAction, HistoryEvent, HistoryGroup, RowChangeKind, UndoChoices, UndoSelection};
 use std::time::Duration;
 use types::Timestamp;
-use types::history::{Action, Event, EventGroup, EventPage, LISTED_COMMIT_COUNT_MAX, Period};
+use types::history::{
+    Action, ActionCommit, Event, EventGroup, EventPage, LISTED_COMMIT_COUNT_MAX, Period,
+};
+
+/// A pooler forwards each client's `application_name` or none, so every commit under this one loads a dump.
+const DUMP_LOADER_NAME: &str = "pg_restore";
 
 /// A restore cuts before the first commit that is stamped after its time.
 fn format_instant_before(time: Timestamp) -> String {
@@ -16,6 +21,15 @@ fn select_period(scope: &UndoSelection, period: Period) -> UndoSelection {
         until: Some(period.last_time.to_string()),
         ..scope.clone()
     }
+}
+
+/// Returns `None` if `commits` are too many to name, or none.
+fn select_commits(scope: &UndoSelection, commits: &[ActionCommit]) -> Option<UndoSelection> {
+    let is_listable = (1..=LISTED_COMMIT_COUNT_MAX).contains(&commits.len());
+    is_listable.then(|| UndoSelection {
+        commits: commits.iter().map(|it| it.lsn.to_string()).collect(),
+        ..scope.clone()
+    })
 }
 
 pub fn describe_page(branch: &str, page: EventPage) -> (Vec<HistoryEvent>, Vec<HistoryAction>) {
@@ -48,15 +62,22 @@ fn describe_action(
     let own_period = (!action.commits.is_empty()).then(|| Period::span_commits(&action.commits));
     // Nothing shows which commits of a shared session are one client's.
     let attributed_period = own_period.filter(|_| !action.is_session_shared);
-    let undo = attributed_period.and_then(|period| match action.commits.len() {
-        ..=LISTED_COMMIT_COUNT_MAX => Some(UndoSelection {
-            commits: action.commits.iter().map(|it| it.lsn.to_string()).collect(),
-            ..scope.clone()
-        }),
-        _ => action.is_whole_period.then(|| select_period(scope, period)),
+    let mut undo = attributed_period.and_then(|period| {
+        let whole_period = action.is_whole_period.then(|| select_period(scope, period));
+        select_commits(scope, &action.commits).or(whole_period)
     });
     let period = action.chain_period.filter(|_| !action.is_session_shared);
     let period = period.or(attributed_period.filter(|_| undo.is_none()));
+    // A transaction pooler leaves no trace in a session before its first idle time, reset or new `application_name`.
+    let mut schema_commits = action.commits.clone();
+    schema_commits.retain(|commit| commit.has_ddl || commit.has_bookkeeping_write);
+    let is_ambiguous = !action.is_session_shared
+        && schema_commits.len() < action.commits.len()
+        && event.application_name.as_deref() != Some(DUMP_LOADER_NAME);
+    let undo_choices = is_ambiguous.then(|| UndoChoices {
+        all_commits: undo.take(),
+        schema_commits: select_commits(scope, &schema_commits),
+    });
     let commits = action.commits.into_iter().map(|commit| api::ActionCommit {
         lsn: commit.lsn.to_string(),
         commit_time: commit.time.to_string(),
@@ -80,6 +101,7 @@ fn describe_action(
         commits: commits.collect(),
         restore_at: own_period.map(|period| format_instant_before(period.first_time)),
         undo,
+        undo_choices,
         is_session_shared: action.is_session_shared,
         adjacent_changes: adjacent_changes.collect(),
         adjacent_change_count: action.adjacent_change_count,
