@@ -17,18 +17,20 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Bounds the calls, and so the delay of a catalog write.
 const CANDIDATE_COUNT_MAX: usize = 8;
+/// How long a backup node counts after its record has disappeared. An emptied bucket lacks the record
+/// of one that is down, and accepts new tenants until the controllers have refused it.
+const UNLISTED_BACKUP_DURATION: Duration = Duration::from_secs(3600);
 
 pub struct LogNodeKeeper(pub Weak<Controller>);
 
 impl catalog::RecordKeeper for LogNodeKeeper {
     fn is_needed(&self) -> bool {
         self.0.upgrade().is_some_and(|controller| {
+            let seen_at = *controller.health.backup_seen_at.lock();
+            let topology = controller.get_topology();
             controller.node.format.supports(FormatVersion::V3)
-                && controller
-                    .get_topology()
-                    .iter_role(Role::BackupNode)
-                    .next()
-                    .is_some()
+                && (seen_at.is_some_and(|time| time.elapsed() < UNLISTED_BACKUP_DURATION)
+                    || topology.iter_role(Role::BackupNode).next().is_some())
         })
     }
 

@@ -235,6 +235,36 @@ async fn emptied_bucket_loses_no_commit_and_no_catalog_change_that_the_backup_la
     }
 }
 
+/// An emptied bucket lacks that record, and accepts a tenant until the controllers have refused it.
+#[tokio::test]
+async fn tenant_is_recovered_that_was_created_without_the_record_of_a_stopped_backup_node() {
+    let (cluster, _) = start_cluster().await;
+    wait_for_backup(&cluster).await;
+    let controllers = Vec::from_iter(
+        (cluster.open_local_cluster().get_nodes().iter())
+            .map(|node| node.name.clone())
+            .filter(|name| name.starts_with("controller-")),
+    );
+    cluster.kill_node("backup-1");
+    let objects = cluster.connect_object_store();
+    for name in &controllers {
+        wait_until("the controller has forgotten the backup node", async || {
+            objects.delete_object("nodes/backup-1").await.unwrap();
+            !(cluster.read_metrics(name).await).contains("node_up{node=\"backup-1\"")
+        })
+        .await;
+    }
+    let created = create_tenant(&cluster, "created").await;
+    insert_row(&created, "created").await;
+    cluster.kill_node("object-store");
+    cluster.wipe_node("object-store");
+    controllers.iter().for_each(|name| cluster.kill_node(name));
+
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&created).await, "created");
+}
+
 #[tokio::test]
 async fn wrong_bucket_is_refused_and_a_damaged_tenant_is_named() {
     let (cluster, main) = start_cluster().await;

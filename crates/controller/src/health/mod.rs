@@ -29,6 +29,8 @@ const PINGS_UNTIL_REMOVAL: u32 = 12;
 pub struct Health {
     nodes: Mutex<Observations>,
     cleanup_clock: Mutex<CleanupClock>,
+    /// The last update of the topology before or after which it had a backup node.
+    pub backup_seen_at: Mutex<Option<Instant>>,
     /// When the last successful read of the cluster record began.
     pub cluster_read_at: Mutex<Option<BootInstant>>,
 }
@@ -200,6 +202,10 @@ pub fn update_observations(controller: &Arc<Controller>) {
     let cluster = controller.cluster.lock().clone();
     let nodes = &mut controller.health.nodes.lock().0;
     let records = controller.node.directory.get_known_nodes();
+    let known_records = nodes.values().map(|node| &node.record);
+    if (known_records.chain(&records)).any(|record| record.role == node::Role::BackupNode) {
+        *controller.health.backup_seen_at.lock() = Some(Instant::now());
+    }
     nodes.retain(|_, node| {
         if lost_records::is_unlisted(&records, &node.record) {
             return node.answered_ping_count > 0
