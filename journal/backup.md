@@ -96,3 +96,9 @@ The backup ignored it until it passed the old record's version, and then took it
 | An absent key starts at 2³² times the current second | Chosen. Tombstones and later tenants inherit the upper half with no new field, and the cluster record already did this |
 
 The backup keeps the old tenant, does not copy the new one, and alerts. Putting the old record back is no way out: log nodes keep the highest version of a key.
+
+## The tail of a former member
+
+The independent recorded check saw the lag grow without end. A log node had returned with an unacknowledged tail of an idle log that it had left, and the backup awaited
+the highest end that any node reported. Ignoring every node outside the known configuration would understate the lag whenever that configuration is outdated.
+A report now carries its node's generation, and its tail is ignored only if a later configuration, read before the poll, lacks the node.

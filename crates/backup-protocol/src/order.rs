@@ -2,7 +2,7 @@
 
 use catalog::{BranchRecord, BranchState, TenantRecord};
 use types::{
-    BranchId, Lsn, ShardId,
+    BranchId, LogConfiguration, Lsn, ShardId,
     backup::{SLOT_COUNT, SlotSet},
 };
 
@@ -37,6 +37,17 @@ pub fn iter_required_positions(tenant: &TenantRecord) -> impl Iterator<Item = (B
     })
 }
 
+/// Returns whether the node `node_name`, which knows a log's configuration `generation`, had left that log
+/// by `configuration`. Whatever it alone holds was then never acknowledged, and nobody truncates it.
+pub fn is_former_member(
+    configuration: &LogConfiguration,
+    node_name: &str,
+    generation: u32,
+) -> bool {
+    let mut members = configuration.iter_members();
+    generation < configuration.generation && members.all(|member| member.node.name != node_name)
+}
+
 /// Returns the LSN up to which all pages have layers, given the durable LSN of each unsplit shard.
 pub fn find_covered_lsn(shards: &[(ShardId, Lsn)]) -> Option<Lsn> {
     let count_max = shards.iter().map(|(shard, _)| shard.count).max()?;
@@ -59,6 +70,31 @@ mod tests {
         assert!([a, b, c].iter().all(|slots| slots.count_ones() >= 12));
         assert_eq!(assign_slots("a", &["b"]).0 & !c, a);
         assert_eq!(assign_slots("a", &[]).0, u64::MAX);
+    }
+
+    #[test]
+    fn member_of_a_joint_or_a_later_configuration_is_no_former_member() {
+        let list_members = |name: &str| {
+            let (name, address) = (name.to_owned(), String::new());
+            let (node, disk) = (types::NodeAddress { name, address }, types::DiskId(1));
+            vec![types::LogMember { node, disk }]
+        };
+        let configuration = LogConfiguration {
+            generation: 5,
+            members: list_members("current"),
+            next_members: Some(list_members("next")),
+            initial_incarnations: Vec::new(),
+            credentials_version: None,
+            is_sealed: false,
+            base: None,
+        };
+        assert!(is_former_member(&configuration, "other", 4));
+        for (name, generation) in [("current", 4), ("next", 4), ("other", 6)] {
+            assert!(
+                !is_former_member(&configuration, name, generation),
+                "{name}"
+            );
+        }
     }
 
     #[test]

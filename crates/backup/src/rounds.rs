@@ -163,6 +163,16 @@ impl Backup {
         slots: SlotSet,
     ) -> rpc::Result<(Vec<PendingLog>, Vec<KeptVersion>)> {
         let (logs, mut records) = rounds.replies.get(&node.name).cloned().unwrap_or_default();
+        // The configuration must precede the poll, or the present members could answer without a commit.
+        let is_abandoned = |pending: &&PendingLog| {
+            self.find_log(pending.key).is_some_and(|log| {
+                let configuration = &log.state.lock().configuration;
+                (configuration.as_ref())
+                    .is_some_and(|it| order::is_former_member(it, &node.name, pending.generation))
+            })
+        };
+        let abandoned = logs.iter().filter(is_abandoned);
+        let abandoned = HashSet::<_>::from_iter(abandoned.map(|it| (it.key, it.generation)));
         let find_position = |log: PendingLog| match self.find_log(log.key) {
             Some(known) => Some((log.key, known.get_recoverable_lsn())),
             None => (self.is_orphan(rounds, log.key)).then_some((log.key, log.end_lsn)),
@@ -188,6 +198,11 @@ impl Backup {
         let exchange = client.call_with_timeout(address, &exchange, CALL_TIMEOUT);
         let (mut logs, records) = tokio::try_join!(exchange, list_records)?;
         logs.retain(|log| slots.contains_tenant(log.key.tenant));
+        for log in &mut logs {
+            if abandoned.contains(&(log.key, log.generation)) {
+                log.end_lsn = log.end_lsn.min(log.archived_lsn);
+            }
+        }
         Ok((logs, records))
     }
 

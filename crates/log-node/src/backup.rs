@@ -89,6 +89,7 @@ impl Store {
                 key,
                 archived_lsn: progress.archived,
                 end_lsn: progress.end,
+                generation: log.acceptor.get_state().spec.configuration.generation,
             }
         }))
     }

@@ -24,6 +24,8 @@ pub struct PendingLog {
     pub archived_lsn: Lsn,
     /// Includes frames that the node does not know to be committed.
     pub end_lsn: Lsn,
+    /// That of the last configuration that the node knows.
+    pub generation: u32,
 }
 
 /// Returns whether a log node may leave the log: it holds no archived frame for the backup. Waits for up to 2 s.
