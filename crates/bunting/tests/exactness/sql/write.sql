@@ -10,7 +10,7 @@ DO $$ DECLARE name regclass; row_step bigint; BEGIN
             EXECUTE format('WITH deleted AS (DELETE FROM ONLY %1$s WHERE abs(hashtid(ctid)::int8) %% %2$s = 0
                 RETURNING *) INSERT INTO %1$s SELECT * FROM deleted', name, row_step);
         EXCEPTION WHEN syntax_error_or_access_rule_violation OR integrity_constraint_violation
-            OR feature_not_supported OR object_not_in_prerequisite_state OR data_exception THEN
+            OR feature_not_supported OR object_not_in_prerequisite_state OR data_exception OR assert_failure THEN
         END;
         COMMIT;
     END LOOP;
