@@ -103,10 +103,10 @@ test-seaweedfs: postgresql
 fault-test: build faketime
 	$(TARGET)/release/bunting fault-test --tenants 10 --rate 1000 --rounds 2 --restarts 2000 --replica-reads
 
-# Stores a stopped cluster as the fixture of a new format version: make fixture VERSION=2
-# VERSION=2-stopped stops it cleanly. BUNTING_TEST_FIXTURE_BINARY names an earlier release that writes it.
+# Stores a stopped cluster as the fixture of a new format version: make fixture VERSION=4-killed
+# VERSION=4-stopped stops it cleanly. BUNTING_TEST_FIXTURE_BINARY names another binary that writes it.
 fixture: postgresql
-	BUNTING_TEST_NEW_FIXTURE=$(VERSION) cargo test --locked --package bunting --test service fixture
+	BUNTING_TEST_NEW_FIXTURE=$(VERSION) cargo test --locked --package bunting --test service later_format_versions
 
 simulate:
 	cargo run --release --locked --package simulation -- --seed-count $(or $(SEED_COUNT),145000) --thread-count $$(nproc)

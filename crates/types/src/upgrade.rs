@@ -60,3 +60,48 @@ impl UpgradeRecord {
             .map(postcard::from_bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_the_records_of_format_version_3() {
+        let relation = RelationId {
+            database: 5,
+            file_number: 6,
+        };
+        let created = vec![ForkSize {
+            relation,
+            fork: crate::Fork::FreeSpaceMap,
+            block_count: 7,
+        }];
+        let fixtures: [(&[u8], _); 3] = [
+            (
+                b"BUPG\x01\x00\x01\x05\x06\x01\x05\x06\x01\x07",
+                UpgradeRecord::ReplaceRelations {
+                    removed: vec![relation],
+                    created,
+                },
+            ),
+            (
+                b"BUPG\x01\x01\x00\x03\x04page",
+                UpgradeRecord::SlruPage {
+                    slru: Slru::TransactionStatus,
+                    page_number: 3,
+                    image: "page".into(),
+                },
+            ),
+            (
+                b"BUPG\x01\x02\x01\x05\x03map\x07control",
+                UpgradeRecord::ReplaceDatabases {
+                    relation_maps: vec![(5, "map".into())],
+                    control_file: "control".into(),
+                },
+            ),
+        ];
+        for (bytes, expected) in fixtures {
+            assert_eq!(UpgradeRecord::decode(bytes), Some(Ok(expected)));
+        }
+    }
+}

@@ -6,7 +6,9 @@ use test_cluster::{
     Branch, TestCluster, enter_mount_namespace, mount_tmpfs, query_i64, query_text, wait_until,
 };
 
-use crate::fixture::{get_fixture_directory, lock_fixture_ports, prepare_cluster, unpack_fixture};
+use crate::fixture::{
+    EARLY_BASE_PORT, get_fixture_directory, lock_fixture_ports, prepare_cluster, unpack_fixture,
+};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 /// The names, times and counts that only the writer of a fixture knows.
@@ -106,7 +108,7 @@ async fn check_erased_branch(cluster: &TestCluster, name: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn tenants_that_bugs_have_touched_open_with_every_commit() {
-    let _lock = lock_fixture_ports().await;
+    let _lock = lock_fixture_ports(EARLY_BASE_PORT).await;
     let cluster = prepare_cluster(&[("BUNTING_POSTGRES_SETTINGS", "autovacuum=off")]);
     let path = get_fixture_directory().join("bugs-5a2e65e-tenants.tar.zst");
     unpack_fixture(&cluster, &path);
@@ -128,7 +130,7 @@ async fn journals_that_filled_their_file_systems_open_with_every_commit() {
     if !enter_mount_namespace() {
         return;
     }
-    let _lock = lock_fixture_ports().await;
+    let _lock = lock_fixture_ports(EARLY_BASE_PORT).await;
     let cluster = prepare_cluster(&[("BUNTING_LOG_DISK_BUDGET", "64MiB")]);
     let directories = LOG_NODES.map(|name| cluster.get_data_directory().join(name));
     directories.iter().for_each(|path| mount_tmpfs(path));

@@ -8,20 +8,33 @@ use std::time::Duration;
 use jiff::SignedDuration;
 use serde_json::{Value, json};
 use test_cluster::{
-    Branch, Builder, TestClock, TestCluster, connect_client, query_text, wait_for_value,
+    Branch, Builder, MajorVersion, TestClock, TestCluster, connect_client, query_text,
+    wait_for_value,
 };
 
 use crate::branch_access::{
     assert_password_is_refused, assert_passwords_are_separate, rotate_passwords,
 };
+use crate::fixture_features::{check_features, write_features};
 
-/// The catalog stores addresses, so a fixture keeps its ports. Whoever holds the last may use them.
-const BASE_PORT: u16 = 19_900;
-const LOCK_PORT: u16 = 19_999;
+/// The catalog stores addresses, so a fixture keeps its 100 ports. Whoever holds the last may use them.
+const BASE_PORT: u16 = 19_800;
+/// Of the fixtures of format versions 1 and 2.
+pub const EARLY_BASE_PORT: u16 = 19_900;
+const EARLY_PREFIXES: [&str; 2] = ["cluster-v1", "cluster-v2"];
 const SUMMARY: &str = "SELECT count(*) || ' ' || sum(total) FROM orders";
 const TIME_FILE: &str = "before-delete";
 const CREDENTIALS_FILE: &str = "credentials.json";
-const STORED_PATHS: [&str; 5] = ["cluster.json", "object-store", "log-1", "log-2", "log-3"];
+const STORED_PATHS: [&str; 8] = [
+    "cluster.json",
+    "object-store",
+    "backup-store",
+    "log-1",
+    "log-2",
+    "log-3",
+    CREDENTIALS_FILE,
+    TIME_FILE,
+];
 const STORED_PREFIXES: [&str; 7] = [
     "catalog",
     "compute",
@@ -36,29 +49,34 @@ pub fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
 
-pub async fn lock_fixture_ports() -> TcpListener {
-    let lock = async || TcpListener::bind(("127.0.0.1", LOCK_PORT)).ok();
+pub async fn lock_fixture_ports(base_port: u16) -> TcpListener {
+    let lock = async || TcpListener::bind(("127.0.0.1", base_port + 99)).ok();
     let timeout = Duration::from_secs(300);
     wait_for_value("the fixture's ports are free", timeout, lock).await
 }
 
+/// Every fixture has PostgreSQL 15.
+fn create_builder() -> Builder {
+    TestCluster::builder().with_postgres_versions(&[MajorVersion::V15])
+}
+
 /// Starts `BUNTING_TEST_FIXTURE_BINARY`, or else the current binary.
-async fn start_past_cluster(builder: Builder, clock: &TestClock) -> TestCluster {
+async fn start_past_cluster(clock: &TestClock) -> TestCluster {
     // A writer refuses a log from the future, so the fixture is older than any test machine's clock.
     clock.set_offset(SignedDuration::from_hours(-5 * 365 * 24));
-    let mut cluster = builder.with_clock(clock).prepare();
+    let mut cluster = create_builder().with_clock(clock).prepare();
     if let Some(binary) = std::env::var_os("BUNTING_TEST_FIXTURE_BINARY") {
         cluster.set_binary(binary.into());
     }
-    let command = format!("up --detach --base-port {BASE_PORT} --retention 40years");
+    let command = format!("up --detach --backup --base-port {BASE_PORT} --retention 40years");
     cluster
         .run_command(&Vec::from_iter(command.split(' ')))
         .await;
     cluster
 }
 
-/// Stores `STORED_PATHS` and `other_paths` of the stopped `cluster`.
-fn pack_fixture(cluster: &TestCluster, path: &Path, other_paths: &[&str]) {
+/// Stores `STORED_PATHS` of the stopped `cluster`.
+fn pack_fixture(cluster: &TestCluster, path: &Path) {
     let directory = cluster.get_data_directory();
     let configuration_path = directory.join("cluster.json");
     let mut configuration: Value =
@@ -70,7 +88,7 @@ fn pack_fixture(cluster: &TestCluster, path: &Path, other_paths: &[&str]) {
     encoder.long_distance_matching(true).unwrap();
     encoder.window_log(27).unwrap();
     let mut archive = tar::Builder::new(encoder.auto_finish());
-    for name in STORED_PATHS.iter().chain(other_paths) {
+    for name in STORED_PATHS {
         match directory.join(name) {
             source if source.is_dir() => archive.append_dir_all(name, source).unwrap(),
             source => archive.append_path_with_name(source, name).unwrap(),
@@ -78,12 +96,13 @@ fn pack_fixture(cluster: &TestCluster, path: &Path, other_paths: &[&str]) {
     }
 }
 
-/// Every fixture has PostgreSQL 15.
 pub fn prepare_cluster(environment: &[(&str, &str)]) -> TestCluster {
-    let builder = TestCluster::builder().with_postgres_versions(&[test_cluster::MajorVersion::V15]);
     let add_variable =
         |builder: Builder, (name, value): &(&str, &str)| builder.with_environment(name, value);
-    environment.iter().fold(builder, add_variable).prepare()
+    environment
+        .iter()
+        .fold(create_builder(), add_variable)
+        .prepare()
 }
 
 pub fn unpack_fixture(cluster: &TestCluster, path: &Path) {
@@ -160,7 +179,7 @@ fn is_stopped_cleanly(path: &Path) -> bool {
 /// in the journals.
 async fn write_fixture(path: &Path) {
     let clock = TestClock::create();
-    let cluster = start_past_cluster(TestCluster::builder(), &clock).await;
+    let cluster = start_past_cluster(&clock).await;
     let main = cluster.create_tenant("shop").await;
     let client = main.connect_client().await;
     let sql = "CREATE TABLE orders (id integer PRIMARY KEY, total integer);
@@ -183,28 +202,29 @@ async fn write_fixture(path: &Path) {
         cluster.suspend_compute(&child).await;
     }
     write_credentials(&cluster, &main).await;
+    let ledger_client = write_features(&cluster).await;
     cluster.stop_node("page-1").await;
     cluster.start_node("page-1").await;
     client
         .batch_execute("BEGIN; INSERT INTO orders VALUES (1001, 7)")
         .await
         .unwrap();
-    if is_stopped_cleanly(path) {
-        client.batch_execute("COMMIT").await.unwrap();
-        cluster.run_command(&["down"]).await;
+    let stop: &[&str] = if is_stopped_cleanly(path) {
+        &["down"]
     } else {
         cluster.kill_node("object-store");
+        &["down", "--kill"]
+    };
+    for client in [client, ledger_client] {
         client.batch_execute("COMMIT").await.unwrap();
-        cluster.run_command(&["down", "--kill"]).await;
     }
+    cluster.run_command(stop).await;
     fs::write(cluster.get_data_directory().join(TIME_FILE), time).unwrap();
-    pack_fixture(&cluster, path, &[CREDENTIALS_FILE, TIME_FILE]);
+    pack_fixture(&cluster, path);
 }
 
-async fn check_fixture(path: &Path) {
-    let cluster = prepare_cluster(&[]);
+async fn check_fixture(cluster: &TestCluster, path: &Path) {
     let directory = cluster.get_data_directory();
-    unpack_fixture(&cluster, path);
     for prefix in STORED_PREFIXES {
         let path = cluster.get_object_path(&format!("{prefix}/key"));
         let mut entries = walkdir::WalkDir::new(path.parent().unwrap())
@@ -247,7 +267,7 @@ async fn check_fixture(path: &Path) {
                 .await;
         }
     } else {
-        check_credentials(&cluster).await;
+        check_credentials(cluster).await;
     }
     let sql = "SELECT count(rolpassword) FROM pg_authid";
     assert_eq!(
@@ -256,28 +276,50 @@ async fn check_fixture(path: &Path) {
     );
     assert_password_is_refused(&main, &copy).await;
     assert_password_is_refused(&copy, &main).await;
-    assert_passwords_are_separate(&rotate_passwords(&cluster).await).await;
+    assert_passwords_are_separate(&rotate_passwords(cluster).await).await;
+}
+
+/// Returns the stored clusters of format versions 1 and 2, and the later ones.
+fn list_fixtures() -> (Vec<PathBuf>, Vec<PathBuf>) {
+    let has_prefix = |path: &PathBuf, prefix| {
+        path.file_name()
+            .unwrap()
+            .to_string_lossy()
+            .starts_with(prefix)
+    };
+    let entries = get_fixture_directory().read_dir().unwrap();
+    entries
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| has_prefix(path, "cluster-"))
+        .partition(|path| EARLY_PREFIXES.iter().any(|prefix| has_prefix(path, prefix)))
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn stored_cluster_of_each_format_version_opens_and_restores() {
-    let _lock = lock_fixture_ports().await;
+async fn stored_clusters_of_format_versions_1_and_2_open_and_restore() {
+    let _lock = lock_fixture_ports(EARLY_BASE_PORT).await;
+    let (paths, _) = list_fixtures();
+    assert!(!paths.is_empty());
+    for path in paths {
+        let cluster = prepare_cluster(&[]);
+        unpack_fixture(&cluster, &path);
+        check_fixture(&cluster, &path).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_clusters_of_later_format_versions_open_with_every_feature() {
+    let _lock = lock_fixture_ports(BASE_PORT).await;
     if let Ok(version) = std::env::var("BUNTING_TEST_NEW_FIXTURE") {
         write_fixture(&get_fixture_directory().join(format!("cluster-v{version}.tar.zst"))).await;
     }
-    let paths: Vec<_> = get_fixture_directory()
-        .read_dir()
-        .unwrap()
-        .map(|entry| entry.unwrap().path())
-        .filter(|path| {
-            path.file_name()
-                .unwrap()
-                .to_string_lossy()
-                .starts_with("cluster-")
-        })
-        .collect();
+    let (_, paths) = list_fixtures();
     assert!(!paths.is_empty());
     for path in paths {
-        check_fixture(&path).await;
+        let cluster = prepare_cluster(&[]);
+        unpack_fixture(&cluster, &path);
+        let drill = cluster.run_command(&["recover", "--drill"]).await;
+        assert_eq!(drill["tenant_count"], 2, "{drill}");
+        check_fixture(&cluster, &path).await;
+        check_features(&cluster).await;
     }
 }

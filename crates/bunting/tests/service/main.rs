@@ -13,6 +13,7 @@ mod deployment;
 mod erased_branches;
 mod expiries;
 mod fixture;
+mod fixture_features;
 mod fleet;
 mod invalid_input;
 mod late_requests;

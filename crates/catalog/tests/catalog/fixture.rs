@@ -1,15 +1,20 @@
 //! Records that an earlier release wrote stay readable, with every variant and optional field.
-//! `BUNTING_WRITE_FIXTURES=1` writes the fixture of the current version.
+//! `BUNTING_WRITE_FIXTURES=1` writes the fixture of the current version, unless it exists.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use catalog::*;
 use object_client::ObjectClient;
 use types::*;
 
-use crate::records::{build_point, build_tenant};
+use crate::records::{build_point, build_tenant, build_tenant_v3};
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/objects-v1.bin");
+type TenantBuilder = fn(name: &str, is_deleted: bool) -> TenantRecord;
+
+fn get_fixture_path(version: FormatVersion) -> String {
+    let directory = env!("CARGO_MANIFEST_DIR");
+    format!("{directory}/tests/fixtures/objects-v{}.bin", version.0)
+}
 
 fn build_cluster() -> ClusterRecord {
     ClusterRecord {
@@ -35,7 +40,22 @@ fn build_cluster() -> ClusterRecord {
     }
 }
 
-async fn write_fixture() {
+fn build_cluster_v3() -> ClusterRecord {
+    ClusterRecord {
+        is_activity_indexed: true,
+        recovery: Some(Recovery {
+            epoch: 43,
+            started_at: Timestamp(44),
+        }),
+        repair_pass: Some(RepairPass {
+            topology_hash: 45,
+            state: PassState::Degraded,
+        }),
+        ..build_cluster()
+    }
+}
+
+async fn write_fixture(cluster: ClusterRecord, build_tenant: TenantBuilder) {
     let client = ObjectClient::in_memory();
     let catalog = Catalog::new(&client);
     for tenant in [build_tenant("live", false), build_tenant("deleted", true)] {
@@ -48,7 +68,7 @@ async fn write_fixture() {
     let change = |record: &mut ClusterRecord| {
         *record = ClusterRecord {
             version: record.version,
-            ..build_cluster()
+            ..cluster.clone()
         }
     };
     catalog.update_cluster(change).await.unwrap();
@@ -57,29 +77,51 @@ async fn write_fixture() {
         let object = client.get_object(&entry.key).await.unwrap().unwrap();
         objects.insert(entry.key, object.bytes.to_vec());
     }
-    let path = FIXTURE_PATH.replace("-v1.bin", "-v2.bin");
-    std::fs::write(path, postcard::to_stdvec(&objects).unwrap()).unwrap();
+    let file = std::fs::File::create_new(get_fixture_path(FormatVersion::NEWEST)).unwrap();
+    postcard::to_io(&objects, file).unwrap();
 }
 
-#[tokio::test]
-async fn reads_format_version_1() {
-    if std::env::var_os("BUNTING_WRITE_FIXTURES").is_some() {
-        write_fixture().await;
-    }
+async fn check_fixture(
+    version: FormatVersion,
+    cluster: ClusterRecord,
+    build_tenant: TenantBuilder,
+) {
     let objects: BTreeMap<String, Vec<u8>> =
-        postcard::from_bytes(&std::fs::read(FIXTURE_PATH).unwrap()).unwrap();
+        postcard::from_bytes(&std::fs::read(get_fixture_path(version)).unwrap()).unwrap();
     let client = ObjectClient::in_memory();
     for (key, bytes) in objects {
         client.put_object(&key, bytes.into()).await.unwrap();
     }
     let catalog = Catalog::new(&client);
-    assert_eq!(catalog.get_cluster().await.unwrap(), build_cluster());
+    let mut actual = catalog.get_cluster().await.unwrap();
+    if version >= FormatVersion::V3 {
+        // A new record's version is random.
+        actual.version = cluster.version;
+    }
+    assert_eq!(actual, cluster);
     assert_eq!(catalog.list_tenants().await.unwrap(), ["live"]);
     let live = catalog.get_tenant("live", Duration::ZERO).await.unwrap();
     assert_eq!(*live, build_tenant("live", false));
     let deleted = catalog.get_deleted_tenant(TenantId(22)).await.unwrap();
     assert_eq!(*deleted.unwrap().record, build_tenant("deleted", true));
     // A new tenant of the same name continues from the tombstone's version.
-    let successor = catalog.create_tenant(build_tenant("deleted", false)).await;
-    assert_eq!(successor.unwrap().version, 3);
+    let mut successor = build_tenant("deleted", false);
+    successor.recent_operations.clear();
+    for branch in successor.branches.values_mut() {
+        Arc::make_mut(branch).creation = OperationId(99);
+    }
+    assert_eq!(catalog.create_tenant(successor).await.unwrap().version, 3);
+}
+
+#[tokio::test]
+async fn reads_format_version_1() {
+    check_fixture(FormatVersion(1), build_cluster(), build_tenant).await;
+}
+
+#[tokio::test]
+async fn reads_format_version_3() {
+    if std::env::var_os("BUNTING_WRITE_FIXTURES").is_some() {
+        write_fixture(build_cluster_v3(), build_tenant_v3).await;
+    }
+    check_fixture(FormatVersion::V3, build_cluster_v3(), build_tenant_v3).await;
 }

@@ -120,3 +120,65 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         ]),
     }
 }
+
+/// Adds every field and variant that format version 3 introduced.
+pub fn build_tenant_v3(name: &str, is_deleted: bool) -> TenantRecord {
+    let mut tenant = build_tenant(name, is_deleted);
+    let start = HistoryStart {
+        time: Timestamp(50),
+        lsn: Lsn(800),
+    };
+    let source = BranchId(1);
+    let scopes = [TokenScope::Branches, TokenScope::CopiesOf { source, start }];
+    tenant
+        .tokens
+        .extend([[51; 32], [52; 32]].into_iter().zip(scopes));
+    (tenant.cleanup_hold, tenant.reingest_count) = (Some(CleanupHold::Operator), 53);
+    tenant.settings = ComputeSettings {
+        allowed_addresses: AllowedAddresses::parse_list(&["10.0.0.0/8 2001:db8::/32".into()])
+            .unwrap(),
+        read_verification: Some(ReadVerification::Quorum),
+        logical_replication: true,
+        replica_count: Some(2),
+        may_have_slots: true,
+        unlogged_tables: UnloggedTables::Ephemeral,
+        ..tenant.settings
+    };
+    let mut branches = tenant.branches.values_mut().map(Arc::make_mut);
+    let [live, deleted, purging] = std::array::from_fn(|_| branches.next().unwrap());
+    (live.protection, live.history_start) = (Protection::ReadOnly, start);
+    (live.manager, live.password_seed) = (Authority::Token([52; 32]), Some(PasswordSeed(54 << 64)));
+    live.closure_renewal_count = 55;
+    live.lost_slots = LostSlots {
+        continued: Some(Box::new((BranchId(2), LostSlots::new(56, None)))),
+        ..LostSlots::new(57, Some(vec![("feed".into(), 58, "pgoutput".into())]))
+    };
+    live.lost_intervals = vec![LostInterval {
+        start: Timestamp(59),
+        end: Timestamp(60),
+    }];
+    live.upgrade = Some(upgrade::Upgrade {
+        postgres_version: MajorVersion::V18,
+        start_lsn: Lsn(800),
+        end_lsn: Lsn(1600),
+        commit_time: Timestamp(61),
+    });
+    live.successors = vec![Successor {
+        host: build_address("compute-2"),
+        designation: DesignationId {
+            process_id: 62,
+            number: 66,
+        },
+        writer_generation: 22,
+    }];
+    live.log_configuration.credentials_version = Some(63);
+    live.log_configuration.is_sealed = true;
+    (deleted.protection, deleted.continuation) = (Protection::Protected, Some(BranchId(1)));
+    purging.log_configuration.base = Some(LogBase {
+        lsn: Lsn(1600),
+        term: Term(64),
+        max_commit_time: Timestamp(65),
+        writer_generation: 21,
+    });
+    tenant
+}
