@@ -1,4 +1,5 @@
-//! Fuzz targets for the parsers of WAL, deltas, tuples, times, provenance, frames, TLS records and stored objects.
+//! Fuzz targets for the parsers of WAL, deltas, tuples, times, provenance, frames, TLS records, startup
+//! messages, SQL text and stored objects.
 //!
 //! `tests/mutations.rs` runs each target on seeded mutations, and `scripts/fuzz` runs it under
 //! libFuzzer. Targets repair checksums, so that damaged input reaches the code behind them.
@@ -8,10 +9,12 @@ mod frames;
 mod page;
 mod page_channel;
 mod provenance;
+mod records;
 mod redo;
 mod relay;
 mod replication;
 mod slot_table;
+mod sql_texts;
 mod times;
 mod tuples;
 mod wal;
@@ -43,7 +46,37 @@ impl Target {
     }
 }
 
-const TARGETS: [Target; 16] = [
+const TARGETS: [Target; 21] = [
+    Target {
+        name: "envelope",
+        check_properties: records::check_envelope,
+        fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
+        build_seeds: records::build_envelope_seeds,
+    },
+    Target {
+        name: "upgrade",
+        check_properties: records::check_upgrade,
+        fixed_allocation_bytes: SEQUENCE_RESERVATION_BYTES,
+        build_seeds: records::build_upgrade_seeds,
+    },
+    Target {
+        name: "error",
+        check_properties: sql_texts::check_error,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: sql_texts::build_error_seeds,
+    },
+    Target {
+        name: "sql",
+        check_properties: sql_texts::check_sql,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: sql_texts::build_sql_seeds,
+    },
+    Target {
+        name: "startup",
+        check_properties: proxy::fuzzing::check_startup,
+        fixed_allocation_bytes: PAGE_BUFFER_BYTES,
+        build_seeds: proxy::fuzzing::build_seeds,
+    },
     Target {
         name: "replication",
         check_properties: replication::check_message,

@@ -113,3 +113,38 @@ fn decodes_or_rejects_mutated_replication_messages() {
 fn decodes_or_rejects_mutated_slot_tables() {
     check_target("slots");
 }
+
+#[test]
+fn decodes_or_rejects_mutated_envelopes() {
+    check_target("envelope");
+}
+
+#[test]
+fn decodes_or_rejects_mutated_upgrade_records() {
+    check_target("upgrade");
+}
+
+#[test]
+fn redacts_mutated_errors() {
+    check_target("error");
+}
+
+#[test]
+fn escapes_and_corrects_mutated_sql() {
+    check_target("sql");
+}
+
+#[test]
+fn routes_or_rejects_mutated_startup_messages() {
+    check_target("startup");
+}
+
+#[test]
+fn parses_or_rejects_mutated_address_lists() {
+    check_target("addresses");
+}
+
+#[test]
+fn decodes_mutated_relay_frames() {
+    check_target("relay");
+}

@@ -14,6 +14,9 @@ mod spec_cache;
 mod startup;
 mod takeovers;
 
+#[cfg(feature = "fuzzing")]
+pub use route::fuzzing;
+
 use busy_poll::BusyPoller;
 use connection::Proxy;
 use node::{Node, NodeOptions, Role, RuntimeThreads, TlsOptions};

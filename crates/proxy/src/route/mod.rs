@@ -5,6 +5,9 @@
 //! so a role's name may contain any. `BRANCH~TIME` names a past instant of the branch, `BRANCH~pooled` its pool,
 //! and `BRANCH~replica` its read replicas.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+
 use crate::refusal::Refusal;
 use bytes::Bytes;
 use types::Timestamp;
