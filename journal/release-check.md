@@ -227,3 +227,83 @@ The first failover and restore benchmarks of `945f9d7` ran by mistake beside a f
 p99 was 46 to 308 ms before any fault, 219 ms during 50 restores through the API, 4.8 s with 50 client processes,
 and 5.7 s while a lost log node was replaced. A paused log node left a gap of 34 ms. Takeover and repair times
 hardly changed. The published figures are from one repetition on the idle machine.
+
+## Release 0.2.0
+
+This release added replicas, pools, change streams, upgrades and a backup, each tested mostly by itself. A model that wrote none
+of them ran them together, under faults, with a recorded check that shares no code with `bunting fault-test`. Its scripts are not in the repository.
+
+| Option | Verdict |
+|---|---|
+| A check with its own expected values for each feature | Only where no snapshot applies: selective undo, address rules, secrets and the scrubber |
+| **Every way of reading a branch returns the heads of the same linked lists** | Chosen. Each transaction appends its ID to one of four lists, so the heads identify a snapshot. One rule for reads and one for copies then cover replicas, pools, instants, resets, imports, upgrades and recoveries |
+
+The cluster had three zones, with a network namespace for each machine: six log nodes, three each of the other roles, and a backup node with its own store.
+Clients counted as remote, because their links had GRO. Up to eight tenants ran on PostgreSQL 15 and 18, the two largest with 60 MB behind a cache of 32 MiB.
+One to three of 40 faults overlapped: kills, pauses, erased disks, drains, partitions, power loss, store faults and flipped bits. Each run ended with
+the loss of the region or the bucket under load, and `bunting recover`. From the fourth run on, a promotion, upgrade, split or rotation preceded that loss by under 10 s.
+
+### Promises and rules
+
+The promises of the [first table](#promises) about commits, reads, copies, refusals, promotions, deletions, passwords and repair were checked again. These are new:
+
+| Promise | Made in | Rule |
+|---|---|---|
+| A read without a round trip, or on a pooled URL, is never stale | guarantees, pooling | It holds every commit that was acknowledged or read before it. 73 to 82% of requests needed no verification |
+| A replica is never stale, and ends with its branch or password | replicas | The same, and what it shows is never lost |
+| Page channels, prefetch and spare postmasters change no result | internals | 40 random keys agree with the ledger, and each audit compares tables and indexes. Counters show that channels and spares were used; prefetch has none |
+| A parked log loses nothing | guarantees | Every rule, with `--park-after` from 200 ms to 15 s |
+| A session at an instant equals a restore, and is read-only | past-instants | The rules for copies, and a write that must fail |
+| A row's history has every version | row-history | No gap, the newest commit, and the role and time of each |
+| A selective undo changes only what it selects | undo | 200 rows equal a model, with an application, a column, a condition and later writes |
+| A change stream has no gap | guarantees | Every depth of every list arrives, in order, and is never lost |
+| A cut-over has every commit, and stops the source | import-follow | The rules for copies, no later commit on the source, and a sequence that is ahead. The follower is also killed |
+| An upgrade keeps every commit, and a failed one stays on 15 | branch-upgrade | Reads and restores across it, the previous branch, and the version |
+| Protection stops writes and deletion; a reset ends sessions | branches | The heads stay; the old session and the URL never show the replaced branch |
+| Another address is refused | security | Each proxy answers a second address with `28000`, and then with a challenge |
+| The cluster secret rotates | security | Every rule during three rolling restarts, after which a node with the old secret is down |
+| The scrubber repairs objects; `reingest` changes no row | integrity | No damaged object remains; an audit |
+| A recovery gives an exact prefix | disaster-recovery | It has all that precedes `backup_time` and the lost interval. At most 15 s are lost with the region, and nothing with the bucket |
+
+The checker detected each of 59 violations that were planted in a real record.
+
+### Recorded runs
+
+All ran on a shared 32-core machine, whose load average peaked at 130 to 800, with at most about 250 commits a second. The backup and the archive had their default settings.
+
+| Code | Fault periods | Acknowledged commits | Reads | Copies | Streamed commits | Destroyed | Seconds lost | Report, see below |
+|---|---|---|---|---|---|---|---|---|
+| Before the fixes | 27 | 94,088 | 121,305 | 206 | 9,437 | Bucket | 0 | None |
+| | 26 | 85,638 | 110,501 | 169 | 8,847 | Region | 9.8 | None |
+| | 25 | 30,298 | 46,892 | 132 | 7,927 | Bucket | 0 | 1 |
+| | 24 | 34,134 | 44,181 | 71 | | Region | 4.2 | 2 |
+| | 25 | 34,005 | 53,388 | 105 | 8,903 | Region | 5.1 | None |
+| | 12 | 23,756 | 37,195 | 104 | 6,073 | Bucket | 0 | None |
+| `caafb18d` | 24 | 99,376 | 130,047 | 157 | 9,957 | Region | 6.4 | 3 |
+| `caafb18d` | 19 | 42,282 | 51,634 | 65 | 4,979 | Bucket | 0 | 4 |
+
+No run had a lost commit outside those seconds, a stale read or an inexact copy. They include 29 cut-overs and 22 upgrades.
+
+1. A write failed once with `cache lookup failed for publication`, while an import was running. It may have met the publication's removal; that was not reproduced.
+2. One damaged layer stayed, and neither the scrubber nor `verify` named it. It was probably no longer needed, which is not proven: its tenant's audits passed.
+3. `verify` reported two objects that the run had damaged, and did not repair them. The scrubber did, seconds later.
+4. An undo was refused, because its period had left a window of 60 s while consecutive faults took the controllers or the store for 130 s. A copy then took 148 s to open.
+
+Two earlier forms of the checker also gave false reports: for upgrades that failed cleanly beside a dead host, and for a promotion that it had not recorded.
+
+### Bugs
+
+No rule reported these. The first three were in the clients' error messages and the sampled status, which are worth reading after a clean run.
+
+| Found | Cause | State |
+|---|---|---|
+| The backup's lag grew without end, with nothing missing | A log node returned with an unacknowledged tail of a log that it had left. Nine attempts to reproduce that passed, apparently because its former peers made it drop the tail. They must have left the log too | Fixed in `caafb18d` |
+| A consumer that reconnected failed with `there is no contrecord flag` | Its first confirmation moved the restart position past the decoder, which then read made-up pages | Fixed in `fa602d41` |
+| `import --follow` from a Bunting branch stops for good when that branch restarts | A start moves a slot that has confirmed the last commit to the end of the log, and the follower takes that for another client | Open |
+| `branch upgrade` fails if `--park-after` is shorter than the upgrade | Apparently its hidden child is parked. The default of an hour exceeds the upgrade's limit | A documented limit |
+
+### Not checked in 0.2.0
+
+- The requirements' rates and sizes, real machines, torn writes, and frozen or stepped clocks.
+- The loss of the region during another fault. The lag reached 186 s under faults, partly through the first bug, and about 10 s otherwise.
+- Branch host names, masked copies, bounded staleness, several backup nodes, `diff`, undos of schema changes, and a stock PostgreSQL as a source.
