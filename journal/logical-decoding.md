@@ -44,6 +44,8 @@ command. A branch with slots therefore keeps `wal_level = logical`, and only ref
 
 A slot restarts before its last commit, so the horizon would pass it although its consumer has everything. Advancing it at a clean stop races with the
 last backends, and misses crashes. At a start no transaction runs, so the host adds a record that says so and moves the slot there.
+The first version moved the confirmed position too. A live import from such a branch took that for another consumer's work, and stopped for good.
+PostgreSQL accepts a confirmed position before the restart position, because it decodes from the later of the two.
 
 ## Throughput
 

@@ -21,6 +21,7 @@ pub struct BootSlots {
 impl BootSlots {
     /// A slot whose consumer has confirmed every commit restarts at `checkpoint`, where no transaction
     /// runs. It then needs none of the earlier log, which the horizon of an idle branch may have passed.
+    /// Its confirmed position stays, because a consumer takes a later one for another client's.
     pub fn build(
         state: &BootState,
         spec: &ComputeSpec,
@@ -50,7 +51,7 @@ impl BootSlots {
         let next_xid = control_file.get_checkpoint().next_full_xid as u32;
         append_running_transactions(next_xid, &mut encoder, &mut wal);
         for slot in current_slots {
-            (slot.restart_lsn, slot.confirmed_lsn) = (encoder.last_record_lsn, encoder.boundary);
+            slot.restart_lsn = encoder.last_record_lsn;
             slot.snapshot.clear();
         }
         let change = Change::Table(table.clone()).encode();

@@ -477,3 +477,36 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
     );
     assert!(query_i64(&third.connect_client().await, insertion).await > last_id);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follows_a_branch_that_restarts_with_every_commit_confirmed() {
+    let cluster = TestCluster::start().await;
+    let source = cluster.create_tenant("source").await;
+    let setting = ["tenant", "set", "source", "--logical-replication=true"];
+    cluster.run_command(&setting).await;
+    cluster.suspend_compute(&source).await;
+    let client = source.connect_client().await;
+    let schema = "CREATE TABLE orders (id int PRIMARY KEY)";
+    client.batch_execute(schema).await.unwrap();
+    let mut follower = start_follower(&cluster, &source.url, "Following the source").await;
+    let target = get_main(&cluster).await.connect_client().await;
+    for id in 1..=3 {
+        let client = source.wait_for_connection().await;
+        let insertion = format!("INSERT INTO orders VALUES ({id})");
+        client.batch_execute(&insertion).await.unwrap();
+        let lsn = test_cluster::query_text(&client, "SELECT pg_current_wal_lsn()").await;
+        let query = format!(
+            "SELECT count(*) FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{lsn}'"
+        );
+        wait_until("the follower has confirmed the row", async || {
+            assert!(follower.try_wait().unwrap().is_none());
+            query_i64(&client, &query).await == 1
+        })
+        .await;
+        assert_eq!(query_i64(&target, "SELECT count(*) FROM orders").await, id);
+        cluster
+            .run_command(&["compute", "restart", "source", "main"])
+            .await;
+    }
+    follower.kill().await.unwrap();
+}
