@@ -245,9 +245,12 @@ impl TenantRecord {
             .ok_or_else(|| crate::store::refuse_unknown_tenant(&self.name))
     }
 
+    /// A purging branch gets no further writer, and its unrepaired log may lack the quorum for a fence.
     fn revoke_all_writers(&mut self) {
         for branch in self.branches.values_mut() {
-            Arc::make_mut(branch).revoke_writers();
+            if !matches!(branch.state, BranchState::Purging { .. }) {
+                Arc::make_mut(branch).revoke_writers();
+            }
         }
     }
 

@@ -673,6 +673,10 @@ async fn log_of_a_purged_branch_needs_no_quorum_for_a_removal() {
         wait_for_node_state(&cluster, &added_name, "up").await;
         cluster.kill_node(name);
         wait_for_node_state(&cluster, name, "down").await;
+        // These fence the tenant's branches.
+        for action in ["delete", "undelete"] {
+            cluster.run_command(&["tenant", action, "shop"]).await;
+        }
         cluster.run_command(&["node", "remove", name]).await;
         wait_for_repair(&cluster).await;
     }
