@@ -69,3 +69,8 @@ The backup adds no sixth: it has no identity until it is recovered, so no node a
 |---|---|
 | After `lose-bucket`, `verify` reported layers that end below the horizon, in 2 of 4 runs | A record from the log nodes had a later horizon than the backup's manifests. No row was wrong, because the backup had the log. Such a record now keeps the backup's cuts |
 | One branch had a lost interval after `lose-bucket` | Its log was parked while the backup node was down, before parking waited for the backup. `recover` reported the loss correctly |
+
+## A stalled log node
+
+On a machine that was short of memory, `lose-bucket` ended with a lost interval: one log node was destroyed, and `recover` took a second for lost after one
+unanswered ping of 3 s. It now repeats a ping for 20 s, unless the connection is refused. A lost region whose addresses drop packets pays those 20 s once.

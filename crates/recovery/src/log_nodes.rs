@@ -9,7 +9,10 @@ use rpc::recovery::{FreezeLogs, ListKeptRecords, ReadKeptRecord};
 use std::{collections::BTreeMap, time::Duration};
 use types::NodeAddress;
 
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Below a handshake's timeout, whose error would look like a refusal.
+const PING_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A silent node counts as lost after this many pings, with every commit that only it could prove.
+const PING_COUNT_MAX: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CONCURRENT_RECORDS_MAX: usize = 256;
 /// A controller stores each record on one more log node than this.
@@ -35,6 +38,18 @@ pub async fn check_secret(client: &rpc::Client, records: &[NodeRecord]) -> anyho
     join_all(checks).await.into_iter().collect()
 }
 
+/// Repeats a ping that gets no response, because its node may only be stalled. A refusal is final.
+async fn ping_node(client: &rpc::Client, address: &str) -> Option<NodeStatus> {
+    for _ in 0..PING_COUNT_MAX {
+        let client = client.create_separate_pool(None);
+        let ping = client.call_with_timeout(address, &Ping, CALL_TIMEOUT);
+        if let Ok(response) = tokio::time::timeout(PING_TIMEOUT, ping).await {
+            return response.ok();
+        }
+    }
+    None
+}
+
 impl LogNodes {
     /// Changes nothing. Refuses if a controller of the cluster answers.
     pub async fn find_survivors(
@@ -45,12 +60,12 @@ impl LogNodes {
         let records = records.iter();
         let records = records.filter(|it| matches!(it.role, Role::Controller | Role::LogNode));
         let pings = records.map(async |record| {
-            let ping = client.call_with_timeout(&record.node.address, &Ping, PING_TIMEOUT);
+            let ping = ping_node(&client, &record.node.address);
             let is_member = |status: &NodeStatus| {
                 status.store_id == Some(node::StoreId(backup.primary_id))
                     && status.record == *record
             };
-            (record, ping.await.as_ref().is_ok_and(is_member))
+            (record, ping.await.as_ref().is_some_and(is_member))
         });
         let (mut reachable, mut unreachable) = (BTreeMap::new(), Vec::new());
         for (record, is_answering) in join_all(pings).await {

@@ -220,7 +220,12 @@ async fn emptied_bucket_loses_no_commit_and_no_catalog_change_that_the_backup_la
     let message = result.unwrap_err();
     assert!(message.contains("runs with another cluster"), "{message}");
 
-    let report = cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.pause_node("log-3");
+    let resume_node = async {
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        cluster.resume_node("log-3");
+    };
+    let (report, ()) = tokio::join!(cluster.run_command(&["recover", "--confirm"]), resume_node);
     assert_eq!(report["incomplete_branch_count"], 0, "{report}");
     assert_eq!(report["unreachable_log_nodes"][0], "log-2", "{report}");
     assert_eq!(report["drained_record_count"], 2, "{report}");
