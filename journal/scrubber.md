@@ -27,3 +27,8 @@ A reingested tenant keeps the strict rule, because its record does not say at wh
 ## Limit
 One controller reads the archive, 8 objects at once. At 25 ms each that is 770 million objects in 28 days (calculated), or the weeks of 12,000 tenants that always write.
 Beyond that, divide the cursor between the controllers.
+
+## A missing manifest
+
+An independent test deleted a manifest and restarted its page node. The open found none, and replaced the copy on disk with its record of an absence,
+so the scrubber had nothing to restore. An absence now replaces no copy. Damage had been tested, and deletion only without a restart.

@@ -181,12 +181,31 @@ async fn backup_repairs_what_no_node_has_a_copy_of() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
+    let problems = scrub_idle_manifest(false).await;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an earlier copy of the manifest may precede a reingest")]
+async fn scrubber_repairs_the_manifest_of_an_idle_branch_of_a_reingested_tenant() {
+    let problems = scrub_idle_manifest(true).await;
+    assert!(
+        problems.is_empty(),
+        "known issue: an earlier copy of the manifest may precede a reingest: {problems:?}"
+    );
+}
+
+/// Damages the manifest after a hold has ended, and returns the problems of the next pass.
+async fn scrub_idle_manifest(is_reingested: bool) -> Vec<serde_json::Value> {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .start()
         .await;
     let database = Database::create(&cluster, 100, 1).await;
+    if is_reingested {
+        cluster.run_command(&["reingest", "ledger"]).await;
+    }
     cluster.suspend_compute(&database.branch).await;
     // The shard flushes as it stops.
     cluster.stop_node("page-1").await;
@@ -196,9 +215,12 @@ async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
     }
     let manifests = database.list_objects(&cluster, "manifests").await;
     flip_bit(&cluster, &manifests[0].key);
-    assert_eq!(
-        wait_for_pass(&cluster).await["problems"],
-        serde_json::json!([])
-    );
-    database.check_head().await;
+    let problems = wait_for_pass(&cluster).await["problems"]
+        .as_array()
+        .unwrap()
+        .clone();
+    if problems.is_empty() {
+        database.check_head().await;
+    }
+    problems
 }

@@ -174,7 +174,7 @@ async fn upgraded_successor_leaves_a_stalled_writer_its_unlogged_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn conversion_survives_a_crash_before_the_controllers_are_upgraded() {
+async fn conversion_waits_until_the_controllers_are_upgraded() {
     let (mut cluster, main) = start_earlier_cluster().await;
     block_page_objects(&cluster).await;
     upgrade_node(&mut cluster, "compute-1").await;

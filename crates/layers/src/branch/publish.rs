@@ -52,7 +52,8 @@ impl BranchCore {
             }
             None => (self.adopt_parent_shard().await?, None),
         };
-        if stored.is_none() && !is_local {
+        // If the store has lost the manifest, the scrubber needs that copy.
+        if stored.is_none() && !is_local && self.read_local_copy().is_none() {
             self.save_local_absence().await;
         }
         let mut stored_version = self.stored_version.lock().await;

@@ -80,6 +80,32 @@ async fn manifest_is_restored_only_from_a_copy_that_reaches_the_horizon() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn local_copy_outlasts_an_open_that_finds_no_manifest() {
+    let (bucket, log) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    for _ in 0..2 {
+        let branch = node.open_root();
+        branch.get_checkpoint().await.unwrap();
+        branch.close().await;
+        let manifests = bucket.list_objects("manifests").await;
+        for root in manifests.iter().filter(|it| it.key.ends_with("0of1")) {
+            bucket
+                .create_client()
+                .delete_object(&root.key)
+                .await
+                .unwrap();
+        }
+    }
+    let restore = node
+        .store
+        .restore_manifest(describe_root(&node), START_LSN, false);
+    assert!(restore.await.unwrap());
+    let branch = bucket.start_node(2, create_small_options()).open_root();
+    log.check_history(&branch, 0..KEY_COUNT, START_LSN, 97)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn local_copy_of_an_earlier_assignment_needs_its_runs_and_no_rewind() {
     let (bucket, log) = create_history().await;
     let node = bucket.start_node(1, create_small_options());
