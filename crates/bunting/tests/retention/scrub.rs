@@ -207,14 +207,14 @@ async fn scrub_idle_manifest(is_reingested: bool) -> Vec<serde_json::Value> {
         cluster.run_command(&["reingest", "ledger"]).await;
     }
     cluster.suspend_compute(&database.branch).await;
-    // The shard flushes as it stops.
+    // The shard flushes as it stops. A running one could copy the manifest in the new assignment.
     cluster.stop_node("page-1").await;
-    cluster.start_node("page-1").await;
     for action in ["hold", "release"] {
         cluster.run_command(&["tenant", action, "ledger"]).await;
     }
     let manifests = database.list_objects(&cluster, "manifests").await;
     flip_bit(&cluster, &manifests[0].key);
+    cluster.start_node("page-1").await;
     let problems = wait_for_pass(&cluster).await["problems"]
         .as_array()
         .unwrap()
