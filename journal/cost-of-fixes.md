@@ -37,4 +37,4 @@ In its two slower runs, a49a269 waited 15 and 19 s for the host's CPUs, against 
 
 The same method, on a third such machine. The dense rows are from
 `bunting bench dense --size 2GB --object-store-directory /dev/shm --warm-up 3s --duration 10s --restores 10 --phase commits,undo`.
-The [performance page](../docs/performance.md#what-the-correctness-fixes-cost) has the results. In its slowest run, d832755 waited 17 s for the host's CPUs, against 2 to 9 s in the other five.
+`git show 5d64d7c8:docs/performance.md` has the results. In its slowest run, d832755 waited 17 s for the host's CPUs, against 2 to 9 s in the other five.

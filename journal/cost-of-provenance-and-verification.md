@@ -1,7 +1,7 @@
 # What provenance, verified layers and the log's checks cost
 
 c1fd502 against db68b469, release builds, on an otherwise idle virtual machine with 32 AMD EPYC cores whose host has other tenants.
-Three alternating runs, of which none failed. [performance.md](../docs/performance.md#what-the-correctness-fixes-cost) has the medians.
+Three alternating runs, of which none failed. `git show 5d64d7c8:docs/performance.md` has the medians.
 
 ```sh
 bunting --json bench --duration 15s --restores 15
