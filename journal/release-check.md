@@ -299,7 +299,7 @@ No rule reported these. The first three were in the clients' error messages and 
 |---|---|---|
 | The backup's lag grew without end, with nothing missing | A log node returned with an unacknowledged tail of a log that it had left. Nine attempts to reproduce that passed, apparently because its former peers made it drop the tail. They must have left the log too | Fixed in `caafb18d` |
 | A consumer that reconnected failed with `there is no contrecord flag` | Its first confirmation moved the restart position past the decoder, which then read made-up pages | Fixed in `fa602d41` |
-| `import --follow` from a Bunting branch stops for good when that branch restarts | A start moves a slot that has confirmed the last commit to the end of the log, and the follower takes that for another client | Open |
+| `import --follow` from a Bunting branch stops for good when that branch restarts | A start moves a slot that has confirmed the last commit to the end of the log, and the follower takes that for another client | Fixed in `06242a59`, after these runs |
 | `branch upgrade` fails if `--park-after` is shorter than the upgrade | Apparently its hidden child is parked. The default of an hour exceeds the upgrade's limit | A documented limit |
 
 ### Not checked in 0.2.0
