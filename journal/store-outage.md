@@ -40,3 +40,8 @@ The rate stays at 15,000 in each 10 s, and the longest time without a commit is 
 
 The changes were not measured one by one. The journal takes 0.67 bytes for each byte of log,
 of which compression explains 0.5; the rest is probably the padding of each batch to 4 KiB. So the fleet's 0.4 TB disks miss four hours by a tenth.
+
+## Runs that never merged
+
+The test of a read's depth timed out once in a whole run, and in 1 of 24 repetitions. Merges end in any order. If later runs of a tier merged while an earlier
+one was still being written, the earlier ones stayed behind, too few for a merge. A tier now waits for an unfinished lower tier before it.

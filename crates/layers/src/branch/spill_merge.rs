@@ -31,7 +31,22 @@ impl BranchCore {
             left.merge_count == right.merge_count && !left.is_merging && !right.is_merging
         };
         let tiers = state.staged.make_contiguous()[STAGED_RUNS_MAX..].chunk_by_mut(is_same_tier);
-        for inputs in tiers.rev().flat_map(|tier| tier.chunks_exact_mut(fanout)) {
+        // A tier waits for the runs that will join it at its start, or those would stay too few to merge.
+        let (mut tiers, mut unfinished_merge_count) = (Vec::from_iter(tiers), None);
+        tiers.retain(|tier| {
+            let is_waiting =
+                unfinished_merge_count.is_some_and(|count| count < tier[0].merge_count);
+            if !is_waiting {
+                let is_unfinished = tier[0].is_merging || tier.len() >= fanout;
+                unfinished_merge_count = is_unfinished.then_some(tier[0].merge_count);
+            }
+            !is_waiting
+        });
+        for inputs in tiers
+            .into_iter()
+            .rev()
+            .flat_map(|tier| tier.chunks_exact_mut(fanout))
+        {
             let runs = inputs.iter().filter_map(|input| input.run.as_ref());
             let byte_count: u64 = runs.map(|(run, _)| run.layout.byte_count).sum();
             if byte_count > INPUT_BYTES_MAX.min(free_bytes / 2) {
