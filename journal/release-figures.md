@@ -1,4 +1,53 @@
-# Measuring 0.2.0 on an idle machine
+# Measuring releases on an idle machine
+
+## 0.2.0
+
+**Problem.** The pages had 18,000 words, and most figures were from c1fd502 or earlier. Two hours of one 32-core virtual machine could repeat only a part.
+Keeping old figures with a label had made readers judge each table's age. So they were removed, and each target that was not repeated is listed with its last verdict.
+`git show 5d64d7c8:docs/performance/PAGE` has the removed figures, also those of runs on separate machines that other journal entries link to.
+
+Three series ran, each on its own machine with release builds: 5d64d7c8 and ea8b045e against c1fd502, and 35ca6d7d against the baseline.
+The phases that only 0.2.0 ran have no alternating partner. [The performance pages](../docs/performance.md) have the results.
+
+**The first run's p99 of 424 ms did not recur.** It was 9.9 ms, against 11.1 and 10.0 later. The earlier series ran on a fresh copy of the cluster, and this one was loaded in place and synced.
+That suggests the copy's writeback, and does not show it. The first run's unthrottled rate was still a fifth lower.
+
+| At 15,000 offered | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Backlogs, which took 0.5 to 0.6% of the time | 5 | 4 | 5 |
+| Sessions that waited for the log quorum at their starts | 92% | 74% | 76% |
+| The page node's downloads for 1,000 commits | 17 | 3.5 | 6.9 |
+| Bytes of layers written for each commit | 3,879 | 2,707 | 4,452 |
+| Cores of the page node's background threads, at most | 0.8 | 0.7 | 0.9 |
+| Cores of autovacuum | Under 0.05 | Under 0.05 | Under 0.05 |
+
+**Short runs flatter the p99.** Runs of 30 s gave 10 ms, and one of 12 minutes with cleanup and a vacuum gave 70. The machine waited only 7 CPU seconds for its host.
+Its p99 in each 10 s, in ms, where the vacuum was due from the 55th:
+
+```
+11.9, 37.3, 9.3, 7.2, 11.9, 12.8, 560, 77.9, 6, 12.5, 6.2, 10.8, 53.2, 6.5, 5.8, 7.3, 6.9, 71.6, 5.9, 5.7, 5.7, 7.1, 66.4, 14.5,
+9.7, 8.8, 7.6, 6.7, 61.8, 10.1, 7.7, 484, 7.4, 48.5, 6.3, 10.8, 50.3, 10.9, 64.5, 9.6, 6.7, 6.2, 7.1, 55.2, 6.9, 6.3, 8.4, 8.7,
+63.3, 11.4, 11.3, 13.5, 29.4, 134, 162, 11.4, 16.9, 15.2, 22.2, 337, 14.7, 105, 12.2, 37.1, 28.2, 21.6, 19.1, 56.7, 44.3, 57.1, 21.1, 104
+```
+
+A spike recurs about every 50 s, or 2 GB of log, and was not traced. At the starts of the 242 backlogs, 57% of the sessions waited for the quorum and 31% for a page.
+The page node's channel threads grew from 3.3 to 5.4 cores.
+
+**The undo's two prefetch fixes gain little.** At 6 GB, with a cluster for each version, in seconds:
+
+| | 6135af59, without them | 35ca6d7d |
+|---|---|---|
+| Deletes | 3.51; 3.47; 3.42 | 3.42; 3.35; 3.63 |
+| Updates | 2.43; 2.54; 2.44 | 2.65; 2.43; 2.50 |
+| Deletes, with an empty page node | 9.11; 9.28; 8.81 | 8.90; 8.65; 8.62 |
+
+The cold undo at 20 GB took 20 s, twice the 9.4 s of c12b21b on another machine. It ran after six promotions and on a longer history, and c1fd502 did not run beside it,
+so a regression is neither shown nor excluded. The same holds for the cold restore of 1 GB, at 637 ms against the 535 below.
+
+**What failed.** `bench application --binary` with c1fd502 failed three times at the start: the launcher writes a store identity of format 2, which that release cannot read.
+c1fd502 has no such scenario of its own, so the application has no figure for it.
+
+## The previous release
 
 The performance pages cited nine commits and many single runs, most of them from before the changes to the log and the
 read path. The aim was three measurements of each figure, in about an hour of one 32-core virtual machine.
@@ -6,7 +55,7 @@ read path. The aim was three measurements of each figure, in about an hour of on
 Loading 20 GB takes about three minutes, so the dense phases and the faults were repeated on one cluster instead of on three.
 Those measurements are not independent: the index-only scan read 24,000, 34,000 and 77,000 pages as the tenant aged.
 
-## Dense, commit c12b21b
+### Dense, commit c12b21b
 
 | Offered | Commits a second, in order | p99, ms |
 |---|---|---|
@@ -18,7 +67,7 @@ The target rate is the ceiling, so the first p99 measures a backlog. For that re
 Four shards ingested 159, 140 and 116 MB/s, and one 137, 129 and 128. The log nodes' 2.7, 3.0 and 3.7 s of CPU time are
 88% of each run's duration, which points to a serial split. No profile confirms it.
 
-## Against 0.1.0, commit 3b7c403
+### Against 0.1.0, commit 3b7c403
 
 Each version ran its own benchmark client. The host was busier than in the dense runs.
 
@@ -38,7 +87,7 @@ Each version ran its own benchmark client. The host was busier than in the dense
 The main job lost throughput at equal CPU time, so a commit waits longer somewhere. Compressing frames on the commit path is
 one untested guess. The other losses are not explained.
 
-## What failed
+### What failed
 
 All three runs of `bench migrations` reached a timeout of 200 s in the phase `idle-transaction`. The timeout came from a
 guess that a run takes 100 s, and the scenario prints its figures only at the end. That used up the time for pgbench and
