@@ -18,8 +18,9 @@ impl FormatVersion {
     /// The version of every program and cluster that reports none.
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// The highest version that this program supports.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 }
 
 impl Default for FormatVersion {
