@@ -25,6 +25,7 @@ mod horizon;
 mod key_ranges;
 mod manifest;
 mod materializer;
+mod memory_pressure;
 mod memtable;
 mod named_objects;
 mod options;

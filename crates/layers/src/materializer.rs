@@ -32,6 +32,11 @@ pub trait Materializer: Send + Sync + 'static {
         true
     }
 
+    /// Returns true if the value of `key` never exceeds a page, so its size need not be measured.
+    fn is_page(&self, _key: Key) -> bool {
+        false
+    }
+
     /// Returns false if `key` will never be read again, for example because it belongs to another
     /// shard. Compaction may then drop any of its versions.
     fn retains_key(&self, _key: Key) -> bool {

@@ -93,7 +93,8 @@ pub struct Geometry {
     pub node_entries_max: usize,
     /// The uncompressed input of one unit of flush or compaction work.
     pub batch_bytes: u64,
-    /// An image replaces the delta that brings a chain to this count, or to `chain_bytes_max`.
+    /// An image replaces the delta that brings a chain to this count, or to `chain_bytes_max`. A
+    /// value of more than two pages needs as many bytes of deltas too.
     pub chain_deltas_max: usize,
     pub chain_bytes_max: usize,
     /// The number of history runs of similar size that are merged into one.

@@ -346,40 +346,6 @@ impl StoreCore {
     pub fn get_staged_memory_budget(&self) -> u64 {
         self.write_buffer_bytes.load(Ordering::Relaxed) / 4
     }
-
-    /// Returns false if memtables fit their budget. Otherwise freezes the largest, until those that
-    /// still grow fill at most half of it. Closed branches do not count: no flush can free their
-    /// memtables, so an append that waited for them would wait until their handles are dropped.
-    pub fn relieve_memory_pressure(&self) -> bool {
-        if self.memtable_usage.get_byte_count() <= self.get_memtable_budget() {
-            return false;
-        }
-        let branches: Vec<_> = self.branches.lock().values().cloned().collect();
-        let (closed, open): (Vec<_>, Vec<_>) = branches
-            .iter()
-            .filter_map(Weak::upgrade)
-            .partition(|branch| branch.is_closed());
-        let closed_bytes: u64 = closed
-            .iter()
-            .map(|branch| branch.get_memtable_bytes())
-            .sum();
-        if self.memtable_usage.get_byte_count() <= self.get_memtable_budget() + closed_bytes {
-            return false;
-        }
-        let mut sizes: Vec<_> = open
-            .iter()
-            .map(|branch| (branch.get_active_bytes(), branch))
-            .collect();
-        sizes.sort_unstable_by_key(|(byte_count, _)| *byte_count);
-        let mut total_bytes = 0;
-        for (byte_count, branch) in sizes {
-            total_bytes += byte_count;
-            if total_bytes > self.get_memtable_budget() / 2 {
-                branch.freeze_memtable();
-            }
-        }
-        true
-    }
 }
 
 /// The bytes in use for one purpose.

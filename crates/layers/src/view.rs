@@ -295,6 +295,25 @@ impl View {
         Ok(values)
     }
 
+    /// Returns the size of the versions that a read of each of `keys` would load, or 0 for a page.
+    /// Reads only indexes. `keys` must ascend.
+    pub async fn measure_unbounded_values(&self, keys: &[Key]) -> Result<Vec<usize>> {
+        let is_unbounded = |key: &Key| !self.materializer.is_page(*key);
+        let key_set: KeySet = keys.iter().copied().filter(is_unbounded).collect();
+        let mut sizes = vec![0; keys.len()];
+        if key_set.is_empty() {
+            return Ok(sizes);
+        }
+        for lookup in self.look_up(&key_set, Access::Background).await?.0 {
+            let in_memory = lookup.chains.iter().map(|it| (it.key, it.bytes.len()));
+            let stored = lookup.locations.iter().map(|it| (it.key, it.range.len()));
+            for (key, byte_count) in in_memory.chain(stored) {
+                sizes[keys.partition_point(|other| *other < key)] += byte_count;
+            }
+        }
+        Ok(sizes)
+    }
+
     /// Brings the blocks that hold `keys` into the disk cache. Errors are left to later reads.
     pub async fn prefetch_keys(mut self, keys: KeySet) {
         self.sources.retain(|source| source.get_reader().is_some());

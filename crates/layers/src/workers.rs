@@ -1,20 +1,24 @@
 //! Threads for flush and compaction, which the kernel schedules behind those that serve reads.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
+use types::TenantId;
 
 use crate::{Error, Result};
 
 /// Paced tasks get one in this many cores, and at least `PACED_CORE_COUNT_MIN`.
 const PACED_CORES_DIVISOR: u32 = 10;
 const PACED_CORE_COUNT_MIN: u32 = 2;
+/// The threads of which a tenant uses at most one, so that its slow tasks leave one to the others.
+const RESERVED_THREAD_COUNT: usize = 2;
 
 /// Tokio's blocking pool or, with inline workers, the caller's runtime.
 #[derive(Clone, Copy)]
@@ -62,12 +66,51 @@ impl Pacer {
     }
 }
 
+struct ThreadPermits {
+    shared: Arc<Semaphore>,
+    reserved: Arc<Semaphore>,
+    /// Each has one permit, which its tenant holds while it uses or awaits a reserved thread.
+    tenants: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
+}
+
+impl ThreadPermits {
+    /// One tenant can use `thread_count` threads.
+    fn new(thread_count: usize) -> Self {
+        Self {
+            shared: Arc::new(Semaphore::new(thread_count - 1)),
+            reserved: Arc::new(Semaphore::new(RESERVED_THREAD_COUNT)),
+            tenants: Mutex::default(),
+        }
+    }
+
+    fn get_tenant_semaphore(&self, tenant: TenantId) -> Arc<Semaphore> {
+        let mut tenants = self.tenants.lock();
+        tenants.retain(|_, semaphore| semaphore.strong_count() > 0);
+        let existing = tenants.get(&tenant).and_then(Weak::upgrade);
+        let semaphore = existing.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        tenants.insert(tenant, Arc::downgrade(&semaphore));
+        semaphore
+    }
+
+    async fn acquire_thread(&self, tenant: TenantId) -> [Option<OwnedSemaphorePermit>; 2] {
+        let acquire_reserved = async {
+            let own = self.get_tenant_semaphore(tenant).acquire_owned().await;
+            [own.ok(), self.reserved.clone().acquire_owned().await.ok()]
+        };
+        tokio::select! {
+            biased;
+            permit = self.shared.clone().acquire_owned() => [permit.ok(), None],
+            permits = acquire_reserved => permits,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Workers {
     pacer: Arc<Mutex<Pacer>>,
     is_paced: bool,
     thread_name: &'static str,
-    permits: Arc<Semaphore>,
+    permits: Arc<ThreadPermits>,
     nice_increment: i32,
     is_inline: bool,
 }
@@ -84,7 +127,7 @@ impl Workers {
             pacer: Arc::new(Mutex::new(Pacer::new(core_count as u32))),
             is_paced: false,
             thread_name,
-            permits: Arc::new(Semaphore::new(thread_count)),
+            permits: Arc::new(ThreadPermits::new(thread_count)),
             nice_increment,
             is_inline,
         }
@@ -103,13 +146,14 @@ impl Workers {
     /// downloads that readers share, run on the caller's runtime at its priority.
     pub async fn run_task<T: Send + 'static>(
         self,
+        tenant: TenantId,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         if self.is_paced {
             let start = self.pacer.lock().reserve_start(Instant::now());
             sleep_until(start).await;
         }
-        let permit = self.permits.acquire_owned().await;
+        let permit = self.permits.acquire_thread(tenant).await;
         if self.is_inline {
             return task.await;
         }

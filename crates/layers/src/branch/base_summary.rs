@@ -93,7 +93,12 @@ impl BranchCore {
             }
         };
         let workers = self.store.compaction_workers.clone();
-        let mut batches = Box::pin(map_batches(0..batch_count, workers, encode_batch));
+        let mut batches = Box::pin(map_batches(
+            0..batch_count,
+            workers,
+            self.key.tenant,
+            encode_batch,
+        ));
         let (mut writer, mut uploads, mut object_count) =
             (RunWriter::new(geometry), JoinSet::new(), 0);
         loop {

@@ -8,12 +8,15 @@ use types::Lsn;
 
 use super::{Branch, BranchCore, FrozenMemtable};
 use crate::chain::{LsnRange, Position};
+use crate::compaction::{SMALL_VALUE_BYTES_MAX, is_base_read_amortized};
 use crate::memtable::{DeferredCopy, Memtable};
 use crate::run::Access;
 use crate::{Batch, Checkpoint, Error, Result};
 
 pub(crate) const FROZEN_MEMTABLES_MAX: usize = 3;
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// An append that has polled this often stops relying on the flushes of other tenants.
+const STALLED_POLL_COUNT: u64 = 10;
 /// Bounds how long a view keeps flushed memtables alive while the object store does not answer.
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const BATCH_BYTES_MAX: usize = 1 << 30;
@@ -147,7 +150,14 @@ impl BranchCore {
     async fn wait_for_memory(&self) -> Result<()> {
         self.wait_until(|state| state.frozen.len() < FROZEN_MEMTABLES_MAX)
             .await?;
-        while self.store.relieve_memory_pressure() {
+        for poll_index in 1u64.. {
+            let is_stalled = poll_index.is_multiple_of(STALLED_POLL_COUNT);
+            if !self
+                .store
+                .relieve_memory_pressure(self.key.tenant, is_stalled)
+            {
+                break;
+            }
             self.check_open()?;
             metrics::counter!("bunting_page_memtable_stalls_total").increment(1);
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
@@ -164,28 +174,44 @@ impl BranchCore {
     /// Bounds the chains of the active memtable. Whatever this skips, the flush does.
     async fn write_requested_images(self: Arc<Self>) {
         while let Some((floor, requests)) = self.take_image_requests() {
+            // No reference is held during a read, which can outlast the memtable's flush.
+            let get_memtable = || {
+                let state = self.state.lock();
+                state.active.clone().filter(|_| state.active_floor == floor)
+            };
             for (key, lsn) in requests {
-                let read = async {
-                    let view = self.build_internal_view(lsn).await?;
-                    view.read_values(&[key], Access::Background)
-                        .await?
-                        .remove(0)
-                };
-                let value = tokio::time::timeout(IMAGE_TIMEOUT, read).await;
-                let memtable = {
-                    let state = self.state.lock();
-                    state.active.clone().filter(|_| state.active_floor == floor)
-                };
-                match (memtable, value) {
-                    (None, _) => break,
-                    (Some(memtable), Ok(Ok(Some(value)))) => {
+                tokio::task::coop::consume_budget().await;
+                match get_memtable().map(|memtable| memtable.is_large_key(key)) {
+                    None => break,
+                    Some(true) => continue,
+                    Some(false) => {}
+                }
+                let read = self.read_small_value((key, lsn));
+                match (
+                    tokio::time::timeout(IMAGE_TIMEOUT, read).await,
+                    get_memtable(),
+                ) {
+                    (Ok(Ok(Some(value))), Some(memtable)) => {
                         memtable.insert_image((key, lsn), &value)
                     }
-                    (Some(_), _) => {}
+                    (Ok(Ok(None)), Some(memtable)) => memtable.add_large_key(key),
+                    _ => {}
                 }
-                tokio::task::coop::consume_budget().await;
             }
         }
+    }
+
+    /// Returns `None` for a value that is large, or whose versions are: this runs on the runtime.
+    async fn read_small_value(self: &Arc<Self>, (key, lsn): Position) -> Result<Option<Bytes>> {
+        let view = self.build_internal_view(lsn).await?;
+        if !is_base_read_amortized(view.measure_unbounded_values(&[key]).await?[0], 0) {
+            return Ok(None);
+        }
+        let value = view
+            .read_values(&[key], Access::Background)
+            .await?
+            .remove(0)?;
+        Ok(value.filter(|value| value.len() <= SMALL_VALUE_BYTES_MAX))
     }
 
     /// Returns the floor of the active memtable and its requests, or else ends the imaging task.

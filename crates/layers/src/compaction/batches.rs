@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use tokio_util::task::AbortOnDropHandle;
-use types::{Key, Lsn};
+use types::{Key, Lsn, TenantId};
 
 use crate::Result;
 use crate::branch::BranchCore;
@@ -81,10 +81,14 @@ pub(crate) fn check_digest(reader: &RunReader, digest: u64) -> Result<()> {
 pub(crate) fn map_batches<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     indexes: Range<usize>,
     workers: Workers,
+    tenant: TenantId,
     process: impl Fn(usize) -> F,
 ) -> impl Stream<Item = Result<T>> {
-    let spawn_batch =
-        move |index| AbortOnDropHandle::new(tokio::spawn(workers.clone().run_task(process(index))));
+    let spawn_batch = move |index| {
+        AbortOnDropHandle::new(tokio::spawn(
+            workers.clone().run_task(tenant, process(index)),
+        ))
+    };
     let results = stream::iter(indexes)
         .map(spawn_batch)
         .buffered(PARALLEL_BATCHES_MAX);
@@ -116,5 +120,5 @@ pub(crate) async fn compute_batch_digests(
         }
     };
     let workers = branch.get_compaction_workers();
-    Ok(map_batches(indexes, workers, compute_digest).boxed())
+    Ok(map_batches(indexes, workers, branch.key.tenant, compute_digest).boxed())
 }

@@ -1,15 +1,27 @@
 //! Decides which versions of a batch are kept and where images replace deltas. No I/O.
+//!
+//! In a history run, the deltas since the previous image pay for the next one, and for reading its
+//! base. The cost of a key is therefore linear in its deltas, however large its value grows.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use types::{Key, Lsn};
+use types::{Key, Lsn, PAGE_BYTES};
 
 use crate::chain::{Chain, VERSION_HEADER_BYTES_MIN, Version};
 use crate::run::BatchEncoder;
 use crate::tombstones::TombstoneSet;
 use crate::view::materialize_versions;
 use crate::{Geometry, Materializer, VersionKind};
+
+/// A larger value gets its next image in a history run only after as many bytes of deltas, and none
+/// in a memtable.
+pub(crate) const SMALL_VALUE_BYTES_MAX: usize = 2 * PAGE_BYTES;
+
+/// Returns whether `delta_bytes` of a key pay for reading `base_bytes` of its earlier versions.
+pub(crate) fn is_base_read_amortized(base_bytes: usize, delta_bytes: usize) -> bool {
+    base_bytes <= (16 * SMALL_VALUE_BYTES_MAX).max(2 * delta_bytes)
+}
 
 #[derive(Clone, Debug)]
 pub(crate) enum Retention {
@@ -28,6 +40,14 @@ enum Action {
     Fold,
     /// Replaced with the image of the key at this version.
     Replace,
+    /// Like `Replace` if the value is small, or the deltas since its last image are as large.
+    ReplaceIfAmortized,
+}
+
+impl Action {
+    fn is_replacement(self) -> bool {
+        matches!(self, Self::Replace | Self::ReplaceIfAmortized)
+    }
 }
 
 /// The value of a key before its first version in the batch.
@@ -43,7 +63,13 @@ pub(super) struct ImagePlan<'a> {
     /// Each key and the end of its versions.
     key_ends: Vec<(Key, usize)>,
     /// The keys whose first image needs a value from before the run.
-    pub missing_bases: Vec<Key>,
+    pub missing_bases: Vec<MissingBase>,
+}
+
+pub(super) struct MissingBase {
+    pub key: Key,
+    /// The size of the key's deltas before its first base in the batch.
+    pub delta_bytes: usize,
 }
 
 /// The deltas since a key's last image.
@@ -115,9 +141,12 @@ impl<'a> ImagePlan<'a> {
             }
             let mut steps = plan.versions[start..].iter().zip(&plan.actions[start..]);
             let first_stop =
-                steps.find(|(it, action)| it.kind.is_base() || **action == Action::Replace);
+                steps.find(|(it, action)| it.kind.is_base() || action.is_replacement());
             if first_stop.is_some_and(|(version, _)| !version.kind.is_base()) {
-                plan.missing_bases.push(key);
+                let versions = plan.versions[start..].iter();
+                let deltas = versions.take_while(|version| !version.kind.is_base());
+                let delta_bytes = deltas.map(|version| version.value.len()).sum();
+                plan.missing_bases.push(MissingBase { key, delta_bytes });
             }
             plan.key_ends.push((key, plan.versions.len()));
         }
@@ -137,7 +166,8 @@ impl<'a> ImagePlan<'a> {
             length.add_versions(group);
             let is_replaced =
                 length.reaches_limit(geometry.chain_deltas_max, geometry.chain_bytes_max);
-            self.add_group(group, is_replaced, &mut length);
+            let replacement = is_replaced.then_some(Action::ReplaceIfAmortized);
+            self.add_group(group, replacement, &mut length);
         }
     }
 
@@ -165,16 +195,21 @@ impl<'a> ImagePlan<'a> {
                     length
                         .reaches_limit(geometry.chain_deltas_max / 4, geometry.chain_bytes_max / 8)
                 };
-                self.add_group(group, is_replaced, &mut length);
+                self.add_group(group, is_replaced.then_some(Action::Replace), &mut length);
             }
         }
     }
 
-    fn add_group(&mut self, group: &[Version<'a>], is_replaced: bool, length: &mut ChainLength) {
+    fn add_group(
+        &mut self,
+        group: &[Version<'a>],
+        replacement: Option<Action>,
+        length: &mut ChainLength,
+    ) {
         self.versions.extend_from_slice(group);
-        if is_replaced {
+        if let Some(replacement) = replacement {
             self.actions.resize(self.versions.len() - 1, Action::Fold);
-            self.actions.push(Action::Replace);
+            self.actions.push(replacement);
             *length = ChainLength::default();
         } else {
             self.actions.resize(self.versions.len(), Action::Keep);
@@ -192,7 +227,7 @@ impl<'a> ImagePlan<'a> {
         let mut bases = self.missing_bases.iter().zip(bases).peekable();
         let mut start = 0;
         for &(key, end) in &self.key_ends {
-            let base = bases.next_if(|(base_key, _)| **base_key == key);
+            let base = bases.next_if(|(missing, _)| missing.key == key);
             let base = base.map_or(PreviousValue::Unknown, |(_, base)| base);
             self.encode_key(key, start..end, base, materializer, encoder);
             start = end;
@@ -208,20 +243,31 @@ impl<'a> ImagePlan<'a> {
         encoder: &mut BatchEncoder<'_>,
     ) {
         let (mut chain_start, mut unwritten_start) = (indexes.start, indexes.start);
+        let (mut image_bytes, mut delta_bytes) = match &previous {
+            PreviousValue::Known(Some(image)) => (image.len(), 0),
+            _ => (0, 0),
+        };
         for index in indexes {
-            let version = self.versions[index];
+            let (version, action) = (self.versions[index], self.actions[index]);
             if version.kind.is_base() {
                 (chain_start, previous) = (index, PreviousValue::Known(None));
+                (image_bytes, delta_bytes) = (0, 0);
             }
-            if self.actions[index] == Action::CopyChain {
+            match version.kind {
+                VersionKind::Image => image_bytes = version.value.len(),
+                _ => delta_bytes += version.value.len(),
+            }
+            if action == Action::CopyChain {
                 encoder.push_chain(key, version);
                 unwritten_start = index + 1;
                 continue;
             }
-            if self.actions[index] == Action::Fold {
+            if action == Action::Fold {
                 continue;
             }
-            if let (Action::Replace, PreviousValue::Known(base)) = (self.actions[index], &previous)
+            let is_amortized = image_bytes <= delta_bytes.max(SMALL_VALUE_BYTES_MAX);
+            if (action == Action::Replace || action == Action::ReplaceIfAmortized && is_amortized)
+                && let PreviousValue::Known(base) = &previous
             {
                 let chain = &self.versions[chain_start..=index];
                 match materialize_versions(materializer, key, base.as_deref(), chain) {
@@ -235,6 +281,7 @@ impl<'a> ImagePlan<'a> {
                                 ..version
                             },
                         );
+                        (image_bytes, delta_bytes) = (image.len(), 0);
                         previous = PreviousValue::Known(Some(image));
                         (chain_start, unwritten_start) = (index + 1, index + 1);
                     }

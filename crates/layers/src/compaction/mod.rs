@@ -11,6 +11,6 @@ mod verification;
 
 pub(crate) use batches::{check_digest, compute_batch_digests, map_batches};
 pub(crate) use checkpoint::{JobCheckpoint, JobKey};
-pub(crate) use images::Retention;
+pub(crate) use images::{Retention, SMALL_VALUE_BYTES_MAX, is_base_read_amortized};
 pub(crate) use pipeline::{Input, Rewrite, RewriteJob, RunKind, WriteProgress};
 pub(crate) use verification::{VerifiedPrefix, verify_part, verify_run};

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use types::Key;
 
 use super::batches::{check_digest, load_history_batch, map_batches, plan_batches};
-use super::images::{ImagePlan, PreviousValue, Retention};
+use super::images::{ImagePlan, MissingBase, PreviousValue, Retention, is_base_read_amortized};
 use crate::branch::BranchCore;
 use crate::chain::{Chain, LsnRange, Position};
 use crate::key_ranges::KeyRange;
@@ -287,7 +287,7 @@ impl RewriteJob {
         let encode_batch = move |index| job.clone().encode_batch(index);
         RunOutput {
             job: self.clone(),
-            batches: map_batches(indexes, workers, encode_batch).boxed(),
+            batches: map_batches(indexes, workers, self.branch.key.tenant, encode_batch).boxed(),
             progress,
             run: None,
             id,
@@ -372,11 +372,11 @@ impl RewriteJob {
     }
 
     /// Reads the bases, or reports them as unknown if the kind of run can do without its images.
-    async fn resolve_bases(&self, keys: &[Key]) -> Result<Vec<PreviousValue>> {
-        if keys.is_empty() {
+    async fn resolve_bases(&self, bases: &[MissingBase]) -> Result<Vec<PreviousValue>> {
+        if bases.is_empty() {
             return Ok(Vec::new());
         }
-        let read = self.read_bases(keys);
+        let read = self.read_bases(bases);
         let values = match self.rewrite.kind {
             RunKind::Summary | RunKind::Rewrite => Some(read.await?),
             RunKind::Merge | RunKind::Thinning => read.await.ok(),
@@ -388,16 +388,28 @@ impl RewriteJob {
         };
         Ok(values.unwrap_or_else(|| {
             self.lacks_images.store(true, Ordering::Relaxed);
-            keys.iter().map(|_| PreviousValue::Unknown).collect()
+            bases.iter().map(|_| PreviousValue::Unknown).collect()
         }))
     }
 
-    /// A key that cannot be materialized is unknown, so that it does not stop its whole run.
-    async fn read_bases(&self, keys: &[Key]) -> Result<Vec<PreviousValue>> {
+    /// A key that cannot be materialized is unknown, so that it does not stop its whole run. In a
+    /// history run, so is one whose deltas do not pay for the read.
+    async fn read_bases(&self, bases: &[MissingBase]) -> Result<Vec<PreviousValue>> {
         let view = self.rewrite.base_view.as_ref().map_err(Error::clone)?;
-        let to_previous =
-            |value: Result<_>| value.map_or(PreviousValue::Unknown, PreviousValue::Known);
-        let values = view.read_values(keys, Access::Background).await?;
-        Ok(values.into_iter().map(to_previous).collect())
+        let mut keys = Vec::from_iter(bases.iter().map(|base| base.key));
+        if matches!(self.rewrite.retention, Retention::All) {
+            let sizes = view.measure_unbounded_values(&keys).await?;
+            let pairs = bases.iter().zip(sizes);
+            let amortized =
+                pairs.filter(|(base, size)| is_base_read_amortized(*size, base.delta_bytes));
+            keys = amortized.map(|(base, _)| base.key).collect();
+        }
+        let values = view.read_values(&keys, Access::Background).await?;
+        let mut values = keys.into_iter().zip(values).peekable();
+        let take_value = |base: &MissingBase| match values.next_if(|(key, _)| *key == base.key) {
+            Some((_, Ok(value))) => PreviousValue::Known(value),
+            _ => PreviousValue::Unknown,
+        };
+        Ok(bases.iter().map(take_value).collect())
     }
 }

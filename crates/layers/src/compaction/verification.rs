@@ -95,6 +95,7 @@ async fn compute_stored_digest(
         .read_extents(&extents, false, Access::Uncached)
         .await?;
     metrics::counter!("bunting_page_verified_bytes_total").increment(byte_count);
+    let tenant = reader.branch.tenant;
     let compute_digest = async move {
         let _budget_permit = budget_permit;
         let mut digest = 0u64;
@@ -109,5 +110,5 @@ async fn compute_stored_digest(
         Ok(digest)
     };
     let workers = store.compaction_workers.with_pacing(true);
-    workers.run_task(compute_digest).await
+    workers.run_task(tenant, compute_digest).await
 }

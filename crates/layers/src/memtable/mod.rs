@@ -6,7 +6,7 @@ mod fragments;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use types::Key;
 
@@ -50,6 +50,8 @@ struct Part {
 struct Totals {
     /// Where a chain reached its limit, in the order of each key's insertions.
     image_requests: Vec<Position>,
+    /// The keys whose values are too large for an image in a memtable.
+    large_keys: HashSet<Key>,
     reservation: Reservation,
 }
 
@@ -76,6 +78,7 @@ impl Memtable {
             tombstones: RwLock::default(),
             totals: Mutex::new(Totals {
                 image_requests: Vec::new(),
+                large_keys: HashSet::default(),
                 reservation,
             }),
             geometry: options.geometry,
@@ -132,6 +135,14 @@ impl Memtable {
 
     pub fn take_image_requests(&self) -> Vec<Position> {
         std::mem::take(&mut self.totals.lock().image_requests)
+    }
+
+    pub fn is_large_key(&self, key: Key) -> bool {
+        self.totals.lock().large_keys.contains(&key)
+    }
+
+    pub fn add_large_key(&self, key: Key) {
+        self.totals.lock().large_keys.insert(key);
     }
 
     /// Replaces the versions of `key` at `lsn` with `value`, which must be the key's value there.

@@ -11,6 +11,7 @@ mod harness;
 mod horizon;
 mod integrity;
 mod model;
+mod neighbors;
 mod outage;
 mod retention;
 mod values;
