@@ -23,10 +23,11 @@ pub enum Kind {
     History,
     Activity,
     ChangeIndex,
+    TransactionBucket,
 }
 
 impl Kind {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Databases,
         Self::Directory,
         Self::RecordIndex,
@@ -36,6 +37,7 @@ impl Kind {
         Self::History,
         Self::Activity,
         Self::ChangeIndex,
+        Self::TransactionBucket,
     ];
 
     pub fn from_key(key: Key) -> Option<Self> {

@@ -29,6 +29,7 @@ mod running_state;
 mod slot_table;
 mod slru;
 mod template;
+mod transaction_buckets;
 mod translator;
 
 pub use changes::LogSource;

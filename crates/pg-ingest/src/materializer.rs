@@ -1,7 +1,7 @@
 //! Applies deltas, for reads and for compaction.
 
 use crate::key::{self, Kind};
-use crate::{TemplateState, directory, history, slru};
+use crate::{TemplateState, directory, history, slru, transaction_buckets};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use layers::{Delta, Materializer};
@@ -34,13 +34,14 @@ impl Materializer for PostgresMaterializer {
             _ if key == key::RUNNING_STATE => crate::running_state::apply_deltas(base, values)?,
             Some(Kind::Directory) => directory::apply_deltas(base, values)?,
             Some(Kind::Activity) => history::merge_activity([base].into_iter().chain(values))?,
-            Some(Kind::History) => history::merge_history(
+            Some(Kind::TransactionBucket) => {
+                transaction_buckets::merge_buckets([base].into_iter().chain(values))?
+            }
+            Some(Kind::History | Kind::ChangeIndex) => history::merge_history(
                 key,
                 Vec::from_iter([base].into_iter().chain(values)).concat(),
             )?,
-            Some(Kind::CommitIndex | Kind::ChangeIndex) => {
-                Vec::from_iter([base].into_iter().chain(values)).concat()
-            }
+            Some(Kind::CommitIndex) => Vec::from_iter([base].into_iter().chain(values)).concat(),
             Some(Kind::Databases | Kind::RecordIndex) | None => bail!("the key has no deltas"),
         };
         #[cfg(debug_assertions)]
@@ -57,6 +58,10 @@ impl Materializer for PostgresMaterializer {
     }
 
     fn is_cacheable(&self, key: Key) -> bool {
+        self.is_page(key)
+    }
+
+    fn is_page(&self, key: Key) -> bool {
         matches!(
             Kind::from_key(key),
             Some(Kind::RelationPage | Kind::SlruPage)

@@ -1,10 +1,13 @@
 //! What a read replica must know about the transactions that run at its first position: one key on
-//! shard 0, with an image at each shutdown checkpoint and a delta for each standby record.
+//! shard 0, with an image at each shutdown checkpoint and a delta for each standby record. From format
+//! version 4 on, locks and assignments go to [`crate::transaction_buckets`], and a read adds them.
 //!
 //! The value is a superset, and `pg_xact` says which of its transactions still run. It is empty while
 //! no shutdown checkpoint has been ingested in format version 3.
 
+use crate::cursor::Counters;
 use crate::slru::TransactionStatus;
+use crate::transaction_buckets::{self, BucketWriter, Entry, NO_RELATION};
 use crate::{BranchReader, Error, key};
 use anyhow::{Result, bail};
 use layers::{Batch, VersionKind};
@@ -12,7 +15,7 @@ use pg_wal::{CheckPoint, FieldReader, Record, ResourceManager, xlog_info};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use types::boot::{RunningState, RunningStateReply};
-use types::{FIRST_NORMAL_XID, Lsn, Slru, is_earlier_id};
+use types::{ClusterFormat, FIRST_NORMAL_XID, FormatVersion, Lsn, Slru, is_earlier_id};
 
 /// The first byte of a delta, which the record's main data follows.
 const LOCKS: u8 = 0;
@@ -29,10 +32,49 @@ struct Candidates {
     locks: BTreeSet<[u32; 3]>,
 }
 
-/// Adds the version that `record` causes, if it causes one.
+enum Change {
+    Entries(Vec<Entry>),
+    RunningTransactions {
+        next_xid: u32,
+        oldest_xid: u32,
+        is_overflowed: bool,
+        xids: BTreeSet<u32>,
+    },
+}
+
+impl Change {
+    fn parse(tag: u8, main_data: &[u8]) -> Result<Self> {
+        let words = main_data.as_chunks().0.iter();
+        let words = Vec::from_iter(words.copied().map(u32::from_le_bytes));
+        Ok(match (tag, &words[..]) {
+            (LOCKS, [_count, locks @ ..]) => Self::Entries(locks.as_chunks().0.to_vec()),
+            (ASSIGNMENT, [top_xid, _count, xids @ ..]) => {
+                let build_entry = |xid: &u32| [*xid, *top_xid, NO_RELATION];
+                Self::Entries(xids.iter().map(build_entry).collect())
+            }
+            (RUNNING_TRANSACTIONS, [_, _, flag, next_xid, oldest_xid, _, xids @ ..]) => {
+                Self::RunningTransactions {
+                    next_xid: *next_xid,
+                    oldest_xid: *oldest_xid,
+                    is_overflowed: flag & 0xFF != 0,
+                    xids: xids.iter().copied().collect(),
+                }
+            }
+            _ => bail!("a delta with tag {tag} has {} words", words.len()),
+        })
+    }
+}
+
+/// Adds the versions that `record` causes. A shutdown checkpoint must not be in `counters` yet.
 #[inline]
-pub(crate) fn push_change(record: &Record, batch: &mut Batch) -> Result<()> {
-    let operation = u32::from(record.info);
+pub(crate) fn push_change(
+    record: &Record,
+    counters: &Counters,
+    format: &ClusterFormat,
+    buckets: &mut BucketWriter,
+    batch: &mut Batch,
+) -> Result<()> {
+    let (operation, lsn) = (u32::from(record.info), record.end_lsn);
     let tag = match record.resource_manager {
         ResourceManager::Standby if operation == pg_abi::XLOG_STANDBY_LOCK => LOCKS,
         ResourceManager::Standby if operation == pg_abi::XLOG_RUNNING_XACTS => RUNNING_TRANSACTIONS,
@@ -46,25 +88,25 @@ pub(crate) fn push_change(record: &Record, batch: &mut Batch) -> Result<()> {
                 oldest_xid: CheckPoint::decode(record.main_data)?.next_full_xid as u32,
                 ..Candidates::default()
             })?;
-            batch.push_version(
-                key::RUNNING_STATE,
-                record.end_lsn,
-                VersionKind::Image,
-                &image,
-            );
+            batch.push_version(key::RUNNING_STATE, lsn, VersionKind::Image, &image);
+            buckets.delete_ended(None, counters, lsn, batch);
             return Ok(());
         }
         _ => return Ok(()),
     };
-    let delta = [&[tag], record.main_data].concat();
     // A delta that cannot be applied would fail every compaction.
-    Candidates::default().apply_delta(&delta)?;
-    batch.push_version(
-        key::RUNNING_STATE,
-        record.end_lsn,
-        VersionKind::Delta,
-        &delta,
-    );
+    match Change::parse(tag, record.main_data)? {
+        Change::Entries(entries) if format.supports(FormatVersion::V4) => {
+            buckets.push_entries(&entries, counters, lsn, batch);
+            return Ok(());
+        }
+        Change::Entries(_) => {}
+        Change::RunningTransactions { oldest_xid, .. } => {
+            buckets.delete_ended(Some(oldest_xid), counters, lsn, batch)
+        }
+    }
+    let delta = [&[tag], record.main_data].concat();
+    batch.push_version(key::RUNNING_STATE, lsn, VersionKind::Delta, &delta);
     Ok(())
 }
 
@@ -83,27 +125,35 @@ pub(crate) fn apply_deltas<'a>(
 impl Candidates {
     fn apply_delta(&mut self, delta: &[u8]) -> Result<()> {
         let mut fields = FieldReader::new(delta);
-        let tag = fields.read_u8()?;
-        let words = fields.read_remaining().as_chunks().0.iter();
-        let words = Vec::from_iter(words.copied().map(u32::from_le_bytes));
-        match (tag, &words[..]) {
-            (LOCKS, [_count, locks @ ..]) => self.locks.extend(locks.as_chunks::<3>().0),
-            (ASSIGNMENT, [top_xid, _count, xids @ ..]) => {
-                self.assignments.entry(*top_xid).or_default().extend(xids)
-            }
-            (RUNNING_TRANSACTIONS, [_, _, flag, next_xid, oldest_xid, _, xids @ ..]) => {
-                let (listed, is_overflowed) = (BTreeSet::from_iter(xids), flag & 0xFF != 0);
-                let may_run = |xid: u32| !is_earlier_id(xid, *next_xid) || listed.contains(&xid);
+        match Change::parse(fields.read_u8()?, fields.read_remaining())? {
+            Change::Entries(entries) => self.add_entries(entries),
+            Change::RunningTransactions {
+                next_xid,
+                oldest_xid,
+                is_overflowed,
+                xids,
+            } => {
+                let may_run = |xid: u32| !is_earlier_id(xid, next_xid) || xids.contains(&xid);
                 self.assignments.retain(|xid, _| may_run(*xid));
                 // A subtransaction can hold a lock, and an overflowed record lists none.
                 self.locks.retain(|[xid, ..]| {
-                    may_run(*xid) || is_overflowed && !is_earlier_id(*xid, *oldest_xid)
+                    may_run(*xid) || is_overflowed && !is_earlier_id(*xid, oldest_xid)
                 });
-                self.oldest_xid = *oldest_xid;
+                self.oldest_xid = oldest_xid;
             }
-            _ => bail!("a delta with tag {tag} has {} words", words.len()),
         }
         Ok(())
+    }
+
+    fn add_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            match entry {
+                [xid, top_xid, NO_RELATION] => {
+                    self.assignments.entry(top_xid).or_default().push(xid)
+                }
+                lock => _ = self.locks.insert(lock),
+            }
+        }
     }
 
     /// `xids` are the running transactions and subtransactions, oldest first.
@@ -140,7 +190,7 @@ impl BranchReader {
         } else if !databases.pending.is_empty() {
             return Ok(RunningStateReply::HasDeferredEffects);
         }
-        let candidates: Candidates = postcard::from_bytes(&value)
+        let mut candidates: Candidates = postcard::from_bytes(&value)
             .map_err(|error| Error::for_value("running state", error))?;
         let (oldest_xid, slru) = (candidates.oldest_xid, Slru::TransactionStatus);
         let distance = (cursor.counters.next_full_xid as u32).wrapping_sub(oldest_xid) as i32;
@@ -160,7 +210,19 @@ impl BranchReader {
             *xid >= FIRST_NORMAL_XID
                 && TransactionStatus::read_entry(&pages[page_index], index).is_none()
         });
-        let state = candidates.select_running(running_xids.collect());
+        let (running_xids, mut keys) = (Vec::from_iter(running_xids), Vec::new());
+        for &xid in &running_xids {
+            let key = transaction_buckets::build_bucket_key(&cursor.counters, xid);
+            if keys.last() != Some(&key) {
+                keys.push(key);
+            }
+        }
+        for bucket in self.read_values(&keys, lsn).await? {
+            let entries = transaction_buckets::decode_entries(&bucket)
+                .map_err(|error| Error::for_value("running state", error))?;
+            candidates.add_entries(entries);
+        }
+        let state = candidates.select_running(running_xids);
         Ok(RunningStateReply::Known(state))
     }
 }

@@ -3,14 +3,16 @@
 //! A commit has an entry if it or an earlier commit of its run has DDL or a bookkeeping write. The
 //! entry is stored at the provenance record, so its transaction may still have failed.
 
-use super::{ACTIONS, encode_entry, get_second};
+use super::{ACTIONS, RUN_CHANGES, RUN_ENDS, encode_entry, get_second, take_entry};
+use crate::Result;
 use layers::{Batch, VersionKind};
 use pg_wal::Record;
 use provenance::{FullRecord, IDLE_TIME_MAX, Run, Session};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use types::names::{ADMIN_ROLE, SERVICE_ROLE};
-use types::{Lsn, Timestamp};
+use types::{ClusterFormat, FormatVersion, Lsn, Timestamp};
 
 /// A session's ID, and the index of one of its runs.
 pub(super) type RunId = (u64, u64);
@@ -31,10 +33,20 @@ pub(super) struct ActionEntry {
     pub has_bookkeeping_write: bool,
 }
 
+impl ActionEntry {
+    pub fn get_run_id(&self) -> RunId {
+        (self.session.id, self.run.index)
+    }
+
+    pub fn is_change(&self) -> bool {
+        !self.commands.is_empty() || self.has_bookkeeping_write
+    }
+}
+
 /// Stores the entry of the provenance record `record`, if it needs one. A record that cannot be
 /// decoded changes no page, so it is skipped.
 #[inline]
-pub(crate) fn push_action_entry(record: &Record, batch: &mut Batch) {
+pub(crate) fn push_action_entry(record: &Record, format: &ClusterFormat, batch: &mut Batch) {
     if FullRecord::matches_form(record.main_data)
         && let Ok(provenance::Record::Full(full)) =
             provenance::Record::decode(record.main_data, record.end_lsn.0)
@@ -53,11 +65,40 @@ pub(crate) fn push_action_entry(record: &Record, batch: &mut Batch) {
             has_bookkeeping_write: full.effects.has_bookkeeping_write,
             session: full.session,
         };
-        let key = ACTIONS.build_key(get_second(Timestamp(entry.run.start_time)));
-        batch.push_with(key, entry.lsn, VersionKind::Delta, |output| {
-            encode_entry(&entry, output)
-        });
+        let mut push_entry = |key| {
+            batch.push_with(key, entry.lsn, VersionKind::Delta, |output| {
+                encode_entry(&entry, output)
+            })
+        };
+        let start_second = get_second(Timestamp(entry.run.start_time));
+        if !format.supports(FormatVersion::V4) {
+            return push_entry(ACTIONS.build_key(start_second));
+        }
+        push_entry(RUN_ENDS.build_key(start_second));
+        if entry.is_change() {
+            push_entry(RUN_CHANGES.build_key(get_second(entry.time).max(start_second)));
+        }
     }
+}
+
+/// Keeps the last entry of each run in `value`, and with `keeps_changes` also its changes. No
+/// release reads the others.
+pub(super) fn merge_entries(mut value: &[u8], keeps_changes: bool) -> Result<Vec<u8>> {
+    let mut entries = Vec::new();
+    while !value.is_empty() {
+        let start = value;
+        let entry: ActionEntry = take_entry(&mut value)?;
+        let bytes = &start[..start.len() - value.len()];
+        entries.push((entry.get_run_id(), entry.is_change(), bytes));
+    }
+    let (mut run_ids, mut kept) = (FxHashSet::default(), Vec::new());
+    for (run_id, is_change, bytes) in entries.into_iter().rev() {
+        if run_ids.insert(run_id) || keeps_changes && is_change {
+            kept.push(bytes);
+        }
+    }
+    kept.reverse();
+    Ok(kept.concat())
 }
 
 /// The entries of one run, in log order. There is at least one.
@@ -66,6 +107,12 @@ pub(super) struct IndexedRun(pub Vec<ActionEntry>);
 impl IndexedRun {
     pub fn get_last(&self) -> &ActionEntry {
         &self.0[self.0.len() - 1]
+    }
+
+    pub fn insert_entry(&mut self, entry: ActionEntry) {
+        if let Err(index) = self.0.binary_search_by_key(&entry.lsn, |it| it.lsn) {
+            self.0.insert(index, entry);
+        }
     }
 
     pub fn is_too_long(&self) -> bool {
@@ -77,12 +124,11 @@ impl IndexedRun {
     }
 }
 
-/// `entries` of one run must be in log order.
-pub(super) fn group_entries(entries: Vec<ActionEntry>) -> BTreeMap<RunId, IndexedRun> {
+pub(super) fn group_entries(mut entries: Vec<ActionEntry>) -> BTreeMap<RunId, IndexedRun> {
+    entries.sort_by_key(|entry| entry.lsn);
     let mut runs = BTreeMap::<_, Vec<_>>::new();
     for entry in entries {
-        let id = (entry.session.id, entry.run.index);
-        runs.entry(id).or_default().push(entry);
+        runs.entry(entry.get_run_id()).or_default().push(entry);
     }
     let runs = runs.into_iter();
     runs.map(|(id, run)| (id, IndexedRun(run))).collect()

@@ -1,7 +1,7 @@
 //! Finds the actions that events are part of, from provenance alone.
 
 use super::action_index::{ActionEntry, IndexedRun, RunId, group_entries, list_chains};
-use super::{ACTIONS, decode_entries, get_second, ignore_expired};
+use super::{ACTIONS, RUN_CHANGES, RUN_ENDS, decode_entries, get_second, ignore_expired};
 use crate::Result;
 use crate::changes::{ChangeIndex, STATISTICS_FILE_NUMBERS};
 use futures::future::try_join_all;
@@ -29,17 +29,41 @@ async fn read_runs(
     index: ChangeIndex<'_>,
     commits: impl Iterator<Item = &Provenance>,
 ) -> Result<BTreeMap<RunId, IndexedRun>> {
-    let keys = BTreeSet::from_iter(commits.flat_map(|commit| {
+    let span = ACTIONS.seconds_per_key;
+    let span_indexes = BTreeSet::from_iter(commits.flat_map(|commit| {
         let first = get_second(Timestamp(commit.run.start_time));
         let last = get_second(commit.start_time).max(first);
-        ACTIONS.list_keys(
-            first.saturating_sub(SEARCHED_SECONDS),
-            last + SEARCHED_SECONDS,
-        )
+        first.saturating_sub(SEARCHED_SECONDS) / span..=(last + SEARCHED_SECONDS) / span
     }));
-    let keys = Vec::from_iter(keys);
+    let mut keys = Vec::new();
+    for series in [ACTIONS, RUN_ENDS] {
+        for first in span_indexes.iter().map(|index| index * span) {
+            keys.extend(series.list_keys(first, first + span - 1));
+        }
+    }
     let values = index.reader.read_values(&keys, index.head_lsn).await?;
     Ok(group_entries(decode_entries(&values.concat())?))
+}
+
+/// Adds to the runs of `chains` their entries with DDL or a bookkeeping write.
+async fn read_changes(
+    index: ChangeIndex<'_>,
+    chains: &[Vec<RunId>],
+    runs: &mut BTreeMap<RunId, IndexedRun>,
+) -> Result<()> {
+    let keys = BTreeSet::from_iter(chains.iter().flatten().flat_map(|id| {
+        let first = get_second(runs[id].get_start_time());
+        RUN_CHANGES.list_keys(first, get_second(runs[id].get_last().time).max(first))
+    }));
+    let keys = Vec::from_iter(keys);
+    for value in index.reader.read_values(&keys, index.head_lsn).await? {
+        for entry in decode_entries::<ActionEntry>(&value)? {
+            if let Some(run) = runs.get_mut(&entry.get_run_id()) {
+                run.insert_entry(entry);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns all commits of `run` in log order, or none if it is too long or a part of it is unknown.
@@ -93,7 +117,7 @@ impl<'a> Chain<'a> {
     /// `ids` are sorted by their start.
     fn new(ids: &[RunId], runs: &'a BTreeMap<RunId, IndexedRun>) -> Self {
         let mut changes = Vec::from_iter(ids.iter().flat_map(|id| &runs[id].0));
-        changes.retain(|entry| !entry.commands.is_empty() || entry.has_bookkeeping_write);
+        changes.retain(|entry| entry.is_change());
         changes.sort_by_key(|entry| entry.time);
         let last_id = ids.iter().max_by_key(|id| runs[id].get_last().lsn);
         Self {
@@ -133,15 +157,16 @@ pub(super) async fn add_actions(
 ) -> Result<()> {
     let get_id = |event: &Event| commits.get(&event.lsn).map(get_run_id);
     let listed = page.events.iter().filter_map(|it| commits.get(&it.lsn));
-    let runs = read_runs(index, listed).await?;
+    let mut runs = read_runs(index, listed).await?;
     let mut listed_ids = BTreeSet::from_iter(page.events.iter().filter_map(get_id));
     listed_ids.retain(|id| runs.contains_key(id));
+    let mut chain_ids = list_chains(&runs);
+    chain_ids.retain(|ids| ids.len() > 1 && ids.iter().any(|id| listed_ids.contains(id)));
+    read_changes(index, &chain_ids, &mut runs).await?;
     let (mut chains, mut chain_indexes) = (Vec::new(), HashMap::new());
-    for ids in list_chains(&runs) {
-        if ids.len() > 1 && ids.iter().any(|id| listed_ids.contains(id)) {
-            chain_indexes.extend(ids.iter().map(|id| (*id, chains.len())));
-            chains.push(Chain::new(&ids, &runs));
-        }
+    for ids in chain_ids {
+        chain_indexes.extend(ids.iter().map(|id| (*id, chains.len())));
+        chains.push(Chain::new(&ids, &runs));
     }
     listed_ids.extend(chains.iter().map(|chain| chain.last_id));
     let mut members = HashMap::new();

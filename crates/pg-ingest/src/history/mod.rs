@@ -63,6 +63,10 @@ impl Series {
             .build_key(u128::from(self.id) << 64 | u128::from(second / self.seconds_per_key))
     }
 
+    fn contains_key(self, key: Key) -> bool {
+        key.0 >> 64 == self.build_key(0).0 >> 64
+    }
+
     /// Returns the keys that cover the seconds from `first` through `last`.
     fn list_keys(self, first: u64, last: u64) -> Vec<Key> {
         (self.build_key(first).0..=self.build_key(last).0)
@@ -76,8 +80,13 @@ const SUMMARY_INDEX: Series = Series::new(Kind::History, 0, 4 * 3600);
 const SUMMARIES: Series = Series::new(Kind::History, 1, 1);
 /// By the second in which a burst starts.
 const BURSTS: Series = Series::new(Kind::History, 2, 4 * 3600);
-/// By the second in which a run starts. Release c1fd502 would read another series of `Kind::History` as bursts.
+/// The entries of the next two series before format version 4, by the second in which a run starts.
+/// Release c1fd502 would read another series of `Kind::History` as bursts.
 const ACTIONS: Series = Series::new(Kind::ChangeIndex, 3, 3600);
+/// The last entry of each run, by the second in which the run starts.
+const RUN_ENDS: Series = Series::new(Kind::ChangeIndex, 4, 60);
+/// The entries with DDL or a bookkeeping write, by their own second.
+const RUN_CHANGES: Series = Series::new(Kind::ChangeIndex, 5, 60);
 const ACTIVITY_BY_SECOND: Series = Series::new(Kind::Activity, 0, 300);
 const ACTIVITY_BY_MINUTE: Series = Series::new(Kind::Activity, 1, 4 * 3600);
 /// The commits whose activity may include rows that were rolled back.
@@ -101,6 +110,8 @@ pub(crate) fn expire_history(time: Timestamp, lsn: Lsn, batch: &mut Batch) {
         (SUMMARIES, second),
         (BURSTS, second.saturating_sub(bursts::BURST_SECONDS_MAX)),
         (ACTIONS, second),
+        (RUN_ENDS, second),
+        (RUN_CHANGES, second),
         (ACTIVITY_BY_SECOND, second),
         (ACTIVITY_BY_MINUTE, second),
         (UNCERTAIN_COMMITS, second),
@@ -112,12 +123,16 @@ pub(crate) fn expire_history(time: Timestamp, lsn: Lsn, batch: &mut Batch) {
     }
 }
 
-/// Returns the image of a key of [`Kind::History`], given the concatenation of its versions.
+/// Returns the image of a key of [`Kind::History`] or [`Kind::ChangeIndex`], given the
+/// concatenation of its versions.
 pub(crate) fn merge_history(key: Key, value: Vec<u8>) -> Result<Vec<u8>> {
-    if key >= BURSTS.build_key(0) {
-        return bursts::merge_bursts(&value);
+    if BURSTS.contains_key(key) {
+        bursts::merge_bursts(&value)
+    } else if ACTIONS.contains_key(key) || RUN_ENDS.contains_key(key) {
+        action_index::merge_entries(&value, ACTIONS.contains_key(key))
+    } else {
+        Ok(value)
     }
-    Ok(value)
 }
 
 /// Replaces the error of a read below the horizon by the default value.

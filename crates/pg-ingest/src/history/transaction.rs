@@ -18,6 +18,8 @@ const TUPLE_HEADER_BYTES: usize = pg_abi::offsets::TUPLE_NULL_BITMAP;
 /// These bound the state that is stored with each append.
 const TRANSACTION_COUNT_MAX: usize = 1024;
 const CLASS_ROW_COUNT_MAX: usize = 16_384;
+/// A commit's summary has at most this many catalog rows, and so the rows of no more subtransactions.
+const CATALOG_TRANSACTION_COUNT_MAX: usize = CLASS_ROW_COUNT_MAX;
 const OTHER_ROW_COUNT_MAX: usize = 4096;
 
 /// Part of the ingest checkpoint, so that counts stay exact across a restart of ingest.
@@ -82,11 +84,17 @@ impl OpenTransactions {
         if self.0.len() <= TRANSACTION_COUNT_MAX {
             return;
         }
+        let merges_catalogs = self.0.len() > CATALOG_TRANSACTION_COUNT_MAX;
         for xid in xids.iter().copied().map(u32::from_le_bytes) {
             if let Entry::Occupied(entry) = self.0.entry(xid)
-                && entry.get().catalogs.is_none()
+                && (merges_catalogs || entry.get().catalogs.is_none())
             {
-                let changes = entry.remove();
+                let mut changes = entry.remove();
+                // The rows may yet be rolled back, and could then be pruned.
+                if let Some(catalogs) = &mut changes.catalogs {
+                    catalogs.is_incomplete |= !std::mem::take(&mut catalogs.rows).is_empty();
+                    catalogs.rewritten_relations.clear();
+                }
                 let top_level_xid = u32::from_le_bytes(*top_level_xid);
                 self.0
                     .entry(top_level_xid)

@@ -13,6 +13,7 @@ use crate::history::{Recorder, RecorderState, push_action_entry};
 use crate::record_index::ChunkWriter;
 use crate::records::{STORAGE_CREATE, check_consumed, check_tablespace, read_relation};
 use crate::slru::SlruWriter;
+use crate::transaction_buckets::BucketWriter;
 use crate::{BranchReader, Error, key, slot_table};
 use anyhow::{Context, Result, bail};
 use layers::{Batch, VersionKind};
@@ -40,6 +41,7 @@ pub(crate) struct Translator {
     pub history: Option<Recorder>,
     /// Present on shard 0.
     change_index: Option<SegmentWriter>,
+    transaction_buckets: BucketWriter,
     format: types::ClusterFormat,
     buffer: Vec<u8>,
 }
@@ -64,6 +66,7 @@ impl Translator {
             databases,
             record_index: (shard.index == 0).then(|| ChunkWriter::new(cursor)),
             change_index: (shard.index == 0).then(|| SegmentWriter::new(version, &cursor)),
+            transaction_buckets: BucketWriter::new(),
             format: reader.format.clone(),
             buffer: Vec::new(),
         }
@@ -134,7 +137,8 @@ impl Translator {
             && self.shard.index == 0
             && self.format.supports(types::FormatVersion::V3)
         {
-            crate::running_state::push_change(record, batch)?;
+            let (counters, buckets) = (&self.cursor.counters, &mut self.transaction_buckets);
+            crate::running_state::push_change(record, counters, &self.format, buckets, batch)?;
         }
         match record.resource_manager {
             _ if slot_table::is_slot_change(record) && self.shard.index == 0 => {
@@ -148,7 +152,7 @@ impl Translator {
                 }
             }
             ResourceManager::Xlog if record.is_provenance() && self.history.is_some() => {
-                push_action_entry(record, batch);
+                push_action_entry(record, &self.format, batch);
             }
             ResourceManager::Xlog => self.translate_checkpoint(record, batch)?,
             ResourceManager::Transaction => self.translate_transaction(record, batch)?,
