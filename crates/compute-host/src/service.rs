@@ -5,9 +5,10 @@ use compute_storage::PreloadMode;
 use rpc::{
     ErrorKind, Router,
     compute::{
-        BuildTemplate, CompleteMove, GetCompute, GetHostLoad, GetWorkingSet, HandOverCompute,
-        HasUnsavedState, ListComputes, PreloadCompute, PurgeBranches, ReleaseCompute, ReserveHost,
-        RevokeCompute, StartCompute, StopCompute, StoreStateCopy, UpdateCompute,
+        BuildTemplate, CompleteMove, DisplacedCompute, GetCompute, GetHostLoad, GetWorkingSet,
+        HandOverCompute, HasUnsavedState, ListComputes, ListDisplacedComputes, PreloadCompute,
+        PurgeBranches, ReleaseCompute, ReserveHost, RevokeCompute, StartCompute, StopCompute,
+        StoreStateCopy, UpdateCompute,
     },
     ingress::{CancelQuery, GetSessionSocket},
 };
@@ -93,6 +94,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                 .filter_map(|compute| compute.get_status())
                 .collect())
         })
+        .add_route(host.clone(), list_displaced_computes)
         .add_route(host.clone(), |host, _: GetHostLoad| async move {
             Ok(host.build_load_report())
         })
@@ -113,4 +115,21 @@ pub fn create_router(host: &Arc<Host>) -> Router {
                 .await
                 .map_err(|error| ErrorKind::Internal.with_message(error))
         })
+}
+
+async fn list_displaced_computes(
+    host: Arc<Host>,
+    request: ListDisplacedComputes,
+) -> rpc::Result<Vec<DisplacedCompute>> {
+    let computes = host.list_computes();
+    let specs = computes.iter().map(|it| it.get_spec()).filter(|spec| {
+        let shards = spec.branch.page_shards.iter();
+        let mut owners = shards.filter_map(|shard| shard.displaced_owner.as_ref());
+        owners.any(|node| request.node_names.contains(&node.name))
+    });
+    Ok(Vec::from_iter(specs.map(|spec| DisplacedCompute {
+        key: spec.branch.log.key,
+        tenant_name: spec.tenant_name.clone(),
+        catalog_version: spec.branch.catalog_version,
+    })))
 }

@@ -12,6 +12,7 @@ use crate::{
     records::{get_available_tenant, map_branches, try_for_each_branch},
     reversed_failovers::{Failover, is_host_connected},
     shards::{self, ShardChange},
+    takeovers::{OVERLOAD_DELAY, TakeoverPlan, plan_takeovers},
 };
 use catalog::{BranchRecord, Refusal, TenantRecord};
 use futures::future::{Either, select};
@@ -125,24 +126,37 @@ pub fn find_draining_node<'a>(
 }
 
 /// Moves the tenant's page shards, and the compute of `branch`, off nodes that are down.
+///
+/// Waits for a deferred takeover. With `branch` it waits only briefly, because a running compute
+/// serves from its cache, and asks again for its page nodes.
 pub async fn fail_over(
     environment: &impl Environment,
-    tenant: Arc<TenantRecord>,
+    mut tenant: Arc<TenantRecord>,
     branch: Option<BranchId>,
 ) -> Result<Arc<TenantRecord>> {
+    let deferral_max = DETECTION_TIMEOUT + branch.map_or(OVERLOAD_DELAY, |_| Duration::ZERO);
+    let deadline = environment.get_monotonic_time() + deferral_max;
     loop {
-        if let Some(updated) = attempt_failover(environment, tenant.clone(), branch).await? {
+        let Some((updated, is_deferred)) =
+            attempt_failover(environment, tenant.clone(), branch).await?
+        else {
+            continue;
+        };
+        if !is_deferred || environment.get_monotonic_time() >= deadline {
             return Ok(updated);
         }
+        tenant = updated;
+        environment.sleep_for(DETECTION_POLL_INTERVAL).await;
     }
 }
 
-/// Returns `None` if a node has returned before its work was moved.
+/// Returns the record, and whether a takeover is deferred. Returns `None` if a node has returned
+/// before its work was moved.
 async fn attempt_failover(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
     branch: Option<BranchId>,
-) -> Result<Option<Arc<TenantRecord>>> {
+) -> Result<Option<(Arc<TenantRecord>, bool)>> {
     let branch = branch.map(|id| tenant.get_branch(id)).transpose()?;
     let mut nodes: Vec<_> = tenant
         .page_shards
@@ -152,7 +166,7 @@ async fn attempt_failover(
     nodes.extend(branch.map(|branch| &branch.compute_host));
     let Ok(topology) = get_topology_with(environment, &nodes).await else {
         // Nothing shows that the unlisted node is down.
-        return Ok(Some(tenant));
+        return Ok(Some((tenant, false)));
     };
     let version = branch.map(|branch| tenant.get_postgres_version(branch));
     let mut topology =
@@ -160,9 +174,12 @@ async fn attempt_failover(
     // No compute can start on this side, and a move would end the one on the other side.
     if branch.is_some_and(|branch| topology.may_be_minority_side(&branch.log_configuration.members))
     {
-        return Ok(Some(tenant));
+        return Ok(Some((tenant, false)));
     }
-    let shards = shards::plan_takeovers(&topology, &tenant);
+    let TakeoverPlan {
+        changes: shards,
+        is_deferred,
+    } = plan_takeovers(&topology, &tenant, environment.get_format_version());
     let (mut compute, mut follows_reversal) = (None, false);
     if let Some(branch) = branch.filter(|branch| topology.is_down(&branch.compute_host)) {
         if wait_for_stalled_host(environment, &topology, &branch.compute_host).await {
@@ -203,7 +220,7 @@ async fn attempt_failover(
         };
         environment.record_failover(branch.id, failover);
     }
-    Ok(Some(tenant))
+    Ok(Some((tenant, is_deferred)))
 }
 
 /// Moves the compute of branch `id` if it is suspended and its host is overloaded or starts none.

@@ -12,7 +12,7 @@ use crate::{
 use std::{collections::BTreeMap, time::Duration};
 use types::{
     BranchId, Incarnation, LogConfiguration, LogMember, NodeAddress, NodeRecord, PageShard,
-    Replica, Role, TenantId,
+    Replica, Role, TenantId, coverage::CacheSummary,
 };
 
 pub const LOG_MEMBER_COUNT: usize = 3;
@@ -26,6 +26,8 @@ pub struct NodeView {
     pub is_down: bool,
     /// Zero unless the node is down, or was lost before this controller started and has not answered.
     pub down_time: Duration,
+    /// The time since the node was last down, or since its first reply to this controller.
+    pub up_time: Duration,
     /// Down for longer than the log repair delay.
     pub is_lost: bool,
     pub is_answering: bool,
@@ -43,6 +45,8 @@ pub struct NodeView {
     pub postgres_versions: Option<Vec<u32>>,
     /// Its last response to a ping shows a program below format version 3.
     pub runs_earlier_release: bool,
+    /// From a page node's last response to a ping, even if it is down.
+    pub cache_summary: Option<CacheSummary>,
 }
 
 impl NodeView {
@@ -439,6 +443,7 @@ pub(crate) mod tests {
             },
             is_down: false,
             down_time: Duration::ZERO,
+            up_time: Duration::MAX,
             is_lost: false,
             is_answering: true,
             has_missed_ping: false,
@@ -450,6 +455,7 @@ pub(crate) mod tests {
             log_bytes_per_second: 0,
             postgres_versions: None,
             runs_earlier_release: false,
+            cache_summary: None,
         });
         Topology {
             nodes: nodes.collect(),

@@ -51,6 +51,26 @@ impl ShardChange {
         }
     }
 
+    /// An owner that is replaced by its standby becomes the standby, because its disk has the data.
+    pub(crate) fn replace_owner(
+        topology: &Topology,
+        tenant: &TenantRecord,
+        index: usize,
+        owner: &NodeAddress,
+    ) -> Self {
+        let shard = &tenant.page_shards[index];
+        let standby = (shard.standby.as_ref())
+            .map(|standby| {
+                if standby == owner {
+                    &shard.node
+                } else {
+                    standby
+                }
+            })
+            .filter(|node| !topology.is_draining(node));
+        Self::new(tenant, index, owner, standby)
+    }
+
     pub(crate) fn apply_to(&self, record: &mut TenantRecord) {
         if record.page_shards[self.index] == self.previous {
             record.page_shards[self.index] = self.next.clone();
@@ -97,37 +117,6 @@ fn choose_owners(
     tenant.page_shards.iter().map(choose_owner).collect()
 }
 
-/// An owner that is replaced by its standby becomes the standby, because its disk has the data.
-fn plan_changes(
-    topology: &Topology,
-    tenant: &TenantRecord,
-    should_leave: impl Fn(&PageShard) -> bool,
-) -> impl Iterator<Item = ShardChange> {
-    let owners = choose_owners(topology, tenant, should_leave);
-    owners.into_iter().enumerate().map(|(index, owner)| {
-        let shard = &tenant.page_shards[index];
-        let standby = shard
-            .standby
-            .as_ref()
-            .map(|standby| {
-                if *standby == owner {
-                    &shard.node
-                } else {
-                    standby
-                }
-            })
-            .filter(|node| !topology.is_draining(node));
-        ShardChange::new(tenant, index, &owner, standby)
-    })
-}
-
-/// Replaces the owners that are down.
-pub(crate) fn plan_takeovers(topology: &Topology, tenant: &TenantRecord) -> Vec<ShardChange> {
-    plan_changes(topology, tenant, |shard| topology.is_down(&shard.node))
-        .filter(ShardChange::changes_owner)
-        .collect()
-}
-
 /// Plans the moves off draining nodes or, with `rebalances`, to the preferred ones. A shard with a
 /// standby has no preferred node: [`crate::balancing`] places it.
 pub(crate) fn plan_moves(
@@ -138,7 +127,9 @@ pub(crate) fn plan_moves(
     let should_leave = |shard: &PageShard| {
         topology.is_draining(&shard.node) || rebalances && shard.standby.is_none()
     };
-    plan_changes(topology, tenant, should_leave)
+    let owners = choose_owners(topology, tenant, should_leave).into_iter();
+    (owners.enumerate())
+        .map(|(index, owner)| ShardChange::replace_owner(topology, tenant, index, &owner))
         .filter(|change| change.previous != change.next)
         .collect()
 }
@@ -237,7 +228,7 @@ pub(crate) async fn move_shards(
 }
 
 /// Returns at once if the owner does not serve `branch`, because no read is then fast anyway.
-async fn warm_standby(
+pub(crate) async fn warm_standby(
     environment: &impl Environment,
     tenant: &TenantRecord,
     branch: &BranchRecord,
@@ -291,6 +282,7 @@ pub async fn split_shards(
         shards.push(PageShard {
             node,
             standby,
+            displaced_owner: None,
             ..*parent
         });
     }

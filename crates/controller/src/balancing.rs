@@ -1,15 +1,17 @@
-//! Runs `control_protocol::balancing` on one of the controllers.
+//! Runs `control_protocol::balancing` and `control_protocol::shard_returns` on one of the controllers.
 
 use crate::Controller;
 use bytesize::ByteSize;
 use control_protocol::{
     ClusterView,
     balancing::{Balancer, Policy},
+    shard_returns::ShardReturner,
 };
 use node::Role;
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const RETURN_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[group(skip)]
@@ -37,6 +39,10 @@ pub struct BalancingOptions {
 /// Returns whether this controller should now balance the nodes of `role`.
 pub async fn wait_for_round(controller: &Controller, role: Role) -> bool {
     tokio::time::sleep(ROUND_INTERVAL).await;
+    should_balance(controller, role)
+}
+
+fn should_balance(controller: &Controller, role: Role) -> bool {
     let topology = controller.get_topology();
     topology.is_responsible(&controller.node.address.name, 0)
         && topology.iter_role(role).count() >= 2
@@ -58,6 +64,16 @@ pub async fn balance_page_nodes(controller: Arc<Controller>) {
             metrics::gauge!("bunting_controller_shards_without_standby").set(0);
         } else if let Err(error) = balancer.run_round(controller.as_ref(), policy).await {
             tracing::warn!(%error, "cannot change a tenant's page nodes yet");
+        }
+    }
+}
+
+pub async fn return_shards(controller: Arc<Controller>) {
+    let mut returner = ShardReturner::default();
+    loop {
+        tokio::time::sleep(RETURN_ROUND_INTERVAL).await;
+        if should_balance(&controller, Role::PageNode) {
+            returner.run_round(controller.as_ref()).await;
         }
     }
 }

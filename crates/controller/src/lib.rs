@@ -213,6 +213,10 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
             "balancing",
             balancing::balance_page_nodes(controller.clone()),
         );
+        tasks::spawn_critical_loop(
+            "the return of shards",
+            balancing::return_shards(controller.clone()),
+        );
         tasks::spawn_critical_loop("shedding", shedding::shed_computes(controller.clone()));
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
         let lag_gauge = backup_status::update_lag_gauge(controller.node.clone());

@@ -52,6 +52,7 @@ pub async fn create_tenant(
             node: topology.choose_page_node(id, &[])?.record.node.clone(),
             assignment_generation: 1,
             standby: None,
+            displaced_owner: None,
         }],
         horizon_time: Timestamp::ZERO,
         branches: Default::default(),

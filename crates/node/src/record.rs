@@ -97,4 +97,7 @@ pub struct Condition {
     /// Up to two tenants that have written to this log node, or made small reads from this page node.
     #[serde(default)]
     pub recent_tenants: Vec<TenantId>,
+    /// Set by a page node.
+    #[serde(default)]
+    pub cache_summary: Option<types::coverage::CacheSummary>,
 }

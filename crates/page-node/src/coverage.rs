@@ -28,11 +28,13 @@ async fn update_coverage(registry: Arc<BranchRegistry>) {
         let branches = registry.list_branches().into_iter();
         usage.backlogs = branches.filter_map(|it| it.sample_backlog()).collect();
         publish_metrics(&usage);
+        let summary = usage.build_summary();
         registry.cache_usage.send_replace(usage);
         let tenants = registry.admission.list_small_readers();
-        registry
-            .node
-            .update_condition(|condition| condition.recent_tenants = tenants);
+        registry.node.update_condition(|condition| {
+            condition.recent_tenants = tenants;
+            condition.cache_summary = Some(summary);
+        });
         sleep(UPDATE_INTERVAL).await;
     }
 }

@@ -122,6 +122,7 @@ impl StoredShards {
             node: shard.node.clone(),
             assignment_generation,
             standby: None,
+            displaced_owner: None,
         }))
     }
 }
@@ -159,6 +160,7 @@ mod tests {
             },
             assignment_generation: 3,
             standby: None,
+            displaced_owner: None,
         };
         let assigned = shards.reassign_shards(&[recorded]);
         let generations = assigned.iter().map(|it| it.assignment_generation);

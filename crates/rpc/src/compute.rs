@@ -22,6 +22,7 @@ crate::define_requests! {
     CompleteMove => (),
     GetCompute => Option<ComputeStatus>,
     ListComputes => Vec<ComputeStatus>,
+    ListDisplacedComputes => Vec<DisplacedCompute>,
     GetHostLoad => HostLoad,
     ReserveHost => bool,
     PurgeBranches => (),
@@ -165,6 +166,21 @@ pub struct GetCompute {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListComputes;
+
+/// Lists the computes whose spec has a shard with one of these page nodes as its `displaced_owner`.
+/// Needs format version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDisplacedComputes {
+    pub node_names: std::collections::BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DisplacedCompute {
+    pub key: BranchKey,
+    pub tenant_name: String,
+    /// That of the compute's spec.
+    pub catalog_version: u64,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHostLoad;

@@ -104,6 +104,7 @@ pub fn build_tenant() -> TenantRecord {
             node: build_address(),
             assignment_generation: 0,
             standby: None,
+            displaced_owner: None,
         }],
         horizon_time: Timestamp::ZERO,
         branches: Default::default(),

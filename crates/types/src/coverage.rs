@@ -1,6 +1,7 @@
 //! What a page node reports about its disk cache and its ingest, for placement.
 
 use serde::{Deserialize, Serialize};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use crate::{BranchKey, Lsn, ShardId, TenantId};
 
@@ -45,7 +46,52 @@ pub struct ShardUsage {
     pub log_bytes_per_second: u64,
 }
 
+/// The part of [`CacheUsage`] that is in each reply to a ping, so that a takeover needs no request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheSummary {
+    pub coverable_bytes: u64,
+    /// The sum over all active shards.
+    pub current_bytes: u64,
+    pub largest_tenants: Vec<TenantUsage>,
+}
+
+/// One tenant's active shards on one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantUsage {
+    pub tenant: TenantId,
+    pub current_bytes: u64,
+    pub largest_shard_bytes: u64,
+}
+
+impl CacheSummary {
+    pub fn find_tenant(&self, tenant: TenantId) -> Option<&TenantUsage> {
+        self.largest_tenants.iter().find(|it| it.tenant == tenant)
+    }
+}
+
 impl CacheUsage {
+    pub fn build_summary(&self) -> CacheSummary {
+        const TENANT_COUNT_MAX: usize = 8;
+        let mut tenants = BTreeMap::new();
+        for shard in &self.shards {
+            let usage = tenants.entry(shard.tenant).or_insert(TenantUsage {
+                tenant: shard.tenant,
+                current_bytes: 0,
+                largest_shard_bytes: 0,
+            });
+            usage.current_bytes += shard.current_bytes;
+            usage.largest_shard_bytes = usage.largest_shard_bytes.max(shard.current_bytes);
+        }
+        let mut largest_tenants = Vec::from_iter(tenants.into_values());
+        largest_tenants.sort_unstable_by_key(|usage| Reverse(usage.current_bytes));
+        largest_tenants.truncate(TENANT_COUNT_MAX);
+        CacheSummary {
+            coverable_bytes: self.coverable_bytes,
+            current_bytes: self.shards.iter().map(|shard| shard.current_bytes).sum(),
+            largest_tenants,
+        }
+    }
+
     pub fn has_backlog(&self, tenant: TenantId, shard: ShardId) -> bool {
         let mut backlogs = self.backlogs.iter();
         backlogs.any(|it| (it.key.tenant, it.shard) == (tenant, shard))

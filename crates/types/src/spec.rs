@@ -21,6 +21,10 @@ pub struct PageShard {
     pub assignment_generation: u32,
     /// Another node that serves the shard's pages, and writes nothing.
     pub standby: Option<NodeAddress>,
+    /// The owner from which a node without the shard's data took over. Its disk has that data, so
+    /// the shard returns to it. Needs format version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub displaced_owner: Option<NodeAddress>,
 }
 
 /// What a page node is for a shard.
@@ -43,12 +47,14 @@ impl PageShard {
         std::iter::once(&self.node).chain(&self.standby)
     }
 
-    /// Only a new owner raises the generation. A `standby` that equals `owner` is dropped.
+    /// Only a new owner raises the generation, and clears `displaced_owner`. A `standby` that equals
+    /// `owner` is dropped.
     pub fn assign_nodes(&self, owner: &NodeAddress, standby: Option<&NodeAddress>) -> Self {
         Self {
             node: owner.clone(),
             assignment_generation: self.assignment_generation + u32::from(*owner != self.node),
             standby: standby.filter(|node| node.name != owner.name).cloned(),
+            displaced_owner: self.displaced_owner.clone().filter(|_| *owner == self.node),
         }
     }
 }

@@ -34,6 +34,7 @@ mod repair_order;
 mod secret_rotation;
 mod self_checks;
 mod sessions;
+mod shard_returns;
 mod slow_links;
 mod stalled_reads;
 mod stalled_sessions;

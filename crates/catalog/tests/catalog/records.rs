@@ -111,6 +111,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
             node: build_address("page-1"),
             assignment_generation: 35,
             standby: None,
+            displaced_owner: None,
         }],
         horizon_time: Timestamp(36),
         branches: BTreeMap::from([

@@ -6,6 +6,7 @@
 
 use crate::{
     placement::Topology,
+    shard_returns::RETURN_PERIOD,
     shards::{SHARD_COUNT_MAX, ShardChange},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,7 +81,8 @@ struct Shard<'a> {
 pub struct Planner<'a> {
     /// The nodes that have reported.
     nodes: Vec<Node<'a>>,
-    /// The shards that may change. One with a node that is briefly down stays as it is.
+    /// The shards that may change. One with a node that is briefly down, or that is about to return
+    /// to its displaced owner, stays as it is.
     shards: Vec<Shard<'a>>,
 }
 
@@ -227,6 +229,11 @@ impl<'a> Planner<'a> {
                         .and_then(find_usage)
                         .is_some_and(|usage| usage.is_covered && usage.is_warm()),
                 };
+                let awaited_owner = assignment.displaced_owner.as_ref().filter(|node| {
+                    let view = topology.find_node(&node.name);
+                    may_return(node) && view.is_some_and(|it| it.up_time < RETURN_PERIOD)
+                });
+                let awaited_index = awaited_owner.and_then(find_index);
                 let serving_index = shard.find_serving_node(&nodes, shard.placement);
                 nodes[serving_index].read_utilization += shard.read_utilization;
                 for node in shard.placement.iter_nodes() {
@@ -234,9 +241,14 @@ impl<'a> Planner<'a> {
                     nodes[node].ingest_utilization +=
                         shard.ingest_utilization * shard.placement.get_ingest_share(node);
                 }
-                shards.extend(
-                    (standby.is_some() == shard.placement.standby.is_some()).then_some(shard),
-                );
+                if let Some(node) = awaited_index
+                    && !shard.placement.contains_node(node)
+                {
+                    nodes[node].byte_count += shard.byte_count;
+                }
+                let may_change = awaited_owner.is_none()
+                    && standby.is_some() == shard.placement.standby.is_some();
+                shards.extend(may_change.then_some(shard));
             }
         }
         Self { nodes, shards }

@@ -34,6 +34,7 @@ impl Cluster {
             node: topology.nodes[0].record.node.clone(),
             assignment_generation: 1,
             standby: None,
+            displaced_owner: None,
         };
         let build_tenant = |&(byte_count, pages_per_second)| Tenant {
             byte_count,
@@ -183,6 +184,17 @@ fn replaces_a_standby_only_once_its_node_is_lost() {
     cluster.topology.nodes[index].is_lost = true;
     cluster.run_until_stable();
     cluster.check_placement();
+}
+
+#[test]
+fn adds_no_standby_while_a_displaced_owner_may_return() {
+    let mut cluster = Cluster::new(&["a", "b", "c"], &[(2000, 0)]);
+    let displaced = &mut cluster.topology.nodes[1];
+    (displaced.is_answering, displaced.up_time) = (false, std::time::Duration::ZERO);
+    cluster.tenants[0].shards[0].displaced_owner = Some(displaced.record.node.clone());
+    assert!(!cluster.run_round(0));
+    cluster.topology.nodes[1].is_lost = true;
+    assert!(cluster.run_round(0));
 }
 
 #[test]

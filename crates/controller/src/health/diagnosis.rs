@@ -57,6 +57,8 @@ pub struct Observation {
     /// The node's starts since a process last answered `ANSWERED_PINGS_UNTIL_STABLE` pings.
     unstable_start_count: u32,
     pub last_healthy_at: Instant,
+    /// The latest ping after which the node was down, or had never answered.
+    pub last_down_at: Instant,
     pub round_trip: PeakLatency<64>,
 }
 
@@ -74,6 +76,7 @@ impl Observation {
             process_ping_count: 0,
             unstable_start_count: 0,
             last_healthy_at: Instant::now(),
+            last_down_at: Instant::now(),
             round_trip: PeakLatency::default(),
         }
     }

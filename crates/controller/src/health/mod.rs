@@ -132,6 +132,7 @@ impl ClusterView for Controller {
                 record: node.record.clone(),
                 is_down: node.is_down(),
                 down_time,
+                up_time: node.last_down_at.elapsed(),
                 is_lost: node.is_down() && down_time > self.options.log_repair_delay,
                 is_answering: is_serving && !node.is_down(),
                 has_missed_ping: node.unanswered_ping_count > 0,
@@ -156,6 +157,8 @@ impl ClusterView for Controller {
                 runs_earlier_release: node.status.as_ref().is_some_and(|status| {
                     status.condition.format_version_max < types::FormatVersion::V3
                 }),
+                cache_summary: (node.status.as_ref())
+                    .and_then(|status| status.condition.cache_summary.clone()),
             }
         });
         Topology {
@@ -301,6 +304,9 @@ fn record_ping(
             tracing::warn!(name = target.name, ?fault, "node is down");
         }
         Some(_) => {}
+    }
+    if node.is_down() || node.status.is_none() {
+        node.last_down_at = Instant::now();
     }
     if was_down && !node.is_down() {
         tracing::info!(name = target.name, "node is up");

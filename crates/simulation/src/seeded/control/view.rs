@@ -54,6 +54,7 @@ impl View {
             },
             is_down: false,
             down_time: Duration::ZERO,
+            up_time: Duration::MAX,
             is_lost: false,
             is_answering: true,
             has_missed_ping: false,
@@ -65,6 +66,7 @@ impl View {
             log_bytes_per_second: 0,
             postgres_versions: None,
             runs_earlier_release: false,
+            cache_summary: None,
         });
         let mut cluster = ClusterRecord::default();
         cluster
