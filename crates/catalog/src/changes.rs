@@ -149,6 +149,7 @@ impl TenantRecord {
             parent,
             start: new.start,
             restored_instant: new.parent.zip(new.restored_time),
+            cut_bounds: Vec::new(),
             horizon: Horizon {
                 time: Timestamp::ZERO,
                 cut: new.start,
@@ -206,7 +207,9 @@ impl TenantRecord {
     pub fn advance_horizon(&mut self, id: BranchId, horizon: Horizon) -> Result<(), Refusal> {
         let current = self.get_branch(id)?.horizon;
         if horizon.time > current.time && horizon.cut.lsn >= current.cut.lsn {
-            self.get_branch_mut(id)?.horizon = horizon;
+            let branch = self.get_branch_mut(id)?;
+            branch.horizon = horizon;
+            branch.cut_bounds.retain(|bound| bound.time >= horizon.time);
             self.horizon_time = self.horizon_time.max(horizon.time);
         }
         Ok(())

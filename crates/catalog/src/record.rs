@@ -78,6 +78,9 @@ pub struct BranchRecord {
     pub start: LogPoint,
     /// For a restore: the branch whose log was searched, and the instant of which `start` is the cut.
     pub restored_instant: Option<(BranchId, Timestamp)>,
+    /// By ascending time, from the horizon on. Needs format version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cut_bounds: Vec<crate::CutBound>,
     pub horizon: Horizon,
     pub log_configuration: LogConfiguration,
     pub compute_host: NodeAddress,

@@ -114,6 +114,7 @@ impl TenantRecord {
                     source: None,
                     parent: None,
                     restored_instant: None,
+                    cut_bounds: Vec::new(),
                     protection: Protection::None,
                     continuation: None,
                     ..BranchRecord::clone(&template)
@@ -202,6 +203,7 @@ impl TenantRecord {
             parent,
             start: end.point,
             restored_instant: None,
+            cut_bounds: Vec::new(),
             upgrade: branch.upgrade.filter(|it| it.end_lsn <= end.point.lsn),
             closure_renewal_count: 0,
             horizon: Horizon {

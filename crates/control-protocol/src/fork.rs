@@ -17,18 +17,19 @@ use crate::{
     window::refuse_time,
 };
 use catalog::{
-    ArchivedHead, Authority, BranchRecord, ClientRequest, NewBranch, OperationId, Preconditions,
-    Refusal, TenantRecord,
+    ArchivedHead, Authority, BranchRecord, ClientRequest, CutBound, FoundCut, NewBranch,
+    OperationId, Preconditions, Refusal, TenantRecord,
 };
 use futures::future::{Either, select};
 use log_client::Head;
 use outcomes::ErrorCode;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, CLOCK_SKEW_MAX, LogPoint, Lsn, Timestamp};
+use types::{BranchId, CLOCK_SKEW_MAX, FormatVersion, LogPoint, Lsn, Timestamp};
 
 const FORK_TIMEOUT: Duration = Duration::from_secs(55);
 const RETENTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const BOUND_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -76,6 +77,24 @@ pub struct SearchRange<'a> {
     pub through_lsn: Lsn,
     /// Present if `through_lsn` may not be archived yet.
     head: Option<Head>,
+    /// No longer log gives the target another cut.
+    is_complete: bool,
+}
+
+impl SearchRange<'_> {
+    fn describe_cut(&self, time: Timestamp, point: LogPoint) -> FoundCut {
+        FoundCut {
+            branch: self.branch.id,
+            cut: CutBound {
+                time,
+                lsn: point.lsn,
+                is_final: self.is_complete,
+            },
+            used_bound: self.branch.find_cut_bound(time),
+            searched_lsn: self.through_lsn,
+            redundant_bound: None,
+        }
+    }
 }
 
 /// Returns a published record that holds the branch created by `request.operation`.
@@ -132,6 +151,13 @@ pub async fn fork_branch(
     }
 }
 
+/// The cut of an instant, which a late commit can still change until [`record_instant`] succeeds.
+pub struct InstantCut {
+    pub point: LogPoint,
+    found: FoundCut,
+    head: Option<Head>,
+}
+
 /// Returns the cut at which a restore of `source` to `time` would start, and the branch whose own log
 /// holds it. Refuses the same times, and publishes nothing.
 pub async fn find_instant<'a>(
@@ -140,7 +166,7 @@ pub async fn find_instant<'a>(
     source: &'a BranchRecord,
     time: Timestamp,
     clock: RequestClock,
-) -> Result<(&'a BranchRecord, LogPoint)> {
+) -> Result<(&'a BranchRecord, InstantCut)> {
     let request = ForkRequest {
         operation: OperationId(0),
         source: source.name.clone(),
@@ -154,8 +180,9 @@ pub async fn find_instant<'a>(
     let deadline = environment.get_monotonic_time() + FORK_TIMEOUT;
     let find = async {
         let range = get_target_range(environment, tenant, source, &request).await?;
-        let cut = find_start(environment, tenant, &range, request.target, deadline).await?;
-        Ok((range.branch, cut))
+        let point = find_start(environment, tenant, &range, request.target, deadline).await?;
+        let (found, head) = (range.describe_cut(time, point), range.head);
+        Ok((range.branch, InstantCut { point, found, head }))
     };
     find.await.map_err(|failure| match failure {
         Failure::Transient(error)
@@ -163,6 +190,49 @@ pub async fn find_instant<'a>(
         | Failure::DeletedLog(error)
         | Failure::Unconfirmed(error) => explain_failure(environment, tenant, &request, error),
     })
+}
+
+/// Makes `cut`, which was found with the current record `tenant`, that of every later session and
+/// restore. Returns false if another request has decided the instant meanwhile.
+pub async fn record_instant(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    InstantCut {
+        mut found, head, ..
+    }: InstantCut,
+) -> Result<bool> {
+    if found.used_bound.is_some() || environment.get_format_version() < FormatVersion::V4 {
+        return Ok(true);
+    }
+    let branch = tenant.get_branch(found.branch)?;
+    let archive = async {
+        match head.filter(|head| head.archived.lsn < found.cut.lsn) {
+            Some(head) => logs::archive_head(environment, &head).await.map(drop),
+            None => Ok(()),
+        }
+    };
+    let find_redundant_bound = async {
+        let last = branch.cut_bounds.last();
+        let last = last.filter(|it| !it.is_final && it.lsn < found.cut.lsn)?;
+        let request = FindCut {
+            spec: tenant.build_branch_spec(branch),
+            time: last.time,
+            through_lsn: found.cut.lsn,
+            expects_boot: false,
+        };
+        // Without an answer the bound stays, which costs only space.
+        let cut = send_cut_request(environment, tenant, request, BOUND_CHECK_TIMEOUT).await;
+        cut.is_ok_and(|cut| cut.lsn == last.lsn).then_some(*last)
+    };
+    let (archived, redundant_bound) = futures::join!(archive, find_redundant_bound);
+    archived?;
+    found.redundant_bound = redundant_bound;
+    let update = environment.update_tenant(tenant, move |record| record.record_cut(&found));
+    match update.await {
+        Ok(_) => Ok(true),
+        Err(catalog::Error::Refused(Refusal::Outdated)) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Adds the nearest reachable instant to a refusal that cleanup caused.
@@ -231,7 +301,12 @@ async fn try_fork(
         Ok::<_, Failure>(new)
     };
     let outcome = match futures::try_join!(prepare, archive) {
-        Ok((new, ())) => publish_branch(environment, &tenant, source, request, new).await,
+        Ok((new, ())) => {
+            let cut = (new.restored_time)
+                .filter(|_| environment.get_format_version() >= FormatVersion::V4)
+                .map(|time| range.describe_cut(time, new.start));
+            publish_branch(environment, &tenant, source, request, new, cut).await
+        }
         Err(failure) => Err(failure),
     };
     if let Some(early_start) = early_start {
@@ -277,6 +352,7 @@ async fn get_target_range<'a>(
             branch,
             through_lsn: lsn,
             head: None,
+            is_complete: true,
         });
     }
     let confirm_time = async || {
@@ -297,6 +373,7 @@ async fn get_target_range<'a>(
         Ok(head) => Ok(SearchRange {
             branch: source,
             through_lsn: head.position.lsn,
+            is_complete: matches!(request.target, Target::Time(time) if time < head.position.max_commit_time),
             head: Some(head),
         }),
         Err(cause) => get_archived_range(environment, tenant, source, request, &cause).await,
@@ -329,6 +406,7 @@ async fn get_target_range<'a>(
                     branch: source,
                     through_lsn,
                     head: None,
+                    is_complete: false,
                 });
             }
             let now = request.clock.get_current_time(environment);
@@ -375,6 +453,7 @@ async fn get_target_range<'a>(
         branch: segment.branch,
         through_lsn,
         head: None,
+        is_complete: true,
     })
 }
 
@@ -410,6 +489,7 @@ async fn get_archived_range<'a>(
             branch: source,
             through_lsn,
             head: None,
+            is_complete: time < archive_end_time,
         });
     }
     if latest < environment.get_retention().get_suggested_start(tenant, now) {
@@ -453,7 +533,7 @@ async fn find_start(
             let request = FindCut {
                 spec: tenant.build_branch_spec(branch),
                 time,
-                through_lsn: earlier_cut.unwrap_or(through_lsn),
+                through_lsn: earlier_cut.unwrap_or(branch.limit_cut(time, through_lsn)),
                 expects_boot: true,
             };
             send_cut_request(environment, tenant, request, timeout).await
@@ -484,7 +564,7 @@ pub async fn find_cut(
     let request = FindCut {
         spec: tenant.build_branch_spec(branch),
         time,
-        through_lsn,
+        through_lsn: branch.limit_cut(time, through_lsn),
         expects_boot: false,
     };
     send_cut_request(environment, tenant, request, timeout).await
@@ -572,6 +652,7 @@ async fn publish_branch(
     source: &BranchRecord,
     request: &ForkRequest,
     new: NewBranch,
+    cut: Option<FoundCut>,
 ) -> std::result::Result<Arc<TenantRecord>, Failure> {
     let (source, has_default_name) = (source.clone(), request.name.is_none());
     let expected = request.expected;
@@ -607,7 +688,11 @@ async fn publish_branch(
             authority: new.manager,
             expected: Preconditions::default(),
         };
-        record.apply_once(&request, Some(new.id), |record| record.add_branch(new))
+        record.apply_once(&request, Some(new.id), |record| {
+            cut.iter().try_for_each(|cut| record.check_cut(cut))?;
+            record.add_branch(new)?;
+            cut.iter().try_for_each(|cut| record.record_cut(cut))
+        })
     });
     update.await.map_err(|error| match error {
         catalog::Error::Refused(Refusal::Outdated) => Failure::Transient(error.into()),

@@ -1,4 +1,4 @@
-//! Grants read-only sessions at a past instant. Nothing is written, and no history is pinned.
+//! Grants read-only sessions at a past instant. Only its cut is recorded, and no history is pinned.
 
 use crate::{Controller, format_version::require_format};
 use api::ErrorCode;
@@ -8,12 +8,16 @@ use control_protocol::{
     clock::RequestClock,
     computes::START_TIMEOUT,
     error::{Error, Result},
-    fork,
+    fork::{self, InstantCut},
     records::RECORD_AGE_MAX,
 };
 use rpc::instants::{InstantGrant, InstantSpec, PrepareInstant, RenewInstant, ResolveInstant};
 use std::{sync::Arc, time::Duration};
 use types::{BranchId, FormatVersion, Timestamp};
+
+/// The commits that were in progress at an instant normally reach the log within this time. Each cut
+/// that misses one stays in the tenant's record for the retention window.
+const COMMIT_DELAY: Duration = Duration::from_millis(50);
 
 pub async fn resolve_instant(
     controller: Arc<Controller>,
@@ -74,9 +78,26 @@ impl Controller {
         require_format(self, FormatVersion::V3, "a session at a past instant")?;
         if request.time <= clock.received_at {
             self.wait_for_host_clocks(request.time).await;
+            tokio::time::sleep((request.time + COMMIT_DELAY).duration_since(clock.received_at))
+                .await;
         }
+        // A record that has decided the instant needs no write, so the second attempt is the last.
+        loop {
+            let (tenant, instant, cut) = self.prepare_instant(request, clock, authority).await?;
+            if fork::record_instant(self, &tenant, cut).await? {
+                return Ok((tenant, instant));
+            }
+        }
+    }
+
+    async fn prepare_instant(
+        &self,
+        request: &ResolveInstant,
+        clock: RequestClock,
+        authority: Authority,
+    ) -> Result<(Arc<TenantRecord>, InstantSpec, InstantCut)> {
         let prepare = |tenant: Arc<TenantRecord>| async move {
-            let instant = self
+            let (instant, cut) = self
                 .locate_instant(&tenant, request, clock, authority)
                 .await?;
             let (client, request) = (self.node.client.clone(), PrepareInstant(instant.clone()));
@@ -86,7 +107,7 @@ impl Controller {
                     .call_with_timeout(address, &request, START_TIMEOUT)
                     .await
             });
-            Ok::<_, Error>((tenant, instant))
+            Ok::<_, Error>((tenant, instant, cut))
         };
         let name = &request.tenant_name;
         let early = async {
@@ -108,14 +129,14 @@ impl Controller {
         request: &ResolveInstant,
         clock: RequestClock,
         authority: Authority,
-    ) -> Result<InstantSpec> {
+    ) -> Result<(InstantSpec, InstantCut)> {
         let branch = tenant.find_managed_branch(&request.branch_name, authority)?;
         let allowed = &tenant.settings.allowed_addresses;
         allowed.check_address(request.client_address)?;
         let (segment, cut) = fork::find_instant(self, tenant, branch, request.time, clock).await?;
         let mut spec = tenant.build_compute_spec(segment);
         spec.owner_password = tenant.derive_password(branch);
-        spec.postgres_version = tenant.get_postgres_version_at(segment, cut.lsn);
+        spec.postgres_version = tenant.get_postgres_version_at(segment, cut.point.lsn);
         // One host has all of a tenant's instants, so sessions share them and that host can count them.
         let topology = self.get_topology();
         let topology = topology.require_version(spec.postgres_version)?;
@@ -127,11 +148,11 @@ impl Controller {
             password: spec.owner_password.clone(),
             reingest_count: tenant.reingest_count,
             allowed_addresses: allowed.clone(),
-            lsn: cut.lsn,
+            lsn: cut.point.lsn,
             time: request.time,
             duration: self.get_grant_duration(tenant, request.time),
         };
-        Ok(InstantSpec { spec, grant })
+        Ok((InstantSpec { spec, grant }, cut))
     }
 
     /// Cleanup stays one margin behind the window, so the grant ends before the horizon passes `time`.

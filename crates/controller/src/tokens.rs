@@ -79,7 +79,10 @@ async fn find_history_start(
         controller.wait_for_host_clocks(time).await;
     }
     let (_, cut) = fork::find_instant(controller, tenant, source, time, clock).await?;
-    Ok(HistoryStart { time, lsn: cut.lsn })
+    Ok(HistoryStart {
+        time,
+        lsn: cut.point.lsn,
+    })
 }
 
 /// The secret is derived from `request.operation`, so a repeated request returns the same token.

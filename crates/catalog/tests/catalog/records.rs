@@ -34,6 +34,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         creation: OperationId(12),
         is_promotion_pending: false,
         restored_instant: None,
+        cut_bounds: Vec::new(),
         promotion: Some((OperationId(13), BranchId(14))),
         created_at: Timestamp(15),
         expires_at: Some(Timestamp(16)),

@@ -1,0 +1,73 @@
+//! Gives each instant one cut. No I/O.
+//!
+//! A commit that is stamped before an instant can reach the log after a restore or a session has
+//! opened that instant. So the first one records its cut, and no later search of that instant or
+//! of an earlier one passes it.
+
+use crate::{BranchRecord, Refusal, TenantRecord};
+use serde::{Deserialize, Serialize};
+use types::{BranchId, Lsn, Timestamp};
+
+/// `lsn` is the cut of `time`, and is archived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CutBound {
+    pub time: Timestamp,
+    pub lsn: Lsn,
+    /// A commit that is stamped after `time` directly follows `lsn`, so any later bound can replace this one.
+    pub is_final: bool,
+}
+
+/// The result of a search for a cut, with what it has assumed.
+#[derive(Clone, Copy, Debug)]
+pub struct FoundCut {
+    pub branch: BranchId,
+    pub cut: CutBound,
+    /// The result of [`BranchRecord::find_cut_bound`] that the search has used.
+    pub used_bound: Option<Lsn>,
+    /// The end of the search.
+    pub searched_lsn: Lsn,
+    /// A bound whose instants have the same cuts without it, because no commit came late.
+    pub redundant_bound: Option<CutBound>,
+}
+
+impl BranchRecord {
+    /// Returns the position that the cut of `time` must not pass.
+    pub fn find_cut_bound(&self, time: Timestamp) -> Option<Lsn> {
+        let index = self.cut_bounds.partition_point(|bound| bound.time < time);
+        Some(self.cut_bounds.get(index)?.lsn)
+    }
+
+    /// Returns where a search for the cut of `time` in the log up to `through_lsn` must end.
+    pub fn limit_cut(&self, time: Timestamp, through_lsn: Lsn) -> Lsn {
+        through_lsn.min(self.find_cut_bound(time).unwrap_or(Lsn::MAX))
+    }
+}
+
+impl TenantRecord {
+    /// Refuses as outdated if another request has meanwhile decided the instant, perhaps differently.
+    pub fn check_cut(&self, found: &FoundCut) -> Result<(), Refusal> {
+        let FoundCut { cut, .. } = *found;
+        let bound = self.get_branch(found.branch)?.find_cut_bound(cut.time);
+        let has_same_cut = |lsn| lsn >= cut.lsn && (cut.is_final || lsn <= found.searched_lsn);
+        if bound == found.used_bound || bound.is_none_or(has_same_cut) {
+            Ok(())
+        } else {
+            Err(Refusal::Outdated)
+        }
+    }
+
+    pub fn record_cut(&mut self, found: &FoundCut) -> Result<(), Refusal> {
+        self.check_cut(found)?;
+        let FoundCut { branch, cut, .. } = *found;
+        if self.get_branch(branch)?.find_cut_bound(cut.time).is_some() {
+            return Ok(());
+        }
+        let bounds = &mut self.get_branch_mut(branch)?.cut_bounds;
+        bounds.pop_if(|last| {
+            let is_redundant = last.is_final || Some(*last) == found.redundant_bound;
+            last.lsn == cut.lsn || last.lsn < cut.lsn && is_redundant
+        });
+        bounds.push(cut);
+        Ok(())
+    }
+}
