@@ -80,9 +80,9 @@ pub struct TenantSettings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum ReadVerification {
-    /// The client's TCP timestamps. A request without that evidence waits for the log quorum.
+    /// The client's TCP timestamps, which is faster, and can be stale if the client's clock stops too.
     Auto,
-    /// Every request waits for the log quorum, and nothing is assumed about the client's clock.
+    /// The default. Every request waits for the log quorum, and nothing is assumed about any clock.
     Quorum,
 }
 

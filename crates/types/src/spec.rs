@@ -120,7 +120,8 @@ pub enum ReadVerification {
 }
 
 impl ReadVerification {
-    pub const DEFAULT: Self = Self::Auto;
+    /// No rule without a message is exact if clocks stop (journal/bugs/stale-read-by-default.md).
+    pub const DEFAULT: Self = Self::Quorum;
 }
 
 /// What `UNLOGGED` means for a tenant's tables and sequences.

@@ -272,6 +272,7 @@ async fn frozen_host_answers_no_stale_read_whatever_the_timestamps() {
         return;
     }
     let fixture = Fixture::start(true).await;
+    fixture.set_verification("auto").await;
     let unchanged = Path::Remote(Timestamps::Unchanged);
     let mut sessions = vec![fixture.open_session(UNPRIVILEGED_PROXY, unchanged).await];
     for proxy in [PASSING_PROXY, RELAYING_PROXY] {
@@ -294,12 +295,28 @@ async fn frozen_host_answers_no_stale_read_whatever_the_timestamps() {
     fixture.check_freeze(&sessions).await;
 }
 
+/// The host's lease then looks valid to every clock but the log nodes', as it does if theirs run fast.
+#[tokio::test(flavor = "multi_thread")]
+async fn default_answers_no_stale_read_although_the_client_is_frozen_too() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let fixture = Fixture::start(true).await;
+    let path = Path::Remote(Timestamps::StoppedInPauses);
+    let sessions = [
+        fixture.open_session(PASSING_PROXY, path).await,
+        fixture.open_session(RELAYING_PROXY, path).await,
+    ];
+    fixture.check_freeze(&sessions).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_remote_client_with_plausible_timestamps_skips_the_verification() {
     if !enter_network_namespace() {
         return;
     }
     let fixture = Fixture::start(true).await;
+    fixture.set_verification("auto").await;
     let unchanged = Path::Remote(Timestamps::Unchanged);
     for (proxy, path, expects_verification) in [
         (PASSING_PROXY, unchanged, false),
@@ -335,6 +352,9 @@ async fn local_client_of_local_log_nodes_skips_the_verification_unless_the_tenan
         fixture.open_session(PASSING_PROXY, Path::Loopback).await,
         fixture.open_session(RELAYING_PROXY, Path::Loopback).await,
     ];
+    assert!(fixture.is_verifying(&sessions[0]).await);
+    fixture.set_verification("auto").await;
+    assert!(!fixture.is_verifying(&sessions[0]).await);
     fixture.set_verification("quorum").await;
     assert!(fixture.is_verifying(&sessions[0]).await);
     let metric = "bunting_log_node_early_grants_total";

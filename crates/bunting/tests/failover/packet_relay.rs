@@ -37,6 +37,8 @@ pub enum Timestamps {
     Removed,
     /// The client's tick has this many milliseconds.
     Slowed(u32),
+    /// They advance only while the client sends, as if it were frozen in each pause of over 100 ms.
+    StoppedInPauses,
 }
 
 #[derive(Default)]
@@ -47,6 +49,7 @@ struct Flow {
     /// The first timestamp, and the latest one, for the server's echo.
     first_ticks: u32,
     last_ticks: u32,
+    lost_ticks: u32,
     /// The latest packet with a payload, as the server received it.
     last_request: Vec<u8>,
 }
@@ -183,7 +186,17 @@ impl Flow {
                     1 + ticks.wrapping_sub(self.first_ticks) / divisor
                 })
             }
-            (Some(index), Timestamps::Slowed(_), false) => {
+            (Some(index), Timestamps::StoppedInPauses, true) => {
+                update_word(packet, index, |ticks| {
+                    let pause = ticks.wrapping_sub(self.last_ticks);
+                    if self.last_ticks != 0 && pause > 100 {
+                        self.lost_ticks = self.lost_ticks.wrapping_add(pause);
+                    }
+                    self.last_ticks = ticks;
+                    ticks.wrapping_sub(self.lost_ticks)
+                })
+            }
+            (Some(index), Timestamps::Slowed(_) | Timestamps::StoppedInPauses, false) => {
                 update_word(packet, index + 4, |_| self.last_ticks);
             }
             _ => {}
