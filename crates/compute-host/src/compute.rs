@@ -42,8 +42,6 @@ pub struct HostedCompute {
     last_poll: watch::Sender<Option<SuccessorPoll>>,
     pub ended_designations: Mutex<log_client::EndedDesignations>,
     is_draining: AtomicBool,
-    /// The start logs unlogged relations.
-    pub is_converting: AtomicBool,
     exited: CancellationToken,
 }
 
@@ -132,7 +130,6 @@ impl HostedCompute {
             }),
             last_poll: watch::Sender::new(None),
             is_draining: AtomicBool::new(false),
-            is_converting: AtomicBool::new(false),
             exited: CancellationToken::new(),
         }
     }
@@ -279,15 +276,6 @@ impl HostedCompute {
             .send_modify(|request| *request = Some(merge_stop_requests(*request, mode)));
     }
 
-    /// Returns how to stop this run for another host. That host may run the previous release, which
-    /// cannot resume a conversion. A suspension waits for the start.
-    pub fn choose_stop_mode(&self, mode: StopMode) -> StopMode {
-        if self.is_converting.load(SeqCst) {
-            return StopMode::Suspend;
-        }
-        mode
-    }
-
     pub fn has_had_client(&self) -> bool {
         self.usage.lock().has_had_client
     }
@@ -370,7 +358,7 @@ impl compute_protocol::Run for HostedCompute {
         match compare_specs(&self.get_spec(), offered) {
             SpecUpdate::Keep => {}
             SpecUpdate::Adopt(spec) => drop(self.spec.send_replace(spec.into())),
-            SpecUpdate::Kill => self.request_stop(self.choose_stop_mode(StopMode::Kill)),
+            SpecUpdate::Kill => self.request_stop(StopMode::Kill),
         }
     }
 }

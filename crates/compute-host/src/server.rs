@@ -14,10 +14,7 @@ use anyhow::{Context, ensure};
 use compute_storage::{ComputeRole, ComputeStorage, Terms};
 use rpc::{ErrorKind, compute::ComputeStatus};
 use rustix::process::Signal;
-use std::{
-    sync::{Arc, atomic::Ordering::SeqCst},
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 use types::{ComputeSpec, Lsn};
 
 /// Dropping it kills the processes.
@@ -97,9 +94,6 @@ impl Server {
         })?;
         let preparation_time = start_time.elapsed();
 
-        compute
-            .is_converting
-            .store(prepared.needs_conversion, SeqCst);
         log.get_channel().set_converting(prepared.needs_conversion);
         let storage = Arc::new(prepared.storage);
         let lag_max = host.options.ingest_lag_max.as_u64();
@@ -210,7 +204,6 @@ impl Server {
                 .await
                 .map_err(unavailable)?;
             log.get_channel().set_converting(false);
-            compute.is_converting.store(false, SeqCst);
             let status = &self.endpoint.status;
             host.storage
                 .finish_conversion(status.key, status.term)

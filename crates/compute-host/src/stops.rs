@@ -25,7 +25,6 @@ impl Host {
         let Some((compute, mode)) = self.lock_computes().revoke_generations(&request) else {
             return Ok(());
         };
-        let mode = compute.choose_stop_mode(mode);
         limit_duration(stop_and_wait(Some(compute), mode)).await
     }
 

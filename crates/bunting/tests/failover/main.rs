@@ -14,6 +14,7 @@ mod fences;
 mod frozen_host;
 mod host_clock;
 mod internal_api;
+mod late_commits;
 mod late_failovers;
 mod late_moves;
 mod late_writes;

@@ -37,7 +37,7 @@ pub enum Timestamps {
     Removed,
     /// The client's tick has this many milliseconds.
     Slowed(u32),
-    /// They advance only while the client sends, as if it were frozen in each pause of over 100 ms.
+    /// They advance by at most 100 ms between two segments, as if the client were frozen in each pause.
     StoppedInPauses,
 }
 
@@ -189,8 +189,8 @@ impl Flow {
             (Some(index), Timestamps::StoppedInPauses, true) => {
                 update_word(packet, index, |ticks| {
                     let pause = ticks.wrapping_sub(self.last_ticks);
-                    if self.last_ticks != 0 && pause > 100 {
-                        self.lost_ticks = self.lost_ticks.wrapping_add(pause);
+                    if self.last_ticks != 0 {
+                        self.lost_ticks += pause.saturating_sub(100);
                     }
                     self.last_ticks = ticks;
                     ticks.wrapping_sub(self.lost_ticks)

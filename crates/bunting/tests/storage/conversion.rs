@@ -14,7 +14,7 @@ use crate::*;
 /// More than the state object holds itself, so that the state has page objects.
 pub const ROW_COUNT: u64 = 6000;
 const DENY_UPLOADS: [&str; 3] = ["--denial-rate=1", "--method=PUT", "--prefix=compute/"];
-pub const REFUSAL: &str = "upgrade the controllers first";
+pub const REFUSAL: &str = "upgrade every node first";
 pub const SUSPEND: [&str; 4] = ["compute", "suspend", "shop", "main"];
 pub const RESTART: [&str; 4] = ["compute", "restart", "shop", "main"];
 
@@ -175,8 +175,8 @@ async fn conversion_survives_repeated_losses_of_its_host() {
     let client = connect_to_database(&main, "second").await;
     execute_sql(&client, PAYLOAD_FUNCTION).await;
     load_table(&client, "UNLOGGED", "items", ROW_COUNT).await;
+    cluster.upgrade_all_nodes().await;
     block_page_objects(&cluster).await;
-    upgrade_node(&mut cluster, "compute-1").await;
     for milliseconds in [0, 30, 2000, 0, 100] {
         interrupt_conversion(&cluster, &main, Duration::from_millis(milliseconds)).await;
         cluster.wipe_node("compute-1");
@@ -197,8 +197,10 @@ async fn conversion_survives_repeated_losses_of_its_host() {
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_survive_the_failed_starts_of_both_releases() {
     let (mut cluster, main) = start_earlier_cluster().await;
-    for binary in [get_earlier_binary_path(), get_binary_path()] {
-        cluster.set_binary(binary);
+    for is_upgraded in [false, true] {
+        if is_upgraded {
+            cluster.upgrade_all_nodes().await;
+        }
         for setting in ["work_mem=invalid", "session_preload_libraries=missing"] {
             cluster.stop_node("compute-1").await;
             let environment = [("BUNTING_POSTGRES_SETTINGS", setting)];
@@ -241,7 +243,18 @@ async fn start_waits_for_a_host_that_has_staged_the_rows_whichever_release_uploa
 
         cluster.set_binary(binary);
         cluster.start_node("compute-1").await;
-        upgrade_node(&mut cluster, "controller-1").await;
+        wait_until("the state is uploaded", async || {
+            let listing = cluster
+                .connect_object_store()
+                .list_objects("compute/")
+                .await;
+            listing
+                .unwrap()
+                .iter()
+                .any(|it| it.key.ends_with("-uploaded"))
+        })
+        .await;
+        cluster.upgrade_all_nodes().await;
         check_converted(&cluster, &main).await;
     }
 }
@@ -307,44 +320,34 @@ async fn branch_keeps_its_rows_while_it_moves_between_hosts_of_both_releases() {
             let failure = cluster.expect_failure(&arguments).await;
             assert!(failure.get_message().contains("compute-1"), "{failure:?}");
         }
-        let move_branch = async |cluster: &TestCluster, host| {
-            let arguments = ["compute", "move", "shop", "main", "--to", host];
-            wait_until("the branch moves", async || {
-                cluster.try_run(&arguments).await.is_ok()
-            })
-            .await;
-        };
         let _client = connect_repeatedly(&main);
-        if !upgrades_controller {
-            let arguments = ["compute", "move", "shop", "main", "--to", "compute-2"];
-            wait_until("the start is refused", async || {
-                drop(cluster.try_run(&arguments).await);
-                cluster.read_log("compute-2").contains(REFUSAL)
-            })
-            .await;
-            move_branch(&cluster, "compute-1").await;
-            check_table(&main.wait_for_connection().await, "items", ROW_COUNT).await;
-            upgrade_node(&mut cluster, "controller-1").await;
-        }
-        move_branch(&cluster, "compute-2").await;
-        check_converted(&cluster, &main).await;
-
-        move_branch(&cluster, "compute-1").await;
+        let arguments = ["compute", "move", "shop", "main", "--to", "compute-2"];
+        wait_until("the start is refused", async || {
+            drop(cluster.try_run(&arguments).await);
+            cluster.read_log("compute-2").contains(REFUSAL)
+        })
+        .await;
+        let arguments = ["compute", "move", "shop", "main", "--to", "compute-1"];
+        wait_until("the branch moves", async || {
+            cluster.try_run(&arguments).await.is_ok()
+        })
+        .await;
         let client = main.wait_for_connection().await;
+        check_table(&client, "items", ROW_COUNT).await;
         load_table(&client, "UNLOGGED", "later", ROW_COUNT).await;
-        assert_eq!(query_rows(&client, LIST_UNLOGGED).await.len(), 4);
-        upgrade_node(&mut cluster, "compute-1").await;
+        for name in "compute-1 controller-1 log-1 log-2 log-3 page-1 proxy-1".split(' ') {
+            upgrade_node(&mut cluster, name).await;
+        }
         check_converted(&cluster, &main).await;
         check_table(&main.connect_client().await, "later", ROW_COUNT).await;
     }
 }
 
-/// The previous release takes an interrupted conversion for a crash, and empties the tables.
 #[tokio::test(flavor = "multi_thread")]
-async fn marker_is_void_once_the_previous_release_has_served_the_branch() {
+async fn marker_is_void_once_a_later_term_has_served_the_branch() {
     let (mut cluster, main) = start_earlier_cluster().await;
+    cluster.upgrade_all_nodes().await;
     block_page_objects(&cluster).await;
-    upgrade_node(&mut cluster, "compute-1").await;
     interrupt_conversion(&cluster, &main, Duration::from_secs(2)).await;
     cluster.clear_faults().await;
     let objects = cluster.connect_object_store();
@@ -353,16 +356,20 @@ async fn marker_is_void_once_the_previous_release_has_served_the_branch() {
         let object = objects.get_object(&info.key).await.unwrap().unwrap();
         saved_objects.push((info.key, object.bytes));
     }
-    cluster.set_binary(get_earlier_binary_path());
+    let set_mode = async |mode| {
+        let arguments = ["tenant", "set", "shop", "--unlogged-tables", mode];
+        cluster.run_command(&arguments).await;
+    };
     cluster.start_node("compute-1").await;
+    set_mode("ephemeral").await;
     check_table(&main.wait_for_connection().await, "items", 0).await;
     cluster.kill_node("compute-1");
-    // As if that release had failed to delete them.
+    // As if that start had failed to delete them.
     for (key, bytes) in saved_objects {
         objects.put_object(&key, bytes).await.unwrap();
     }
-    cluster.set_binary(get_binary_path());
     cluster.start_node("compute-1").await;
+    set_mode("logged").await;
     check_table(&main.wait_for_connection().await, "items", 0).await;
 }
 

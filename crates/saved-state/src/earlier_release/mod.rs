@@ -7,24 +7,26 @@
 //! **Invariant:** no client is served in a marked term before the conversion has committed, and no
 //! object of the state is deleted before that.
 
-mod failover_targets;
 mod stops;
 mod uploads;
 
 pub use uploads::StagedUploads;
 
 use crate::{SavedState, SavedStore, store::format_state_key};
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use page_reader::PageReader;
 use rpc::compute::HasUnsavedState;
 use std::time::{Duration, Instant};
 use types::names::{CONVERSION_MARKER_STEM, format_compute_key, format_compute_prefix};
-use types::{BranchKey, LogSpec, Lsn, Term, boot::BootState};
+use types::{BranchKey, ClusterFormat, FormatVersion, LogSpec, Lsn, Term, boot::BootState};
 
 /// After this, the start fails, and the next connection repeats it.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+/// The format version rises within about 2 s of the last node's upgrade.
+const FORMAT_TIMEOUT: Duration = Duration::from_secs(5);
+const FORMAT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const UPLOAD_MARKER_SUFFIX: &str = "uploaded";
@@ -45,7 +47,7 @@ pub struct ConversionSource {
     pub store: SavedStore,
     pub client: rpc::Client,
     pub nodes: node::NodeDirectory,
-    pub format: types::ClusterFormat,
+    pub format: ClusterFormat,
     /// This compute host's.
     pub host_name: String,
 }
@@ -103,10 +105,10 @@ impl ConversionSource {
                     else {
                         return Ok(None);
                     };
-                    failover_targets::check_failover_targets(self).await?;
                     lsn
                 }
             };
+            wait_for_upgraded_cluster(&self.format).await?;
             let mut state = read_uploaded_state(self, branch, stop_lsn).await?;
             if marked_lsn.is_some() {
                 // The interrupted start may have changed everything else.
@@ -122,8 +124,7 @@ impl ConversionSource {
             .context("cannot load the rows of the unlogged tables")
     }
 
-    /// Follows the commit of the conversion in `term`. Until then, no controller moves the branch to a
-    /// host of an earlier release. After a failure, the next clean stop deletes the markers.
+    /// Follows the commit of the conversion in `term`. After a failure, the next clean stop deletes the markers.
     pub async fn delete_markers(&self, branch: BranchKey, term: Term) {
         let delete = async {
             let (prefix, last_suffix) = (format_compute_prefix(branch), format_marker_suffix(term));
@@ -141,6 +142,22 @@ impl ConversionSource {
             tracing::warn!(%branch, ?result, "cannot delete the markers of a conversion");
         }
     }
+}
+
+/// A compute host of format version 2 takes an interrupted conversion for a crash, and empties the
+/// tables. From version 3 on, no such host runs or can start.
+async fn wait_for_upgraded_cluster(format: &ClusterFormat) -> anyhow::Result<()> {
+    let deadline = Instant::now() + FORMAT_TIMEOUT;
+    while !format.supports(FormatVersion::V3) {
+        ensure!(
+            Instant::now() < deadline,
+            "upgrade every node first: a compute host of release c1fd502 could still start, and \
+             would empty the tables after a crash during their conversion. The rows are intact. \
+             `bunting node list` names the nodes to upgrade or remove"
+        );
+        tokio::time::sleep(FORMAT_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 async fn read_uploaded_state(
