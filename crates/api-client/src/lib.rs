@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use api::{ApiError, ErrorBody, ErrorCode, Preconditions};
+use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Certificate, Url};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -16,6 +17,8 @@ pub use reqwest::Method;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A controller that does not answer a health request in this time is passed over.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After the reply of a controller that is not ready, the others have this long to reply.
+const READY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a request is repeated after responses were lost.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -423,18 +426,25 @@ impl Service {
         }
     }
 
-    /// Returns the controller that answers first.
+    /// Returns the first controller that is ready, or else the first that answers.
     async fn choose_controller(&self) -> &Url {
         if self.urls.len() == 1 {
             return &self.urls[0];
         }
-        let probes = self
-            .urls
-            .iter()
-            .map(|url| Box::pin(async move { self.probe_controller(url).await.map(|()| url) }));
-        futures::future::select_ok(probes)
-            .await
-            .map_or(&self.urls[0], |(url, _)| url)
+        let mut probes = FuturesUnordered::from_iter(
+            (self.urls.iter()).map(async |url| (url, self.probe_controller(url).await)),
+        );
+        let (mut unready, mut deadline) = (None, tokio::time::Instant::now() + PROBE_TIMEOUT);
+        while let Ok(Some((url, result))) = tokio::time::timeout_at(deadline, probes.next()).await {
+            match result {
+                Ok(status) if status.is_success() => return url,
+                Ok(_) if unready.is_none() => {
+                    (unready, deadline) = (Some(url), tokio::time::Instant::now() + READY_TIMEOUT);
+                }
+                _ => {}
+            }
+        }
+        unready.unwrap_or(&self.urls[0])
     }
 
     /// Requests such as a verification have no time limit, so a paused controller is found by probes.
@@ -461,13 +471,14 @@ impl Service {
         }
     }
 
-    async fn probe_controller(&self, base: &Url) -> reqwest::Result<()> {
+    /// The status is a success only if the controller reaches a node of each role.
+    async fn probe_controller(&self, base: &Url) -> reqwest::Result<reqwest::StatusCode> {
         self.http
             .get(build_url(base, &["health"]))
             .timeout(PROBE_TIMEOUT)
             .send()
             .await
-            .map(drop)
+            .map(|response| response.status())
     }
 }
 

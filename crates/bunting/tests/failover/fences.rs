@@ -287,6 +287,17 @@ async fn controller_that_reaches_only_controllers_loses_its_jobs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn commands_avoid_a_controller_that_reaches_only_controllers() {
+    let cluster = configure_cluster("--controllers 2").start().await;
+    let targets = ["log-1", "log-2", "log-3", "page-1", "compute-1"];
+    // The command line probes this one first.
+    crate::partial_failures::cut_off_node(&cluster, "controller-1", &targets).await;
+    for index in 0..8 {
+        cluster.create_tenant(&format!("shop-{index}")).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_rotation_reaches_a_host_that_was_silent_during_its_job() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
