@@ -1,7 +1,11 @@
 //! The disk budget. As the journal fills it slows writers, then stops them; the log with the most
 //! unarchived WAL goes first, so that it cannot take the last space from the others.
 
-use crate::{index::FrameIndex, journal::SECTOR_BYTES};
+use crate::{
+    index::FrameIndex,
+    journal::SECTOR_BYTES,
+    recovery::{JOURNAL_DIRECTORY, RETIRED_DIRECTORY},
+};
 use std::{fs, io, path::Path, time::Duration};
 use types::Lsn;
 
@@ -25,14 +29,29 @@ const DEFAULT_BUDGET_PERCENT: u64 = 90;
 /// A log with fewer extents is admitted even when the indexes have used up their memory.
 const GUARANTEED_EXTENTS: usize = 256;
 
-pub fn compute_default_budget(data_directory: &Path) -> io::Result<u64> {
+fn get_available_bytes(data_directory: &Path) -> io::Result<u64> {
     let status = rustix::fs::statvfs(data_directory)?;
-    let entries = fs::read_dir(data_directory.join(crate::recovery::JOURNAL_DIRECTORY));
-    let sizes = entries
-        .into_iter()
-        .flatten()
-        .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
-    let usable_bytes = status.f_bavail * status.f_frsize + sizes.sum::<u64>();
+    Ok(status.f_bavail * status.f_frsize)
+}
+
+fn sum_file_sizes(directory: &Path) -> io::Result<u64> {
+    if !directory.try_exists()? {
+        return Ok(0);
+    }
+    let entries = fs::read_dir(directory)?;
+    entries.map(|entry| Ok(entry?.metadata()?.len())).sum()
+}
+
+/// Returns whether the retired journal fits into the share of the disk that the default budget leaves.
+pub fn has_space_for_retired(data_directory: &Path) -> io::Result<bool> {
+    let retired_bytes = sum_file_sizes(&data_directory.join(RETIRED_DIRECTORY))?;
+    let usable_bytes = get_available_bytes(data_directory)? + retired_bytes;
+    Ok(retired_bytes <= usable_bytes / 100 * (100 - DEFAULT_BUDGET_PERCENT))
+}
+
+pub fn compute_default_budget(data_directory: &Path) -> io::Result<u64> {
+    let usable_bytes = get_available_bytes(data_directory)?
+        + sum_file_sizes(&data_directory.join(JOURNAL_DIRECTORY))?;
     // A full disk must not refuse the start of a journal that has the largest segments.
     Ok((usable_bytes / 100 * DEFAULT_BUDGET_PERCENT).max(BUDGET_SEGMENTS_MIN * SEGMENT_BYTES_MAX))
 }

@@ -345,7 +345,7 @@ mod tests {
     #[test]
     fn four_hours_at_15000_appends_a_second_fit_into_the_default_share() {
         const SECOND_COUNT: u64 = 60;
-        let file = IndexFile::create(&std::env::temp_dir()).unwrap();
+        let file = IndexFile::new(&std::env::temp_dir());
         let mut index = FrameIndex::default();
         for number in 0..SECOND_COUNT * 15_000 {
             index.push_extent(build_extent(number, 1));
@@ -369,7 +369,7 @@ mod tests {
             let mut expected: Vec<_> = (0..LSN_MAX / 2).map(|number| build_extent(2 * number, 1)).collect();
             let mut index = FrameIndex::default();
             expected.iter().for_each(|&extent| index.insert_extent(extent));
-            let file = IndexFile::create(&std::env::temp_dir()).unwrap();
+            let file = IndexFile::new(&std::env::temp_dir());
             for (kind, start, length) in steps {
                 if start % 2 == 0 {
                     page_out_chunks(&mut index, &file);

@@ -1,12 +1,20 @@
 //! The chunks of frame indexes that do not fit into memory, in an unnamed file.
 //!
-//! The file is never synchronized: a start builds the indexes from the journal again.
+//! The file is never synchronized: a start builds the indexes from the journal again. It is created
+//! by the first write that succeeds, so that a node starts on a full disk.
 
 use crate::{index::Extent, journal::Location};
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
-use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{
+    fs::File,
+    io,
+    num::NonZeroU64,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
 use types::Lsn;
 
 pub const CHUNK_EXTENTS_MAX: usize = 512;
@@ -15,7 +23,8 @@ const SLOT_BYTES: u64 = (CHUNK_EXTENTS_MAX * ENCODED_EXTENT_BYTES) as u64;
 
 #[derive(Debug)]
 pub struct IndexFile {
-    file: File,
+    directory: PathBuf,
+    file: OnceLock<File>,
     slots: Mutex<Slots>,
 }
 
@@ -38,13 +47,24 @@ pub struct PagedChunk {
 }
 
 impl IndexFile {
-    pub fn create(directory: &Path) -> io::Result<Arc<Self>> {
-        let (file, slots) = (tempfile::tempfile_in(directory)?, Mutex::default());
-        Ok(Arc::new(Self { file, slots }))
+    pub fn new(directory: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            directory: directory.to_owned(),
+            file: OnceLock::new(),
+            slots: Mutex::default(),
+        })
+    }
+
+    fn get_file(&self) -> &File {
+        self.file.get().expect("a slot must imply the file")
     }
 
     /// `extents` must not be empty.
     pub fn write_chunk(self: &Arc<Self>, extents: &[Extent]) -> io::Result<PagedChunk> {
+        if self.file.get().is_none() {
+            let file = tempfile::tempfile_in(&self.directory)?;
+            self.file.get_or_init(|| file);
+        }
         let mut bytes = Vec::with_capacity(SLOT_BYTES as usize);
         for extent in extents {
             bytes.put_u64_le(extent.start_lsn.0);
@@ -67,7 +87,7 @@ impl IndexFile {
             offset,
             checksum: crc_fast::crc32_iscsi(&bytes),
         };
-        self.file.write_all_at(&bytes, offset).map(|()| chunk)
+        self.get_file().write_all_at(&bytes, offset).map(|()| chunk)
     }
 
     /// Frees the file's space if it holds no chunk, and returns its size. No chunk may be written meanwhile.
@@ -76,7 +96,7 @@ impl IndexFile {
         if slots.count > 0 && slots.free_offsets.len() as u64 == slots.count {
             *slots = Slots::default();
             drop(slots);
-            return self.file.set_len(0).map(|()| 0);
+            return self.get_file().set_len(0).map(|()| 0);
         }
         Ok(slots.count * SLOT_BYTES)
     }
@@ -86,7 +106,7 @@ impl PagedChunk {
     /// Panics if the disk fails, which ends the process.
     pub fn read_extents(&self) -> Vec<Extent> {
         let mut bytes = vec![0; self.extent_count * ENCODED_EXTENT_BYTES];
-        let result = self.file.file.read_exact_at(&mut bytes, self.offset);
+        let result = self.file.get_file().read_exact_at(&mut bytes, self.offset);
         assert!(
             result.is_ok() && crc_fast::crc32_iscsi(&bytes) == self.checksum,
             "the index file is damaged at offset {}: {result:?}",
@@ -109,7 +129,7 @@ impl PagedChunk {
     /// Starts a read by the kernel, so that [`Self::read_extents`] need not wait for the disk.
     pub fn prefetch_extents(&self) {
         let length = NonZeroU64::new(SLOT_BYTES);
-        let _ = fadvise(&self.file.file, self.offset, length, Advice::WillNeed);
+        let _ = fadvise(self.file.get_file(), self.offset, length, Advice::WillNeed);
     }
 }
 

@@ -110,6 +110,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let node = Node::start(Role::LogNode, options.node).await?;
     // Every buffer has a fixed share, so only freed memory needs to be returned.
     node::limit_resident_memory(options.memory_budget.as_u64(), |_| {})?;
+    recovery::remove_large_retired_journal(&node.data_directory)?;
     let settings = Settings {
         node_name: node.address.name.clone(),
         data_directory: node.data_directory.clone(),

@@ -3,7 +3,7 @@
 use crate::{
     Settings,
     appender::{Appender, SegmentUsage},
-    budget::{BUDGET_SEGMENTS_MIN, Budget, select_segment_sectors},
+    budget::{BUDGET_SEGMENTS_MIN, Budget, has_space_for_retired, select_segment_sectors},
     index::{Extent, FrameIndex},
     index_file::IndexFile,
     journal::{
@@ -20,7 +20,7 @@ use types::{BranchKey, DiskId, Incarnation, Lsn};
 
 pub const JOURNAL_DIRECTORY: &str = "journal";
 /// The last journal that lost its identity. Never read; kept for an operator to examine, until
-/// the next purge of a tenant.
+/// the next purge of a tenant, unless the next journal needs its space.
 pub const RETIRED_DIRECTORY: &str = "journal.retired";
 const TEMPORARY_DIRECTORY: &str = "journal.tmp";
 
@@ -46,6 +46,7 @@ pub fn open_disk(settings: &Settings) -> Result<Disk> {
             result => return result,
         }
     }
+    remove_large_retired_journal(&settings.data_directory)?;
     create_journal(&directory, settings)?;
     recover_journal(&directory, settings, Incarnation::FIRST)
 }
@@ -79,6 +80,16 @@ pub fn retire_journal(data_directory: &Path) -> io::Result<()> {
     remove_directory(&retired_directory)?;
     fs::rename(data_directory.join(JOURNAL_DIRECTORY), retired_directory)?;
     sync_directory(data_directory)
+}
+
+/// Must precede the computation of the default budget, and the creation of a journal.
+pub fn remove_large_retired_journal(data_directory: &Path) -> io::Result<()> {
+    require_journal_files(&data_directory.join(RETIRED_DIRECTORY))?;
+    if has_space_for_retired(data_directory)? {
+        return Ok(());
+    }
+    tracing::warn!("deleting {RETIRED_DIRECTORY}, because the journal needs its space");
+    remove_directory(&data_directory.join(RETIRED_DIRECTORY))
 }
 
 /// Succeeds if `directory` does not exist.
@@ -141,7 +152,7 @@ fn recover_journal(
         ))));
     }
     let segments = Segments::open(directory, segment_sectors, start_sector)?;
-    let index_file = IndexFile::create(&settings.data_directory)?;
+    let index_file = IndexFile::new(&settings.data_directory);
     let mut replay = Replay::new(segment_sectors);
     replay.index_file = Some(index_file.clone());
     let replay_batch = |first_sector, payload: &[u8]| replay.apply_batch(first_sector, payload);

@@ -134,6 +134,11 @@ pub fn connect_store(
         // With a damaged file, the node verifies the store as at its first start.
         Ok(bytes) => VerifiedStore::decode(&bytes),
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        // The disk reports a damaged block so. The verification replaces the file.
+        Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
+            tracing::warn!(%error, "{} is damaged", path.display());
+            None
+        }
         Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
     };
     let stored_version = stored.as_ref().map(|stored| stored.format_version);

@@ -18,6 +18,7 @@ mod late_commits;
 mod late_failovers;
 mod late_moves;
 mod late_writes;
+mod log_disks;
 mod log_rate;
 mod log_repair;
 mod lost_disks;

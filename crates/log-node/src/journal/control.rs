@@ -1,7 +1,7 @@
 //! The control file: the disk's identity and the journal's start.
 //!
 //! It holds two copies that are overwritten one after the other, so an update needs no free space,
-//! and neither a torn update nor one damaged copy loses it.
+//! and neither a torn update nor one damaged or unreadable copy loses it.
 
 use super::{Error, Result, sync_directory};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,18 @@ impl ControlFile {
         }
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         // The first copy is written first, so it is never the older one.
-        for copy in fs::read(&path)?.chunks(COPY_BYTES) {
+        let mut read_error = None;
+        for offset in [0, COPY_BYTES as u64] {
+            let mut copy = [0; COPY_BYTES];
+            match file.read_exact_at(&mut copy, offset) {
+                // The missing part of a short file counts as damage.
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+                    tracing::warn!(%error, offset, "cannot read a copy in the control file");
+                    read_error = Some(error);
+                    continue;
+                }
+                _ => {}
+            }
             let encoded = copy
                 .split_first_chunk()
                 .and_then(|(length, rest)| rest.get(..u16::from_le_bytes(*length).into()));
@@ -89,8 +100,10 @@ impl ControlFile {
                 Err(error) => return Err(io::Error::other(error).into()),
             }
         }
-        Err(Error::Damaged(
-            "both copies in the control file are invalid".into(),
+        // An unreadable copy may be intact.
+        Err(read_error.map_or_else(
+            || Error::Damaged("both copies in the control file are invalid".into()),
+            Error::Io,
         ))
     }
 
