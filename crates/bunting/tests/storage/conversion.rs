@@ -349,8 +349,10 @@ async fn marker_is_void_once_a_later_term_has_served_the_branch() {
     cluster.upgrade_all_nodes().await;
     block_page_objects(&cluster).await;
     interrupt_conversion(&cluster, &main, Duration::from_secs(2)).await;
-    cluster.clear_faults().await;
+    // It would repeat the client's start.
+    cluster.kill_node("proxy-1");
     let objects = cluster.connect_object_store();
+    cluster.clear_faults().await;
     let mut saved_objects = Vec::new();
     for info in objects.list_objects("compute/").await.unwrap() {
         let object = objects.get_object(&info.key).await.unwrap().unwrap();
@@ -362,6 +364,7 @@ async fn marker_is_void_once_a_later_term_has_served_the_branch() {
     };
     cluster.start_node("compute-1").await;
     set_mode("ephemeral").await;
+    cluster.start_node("proxy-1").await;
     check_table(&main.wait_for_connection().await, "items", 0).await;
     cluster.kill_node("compute-1");
     // As if that start had failed to delete them.

@@ -79,9 +79,16 @@ impl Controller {
                     .restored_instant
                     .is_some_and(|it| other.restored_instant == Some(it))
         });
+        // A copy as of a later time may precede a commit that was in progress at both times. That
+        // copy has every commit that was acknowledged by its time, and this one must be its prefix.
+        let later_cuts = published.branches.values().filter_map(|other| {
+            let (own, others) = copy.restored_instant.zip(other.restored_instant)?;
+            (others.0 == own.0 && others.1 > own.1).then_some(other.start.lsn)
+        });
+        let lsn_max = later_cuts.min().unwrap_or(Lsn::MAX);
+        let is_in_range = (required_lsn.min(lsn_max)..=lsn_max).contains(&copy.start.lsn);
         require!(
-            repeated.map_or(copy.start.lsn >= required_lsn, |other| other.start
-                == copy.start)
+            repeated.map_or(is_in_range, |other| other.start == copy.start)
                 && copy.start.max_commit_time <= time,
             "wrong cut: a copy of {} as of {time} needs {required_lsn}, and starts at {:?}",
             source.id,
