@@ -21,4 +21,7 @@ compare-and-swap. Every search for that time or an earlier one, cleanup's too, e
 **Cost.** The first session at a new instant writes the catalog, and archives the log if the instant is recent. Its compute starts meanwhile. A session at the present waits 50 ms,
 so that ordinary commits in progress do not each leave an entry. Like the start of that compute, the write precedes the check of the password. A restore makes no further request.
 
+**The simulation** required every commit that was stamped by T and acknowledged before the *request*, unless the same T was restored before. Seed 110237 then failed: a copy as of a later time had already left such a commit out.
+The promise is about commits acknowledged by T. The check accepts that case, and also requires each copy to be a prefix of the copies as of later times, which 0.2.0 does not ensure.
+
 **Tests.** `sessions_and_restores_of_an_instant_agree_about_a_late_commit`, which fails on 0.2.0 with 2 rows against 1, and `restores::` in the catalog's tests.

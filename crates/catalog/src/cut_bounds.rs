@@ -24,6 +24,8 @@ pub struct FoundCut {
     pub cut: CutBound,
     /// The result of [`BranchRecord::find_cut_bound`] that the search has used.
     pub used_bound: Option<Lsn>,
+    /// The last bound in the record that the search has used.
+    pub used_last_bound: Option<CutBound>,
     /// The end of the search.
     pub searched_lsn: Lsn,
     /// A bound whose instants have the same cuts without it, because no commit came late.
@@ -47,9 +49,15 @@ impl TenantRecord {
     /// Refuses as outdated if another request has meanwhile decided the instant, perhaps differently.
     pub fn check_cut(&self, found: &FoundCut) -> Result<(), Refusal> {
         let FoundCut { cut, .. } = *found;
-        let bound = self.get_branch(found.branch)?.find_cut_bound(cut.time);
-        let has_same_cut = |lsn| lsn >= cut.lsn && (cut.is_final || lsn <= found.searched_lsn);
-        if bound == found.used_bound || bound.is_none_or(has_same_cut) {
+        let branch = self.get_branch(found.branch)?;
+        let is_valid = match branch.find_cut_bound(cut.time) {
+            Some(lsn) if Some(lsn) == found.used_bound => true,
+            Some(lsn) => lsn >= cut.lsn && (cut.is_final || lsn <= found.searched_lsn),
+            // An earlier instant that was decided meanwhile may have a commit that this search missed.
+            None => (branch.cut_bounds.last())
+                .is_none_or(|last| last.lsn <= cut.lsn || Some(*last) == found.used_last_bound),
+        };
+        if is_valid {
             Ok(())
         } else {
             Err(Refusal::Outdated)

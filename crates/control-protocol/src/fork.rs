@@ -91,6 +91,7 @@ impl SearchRange<'_> {
                 is_final: self.is_complete,
             },
             used_bound: self.branch.find_cut_bound(time),
+            used_last_bound: self.branch.cut_bounds.last().copied(),
             searched_lsn: self.through_lsn,
             redundant_bound: None,
         }
@@ -156,6 +157,14 @@ pub struct InstantCut {
     pub point: LogPoint,
     found: FoundCut,
     head: Option<Head>,
+}
+
+impl InstantCut {
+    /// Differs between branches that have diverged below the cut. URLs hold it, so it must not change.
+    pub fn compute_hash(&self) -> u32 {
+        let time = self.point.max_commit_time.0.to_string();
+        crate::placement::compute_hash(self.point.lsn.0, &time) as u32
+    }
 }
 
 /// Returns the cut at which a restore of `source` to `time` would start, and the branch whose own log

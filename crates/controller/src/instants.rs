@@ -26,7 +26,7 @@ pub async fn resolve_instant(
     let clock = controller.start_request_clock().await;
     let grant = controller.grant_instant(&request, clock, Authority::Tenant);
     match grant.await {
-        Ok((_, instant)) => Ok(instant),
+        Ok((_, instant, _)) => Ok(instant),
         Err(error)
             if matches!(
                 error.0.code,
@@ -69,23 +69,25 @@ pub async fn renew_instant(
 
 impl Controller {
     /// The spec has the password of a record that was read after the call. Its compute starts during that read.
+    /// Also returns the hash of the cut.
     pub async fn grant_instant(
         &self,
         request: &ResolveInstant,
         clock: RequestClock,
         authority: Authority,
-    ) -> Result<(Arc<TenantRecord>, InstantSpec)> {
+    ) -> Result<(Arc<TenantRecord>, InstantSpec, u32)> {
         require_format(self, FormatVersion::V3, "a session at a past instant")?;
         if request.time <= clock.received_at {
             self.wait_for_host_clocks(request.time).await;
             tokio::time::sleep((request.time + COMMIT_DELAY).duration_since(clock.received_at))
                 .await;
         }
-        // A record that has decided the instant needs no write, so the second attempt is the last.
+        // Each repetition follows another request's write that has decided this instant or an earlier one.
         loop {
             let (tenant, instant, cut) = self.prepare_instant(request, clock, authority).await?;
+            let cut_hash = cut.compute_hash();
             if fork::record_instant(self, &tenant, cut).await? {
-                return Ok((tenant, instant));
+                return Ok((tenant, instant, cut_hash));
             }
         }
     }
@@ -134,6 +136,13 @@ impl Controller {
         let allowed = &tenant.settings.allowed_addresses;
         allowed.check_address(request.client_address)?;
         let (segment, cut) = fork::find_instant(self, tenant, branch, request.time, clock).await?;
+        if request.cut_hash.is_some_and(|it| it != cut.compute_hash()) {
+            return Err(Error::new_invalid_value(format!(
+                "branch {:?} was replaced, and has other contents at {} than this URL had. Run \
+                 `bunting branch url --at` for the branch that you want",
+                branch.name, request.time
+            )));
+        }
         let mut spec = tenant.build_compute_spec(segment);
         spec.owner_password = tenant.derive_password(branch);
         spec.postgres_version = tenant.get_postgres_version_at(segment, cut.point.lsn);

@@ -16,6 +16,10 @@ pub struct ResolveInstant {
     pub tenant_name: String,
     pub branch_name: String,
     pub time: Timestamp,
+    /// From a URL: the hash of the cut that `time` had when the URL was issued. The name may since
+    /// have passed to a branch with another history. Needs format version 4.
+    #[serde(default)]
+    pub cut_hash: Option<u32>,
     /// Present if the request is for a client, whom the tenant's allowed addresses may refuse.
     #[serde(default)]
     pub client_address: Option<std::net::IpAddr>,

@@ -22,16 +22,24 @@ pub const POOLED_SUFFIX: &str = "pooled";
 /// Follows it in the URL of the read replicas.
 pub const REPLICA_SUFFIX: &str = "replica";
 
-/// Returns `main~20270106T130509_120000Z`, which needs no escaping in a URL and has no dot.
-pub fn format_instant_name(branch: &str, time: crate::Timestamp) -> String {
+/// Returns `main~20270106T130509_120000Z~0123abcd`, which needs no escaping in a URL and has no dot.
+pub fn format_instant_name(branch: &str, time: crate::Timestamp, cut_hash: Option<u32>) -> String {
     let time = time.to_string().replace(['-', ':'], "").replace('.', "_");
-    format!("{branch}{INSTANT_SEPARATOR}{time}")
+    let suffix = cut_hash.map(|hash| format!("{INSTANT_SEPARATOR}{hash:08x}"));
+    format!(
+        "{branch}{INSTANT_SEPARATOR}{time}{}",
+        suffix.unwrap_or_default()
+    )
 }
 
-/// Parses what follows [`INSTANT_SEPARATOR`].
-pub fn parse_instant_suffix(text: &str) -> Option<crate::Timestamp> {
-    let time: jiff::Timestamp = text.replace('_', ".").parse().ok()?;
-    Some(crate::Timestamp(time.as_microsecond()))
+/// Parses what follows the first [`INSTANT_SEPARATOR`]: a time, and perhaps the hash of its cut.
+pub fn parse_instant_suffix(text: &str) -> Option<(crate::Timestamp, Option<u32>)> {
+    let (time, cut_hash) = match text.split_once(INSTANT_SEPARATOR) {
+        Some((time, hash)) => (time, Some(u32::from_str_radix(hash, 16).ok()?)),
+        None => (text, None),
+    };
+    let time: jiff::Timestamp = time.replace('_', ".").parse().ok()?;
+    Some((crate::Timestamp(time.as_microsecond()), cut_hash))
 }
 
 /// Ends the `options` of a service session, followed by a database's OID. The session is exempt from

@@ -119,6 +119,26 @@ async fn a_session_holds_what_a_restore_holds_and_admits_only_the_current_owner(
 }
 
 #[tokio::test]
+async fn a_url_opens_the_same_rows_after_a_promotion_or_is_refused() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_sql(&main, "CREATE TABLE orders (note text)").await;
+    let shared_time = insert_row(&main).await;
+    let abandoned_time = insert_row(&main).await;
+    let shared_url = get_url(&cluster, "main", shared_time).await;
+    let abandoned_url = get_url(&cluster, "main", abandoned_time).await;
+    let copy = cluster.restore_branch(&main, shared_time).await;
+    let promote = ["branch", "promote", "shop", &copy.name, "--replace", "main"];
+    cluster.run_command(&promote).await;
+
+    expect_refusal(&abandoned_url, "was replaced").await;
+    for url in [shared_url, get_url(&cluster, "main", abandoned_time).await] {
+        let session = connect_client(&url).await;
+        assert_eq!(query_i64(&session, "SELECT count(*) FROM orders").await, 1);
+    }
+}
+
+#[tokio::test]
 async fn sessions_are_bounded_and_end_when_their_instant_leaves_the_window() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;

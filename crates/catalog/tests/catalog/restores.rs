@@ -45,6 +45,7 @@ fn build_cut(time: i64, lsn: u64, is_final: bool) -> FoundCut {
             is_final,
         },
         used_bound: None,
+        used_last_bound: None,
         searched_lsn: lsn,
         redundant_bound: None,
     }
@@ -65,6 +66,7 @@ fn recorded_cut_bounds_its_instant_and_earlier_ones() {
         (build_cut(40, 3200, true), false),
         (build_cut(55, 3200, true), true),
         (build_cut(55, 3200, false), false),
+        (build_cut(61, 3200, false), false),
     ] {
         let mut changed = tenant.clone();
         assert_eq!(changed.record_cut(&cut).is_ok(), is_accepted, "{cut:?}");

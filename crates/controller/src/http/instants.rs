@@ -10,7 +10,7 @@ use crate::branches::describe_branch;
 use api::time::parse_time;
 use axum::{Extension, Json};
 use rpc::instants::ResolveInstant;
-use types::names::format_instant_name;
+use types::{FormatVersion, names::format_instant_name};
 use utoipa_axum::routes;
 
 pub fn build_routes() -> Routes {
@@ -29,17 +29,19 @@ async fn get_instant(
     let clock = controller.start_clock_for(&[&parameters.at]).await?;
     let request = ResolveInstant {
         client_address: None,
+        cut_hash: None,
         tenant_name: path.tenant,
         branch_name: path.branch,
         time: parse_time(&parameters.at, clock.received_at)?,
     };
     let (name, authority) = (&request.branch_name, caller.get_authority());
-    let (tenant, instant) = controller.grant_instant(&request, clock, authority).await?;
+    let (tenant, instant, cut_hash) = controller.grant_instant(&request, clock, authority).await?;
     let record = tenant.find_live_branch(name)?;
     let mut branch = describe_branch(&controller, &tenant, record, authority)?;
+    let cut_hash = (controller.node.format.supports(FormatVersion::V4)).then_some(cut_hash);
     // The user name ends at the colon before the password.
     let [live_end, instant_end] =
-        [name, &format_instant_name(name, request.time)].map(|name| format!(".{name}:"));
+        [name, &format_instant_name(name, request.time, cut_hash)].map(|name| format!(".{name}:"));
     branch.pooled_url.clear();
     branch.replica_url.clear();
     branch.url = branch.url.replacen(&live_end, &instant_end, 1);

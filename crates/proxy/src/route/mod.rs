@@ -31,6 +31,8 @@ pub struct Route {
     pub branch: String,
     /// The instant of a read-only session.
     pub time: Option<Timestamp>,
+    /// See `rpc::instants::ResolveInstant::cut_hash`.
+    pub cut_hash: Option<u32>,
     pub is_pooled: bool,
     pub is_replica: bool,
 }
@@ -41,6 +43,7 @@ impl Route {
             tenant,
             branch,
             time: None,
+            cut_hash: None,
             is_pooled: false,
             is_replica: false,
         }
@@ -59,13 +62,15 @@ impl Route {
         };
         let is_pooled = suffix.is_some_and(|it| it.eq_ignore_ascii_case(POOLED_SUFFIX));
         let is_replica = suffix.is_some_and(|it| it.eq_ignore_ascii_case(REPLICA_SUFFIX));
+        let instant = suffix
+            .filter(|_| !is_pooled && !is_replica)
+            .map(parse_time)
+            .transpose()?;
         Ok(Self {
             is_pooled,
             is_replica,
-            time: suffix
-                .filter(|_| !is_pooled && !is_replica)
-                .map(parse_time)
-                .transpose()?,
+            time: instant.map(|(time, _)| time),
+            cut_hash: instant.and_then(|(_, hash)| hash),
             tenant: node::parse_name(tenant).map_err(Refusal::new_rejection)?,
             branch: node::parse_name(branch).map_err(Refusal::new_rejection)?,
         })
@@ -265,13 +270,13 @@ mod tests {
     #[test]
     fn finds_the_instant_also_beside_a_host_name() {
         let time = Timestamp(1_799_240_709_120_000);
-        let name = types::names::format_instant_name("main", time);
+        let name = types::names::format_instant_name("main", time, Some(0xab));
         let packet = build_packet(format!("user\0owner.acme.{name}\0").as_bytes());
         let live_route = Route::new("acme".into(), "main".into());
         for host_route in [None, Some(live_route.clone())] {
             let (route, _) = extract_route(&packet, host_route).unwrap();
             assert!(route.has_same_branch(&live_route));
-            assert_eq!(route.time, Some(time));
+            assert_eq!((route.time, route.cut_hash), (Some(time), Some(0xab)));
         }
     }
 

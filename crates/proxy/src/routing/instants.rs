@@ -25,6 +25,7 @@ impl Router {
             tenant_name: route.tenant.clone(),
             branch_name: route.branch.clone(),
             time,
+            cut_hash: route.cut_hash,
             client_address: Some(peer),
         };
         let deadline = Instant::now() + REPEATED_ERROR_TIMEOUT;
