@@ -71,6 +71,15 @@ impl TenantRecord {
         Ok(())
     }
 
+    /// Returns whether an upgrade of branch `id` may still be writing its copy.
+    pub fn has_upgrade_copy(&self, id: BranchId) -> bool {
+        self.iter_branches().any(|copy| {
+            copy.parent == Some(id)
+                && copy.upgrade.is_some_and(|upgrade| !upgrade.is_complete())
+                && matches!(copy.state, BranchState::Deleted { .. })
+        })
+    }
+
     /// Starts the purge of the copy `id`, unless its upgrade has completed.
     pub fn discard_upgrade_copy(&mut self, id: BranchId, now: Timestamp) {
         if let Ok(copy) = self.get_branch_mut(id)

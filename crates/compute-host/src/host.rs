@@ -8,7 +8,7 @@ use crate::{
     memory_scores::LargestTenant,
     options::ComputeOptions,
     passed_sessions::PassedSessions,
-    postgres::{Accounts, Command, DataDirectory, Installation, Launcher},
+    postgres::{Accounts, Command, DataDirectory, Installation, Launcher, reset_directory},
     shared_buffers::BufferBudget,
     sharing::{Sample, UsageTable},
     snapshot::Snapshots,
@@ -28,10 +28,9 @@ use rpc::{
 use rustix::fs::{MemfdFlags, SealFlags};
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
     time::Instant,
 };
@@ -350,16 +349,6 @@ impl Drop for Handover<'_> {
 }
 
 /// No server outlives its host, so whatever an earlier process left here is garbage.
-fn reset_directory(path: &Path) -> io::Result<()> {
-    if path.try_exists()? {
-        fs::remove_dir_all(path)?;
-    }
-    fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
-}
-
 /// The seals keep one compute from changing the code that the others run.
 fn create_shim_file(version: MajorVersion) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;

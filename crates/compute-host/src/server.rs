@@ -209,6 +209,10 @@ impl Server {
                 .finish_conversion(status.key, status.term)
                 .await;
         }
+        if spec.branch.upgrade.is_some() {
+            let repair = crate::upgrade::repair_upgrade(directory).await;
+            repair.map_err(|error| unavailable(error.into()))?;
+        }
         Ok(())
     }
 

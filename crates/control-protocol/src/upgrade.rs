@@ -84,7 +84,11 @@ pub async fn upgrade_branch(
     if current.is_applied(request.operation) {
         return Ok(current);
     }
-    let is_certain = current.get_branch(id).is_ok_and(|it| !it.is_closed());
+    // Another request, whose client was interrupted, may have replaced the branch or be rehearsing.
+    let is_certain = current
+        .get_branch(id)
+        .is_ok_and(|it| it.name == name && !it.is_closed())
+        && !current.has_upgrade_copy(id);
     let outcome = if is_certain {
         format!("branch {name:?} stays on PostgreSQL {current_version}")
     } else {

@@ -1,8 +1,9 @@
 //! `bunting branch`, `bunting restore` and `bunting compute`.
 
+use anyhow::Context;
 use reqwest::Method;
 
-use super::{Group, Service};
+use super::{Group, Service, import::signals::Signals};
 use crate::output::{Output, format_fields, format_table};
 
 #[derive(clap::Args)]
@@ -346,10 +347,15 @@ pub async fn run_branch_command(
             let body = api::UpgradeBranch {
                 postgres_version: postgres_version.into(),
             };
+            let signals = Signals::install_handlers()?;
             eprintln!(
                 "Rehearsing on a copy. Sessions then end, and new ones wait for the upgrade."
             );
-            let upgrade: api::Upgrade = service.call_endpoint(Method::POST, &path, &body).await?;
+            let request = async { Ok(service.call_endpoint(Method::POST, &path, &body).await) };
+            let reply = signals.run_cancellable(request).await;
+            let upgrade: api::Upgrade = reply.context(
+                "the upgrade continues in the service, and will end the branch's sessions; `bunting branch show` has its version",
+            )??;
             output.print_result(&upgrade, || {
                 format!(
                     "{} now runs PostgreSQL {postgres_version}, at the same URL. Its state before the upgrade is the branch {}.",

@@ -27,7 +27,7 @@ const READ_DIGEST: &str = "SELECT ((SELECT md5(string_agg(items::text, '' ORDER 
     (SELECT count(*) FROM shop.items WHERE tags @> '{3}'), (SELECT count(*) FROM shop.items WHERE location <@ box '(0,0),(50,50)'))";
 const INSERT_ITEM: &str = "INSERT INTO shop.items (body) VALUES ('new') RETURNING id";
 
-async fn start_with_items(builder: Builder) -> (TestCluster, Branch) {
+pub async fn start_with_items(builder: Builder) -> (TestCluster, Branch) {
     let cluster = builder.with_postgres_versions(&MajorVersion::ALL);
     let cluster = cluster.start().await;
     let creation = ["tenant", "create", "shop", "--postgres-version=15"];
@@ -36,7 +36,7 @@ async fn start_with_items(builder: Builder) -> (TestCluster, Branch) {
     (cluster, main)
 }
 
-const UPGRADE: [&str; 5] = ["branch", "upgrade", "shop", "main", "--postgres-version=18"];
+pub const UPGRADE: [&str; 5] = ["branch", "upgrade", "shop", "main", "--postgres-version=18"];
 
 async fn expect_state(branch: &Branch, version: i64, digest: &str) {
     let client = branch.wait_for_connection().await;

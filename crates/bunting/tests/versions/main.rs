@@ -10,6 +10,7 @@ mod placement;
 mod procedures;
 mod roles;
 mod upgrade;
+mod upgraded_catalog;
 mod verifiers;
 
 use test_cluster::{Branch, Client, MajorVersion, TestCluster, query_rows};

@@ -208,7 +208,7 @@ pub async fn connect_to_fallback_database(
     connect_as_admin(socket_directory, FALLBACK_DATABASE).await
 }
 
-pub(super) async fn connect_as_admin(
+pub async fn connect_as_admin(
     socket_directory: &Path,
     database: &str,
 ) -> Result<Client, tokio_postgres::Error> {

@@ -114,6 +114,14 @@ fn remove_directory(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Leaves `path` empty. The children of a stopped host's `pg_upgrade` can still write there.
+pub fn reset_directory(path: &Path) -> io::Result<()> {
+    if path.try_exists()? {
+        remove_directory(path)?;
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
 fn create_private_directory(path: &Path, owner_id: Option<u32>) -> io::Result<()> {
     DirBuilder::new().mode(0o700).create(path)?;
     chown(path, owner_id, owner_id)
@@ -124,11 +132,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn directory_is_removed_although_files_are_still_added() {
+    fn directory_is_reset_although_files_are_still_added() {
         let parent = tempfile::tempdir().unwrap();
-        let account = crate::postgres::Accounts::Inherited.get_named_account();
-        let directory = DataDirectory::create(parent.path(), "test", account).unwrap();
-        let path = directory.get_path().to_owned();
+        let path = parent.path().join("upgrade");
+        std::fs::create_dir(&path).unwrap();
+        add_files_during(&path, || reset_directory(parent.path()).unwrap());
+    }
+
+    /// Checks that `remove` removes `path`.
+    fn add_files_during(path: &Path, remove: impl FnOnce()) {
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 (0..5000).try_for_each(|index| std::fs::write(path.join(index.to_string()), ""))
@@ -136,8 +148,17 @@ mod tests {
             while !path.join("2000").exists() {
                 std::thread::yield_now();
             }
-            drop(directory);
+            remove();
         });
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn directory_is_removed_although_files_are_still_added() {
+        let parent = tempfile::tempdir().unwrap();
+        let account = crate::postgres::Accounts::Inherited.get_named_account();
+        let directory = DataDirectory::create(parent.path(), "test", account).unwrap();
+        let path = directory.get_path().to_owned();
+        add_files_during(&path, || drop(directory));
     }
 }

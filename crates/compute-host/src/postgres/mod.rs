@@ -18,12 +18,12 @@ mod usage;
 pub use account::{Account, Accounts};
 pub use admin::{
     FALLBACK_DATABASE, SESSION_OPTIONS, TransactionMonitor, check_owner_authentication,
-    connect_to_fallback_database, convert_unlogged_relations, format_setting_grants,
-    grant_replication, run_first_session, set_up_service_role,
+    connect_as_admin, connect_to_fallback_database, convert_unlogged_relations,
+    format_setting_grants, grant_replication, run_first_session, set_up_service_role,
 };
 pub use configuration::{Configuration, Setting};
 pub use control_group::ControlGroups;
-pub use directory::{DataDirectory, format_short_path};
+pub use directory::{DataDirectory, format_short_path, reset_directory};
 pub use extensions::parse_extension_name;
 pub use installation::{Build, Installation};
 pub use process::{Command, Launcher, Process};

@@ -9,4 +9,16 @@ COPY (
     SELECT pg_collation_actual_version(oid) FROM pg_collation WHERE collname = 'sv-x-icu' AND collnamespace = 'pg_catalog'::regnamespace AND (
         EXISTS (SELECT FROM pg_database WHERE datname = current_database() AND datlocprovider = 'i')
         OR EXISTS (SELECT FROM pg_depend JOIN pg_collation c ON (refclassid, refobjid) = (c.tableoid, c.oid) WHERE collprovider = 'i'))
-) TO '{directory}/icu-{index}'
+) TO '{directory}/icu-{index}';
+DO $$
+DECLARE
+    definitions text := (
+        SELECT string_agg(DISTINCT replace(pg_get_indexdef(coalesce(pg_partition_root(index_id), index_id)), chr(10), ' '), '; ')
+        FROM ({changed_indexes}) changed JOIN pg_index ON indexrelid = index_id WHERE indisvalid);
+BEGIN
+    IF definitions IS NOT NULL THEN
+        RAISE 'these indexes of database % depend on text search, unaccent or the letter case of ICU, whose results differ on the new version, so they would miss rows. Drop them, repeat the upgrade, and create them again: %',
+            quote_ident(current_database()), definitions;
+    END IF;
+END $$;
+COPY (SELECT json_object_agg(extname, extowner) FROM pg_extension) TO '{directory}/extensions-{index}'

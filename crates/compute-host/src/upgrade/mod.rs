@@ -7,6 +7,9 @@ mod log;
 mod new_directory;
 mod old_directory;
 mod programs;
+mod repair;
+
+pub use repair::repair_upgrade;
 
 use crate::{host::Host, postgres::DataDirectory};
 use anyhow::{Context, ensure};
@@ -56,9 +59,11 @@ async fn run_upgrade(host: &Host, request: &WriteUpgrade) -> anyhow::Result<Lsn>
         old_directory::write_directory(&directory, &pages, &state, lsn).await?;
         programs.prepare_old_server().await
     };
-    tokio::try_join!(prepare_old_directory, programs.initialize_new_server())?;
+    let (databases, ()) =
+        tokio::try_join!(prepare_old_directory, programs.initialize_new_server())?;
     let preparation_time = start_time.elapsed();
     programs.run_upgrade().await?;
+    programs.complete_databases(&databases).await?;
     let upgrade_time = start_time.elapsed();
     let new = block_in_place(|| NewDirectory::inspect_files(directory.get_path()))?;
     let end_lsn = log::write_log(host, request, &state, &new).await?;

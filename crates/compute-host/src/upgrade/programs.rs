@@ -1,21 +1,25 @@
 //! Runs `initdb`, `pg_upgrade`, and the statements before and after it.
 
-use super::{NEW_DIRECTORY, OLD_DIRECTORY};
+use super::{
+    NEW_DIRECTORY, OLD_DIRECTORY,
+    repair::{CHANGED_INDEXES, format_extension_update, format_progress_update},
+};
 use crate::{
     host::Host,
     postgres::{ADMIN_ROLE, Command, DataDirectory, FALLBACK_DATABASE, SESSION_OPTIONS},
     server::limit_resources,
     template::{add_initdb_arguments, format_role_statements, run_program},
 };
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use base64::prelude::*;
 use rpc::{ErrorKind, compute::WriteUpgrade};
 use std::{
-    ffi::OsStr,
+    collections::BTreeSet,
+    ffi::{OsStr, OsString},
     fs,
     io::{self, PipeReader, PipeWriter, Seek, Write},
     os::fd::AsFd,
-    os::unix::ffi::OsStrExt,
+    os::unix::ffi::OsStringExt,
 };
 use types::MajorVersion;
 use types::names::{SERVICE_ROLE, UPGRADE_PIPE_VARIABLE};
@@ -74,11 +78,13 @@ impl<'a> Programs<'a> {
         })
     }
 
-    pub async fn prepare_old_server(&self) -> anyhow::Result<()> {
+    /// Returns the names of the databases.
+    pub async fn prepare_old_server(&self) -> anyhow::Result<Vec<OsString>> {
         self.write_configuration(OLD_DIRECTORY, LIBRARY_PATHS[0])?;
         let alias = &self.service_alias;
         let script = format!(
             "UPDATE pg_authid SET rolname = '{alias}' WHERE rolname = '{SERVICE_ROLE}';
+             COPY (SELECT jsonb_agg(m) FROM pg_auth_members m) TO '{DIRECTORY_PATH}/memberships';
              COPY (SELECT translate(encode(textsend(datname), 'base64'), chr(10), '') FROM pg_database WHERE datallowconn AND datconnlimit <> -2) TO '{}'",
             format_path(DATABASE_LIST)
         );
@@ -86,14 +92,78 @@ impl<'a> Programs<'a> {
         self.run_script(version, OLD_DIRECTORY, FALLBACK_DATABASE.as_ref(), &script)
             .await?;
         let list = fs::read_to_string(self.directory.get_path().join(DATABASE_LIST))?;
-        for (index, line) in list.lines().enumerate() {
+        let names = list
+            .lines()
+            .map(|it| BASE64_STANDARD.decode(it).map(OsString::from_vec));
+        let names = names.collect::<Result<Vec<_>, _>>()?;
+        for (index, name) in names.iter().enumerate() {
             let script = include_str!("database.sql")
                 .replace("{directory}", DIRECTORY_PATH)
-                .replace("{index}", &index.to_string());
-            let name = BASE64_STANDARD.decode(line)?;
-            self.run_script(version, OLD_DIRECTORY, OsStr::from_bytes(&name), &script)
+                .replace("{index}", &index.to_string())
+                .replace("{changed_indexes}", CHANGED_INDEXES);
+            let script = format!(
+                "{script}; {}",
+                self.format_access_export(OLD_DIRECTORY, index)
+            );
+            self.run_script(version, OLD_DIRECTORY, name, &script)
                 .await?;
         }
+        Ok(names)
+    }
+
+    fn format_access_export(&self, location: &str, index: usize) -> String {
+        let query = include_str!("access.sql").replace("{service_alias}", &self.service_alias);
+        format!(
+            "SET client_encoding = SQL_ASCII; COPY ({query}) TO '{DIRECTORY_PATH}/access-{location}-{index}'"
+        )
+    }
+
+    fn read_access(&self, location: &str, database_count: usize) -> io::Result<BTreeSet<String>> {
+        let mut lines = BTreeSet::new();
+        for index in 0..database_count {
+            let text = fs::read(
+                self.directory
+                    .get_path()
+                    .join(format!("access-{location}-{index}")),
+            )?;
+            let text = String::from_utf8_lossy(&text).replace(&self.service_alias, SERVICE_ROLE);
+            lines.extend(text.lines().map(str::to_owned));
+        }
+        Ok(lines)
+    }
+
+    /// Restores the owners of extensions, and fails if any owner, privilege or membership differs from the old server's.
+    pub async fn complete_databases(&self, names: &[OsString]) -> anyhow::Result<()> {
+        for (index, name) in names.iter().enumerate() {
+            let owners = format_extension_update(&format!(
+                "(pg_read_file('{DIRECTORY_PATH}/extensions-{index}')::json ->> extname::text)::oid"
+            ));
+            let script = format!(
+                "{owners}; {}",
+                self.format_access_export(NEW_DIRECTORY, index)
+            );
+            self.run_script(self.versions[1], NEW_DIRECTORY, name, &script)
+                .await?;
+        }
+        let old = self.read_access(OLD_DIRECTORY, names.len())?;
+        let new = self.read_access(NEW_DIRECTORY, names.len())?;
+        let differences = old.symmetric_difference(&new).map(|line| {
+            let side = if old.contains(line) {
+                "before"
+            } else {
+                "after"
+            };
+            format!("{side}: {line}")
+        });
+        let differences = Vec::from_iter(differences.take(REPORT_LINE_COUNT_MAX));
+        ensure!(
+            differences.is_empty(),
+            ErrorKind::InvalidRequest.with_message(format!(
+                "pg_upgrade would change these owners, privileges or memberships; \
+                 revoke or drop them, and create them again after the upgrade:\n{}",
+                differences.join("\n")
+            ))
+        );
         Ok(())
     }
 
@@ -124,7 +194,14 @@ impl<'a> Programs<'a> {
             let message = format!("pg_upgrade has failed:\n{report}");
             return Err(ErrorKind::InvalidRequest.with_message(message).into());
         }
-        let script = include_str!("completion.sql")
+        let scripts = [
+            include_str!("completion.sql"),
+            include_str!("memberships.sql"),
+            include_str!("grantors.sql"),
+            &format_progress_update("'{}'"),
+        ];
+        let script = scripts
+            .join("; ")
             .replace("{directory}", DIRECTORY_PATH)
             .replace("{service_alias}", &self.service_alias)
             .replace("{service_role}", SERVICE_ROLE)

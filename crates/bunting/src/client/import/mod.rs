@@ -25,7 +25,7 @@ mod sequences;
 mod service_file;
 mod session;
 mod settings;
-mod signals;
+pub mod signals;
 mod snapshot;
 mod source;
 mod system_objects;

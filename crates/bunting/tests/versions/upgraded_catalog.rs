@@ -1,0 +1,145 @@
+//! The owners, memberships and indexes of a branch after `bunting branch upgrade`.
+
+use std::process::Stdio;
+
+use test_cluster::{
+    Branch, Client, ProcessId, Signal, TestCluster, connect_client, query_i64, query_text,
+    wait_until,
+};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+
+use crate::branch_upgrade::{UPGRADE, start_with_items};
+use crate::{execute_sql, expect_error};
+
+const GRANTS: &str = "CREATE ROLE finance; CREATE ROLE analyst; CREATE ROLE intern; CREATE ROLE manager;
+    GRANT finance, pg_read_all_data TO analyst; GRANT finance TO manager WITH ADMIN OPTION; CREATE EXTENSION citext";
+
+const LIST_MEMBERSHIPS: &str = "SELECT string_agg(concat_ws(' ', member::regrole, roleid::regrole, grantor::regrole), ', '
+    ORDER BY member::regrole::text, roleid::regrole::text) FROM pg_auth_members WHERE set_option AND member::regrole::text !~ '^pg_'";
+
+async fn expect_administration(client: &Client) {
+    let commands = "REVOKE finance, pg_read_all_data FROM analyst; REVOKE team FROM owner;
+        ALTER EXTENSION citext UPDATE; DROP EXTENSION citext";
+    execute_sql(client, commands).await;
+    let query = "SELECT pg_has_role('analyst', 'finance', 'MEMBER') OR pg_has_role('analyst', 'pg_read_all_data', 'MEMBER')
+        OR pg_has_role('team', 'USAGE')";
+    assert_eq!(query_text(client, query).await, "f");
+}
+
+#[tokio::test]
+async fn upgrade_keeps_grantors_and_the_owners_of_extensions() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    let client = main.connect_client().await;
+    execute_sql(&client, GRANTS).await;
+    let delegation = "GRANT CREATE ON DATABASE app TO manager; GRANT manager TO owner;
+        SET ROLE manager; GRANT finance TO intern; CREATE EXTENSION hstore; RESET ROLE; REVOKE manager FROM owner;
+        CREATE TYPE span AS RANGE (subtype = float8); CREATE FUNCTION json(json) RETURNS json RETURN $1;
+        GRANT SELECT (id) ON shop.items TO intern; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO finance";
+    execute_sql(&client, delegation).await;
+    cluster.run_command(&UPGRADE).await;
+    let client = main.connect_client().await;
+    assert_eq!(
+        query_text(&client, LIST_MEMBERSHIPS).await,
+        "analyst finance owner, analyst pg_read_all_data owner, intern finance manager, manager finance owner, \
+         owner pg_monitor owner, owner team owner"
+    );
+    expect_administration(&client).await;
+    execute_sql(&client, "REVOKE CREATE ON DATABASE app FROM manager").await;
+    expect_error(&client, "DROP ROLE manager", "owner of extension hstore").await;
+}
+
+#[tokio::test]
+async fn upgrade_refuses_changed_indexes_and_changed_privileges() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    let client = main.connect_client().await;
+    let schema = r#"CREATE EXTENSION unaccent; CREATE TABLE notes (body text, terms tsvector);
+        CREATE FUNCTION "Fold (1)"(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.unaccent($1)';
+        CREATE FUNCTION to_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public."Fold (1)"($1); END';
+        CREATE INDEX stemmed ON notes USING gin (to_tsvector('english', body)); CREATE INDEX folded ON notes (to_key(body));
+        CREATE INDEX ON notes USING gin (to_tsvector('simple', body)); CREATE INDEX ON notes USING gin (terms);
+        CREATE INDEX ON notes USING gin (body gin_trgm_ops) WHERE body <> 'execute'"#;
+    execute_sql(&client, schema).await;
+    let failure = cluster.expect_failure(&UPGRADE).await;
+    let (_, definitions) = failure
+        .get_message()
+        .split_once("create them again: ")
+        .unwrap();
+    assert_eq!(
+        definitions.matches("CREATE INDEX").count(),
+        2,
+        "{failure:?}"
+    );
+    execute_sql(&client, "DROP INDEX stemmed, folded").await;
+
+    // pg_dump omits the privileges on a table's row type.
+    execute_sql(&client, "REVOKE USAGE ON TYPE notes FROM PUBLIC").await;
+    let failure = cluster.expect_failure(&UPGRADE).await;
+    let expected = "after: type public.notes in database app grants USAGE to - by owner";
+    assert!(failure.get_message().contains(expected), "{failure:?}");
+    execute_sql(&client, "GRANT USAGE ON TYPE notes TO PUBLIC").await;
+    cluster.run_command(&UPGRADE).await;
+    execute_sql(&main.connect_client().await, definitions).await;
+}
+
+/// Leaves the branch as the upgrade of 0.2.0 does. The function stands for a stemmer whose result has changed.
+async fn remove_corrections(cluster: &TestCluster, main: &Branch) {
+    let schema = "CREATE TABLE notes AS SELECT 'added' AS body;
+        CREATE FUNCTION stem(text) RETURNS tsvector IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN 'ad'; END$$;
+        CREATE INDEX stemmed ON notes USING gin (stem(body)); CREATE INDEX failing ON notes (stem(body || '!'));
+        CREATE OR REPLACE FUNCTION stem(text) RETURNS tsvector IMMUTABLE LANGUAGE plpgsql
+        AS $$BEGIN ASSERT $1 = 'added'; RETURN to_tsvector('english', $1); END$$";
+    execute_sql(&main.connect_client().await, schema).await;
+    let operator = connect_client(&cluster.get_operator_url(main, "app").await).await;
+    let changes = "REVOKE finance, pg_read_all_data FROM analyst GRANTED BY owner; REVOKE team FROM owner GRANTED BY owner;
+        GRANT finance, pg_read_all_data TO analyst; GRANT team TO owner WITH INHERIT true, SET true;
+        UPDATE pg_extension SET extowner = 10; DELETE FROM pg_shdepend WHERE classid = 'pg_extension'::regclass;
+        COMMENT ON ROLE bunting_admin IS NULL";
+    execute_sql(&operator, changes).await;
+}
+
+#[tokio::test]
+async fn start_repairs_a_branch_that_the_previous_release_has_upgraded() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    execute_sql(&main.connect_client().await, GRANTS).await;
+    cluster.run_command(&UPGRADE).await;
+    remove_corrections(&cluster, &main).await;
+    let copy = cluster.create_branch(&main, "copy").await;
+    cluster.suspend_compute(&main).await;
+    for branch in [&main, &copy] {
+        let client = branch.connect_client().await;
+        let search =
+            "SET enable_seqscan = off; SELECT count(*) FROM notes WHERE stem(body) @@ 'add'";
+        assert_eq!(query_i64(&client, search).await, 1);
+        wait_until("the repair has ended", async || {
+            query_text(&client, "SELECT shobj_description(10, 'pg_authid')").await == "{}"
+        })
+        .await;
+        let query = "SELECT string_agg(indexrelid::regclass || ' ' || indisvalid, ', ' ORDER BY indisvalid) FROM pg_index WHERE indrelid = 'notes'::regclass";
+        assert_eq!(
+            query_text(&client, query).await,
+            "failing false, stemmed true"
+        );
+        assert_eq!(query_i64(&client, search).await, 1);
+        expect_administration(&client).await;
+    }
+}
+
+#[tokio::test]
+async fn interrupted_command_says_that_the_upgrade_continues() {
+    let (cluster, _) = start_with_items(TestCluster::builder()).await;
+    cluster.pause_node("controller-1");
+    let mut command = cluster.build_command();
+    let mut child = command
+        .args(UPGRADE)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let (mut stderr, mut text) = (BufReader::new(child.stderr.take().unwrap()), String::new());
+    stderr.read_line(&mut text).await.unwrap();
+    let process = ProcessId::find(child.id().unwrap() as _).unwrap();
+    process.send_signal(Signal::INT).unwrap();
+    stderr.read_to_string(&mut text).await.unwrap();
+    assert!(!child.wait().await.unwrap().success());
+    cluster.resume_node("controller-1");
+    assert!(text.contains("the upgrade continues"), "{text}");
+}
