@@ -75,6 +75,7 @@ impl<'a> Applier<'a> {
         // A cut-over may have been killed while it had stopped them.
         crate::write_guard::acquire_guard(import, &source, &progress.target)?;
         progress.target.execute_sql(APPLIER_SETTINGS)?;
+        progress.target.use_database_settings()?;
         let tables = progress.plan.iter_followed_tables().map(|table| {
             let key_indexes = table.iter_key().map(|(index, _)| index).collect();
             let followed = FollowedTable {

@@ -9,9 +9,20 @@ const SESSION_SETTINGS: &str = "SELECT pg_catalog.set_config(name, value, false)
   ('search_path', ''), ('DateStyle', 'ISO, YMD'), ('IntervalStyle', 'postgres'), ('TimeZone', 'UTC'), ('extra_float_digits', '3'),
   ('bytea_output', 'hex'), ('lc_monetary', 'C'), ('xmloption', 'content'), ('array_nulls', 'on'), ('row_security', 'off'),
   ('standard_conforming_strings', 'on'), ('quote_all_identifiers', 'off'), ('client_min_messages', 'error'), ('jit', 'off'),
-  ('default_transaction_read_only', 'off'), ('default_transaction_isolation', 'read committed'), ('statement_timeout', '0'),
-  ('lock_timeout', '0'), ('transaction_timeout', '0'), ('idle_session_timeout', '0'), ('idle_in_transaction_session_timeout', '0')
-) settings (name, value) WHERE pg_catalog.current_setting(name, true) IS NOT NULL";
+  ('default_transaction_read_only', 'off'), ('default_transaction_isolation', 'read committed')
+) settings (name, value)";
+
+pub const DISABLE_TIMEOUTS: &str = "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.unnest(ARRAY[
+  'statement_timeout', 'lock_timeout', 'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout'
+]) name WHERE pg_catalog.current_setting(name, true) IS NOT NULL";
+
+/// The import has stored the source's values with the database. `RESET` would prefer `PGTZ` and `PGDATESTYLE`.
+/// None of these changes how PostgreSQL parses the text that it prints under `SESSION_SETTINGS`.
+const USE_DATABASE_SETTINGS: &str = "SELECT pg_catalog.set_config(name, pg_catalog.substr(entry, pg_catalog.length(name) + 2), false)
+  FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) entry, pg_catalog.split_part(entry, '=', 1) name
+  WHERE setdatabase = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())
+    AND setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = current_user))
+    AND name IN ('search_path', 'DateStyle', 'IntervalStyle', 'TimeZone', 'extra_float_digits', 'bytea_output') ORDER BY setrole";
 
 /// The SQLSTATE prefixes of a lost connection, a rollback, a lack of resources, an object in use, and a shutdown.
 const TRANSIENT_SQLSTATES: [&str; 6] = ["08", "40", "53", "55006", "57", "58"];
@@ -61,7 +72,7 @@ impl Endpoint {
         );
         let raw = raw.with_context(|| format!("cannot connect to {label}"))?;
         let connection = Connection { raw, label };
-        connection.execute_sql(SESSION_SETTINGS)?;
+        connection.execute_sql(&format!("{DISABLE_TIMEOUTS}; {SESSION_SETTINGS}"))?;
         Ok(connection)
     }
 }
@@ -70,6 +81,16 @@ impl Connection {
     /// Returns the rows of the last statement.
     pub fn execute_sql(&self, sql: &str) -> anyhow::Result<Vec<Vec<String>>> {
         Ok(self.raw.execute_sql(sql, &[]).context(self.label)?.rows)
+    }
+
+    /// Evaluates generated columns, constraints, indexes and views as the application's sessions do.
+    pub fn use_database_settings(&self) -> anyhow::Result<()> {
+        self.execute_sql(USE_DATABASE_SETTINGS).map(drop)
+    }
+
+    /// Reverses [`Self::use_database_settings`], under which different values can have the same text.
+    pub fn use_fixed_settings(&self) -> anyhow::Result<()> {
+        self.execute_sql(SESSION_SETTINGS).map(drop)
     }
 
     pub fn query_column(&self, sql: &str) -> anyhow::Result<Vec<String>> {

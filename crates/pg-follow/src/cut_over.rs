@@ -7,9 +7,15 @@ use crate::{
     Import, Target,
     applier::Applier,
     comparison::compare_tables,
-    connection::{Connection, is_transient, quote_literal},
+    connection::{Connection, DISABLE_TIMEOUTS, is_transient},
+    deadline::run_with_timeout,
     progress::{Claim, Phase, Progress, format_database_change},
-    source::{check_unstreamed_changes, remove_slot, remove_source_objects},
+    sequences::{copy_sequences, stop_sequences},
+    source::{
+        check_import_name, check_table_names, check_unstreamed_changes, format_items, remove_slot,
+        remove_source_objects,
+    },
+    views::refresh_views,
     write_guard,
 };
 use anyhow::{Context, Result, ensure};
@@ -21,19 +27,17 @@ const CATCH_UP_DURATION_MAX: Duration = Duration::from_millis(700);
 /// After this many slower rounds, the lag will not shrink any further.
 const CATCH_UP_ROUNDS_MAX: u32 = 30;
 const ATTEMPT_COUNT_MAX: u32 = 3;
-/// Each needs a lock.
-const SEQUENCES_PER_STATEMENT: usize = 500;
+/// A write stop fails after this time, plus a multiple of the time that a dump of the schema has taken.
+const WRITE_STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const WRITE_STOP_DUMP_COUNT: u32 = 5;
 
-const LIST_SEQUENCES: &str = "SELECT oid::regclass FROM pg_class c WHERE relkind = 'S' AND relpersistence <> 't'
-  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))";
-
-/// In the target, the import has created each view after those that it reads.
-const LIST_MATERIALIZED_VIEWS: &str =
-    "SELECT oid::regclass, relispopulated FROM pg_class WHERE relkind = 'm' ORDER BY oid";
-
-/// They would stay read-only.
-const END_OTHER_SESSIONS: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-  WHERE datname = current_database() AND pid <> pg_backend_pid() AND backend_type = 'client backend' AND pg_has_role(usesysid, 'USAGE')";
+/// They would stay read-only, also in a pool. The owner role can grant itself the right to end those of any role.
+const END_OTHER_SESSIONS: &str = "BEGIN;
+  DO $$BEGIN EXECUTE concat('GRANT pg_signal_backend TO CURRENT_USER',
+    CASE WHEN current_setting('server_version_num')::int >= 160000 THEN ' WITH INHERIT true' END); END$$;
+  SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_roles ON oid = usesysid
+  WHERE datname = current_database() AND pid <> pg_backend_pid() AND NOT rolsuper AND rolname !~ '^pg_';
+  ROLLBACK";
 
 #[derive(Default, Serialize)]
 pub struct CutOver {
@@ -42,7 +46,17 @@ pub struct CutOver {
     pub write_stop_seconds: Option<f64>,
 }
 
-pub fn cut_over(import: &Import, target: &Target) -> Result<CutOver> {
+/// What precedes the write stop has found.
+struct SwitchPlan {
+    compared_row_count: u64,
+    /// From before the comparison.
+    column_versions: String,
+    timeout: Duration,
+    accepts_differences: bool,
+}
+
+/// With `accepts_differences`, it lists other values of generated columns and changes of what is copied once.
+pub fn cut_over(import: &Import, target: &Target, accepts_differences: bool) -> Result<CutOver> {
     let mut attempt_count = 0;
     let (progress, outcome) = loop {
         let progress = Progress::acquire(import, target, Claim::Final)?;
@@ -51,27 +65,27 @@ pub fn cut_over(import: &Import, target: &Target) -> Result<CutOver> {
             break (progress, CutOver::default());
         }
         let prepared = Applier::start(import, progress).and_then(|mut applier| {
-            let column_versions = read_column_versions(import, &applier.source)?;
-            let row_count = prepare_switch(import, target, &mut applier)?;
-            Ok((applier, column_versions, row_count))
+            let plan = prepare_switch(import, target, &mut applier, accepts_differences)?;
+            Ok((applier, plan))
         });
         attempt_count += 1;
-        let (mut applier, column_versions, row_count) = match prepared {
+        let (mut applier, plan) = match prepared {
             // The replaced follower may have taken the slot before it noticed.
             Err(error) if is_transient(&error) && attempt_count < ATTEMPT_COUNT_MAX => continue,
             result => result.context("nothing was switched")?,
         };
         let outcome = CutOver {
-            compared_row_count: Some(row_count),
-            write_stop_seconds: Some(
-                switch_writes(import, &mut applier, &column_versions)?.as_secs_f64(),
-            ),
+            compared_row_count: Some(plan.compared_row_count),
+            write_stop_seconds: Some(switch_writes(import, &mut applier, &plan)?.as_secs_f64()),
         };
         break (applier.progress, outcome);
     };
     let cleanup = || -> Result<()> {
+        progress.target.execute_sql(DISABLE_TIMEOUTS)?;
         progress.target.execute_sql(END_OTHER_SESSIONS)?;
-        remove_slot(import, &import.source.connect()?)?;
+        let source = import.source.connect()?;
+        write_guard::set_read_only_default(import, &source)?;
+        remove_slot(import, &source)?;
         progress
             .target
             .execute_sql("DROP SCHEMA bunting_import CASCADE")
@@ -81,40 +95,74 @@ pub fn cut_over(import: &Import, target: &Target) -> Result<CutOver> {
     Ok(outcome)
 }
 
-/// Does everything whose duration depends on the size of the data. Returns the number of compared rows.
-fn prepare_switch(import: &Import, target: &Target, applier: &mut Applier) -> Result<u64> {
-    write_guard::create_function(import, &applier.source)?;
+/// Does everything whose duration depends on the size of the data.
+fn prepare_switch(
+    import: &Import,
+    target: &Target,
+    applier: &mut Applier,
+    accepts_differences: bool,
+) -> Result<SwitchPlan> {
+    let column_versions = read_column_versions(import, &applier.source)?;
+    write_guard::create_functions(import, &applier.source)?;
+    let start_time = Instant::now();
     check_unstreamed_changes(import, &applier.source, &applier.progress.plan)?;
+    let timeout = WRITE_STOP_TIMEOUT + WRITE_STOP_DUMP_COUNT * start_time.elapsed();
+    check_copied_state(import, applier, accepts_differences)?;
     catch_up(import, applier)?;
     (import.report_progress)("Comparing both sides");
-    let row_count = compare_tables(import, target, applier)?;
-    let connection = target.endpoint.connect()?;
-    let source_views = applier.source.execute_sql(LIST_MATERIALIZED_VIEWS)?;
-    applier.apply_during(move || {
-        let mut views = connection.execute_sql(LIST_MATERIALIZED_VIEWS)?;
-        // The source may have populated a view since the copy.
-        views.retain(|view| {
-            let mut versions = source_views.iter().chain([view]);
-            versions.any(|it| it[0] == view[0] && it[1] == "t")
-        });
-        // Their queries need the database's settings.
-        connection.execute_sql(
-            "RESET ALL; SET default_transaction_read_only = off; SET statement_timeout = 0",
-        )?;
-        let refresh = |view| {
-            connection
-                .execute_sql(&format!("REFRESH MATERIALIZED VIEW {view}"))
-                .map(drop)
-        };
-        views.iter().map(|view| &view[0]).try_for_each(refresh)
-    })?;
-    write_guard::create_triggers(import, &applier.source, &applier.progress.plan.tables)?;
+    let comparison = compare_tables(import, target, applier)?;
+    check_difference(
+        import,
+        "the tenant computes other values than the source stores for generated columns of these tables",
+        &comparison.recomputed_tables,
+        "If the source's values are outdated, recompute them there with an UPDATE",
+        accepts_differences,
+    )?;
+    refresh_views(import, target, applier)?;
+    write_guard::create_guards(import, &applier.source, &applier.progress.plan.tables)?;
     for _ in 0..CATCH_UP_ROUNDS_MAX {
         if catch_up(import, applier)? <= CATCH_UP_DURATION_MAX {
             break;
         }
     }
-    Ok(row_count)
+    Ok(SwitchPlan {
+        compared_row_count: comparison.row_count,
+        column_versions,
+        timeout,
+        accepts_differences,
+    })
+}
+
+/// Fails if there are `items`, or with `is_accepted` lists them.
+fn check_difference(
+    import: &Import,
+    subject: &str,
+    items: &[String],
+    remedy: &str,
+    is_accepted: bool,
+) -> Result<()> {
+    if !items.is_empty() {
+        let message = format!("{subject}: {}", format_items(items));
+        ensure!(
+            is_accepted,
+            "{message}. {remedy}. --cut-over --skip-unsupported accepts this difference"
+        );
+        (import.report_progress)(&format!("note: {message}"));
+    }
+    Ok(())
+}
+
+fn check_copied_state(import: &Import, applier: &Applier, is_accepted: bool) -> Result<()> {
+    let Some(state) = &applier.progress.plan.copied_state else {
+        return Ok(());
+    };
+    check_difference(
+        import,
+        "these have changed in the source since the initial copy, and no stream has them",
+        &Vec::from_iter(state.list_changes(&applier.source)?),
+        "Reverse the changes, or make them in the tenant too",
+        is_accepted,
+    )
 }
 
 /// Returns a digest that each `ALTER COLUMN` of a published table changes. With `TYPE ... USING`, such a
@@ -134,32 +182,47 @@ fn catch_up(import: &Import, applier: &mut Applier) -> Result<Duration> {
     Ok(start_time.elapsed())
 }
 
-/// Returns how long neither side admitted writes. `column_versions` precedes the comparison.
-fn switch_writes(
-    import: &Import,
-    applier: &mut Applier,
-    column_versions: &str,
-) -> Result<Duration> {
+/// Stops the source, and leaves open the target's transaction that makes it admit writes.
+fn drain_source(import: &Import, applier: &mut Applier, switch: &SwitchPlan) -> Result<()> {
+    // A server does not notice the loss of its client while it waits for a lock.
+    let limit = format!("SET statement_timeout = {}", switch.timeout.as_millis());
+    applier.source.execute_sql(&limit)?;
+    applier.progress.target.execute_sql(&limit)?;
+    write_guard::stop_writes(import, &applier.source)?;
+    // A stopped sequence has another definition.
+    check_unstreamed_changes(import, &applier.source, &applier.progress.plan)?;
+    if !switch.accepts_differences {
+        check_copied_state(import, applier, false)?;
+    }
+    stop_sequences(import, &applier.source)?;
+    catch_up(import, applier)?;
+    let (source, Progress { target, plan, .. }) = (&applier.source, &applier.progress);
+    check_table_names(source, plan)?;
+    write_guard::check_guards(import, source, &plan.tables)?;
+    ensure!(
+        read_column_versions(import, source)? == switch.column_versions,
+        "a column of the source was altered during the cut-over, which can change its values; repeat --cut-over to compare them"
+    );
+    copy_sequences(import, source, target)?;
+    let opening = format!(
+        "BEGIN; SET LOCAL lock_timeout = {}; {}{}",
+        write_guard::LOCK_TIMEOUT.as_millis(),
+        plan.format_force_statements(""),
+        format_database_change("RESET default_transaction_read_only")
+    );
+    target.execute_sql(&opening).context(
+        "cannot force row security again, as when a transaction of the tenant reads such a table",
+    )?;
+    Ok(())
+}
+
+/// Returns how long neither side admitted writes.
+fn switch_writes(import: &Import, applier: &mut Applier, plan: &SwitchPlan) -> Result<Duration> {
     (import.report_progress)("Stopping the source's writes");
     let start_time = Instant::now();
-    let mut drain = || -> Result<()> {
-        write_guard::stop_writes(import, &applier.source)?;
-        catch_up(import, applier)?;
-        let (source, Progress { target, plan, .. }) = (&applier.source, &applier.progress);
-        check_unstreamed_changes(import, source, plan)?;
-        ensure!(
-            read_column_versions(import, source)? == column_versions,
-            "a column of the source was altered during the cut-over, which can change its values; repeat --cut-over to compare them"
-        );
-        copy_sequences(source, target)?;
-        let reset = format_database_change("RESET default_transaction_read_only");
-        target.execute_sql(&format!(
-            "BEGIN; {}{reset}",
-            plan.format_force_statements("")
-        ))?;
-        import.check_cancellation()
-    };
-    if let Err(error) = drain() {
+    let socket = applier.progress.target.raw.duplicate_socket()?;
+    let drain = || drain_source(import, applier, plan);
+    if let Err(error) = run_with_timeout(import, socket, plan.timeout, drain) {
         // A process that takes over ends this session of the source before it stops the writes.
         let resumption = write_guard::resume_writes(import, &applier.source).or_else(|_| {
             write_guard::acquire_guard(import, &import.source.connect()?, &applier.progress.target)
@@ -176,32 +239,11 @@ fn switch_writes(
     Ok(start_time.elapsed())
 }
 
-fn copy_sequences(source: &Connection, target: &Connection) -> Result<()> {
-    for names in source
-        .query_column(LIST_SEQUENCES)?
-        .chunks(SEQUENCES_PER_STATEMENT)
-    {
-        let reads = names.iter().map(|name| {
-            format!(
-                "(SELECT json_build_array({}::text, last_value, is_called) FROM {name})",
-                quote_literal(name)
-            )
-        });
-        let values = source.query_text(&format!(
-            "SELECT to_json(ARRAY[{}])",
-            Vec::from_iter(reads).join(", ")
-        ))?;
-        // The result is NULL for a sequence that the import has omitted.
-        target.execute_sql(&format!(
-            "SELECT setval(to_regclass(item ->> 0), (item ->> 1)::int8, (item ->> 2)::bool) FROM json_array_elements({}) item",
-            quote_literal(&values)
-        ))?;
-    }
-    Ok(())
-}
-
 /// Removes everything from the source. `target` is given if it has a progress row; it stays read-only.
 pub fn abandon_import(import: &Import, target: Option<&Target>) -> Result<()> {
+    if target.is_none() {
+        check_import_name(import)?;
+    }
     if let Some(target) = target
         && let Some(mut progress) =
             Progress::acquire(import, target, Claim::Final).or_else(ignore_copy)?

@@ -10,23 +10,34 @@ mod applier;
 mod changes;
 mod comparison;
 mod connection;
+mod copied_once;
 mod cut_over;
+mod deadline;
 mod library;
 pub mod messages;
 mod progress;
+mod sequences;
 mod source;
 mod statements;
 mod stream;
 mod tables;
+mod views;
 mod write_guard;
 
 pub use applier::follow_source;
 pub use connection::Endpoint;
 pub use cut_over::{CutOver, abandon_import, cut_over};
 pub use progress::has_progress;
+pub use sequences::format_sequence_resumption_script;
 pub use source::{Preparation, check_source, remove_source_objects};
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 /// With 16 hexadecimal digits, the name of each object that an import creates in its source.
 pub const NAME_PREFIX: &str = "bunting_import_";
@@ -40,14 +51,19 @@ pub fn contains_import_name(text: &str) -> bool {
 /// Prints the position of the current transaction's snapshot, for [`Preparation::install_progress`].
 pub const READ_SNAPSHOT_POSITION: &str = "SELECT pg_catalog.concat_ws(' ', pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_wal_insert_lsn())";
 
+/// Returns the output of `pg_dump --schema-only` without the schemas of imports. It must end once
+/// [`Import::check_cancellation`] fails.
+pub type DumpSchema = dyn Fn(&Import) -> anyhow::Result<String> + Send + Sync;
+
 pub struct Import {
     /// The name of the source's slot, publication, schema and triggers. It needs no quotes.
     pub name: String,
     pub source: Endpoint,
-    /// Returns the output of `pg_dump --schema-only` without the schemas of imports.
-    pub dump_schema: Box<dyn Fn() -> anyhow::Result<String> + Send + Sync>,
+    pub dump_schema: Box<DumpSchema>,
     pub report_progress: Box<dyn Fn(&str) + Send + Sync>,
     pub is_cancelled: AtomicBool,
+    /// Set while a cut-over has stopped the source's writes.
+    pub write_stop_deadline: Mutex<Option<Instant>>,
 }
 
 /// A database of a branch.
@@ -58,9 +74,18 @@ pub struct Target {
 }
 
 impl Import {
-    fn check_cancellation(&self) -> anyhow::Result<()> {
+    pub fn check_cancellation(&self) -> anyhow::Result<()> {
         anyhow::ensure!(!self.is_cancelled.load(Relaxed), "interrupted");
+        let deadline = *self.write_stop_deadline.lock().expect("no holder panics");
+        anyhow::ensure!(
+            deadline.is_none_or(|deadline| Instant::now() < deadline),
+            "the write stop has exceeded its time limit, because a lock was held or a server was slow; repeat --cut-over"
+        );
         Ok(())
+    }
+
+    fn set_deadline(&self, deadline: Option<Instant>) {
+        *self.write_stop_deadline.lock().expect("no holder panics") = deadline;
     }
 
     /// Repeats `attempt` until it returns a value.

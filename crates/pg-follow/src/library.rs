@@ -8,6 +8,8 @@ use bytes::Bytes;
 use libloading::Library;
 use std::{
     ffi::{CStr, CString, c_char, c_int, c_void},
+    net::TcpStream,
+    os::fd::BorrowedFd,
     path::Path,
     ptr::{null, null_mut},
     sync::OnceLock,
@@ -148,6 +150,17 @@ impl RawConnection {
             message = "the server has ended the stream".to_owned();
         }
         ServerError { sqlstate, message }.into()
+    }
+
+    /// The result is only for `shutdown`, which applies to a Unix socket too.
+    pub fn duplicate_socket(&self) -> anyhow::Result<TcpStream> {
+        // SAFETY: the handle is open, and owns a descriptor that is not negative.
+        unsafe {
+            match (self.functions.PQsocket)(self.handle) {
+                ..0 => Err(self.build_error(String::new())),
+                socket => Ok(BorrowedFd::borrow_raw(socket).try_clone_to_owned()?.into()),
+            }
+        }
     }
 
     /// `parameters` are in binary format. Without any, `sql` may have several statements.

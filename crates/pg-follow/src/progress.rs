@@ -3,6 +3,7 @@
 use crate::{
     Import, Target,
     connection::{Connection, has_sqlstate, quote_literal},
+    copied_once::CopiedState,
     tables::Table,
 };
 use anyhow::{Context, Result, ensure};
@@ -77,6 +78,12 @@ pub struct Plan {
     pub schema_lines: Vec<String>,
     /// The source had large objects at the start, and the user has accepted that they are copied once.
     pub accepts_differences: bool,
+    /// The source's OIDs of the materialized views that passed the access test.
+    #[serde(default)]
+    pub unrestricted_view_ids: Vec<u32>,
+    /// `None` if 0.2.0 has begun the import.
+    #[serde(default)]
+    pub copied_state: Option<CopiedState>,
 }
 
 impl Plan {

@@ -3,12 +3,14 @@
 use crate::{
     Import, Target,
     connection::{Connection, has_sqlstate, quote_literal},
+    copied_once::CopiedState,
     progress::{Plan, Snapshot, create_progress},
+    sequences::list_foreign_sequences,
     tables::{Obstacle, Table, list_tables},
     write_guard,
 };
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use types::Lsn;
 
 const LISTED_ITEMS_MAX: usize = 20;
@@ -111,6 +113,12 @@ pub fn check_source(import: &Import, accepts_differences: bool) -> Result<Vec<St
     });
     let refusals = Vec::from_iter(refusals);
     ensure!(refusals.is_empty(), "{}", refusals.join("\n"));
+    let sequences = list_foreign_sequences(&source)?;
+    ensure!(
+        sequences.is_empty(),
+        "{}: only a sequence's owner can stop it at the cut-over; use that role, or a member of it, in --from",
+        format_items(sequences)
+    );
     let mut missed = [
         list_names(Obstacle::Unlogged),
         source.query_column(LIST_UNSTREAMED_DATA)?,
@@ -132,14 +140,20 @@ pub fn check_source(import: &Import, accepts_differences: bool) -> Result<Vec<St
 /// Returns the lines of the source's definitions. Of the objects of imports, only this one's publication counts.
 fn read_schema(import: &Import) -> Result<Vec<String>> {
     let (dump, publication) = (
-        (import.dump_schema)()?,
+        (import.dump_schema)(import)?,
         format!("PUBLICATION {}", import.name),
     );
-    let lines = dump.lines().filter(|line| {
+    let mut lines = Vec::new();
+    for line in dump.lines() {
         let is_definition = !(line.is_empty() || line.starts_with("--") || line.starts_with('\\'));
-        is_definition && (line.contains(&publication) || !crate::contains_import_name(line))
-    });
-    Ok(lines.map(str::to_owned).collect())
+        if is_definition && (line.contains(&publication) || !crate::contains_import_name(line)) {
+            lines.push(line.to_owned());
+        } else if line.starts_with("    ADD CONSTRAINT ") {
+            // The `ALTER TABLE` of the write guard's constraint has a line of its own.
+            lines.pop();
+        }
+    }
+    Ok(lines)
 }
 
 fn check_same_schema(import: &Import, expected: &[String]) -> Result<()> {
@@ -168,7 +182,24 @@ pub fn check_unstreamed_changes(import: &Import, source: &Connection, plan: &Pla
         "the source's subscriptions {} would write after the cut-over; run ALTER SUBSCRIPTION ... DISABLE, and repeat it",
         format_items(&subscriptions)
     );
-    check_same_schema(import, &plan.schema_lines)
+    check_same_schema(import, &plan.schema_lines)?;
+    check_table_names(source, plan)
+}
+
+/// The stream identifies a table by its OID, and an exchange of two tables' names can leave the dump unchanged.
+pub fn check_table_names(source: &Connection, plan: &Plan) -> Result<()> {
+    let names: HashMap<u32, String> = source.query_json(
+        "SELECT json_object_agg(oid, oid::regclass) FROM pg_class WHERE relkind IN ('r', 'p')",
+    )?;
+    let tables = plan.tables.iter();
+    let renamed = Vec::from_iter(tables.filter(|it| names.get(&it.id) != Some(&it.name)));
+    ensure!(
+        renamed.is_empty(),
+        "the source has renamed or replaced these tables since the import began: {}. \
+         Reverse that, or run the import with --abandon and begin again",
+        format_items(renamed.iter().map(|table| &table.name))
+    );
+    Ok(())
 }
 
 /// A source whose slot holds every transaction that a snapshot from now on does not see.
@@ -179,6 +210,8 @@ pub struct Preparation {
     schema_lines: Vec<String>,
     start_lsn: Lsn,
     has_large_objects: bool,
+    /// From before the copy of the roles.
+    copied_state: CopiedState,
 }
 
 impl Preparation {
@@ -201,6 +234,7 @@ impl Preparation {
         );
         Ok(Self {
             has_large_objects: !source.query_column(LIST_UNSTREAMED_DATA)?.is_empty(),
+            copied_state: CopiedState::read_from(&source)?,
             source,
             tables: Vec::new(),
             schema_lines: Vec::new(),
@@ -217,11 +251,12 @@ impl Preparation {
         let published = self.tables.iter().filter(|table| table.is_published());
         let list = Vec::from_iter(published.map(|table| format!("ONLY {}", table.name))).join(", ");
         let clause = if list.is_empty() { "" } else { "FOR TABLE" };
+        let lock_timeout = write_guard::OUTLAST_AUTOVACUUM;
         let creation = format!(
-            "CREATE PUBLICATION {name} {clause} {list}; COMMENT ON PUBLICATION {name} IS {}",
+            "{lock_timeout}; CREATE PUBLICATION {name} {clause} {list}; COMMENT ON PUBLICATION {name} IS {}",
             quote_literal(branch_id)
         );
-        write_guard::run_without_blocking(import, source, &creation)?;
+        write_guard::run_without_blocking(import, source, "the published tables", &creation)?;
         (import.report_progress)(
             "Creating a replication slot, which waits for the source's open transactions",
         );
@@ -245,10 +280,11 @@ impl Preparation {
 
     /// `target` has the rows of the snapshot at `position`.
     pub fn install_progress(
-        &self,
+        &mut self,
         import: &Import,
         target: &Target,
         position: &str,
+        unrestricted_view_ids: Vec<u32>,
         accepts_differences: bool,
     ) -> Result<()> {
         check_same_schema(import, &self.schema_lines)?;
@@ -256,6 +292,10 @@ impl Preparation {
         let names = serde_json::to_string(&Vec::from_iter(
             self.tables.iter().map(|it| (it.id, &it.name)),
         ))?;
+        let mut role_names = BTreeSet::from_iter(connection.query_column(
+            "SELECT rolname FROM pg_roles WHERE NOT rolsuper AND rolname !~ '^pg_'",
+        )?);
+        role_names.insert(self.source.query_text("SELECT current_user")?);
         let plan = Plan {
             name: import.name.clone(),
             branch_id: target.branch_id.clone(),
@@ -270,6 +310,8 @@ impl Preparation {
                 .query_column("SELECT oid::regclass FROM pg_class WHERE relforcerowsecurity")?,
             schema_lines: self.schema_lines.clone(),
             accepts_differences: accepts_differences && self.has_large_objects,
+            unrestricted_view_ids,
+            copied_state: Some(std::mem::take(&mut self.copied_state).select_roles(role_names)),
         };
         create_progress(&connection, &plan, self.start_lsn)
     }
@@ -337,10 +379,33 @@ pub fn remove_slot(import: &Import, source: &Connection) -> Result<()> {
             result => drop(result?),
         }
     }
-    let exemption = write_guard::format_exemption(import);
-    source
-        .execute_sql(&format!("{exemption} DROP PUBLICATION IF EXISTS {name}"))
-        .map(drop)
+    // An event trigger that writes is refused after a cut-over. Without its slot, the publication has no effect.
+    match source.execute_sql(&format!("DROP PUBLICATION IF EXISTS {name}")) {
+        Err(error) if has_sqlstate(&error, &write_guard::REFUSAL_SQLSTATES) => {
+            (import.report_progress)(&format!(
+                "note: the source keeps the publication {name} until --abandon, because an event trigger would write"
+            ));
+            Ok(())
+        }
+        result => result.map(drop),
+    }
+}
+
+/// Fails if the source has nothing of this import but the slot of another, which the user may have meant.
+pub fn check_import_name(import: &Import) -> Result<()> {
+    let (source, name) = (import.source.connect()?, &import.name);
+    let mut slots = source.query_column(&format!(
+        "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND NOT temporary
+         AND to_regnamespace('{name}') IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}')"
+    ))?;
+    slots.retain(|slot| crate::contains_import_name(slot));
+    ensure!(
+        slots.is_empty() || slots.contains(name),
+        "the source has nothing of this import, and keeps the slots {} of others; \
+         to remove one, give --abandon the name, --branch and --database of its --follow",
+        format_items(&slots)
+    );
+    Ok(())
 }
 
 /// Leaves nothing of the import in its source, which then admits writes.
@@ -348,5 +413,5 @@ pub fn remove_source_objects(import: &Import) -> Result<()> {
     let source = import.source.connect()?;
     write_guard::resume_writes(import, &source)?;
     remove_slot(import, &source)?;
-    write_guard::remove_triggers(import, &source)
+    write_guard::remove_guards(import, &source)
 }

@@ -213,7 +213,14 @@ pub fn apply_changes(target: &Connection, table: &Table, changes: &mut TableChan
             }
         }
     }
+    let compares_texts = key_length == 0 && !deleted.is_empty();
+    if compares_texts {
+        target.use_fixed_settings()?;
+    }
     Input::new(table, &deleted, &[]).run_statement(target, Input::format_delete)?;
+    if compares_texts {
+        target.use_database_settings()?;
+    }
     let update = Input::new(table, &updated.0, &updated.1);
     if table.has_second_key && update.row_count > 0 {
         // Rows can exchange their values of that key.

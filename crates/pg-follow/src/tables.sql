@@ -11,8 +11,11 @@ SELECT coalesce(json_agg(tables ORDER BY id), '[]') FROM (
           JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
           JOIN pg_operator p ON p.oid = amopopr WHERE number = attnum LIMIT 1)) ORDER BY attnum)
       FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''), '[]') AS columns,
+    -- From 17 on, which the target may run, a partition shares the identity columns of its root.
     EXISTS (
-      SELECT FROM pg_attribute WHERE attrelid = c.oid AND attidentity = 'a' AND NOT attisdropped AND attnum <> ALL (key_index.indkey)
+      SELECT FROM pg_attribute own JOIN pg_attribute root USING (attname)
+      WHERE own.attrelid = c.oid AND root.attrelid IN (c.oid, pg_partition_root(c.oid))
+        AND root.attidentity = 'a' AND NOT root.attisdropped AND own.attnum <> ALL (key_index.indkey)
     ) AS has_fixed_column,
     EXISTS (
       SELECT FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion) AND indexrelid <> key_index.indexrelid

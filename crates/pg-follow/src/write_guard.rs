@@ -1,36 +1,71 @@
 //! Stops the source's writes, in sessions that are open too, and leaves its reads alone.
 //!
-//! Every table gets a trigger on statements, whose one function does nothing at first. Replacing that function
-//! takes no lock on a table, and applies to all of them at once.
+//! Every table gets a trigger on statements, and a constraint for the loaders that disable triggers. Their
+//! functions do nothing at first. Replacing those takes no lock on a table, and applies to all of them at once.
 
 use crate::{
     Import,
     connection::{Connection, has_sqlstate},
-    progress::LOCK_KEY,
+    progress::{LOCK_KEY, format_database_change},
+    sequences::resume_sequences,
     source::format_items,
     tables::Table,
 };
-use anyhow::{Result, ensure};
-use std::time::{Duration, Instant};
+use anyhow::{Context, Result, ensure};
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 use types::Lsn;
 
 const LOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(600);
-/// The longest wait for the transactions that have written before the stop.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest wait for another transaction while writes are stopped.
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The errors of a stopped table and of a stopped sequence.
+pub const REFUSAL_SQLSTATES: [&str; 2] = ["25006", "2200H"];
 
-/// Runs `sql` in one transaction. A wait for a lock delays the source's other sessions, so it is short.
-pub fn run_without_blocking(import: &Import, source: &Connection, sql: &str) -> Result<()> {
+/// For a lock that delays the source's queries while it is awaited.
+const LIMIT_LOCK_WAIT: &str = "SET LOCAL lock_timeout = 200";
+/// For `SHARE UPDATE EXCLUSIVE`, which delays no query. PostgreSQL cancels an autovacuum only for a session
+/// that has waited for `deadlock_timeout`.
+pub const OUTLAST_AUTOVACUUM: &str =
+    "SELECT set_config('lock_timeout', (setting::int + 2000)::text, true)
+  FROM pg_settings WHERE name = 'deadlock_timeout'";
+
+/// Runs `sql` in one transaction, and repeats it while `subject` is locked.
+pub fn run_without_blocking(
+    import: &Import,
+    source: &Connection,
+    subject: &str,
+    sql: &str,
+) -> Result<()> {
     let (sql, deadline) = (
-        format!("SET LOCAL lock_timeout = 200; {sql}"),
+        format!("{LIMIT_LOCK_WAIT}; {sql}"),
         Instant::now() + LOCK_RETRY_TIMEOUT,
     );
+    let mut is_reported = false;
     import.poll_until(|| match source.execute_sql(&sql) {
         Err(error) if has_sqlstate(&error, &["55P03", "40P01"]) && Instant::now() < deadline => {
+            if !std::mem::replace(&mut is_reported, true) {
+                (import.report_progress)(&format!(
+                    "Waiting for the source's transactions that use {subject}"
+                ));
+            }
             std::thread::sleep(Duration::from_secs(1));
             Ok(None)
         }
-        result => result.map(|_| Some(())),
+        result => result
+            .map(|_| Some(()))
+            .with_context(|| format!("cannot change {subject}")),
     })
+}
+
+/// Runs `sql`, which locks `table`, after cancelling that table's autovacuum.
+fn change_table(import: &Import, source: &Connection, table: &str, sql: &str) -> Result<()> {
+    // The reset of an unknown option takes SHARE UPDATE EXCLUSIVE. LOCK TABLE would need a privilege that an owner can lack.
+    let lock = format!("ALTER TABLE ONLY {table} RESET ({})", import.name);
+    let sql = format!("{OUTLAST_AUTOVACUUM}; {lock}; {LIMIT_LOCK_WAIT}; {sql}");
+    run_without_blocking(import, source, table, &sql)
 }
 
 /// Returns a statement that lets its transaction write after the stop. The import's own DDL needs that,
@@ -39,17 +74,22 @@ pub fn format_exemption(import: &Import) -> String {
     format!("SET LOCAL {}.is_exempt = on;", import.name)
 }
 
-fn define_function(import: &Import, source: &Connection, statement: &str) -> Result<()> {
+/// `check` is empty, or statements that end with a semicolon.
+fn define_functions(import: &Import, source: &Connection, check: &str) -> Result<()> {
     let (name, exemption) = (&import.name, format_exemption(import));
+    // Each writer needs EXECUTE for the constraint, and the role of a backup reads every sequence.
     source.execute_sql(&format!(
-        "{exemption} CREATE SCHEMA IF NOT EXISTS {name};
-         CREATE OR REPLACE FUNCTION {name}.check_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {statement}; END$$"
+        "{exemption} CREATE SCHEMA IF NOT EXISTS {name}; CREATE SEQUENCE IF NOT EXISTS {name}.marker;
+         CREATE OR REPLACE FUNCTION {name}.check_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {check} RETURN NULL; END$$;
+         CREATE OR REPLACE FUNCTION {name}.check_row() RETURNS bool LANGUAGE plpgsql AS $$BEGIN {check} RETURN true; END$$;
+         GRANT USAGE ON SCHEMA {name} TO PUBLIC; GRANT SELECT ON {name}.marker TO PUBLIC;
+         GRANT EXECUTE ON FUNCTION {name}.check_row TO PUBLIC"
     ))?;
     Ok(())
 }
 
-pub fn create_function(import: &Import, source: &Connection) -> Result<()> {
-    define_function(import, source, "RETURN NULL")
+pub fn create_functions(import: &Import, source: &Connection) -> Result<()> {
+    define_functions(import, source, "")
 }
 
 pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
@@ -57,7 +97,9 @@ pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
         "SELECT to_regnamespace('{}') IS NOT NULL",
         import.name
     ))? {
-        create_function(import, source)?;
+        resume_sequences(import, source)?;
+        create_functions(import, source)?;
+        reset_read_only_default(import, source)?;
     }
     Ok(())
 }
@@ -81,33 +123,85 @@ pub fn acquire_guard(import: &Import, source: &Connection, target: &Connection) 
     resume_writes(import, source)
 }
 
-fn list_guarded_tables(import: &Import, source: &Connection) -> Result<Vec<String>> {
+/// Returns the tables that lack a guard, or whose trigger the application has disabled or enabled since.
+fn list_unguarded_tables<'a>(
+    import: &Import,
+    source: &Connection,
+    tables: &'a [Table],
+) -> Result<Vec<&'a Table>> {
     let name = &import.name;
-    source.query_column(&format!(
-        "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '{name}'"
-    ))
+    let guarded: HashSet<u32> = source.query_json(&format!(
+        "SELECT to_json(ARRAY(SELECT tgrelid::int8 FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
+         WHERE (tgname, tgenabled) = ('{name}', 'A')
+           AND (relkind = 'p' OR EXISTS (SELECT FROM pg_constraint WHERE (conrelid, conname) = (tgrelid, '{name}')))))"
+    ))?;
+    Ok(tables
+        .iter()
+        .filter(|it| !guarded.contains(&it.id))
+        .collect())
+}
+
+fn format_guard_removal(import: &Import, table: &str) -> String {
+    let name = &import.name;
+    format!(
+        "DROP TRIGGER IF EXISTS {name} ON {table}; ALTER TABLE ONLY {table} DROP CONSTRAINT IF EXISTS {name}"
+    )
 }
 
 /// Locks one table at a time, so no transaction of the application is part of a deadlock.
-pub fn create_triggers(import: &Import, source: &Connection, tables: &[Table]) -> Result<()> {
-    let (name, guarded) = (&import.name, list_guarded_tables(import, source)?);
-    for Table { name: table, .. } in tables.iter().filter(|it| !guarded.contains(&it.name)) {
-        let creation = format!(
-            "CREATE TRIGGER {name} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {table} EXECUTE FUNCTION {name}.check_write();
-             ALTER TABLE ONLY {table} ENABLE ALWAYS TRIGGER {name}"
+pub fn create_guards(import: &Import, source: &Connection, tables: &[Table]) -> Result<()> {
+    let name = &import.name;
+    for Table {
+        name: table,
+        is_partitioned,
+        ..
+    } in list_unguarded_tables(import, source, tables)?
+    {
+        let mut creation = format!(
+            "{}; CREATE TRIGGER {name} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {table} EXECUTE FUNCTION {name}.check_write();
+             ALTER TABLE ONLY {table} ENABLE ALWAYS TRIGGER {name}",
+            format_guard_removal(import, table)
         );
-        run_without_blocking(import, source, &creation)?;
+        if !is_partitioned {
+            creation +=
+                &format!(", ADD CONSTRAINT {name} CHECK ({name}.check_row()) NO INHERIT NOT VALID");
+        }
+        change_table(import, source, table, &creation)?;
     }
     Ok(())
 }
 
-pub fn remove_triggers(import: &Import, source: &Connection) -> Result<()> {
+pub fn check_guards(import: &Import, source: &Connection, tables: &[Table]) -> Result<()> {
+    let unguarded = list_unguarded_tables(import, source, tables)?;
+    ensure!(
+        unguarded.is_empty(),
+        "a job has changed the triggers or constraints of {} during the cut-over; repeat --cut-over once it has ended",
+        format_items(unguarded.iter().map(|table| &table.name))
+    );
+    Ok(())
+}
+
+pub fn remove_guards(import: &Import, source: &Connection) -> Result<()> {
     let name = &import.name;
-    for table in list_guarded_tables(import, source)? {
-        run_without_blocking(import, source, &format!("DROP TRIGGER {name} ON {table}"))?;
+    // CREATE TABLE ... LIKE can copy a constraint.
+    for table in source.query_column(&format!(
+        "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '{name}'
+         UNION SELECT conrelid::regclass FROM pg_constraint WHERE conname = '{name}'"
+    ))? {
+        change_table(
+            import,
+            source,
+            &table,
+            &format_guard_removal(import, &table),
+        )?;
     }
-    let removal =
-        format!("DROP FUNCTION IF EXISTS {name}.check_write; DROP SCHEMA IF EXISTS {name}");
+    // The copy of a dropped sequence may remain.
+    let mut removal = source.query_column(&format!(
+        "SELECT format('DROP SEQUENCE %s;', oid::regclass) FROM pg_class WHERE relnamespace = to_regnamespace('{name}') AND relkind = 'S'"
+    ))?.concat();
+    removal += &format!(
+        "DROP FUNCTION IF EXISTS {name}.check_write, {name}.check_row; DROP SCHEMA IF EXISTS {name}"
+    );
     source.execute_sql(&removal).map(drop)
 }
 
@@ -116,20 +210,23 @@ pub fn stop_writes(import: &Import, source: &Connection) -> Result<()> {
     let refusal = "RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved, and accepts no writes', \
         HINT = 'Use the URL of its new branch. `bunting tenant import --abandon` allows writes here again.'";
     let statement = format!(
-        "IF pg_catalog.current_setting('{}.is_exempt', true) = 'on' THEN RETURN NULL; END IF; {refusal}",
+        "IF pg_catalog.current_setting('{}.is_exempt', true) IS DISTINCT FROM 'on' THEN {refusal}; END IF;",
         import.name
     );
-    define_function(import, source, &statement)?;
+    define_functions(import, source, &statement)?;
     // A transaction sees the new function from its next lock on. A prepared one has no process.
+    // The dump of the schema would wait for the refresh of a materialized view.
     let list_writers = format!(
-        "SELECT DISTINCT virtualtransaction, pid FROM pg_locks JOIN pg_trigger ON (tgrelid, tgname) = (relation, '{}')
+        "SELECT DISTINCT virtualtransaction, pid FROM pg_locks
          WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
-           AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')",
+           AND (mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
+               AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{}')
+             OR mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relkind = 'm'))",
         import.name
     );
     let (earlier, deadline) = (
         source.execute_sql(&list_writers)?,
-        Instant::now() + WRITER_TIMEOUT,
+        Instant::now() + LOCK_TIMEOUT,
     );
     import.poll_until(|| {
         let mut writers = source.execute_sql(&list_writers)?;
@@ -137,7 +234,7 @@ pub fn stop_writes(import: &Import, source: &Connection) -> Result<()> {
         let pids = writers.iter().map(|writer| if writer[1].is_empty() { "prepared" } else { &writer[1] });
         ensure!(
             writers.is_empty() || Instant::now() < deadline,
-            "transactions of the source that have written are still open after {WRITER_TIMEOUT:?} (processes {}); let them end",
+            "transactions of the source that have written are still open after {LOCK_TIMEOUT:?} (processes {}); let them end",
             format_items(pids)
         );
         Ok(writers.is_empty().then_some(()))
@@ -146,11 +243,47 @@ pub fn stop_writes(import: &Import, source: &Connection) -> Result<()> {
 
 /// Returns a position after every earlier commit, which the stream reaches without any further write.
 pub fn write_marker(import: &Import, source: &Connection) -> Result<Lsn> {
+    // `setval` gives its transaction an ID, and so a commit record. It fires no event trigger.
     let position = source.query_text(&format!(
-        "{} SET LOCAL synchronous_commit = local; COMMENT ON SCHEMA {} IS 'Created by bunting tenant import --cut-over';
-         SELECT pg_current_wal_insert_lsn()",
-        format_exemption(import),
+        "SET LOCAL synchronous_commit = local; SELECT setval('{}.marker', 1); SELECT pg_current_wal_insert_lsn()",
         import.name
     ))?;
     position.parse().map_err(anyhow::Error::msg)
+}
+
+/// Makes later sessions refuse what no guard of a table covers, such as DDL. They keep that default, so this
+/// must follow the switch. The marker records the time in microseconds.
+pub fn set_read_only_default(import: &Import, source: &Connection) -> Result<()> {
+    let is_possible = source.query_flag(&format!(
+        "SELECT pg_has_role(datdba, 'USAGE') AND to_regclass('{}.marker') IS NOT NULL AND NOT EXISTS (
+           SELECT FROM pg_db_role_setting WHERE (setdatabase, setrole) = (d.oid, 0) AND setconfig::text ~ 'default_transaction_read_only=')
+         FROM pg_database d WHERE datname = current_database()",
+        import.name
+    ))?;
+    if is_possible {
+        source.execute_sql(&format!(
+            "SELECT setval('{}.marker', (extract(epoch FROM now()) * 1e6)::int8); {}",
+            import.name,
+            format_database_change("SET default_transaction_read_only = on")
+        ))?;
+    }
+    Ok(())
+}
+
+/// Also ends the sessions that have started with that default, as far as this role may.
+fn reset_read_only_default(import: &Import, source: &Connection) -> Result<()> {
+    let name = &import.name;
+    if source.query_flag(&format!("SELECT last_value > 1 FROM {name}.marker"))? {
+        source.execute_sql(&format_database_change(
+            "RESET default_transaction_read_only",
+        ))?;
+        source.execute_sql(&format!(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity, {name}.marker
+             WHERE datname = current_database() AND backend_type = 'client backend' AND pg_has_role(usesysid, 'USAGE')
+               AND application_name <> current_setting('application_name') AND backend_start >= to_timestamp(last_value / 1e6)
+               AND (current_setting('is_superuser')::bool OR usesysid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper));
+             SELECT setval('{name}.marker', 1)"
+        ))?;
+    }
+    Ok(())
 }

@@ -4,14 +4,15 @@ use std::process::Stdio;
 
 use stock_postgres::StockPostgres;
 use test_cluster::{
-    Branch, Client, ProcessId, Signal, TestCluster, connect_client, get_binary_path,
-    get_postgres_program, query_i64, query_rows, query_text, try_connect, wait_until,
+    Branch, Client, ProcessId, Signal, TestCluster, connect_client, query_i64, query_rows,
+    query_text, try_connect, wait_until,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{Child, Command};
+use tokio::process::Child;
 use tokio_postgres::error::SqlState;
 
 use crate::import::expect_refusal;
+use crate::moving_out::run_guide;
 
 /// `orders` has several ranges of blocks for the initial copy.
 const SCHEMA: &str = r#"
@@ -53,7 +54,7 @@ const COUNT_IMPORT_OBJECTS: &str =
     "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)";
 
 /// Returns a server, and the URL of its database's owner, who is no superuser.
-fn start_source(settings: &str, schema: &str) -> (StockPostgres, String) {
+pub fn start_source(settings: &str, schema: &str) -> (StockPostgres, String) {
     let server = StockPostgres::initialize(settings);
     server.start();
     server.run_sql(&format!(
@@ -67,7 +68,7 @@ fn start_source(settings: &str, schema: &str) -> (StockPostgres, String) {
     )
 }
 
-fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
+pub fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
     [
         "tenant",
         "import",
@@ -80,7 +81,7 @@ fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
 }
 
 /// Returns once the process has printed a line that starts with `expected`.
-async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
+pub async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
     let mut command = cluster.build_command();
     command
         .args(list_arguments(url, "--follow"))
@@ -106,7 +107,7 @@ async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Chi
     child
 }
 
-async fn get_main(cluster: &TestCluster) -> Branch {
+pub async fn get_main(cluster: &TestCluster) -> Branch {
     let shown = cluster.run_command(&["branch", "show", "shop", "main"]);
     shown.await.into()
 }
@@ -387,10 +388,20 @@ async fn cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over() {
     let insertion = "INSERT INTO audit DEFAULT VALUES";
     let refusal = source.batch_execute(insertion).await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
+    let client = main.connect_client().await;
+    assert_eq!(query_i64(&client, "TABLE late").await, 7);
+    let query = "SELECT (count(*), max(id)) FROM audit";
     assert_eq!(
-        query_i64(&main.connect_client().await, "TABLE late").await,
-        7
+        query_text(&client, query).await,
+        query_text(&source, query).await
     );
+    assert!(
+        source
+            .batch_execute("SELECT nextval('audit_id_seq')")
+            .await
+            .is_err()
+    );
+    query_rows(&client, insertion).await;
     cluster
         .run_command(&list_arguments(&url, "--abandon"))
         .await;
@@ -407,44 +418,26 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
     server.run_sql("CREATE DATABASE next");
     let next_url = url.replace("shop@", "postgres@").replace("/shop", "/next");
     let cluster = TestCluster::start().await;
-    let blocks = include_str!("../../../../docs/moving.md")
-        .split("```sh")
-        .skip(1);
-    let script: String = blocks
-        .map(|block| block.split("```").next().unwrap())
-        .collect();
-    let programs = [get_binary_path(), get_postgres_program("psql")];
-    let directories = programs.map(|path| path.parent().unwrap().display().to_string());
-    let (mut shell, template) = (Command::new("bash"), cluster.build_command());
-    for (name, value) in template.as_std().get_envs() {
-        match value {
-            Some(value) => shell.env(name, value),
-            None => shell.env_remove(name),
-        };
-    }
-    shell.env(
-        "PATH",
-        format!(
-            "{}:{}",
-            directories.join(":"),
-            std::env::var("PATH").unwrap()
-        ),
-    );
-    shell.envs([("OLD_URL", &url), ("NEXT_URL", &next_url)]);
-    shell
-        .args(["-exo", "pipefail", "-c", &script])
-        .kill_on_drop(true);
-    let status = shell
-        .current_dir(cluster.get_scratch_directory())
-        .status()
-        .await;
-    assert!(status.unwrap().success());
+    let variables = [("OLD_URL", &*url), ("NEXT_URL", &next_url)];
+    run_guide(&cluster, "## Moving in", &variables)
+        .await
+        .unwrap();
     let insertion = "INSERT INTO orders DEFAULT VALUES RETURNING id";
     let next = connect_client(&next_url).await;
     assert!(query_i64(&next, insertion).await > 100);
     assert_eq!(query_i64(&next, "SELECT count(*) FROM orders").await, 101);
 
     let main = get_main(&cluster).await;
+    assert!(
+        main.connect_client()
+            .await
+            .batch_execute(insertion)
+            .await
+            .is_err()
+    );
+    cluster
+        .run_command(&["branch", "unprotect", "shop", "main"])
+        .await;
     let arguments = ["tenant", "import", "second", "--from", &main.url];
     let mut command = cluster.build_command();
     let mut follower = command.args(arguments).arg("--follow").spawn().unwrap();

@@ -84,6 +84,13 @@ pub async fn copy_database(
         source, snapshot, target_url, &table_ids, job_count, progress,
     )
     .await?;
+    if archive
+        .entries
+        .iter()
+        .any(|it| it.kind == EntryKind::Import)
+    {
+        sequences::resume_stopped_sequences(&source.url, target_url).await?;
+    }
     progress.start_step("Building indexes and constraints");
     archive
         .restore_post_data(target_url, &entries, job_count)

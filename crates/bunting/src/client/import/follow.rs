@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use api::ErrorCode;
 use pg_follow::{Endpoint, Import, NAME_PREFIX, Target};
 use sha2::{Digest, Sha256};
@@ -19,6 +19,8 @@ use crate::output::{Output, escape_controls};
 
 /// An interrupted cut-over gets this long to let the source admit writes again.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const BRANCH_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Follower(Arc<Import>);
@@ -50,7 +52,7 @@ async fn run_on_thread<T: Send + 'static>(
     receiver.await?
 }
 
-async fn dump_schema(url: &str, version: u32) -> anyhow::Result<String> {
+async fn dump_schema(import: &Import, url: &str, version: u32) -> anyhow::Result<String> {
     let program = find_dump_directory(version..=u32::MAX)?.join("pg_dump");
     let mut command = build_command(&program, url)?;
     command.args([
@@ -63,10 +65,39 @@ async fn dump_schema(url: &str, version: u32) -> anyhow::Result<String> {
         "--exclude-schema={NAME_PREFIX}{}",
         "[0-9a-f]".repeat(16)
     ));
-    let output = check_output(spawn_command(&mut command)?.wait_with_output().await?);
+    let mut dump = std::pin::pin!(spawn_command(&mut command)?.wait_with_output());
+    let output = loop {
+        match tokio::time::timeout(CANCELLATION_POLL_INTERVAL, &mut dump).await {
+            Ok(output) => break check_output(output?),
+            Err(_) => import.check_cancellation()?,
+        }
+    };
     Ok(String::from_utf8(
         output.context("cannot dump the source's schema")?,
     )?)
+}
+
+/// Returns the cause once the URL of `branch` reaches another branch, or has another password.
+async fn wait_for_replacement(
+    service: &Service,
+    options: &ImportOptions,
+    branch: &api::Branch,
+) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(BRANCH_POLL_INTERVAL).await;
+        // Following must not depend on the controllers.
+        let Ok(current) = super::get_branch(service, options).await else {
+            continue;
+        };
+        if current.branch_id != branch.branch_id {
+            return anyhow!(
+                "the branch was replaced, as by a promotion, a reset or an upgrade; run the import with --abandon, and begin again"
+            );
+        }
+        if split_password(&current.url).1 != split_password(&branch.url).1 {
+            return anyhow!("the branch's password was rotated; repeat the command");
+        }
+    }
 }
 
 impl Follower {
@@ -95,12 +126,15 @@ impl Follower {
         Ok(Self(Arc::new(Import {
             name,
             source: build_endpoint("the source", &url),
-            dump_schema: Box::new(move || runtime.block_on(dump_schema(&url, version))),
+            dump_schema: Box::new(move |import| {
+                runtime.block_on(dump_schema(import, &url, version))
+            }),
             report_progress: Box::new(|line| {
                 use std::io::Write;
                 let _ = writeln!(std::io::stderr(), "{}", escape_controls(line));
             }),
             is_cancelled: false.into(),
+            write_stop_deadline: Default::default(),
         })))
     }
 
@@ -132,7 +166,8 @@ impl Follower {
             Err(signal) => {
                 self.0.is_cancelled.store(true, Relaxed);
                 let result = tokio::time::timeout(CANCELLATION_TIMEOUT, task).await;
-                result.unwrap_or(Err(signal))
+                result.unwrap_or(Err(signal.context(
+"a server has not answered, so the source may refuse writes; repeat the command, or use --abandon")))
             }
         }
     }
@@ -160,12 +195,17 @@ impl Follower {
     /// Returns once another process has cut over.
     pub async fn follow_source(
         &self,
+        service: &Service,
+        options: &ImportOptions,
         branch: api::Branch,
         target: Target,
         output: Output,
     ) -> anyhow::Result<()> {
-        let result = self.run_until_signal(move |import| pg_follow::follow_source(import, &target));
-        result.await.with_context(|| {
+        let result = tokio::select! {
+            result = self.run_until_signal(move |import| pg_follow::follow_source(import, &target)) => result,
+            error = wait_for_replacement(service, options, &branch) => Err(error),
+        };
+        result.with_context(|| {
             format!(
                 "following has stopped, and the source's slot {} keeps its log until the command is repeated, or run with --abandon",
                 self.0.name
@@ -188,8 +228,11 @@ impl Follower {
                 options.name
             ))
         })?;
+        let accepts_differences = options.skip_unsupported;
         let outcome = self
-            .run_until_signal(move |import| pg_follow::cut_over(import, &target))
+            .run_until_signal(move |import| {
+                pg_follow::cut_over(import, &target, accepts_differences)
+            })
             .await?;
         let mut json = serde_json::to_value(&branch)?;
         json["cut_over"] = serde_json::to_value(&outcome)?;
@@ -226,7 +269,7 @@ impl Follower {
         self.run_until_signal(move |import| pg_follow::abandon_import(import, target.as_ref()))
             .await?;
         output.print_result(&serde_json::json!({"removed_slot": self.0.name}), || {
-            "The source admits writes, and has no slot, publication or trigger of this import. The tenant keeps what it has.".to_owned()
+            "The source admits writes, and has no object of this import. A session that began there after a cut-over must reconnect. The tenant keeps what it has.".to_owned()
         })
     }
 }

@@ -136,7 +136,9 @@ pub async fn import_tenant(
         target = follower.find_target(service, &options).await?;
     }
     let (branch, target) = target.context("the copy was removed")?;
-    follower.follow_source(branch, target, output).await
+    follower
+        .follow_source(service, &options, branch, target, output)
+        .await
 }
 
 /// Returns the branch that has the copy.
@@ -206,11 +208,15 @@ async fn copy_source(
         notes.extend([copy.notes, role_notes, source.list_differences()].concat());
         notes.extend(settings::copy_stored_settings(&source, &target_url).await?);
         notes.extend(copy.omission_note);
-        if let Some((follower, prepared)) = follower.zip(preparation.take()) {
+        if let Some((follower, mut prepared)) = follower.zip(preparation.take()) {
             let staging = build_target(&branch, &target_url);
+            let view_ids = source.materialized_views.keys().copied();
+            let view_ids = view_ids
+                .filter(|id| !source.unproven_object_ids.contains(id))
+                .collect();
             let installation = follower.run_step(move |import| {
                 prepared
-                    .install_progress(import, &staging, &copy.position, skip_unsupported)
+                    .install_progress(import, &staging, &copy.position, view_ids, skip_unsupported)
                     .map(|()| prepared)
             });
             preparation = Some(installation.await?);

@@ -46,6 +46,19 @@ pub async fn set_values(
         .map(drop)
 }
 
+/// The copy of a source that another import has cut over must not keep that source's stopped sequences.
+pub async fn resume_stopped_sequences(source_url: &str, target_url: &str) -> anyhow::Result<()> {
+    let script = pg_follow::format_sequence_resumption_script();
+    let statements = run_psql(source_url, &script, &[]).await?;
+    // As a variable, the source's text cannot hold a command of psql.
+    let statements = String::from_utf8(statements)?;
+    let statements = serde_json::to_string(&Vec::from_iter(statements.lines()))?;
+    let script = r"SET search_path = ''; SELECT item::json ->> 0 FROM json_array_elements_text(:'statements') item \gexec";
+    run_psql(target_url, script, &[("statements", &statements)])
+        .await
+        .map(drop)
+}
+
 /// Returns the sequences that have not passed every key of their columns. A `setval` of a transaction
 /// that is open at the snapshot leaves one so, as it does in the source if that transaction fails.
 pub async fn list_lagging_sequences(target_url: &str) -> anyhow::Result<Vec<String>> {

@@ -17,6 +17,15 @@ use crate::output::escape_controls;
 /// A tenant can neither drop nor rename it.
 pub const MAINTENANCE_DATABASE: &str = "postgres";
 
+/// The owner role may have a value for these, which must end no step of an import. Each has its first version.
+const TIMEOUT_SETTINGS: [(&str, u32); 5] = [
+    ("statement_timeout", 0),
+    ("lock_timeout", 0),
+    ("idle_in_transaction_session_timeout", 0),
+    ("idle_session_timeout", 14),
+    ("transaction_timeout", 17),
+];
+
 /// Prints nothing for a missing database.
 const READ_OWNERSHIP: &str =
     "SELECT pg_has_role(datdba, 'USAGE') FROM pg_database WHERE datname = :'database'";
@@ -103,8 +112,20 @@ impl TargetDatabase {
             ("application_name", &*staging_name),
             ("target_session_attrs", "any"),
         ];
+        let mut branch_url =
+            Url::parse_with_params(&override_environment(&branch.url)?, parameters)?;
+        let timeouts = TIMEOUT_SETTINGS
+            .iter()
+            .filter(|(_, version)| *version <= branch.postgres_major_version);
+        // libpq does not decode the `+` that a form's encoding has for a space.
+        let options = String::from_iter(timeouts.map(|(name, _)| format!("%20-c{name}%3D0")));
+        let query = format!(
+            "{}&options={options}",
+            branch_url.query().unwrap_or_default()
+        );
+        branch_url.set_query(Some(&query));
         Ok(Self {
-            branch_url: Url::parse_with_params(&override_environment(&branch.url)?, parameters)?,
+            branch_url,
             name: name.to_owned(),
             staging_name,
             replaced_name: format!("replaced_{id}"),
