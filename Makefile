@@ -6,10 +6,9 @@ WEED ?= $(TOOLS)/seaweedfs/bin/weed
 CONDA_POSTGRESQL ?= $(if $(filter 0,$(shell id -u)),/var/cache/bunting,$(TOOLS))/conda-postgresql
 # The binary finds PostgreSQL in both of these directories.
 POSTGRESQL_18 := $(if $(filter 0,$(shell id -u)),/var/cache,$(HOME)/.cache)/bunting/postgresql-18
-PGBOUNCER := $(dir $(POSTGRESQL_18))pgbouncer
 # The tests whose subject differs between major versions, and the main faults. `test` repeats them on 18.
 VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_scenarios|undo_schema)$$/) \
-	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade)
+	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade) | test(/^pooled_/)
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.
 HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)
 RUNNABLE_TESTS = $(if $(or $(BUNTING_TEST_EARLIER_BINARY),$(HAS_HISTORY)),all(),not test(/earlier_release::|earlier_hosts::|^conversion::|the_earlier_release|rolling_upgrade/))
@@ -33,9 +32,9 @@ run_installation = mkdir -p $(TOOLS) && { flock 8 && { $(1); }; } 8>$(TOOLS)/ins
 install_conda_postgresql = { versions=$$(scripts/fetch-postgresql-tests --list-versions $(2)) && \
 	scripts/install-conda-packages $(1) "postgresql ==$$(echo "$$versions" | sed 's/|/|==/g')" $(3); }
 
-.PHONY: test-setup abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 pgbouncer test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime prometheus package
+.PHONY: test-setup abi all build demo check test test-tools test-binaries earlier-release test-on-15 test-on-18 test-documentation test-18 postgresql-18 test-conda test-cuts test-undo test-seaweedfs fixture simulate plant-bugs test-retention-full lint postgresql chromium console-tools nextest fault-test faketime prometheus package
 
-all: build postgresql-18 pgbouncer
+all: build postgresql-18
 
 build: postgresql
 	cargo build --release --locked --package bunting
@@ -54,7 +53,7 @@ check: postgresql nextest
 test:
 	$(MAKE) --no-print-directory --keep-going $(if $(IS_PARALLEL),--jobs) test-on-15 test-on-18 test-documentation
 
-test-tools: postgresql postgresql-18 pgbouncer nextest faketime chromium prometheus
+test-tools: postgresql postgresql-18 nextest faketime chromium prometheus
 
 test-binaries:
 	cargo test --workspace --locked --no-run
@@ -135,9 +134,6 @@ postgresql:
 
 postgresql-18:
 	@$(call run_installation,test -x $(POSTGRESQL_18)/bin/postgres || $(call install_conda_postgresql,$(POSTGRESQL_18),18,pgvector postgis))
-
-pgbouncer:
-	@$(call run_installation,test -x $(PGBOUNCER)/bin/pgbouncer || scripts/install-pgbouncer $(PGBOUNCER))
 
 faketime:
 	@$(call run_installation,test -e $(BUNTING_FAKETIME_LIBRARY) || scripts/unpack-packages $(TOOLS)/faketime libfaketime)

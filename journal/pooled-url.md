@@ -1,5 +1,7 @@
 # The pooled URL
 
+`pool-in-the-host.md` later replaced PgBouncer.
+
 **Problem.** With 1,000 simultaneous connections, 471 of 5,000 failed at the default limit, and users had to run PgBouncer.
 
 ## Where it runs

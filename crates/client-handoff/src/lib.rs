@@ -35,6 +35,8 @@ use std::{
 
 /// Exceeds PostgreSQL's limit on a startup packet, 10,000 bytes, plus the secrets.
 const MESSAGE_BYTES_MAX: usize = 12 << 10;
+/// In place of a relay's flag, which is 0 or 1.
+const POOLED_FLAG: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Handoff {
@@ -45,6 +47,9 @@ pub struct Handoff {
     /// Follows the other fields, where a process of an earlier release ignores or omits it.
     #[serde(skip)]
     pub timestamps: TimestampSource,
+    /// Whether the stream is a compute host's own, and speaks `pool_protocol`. It has no timestamps.
+    #[serde(skip)]
+    pub is_pooled: bool,
 }
 
 /// Where the backend finds the client's TCP timestamps.
@@ -65,6 +70,7 @@ impl Handoff {
         let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
         let mut descriptors = vec![client];
         match &self.timestamps {
+            TimestampSource::Missing if self.is_pooled => bytes.push(POOLED_FLAG),
             TimestampSource::Missing => {}
             TimestampSource::Filter(map) => descriptors.insert(0, map.as_fd()),
             TimestampSource::Relay { is_client_remote } => bytes.push((*is_client_remote).into()),
@@ -82,14 +88,16 @@ impl Handoff {
                 client_address: None,
                 tls: None,
                 timestamps: TimestampSource::Missing,
+                is_pooled: false,
             };
             return Ok((handoff, None));
         };
         let (mut handoff, rest) =
             postcard::take_from_bytes::<Self>(&bytes).map_err(io::Error::other)?;
+        handoff.is_pooled = rest == [POOLED_FLAG];
         handoff.timestamps = match (descriptors.pop(), rest) {
             (Some(map), _) => TimestampSource::Filter(map),
-            (None, [flag]) => TimestampSource::Relay {
+            (None, [flag @ (0 | 1)]) => TimestampSource::Relay {
                 is_client_remote: *flag == 1,
             },
             (None, _) => TimestampSource::Missing,

@@ -79,6 +79,7 @@ impl Connection {
             client_address: Some(client_address),
             tls,
             timestamps,
+            is_pooled: false,
         };
         handoff.send_socket(postmaster.as_fd(), socket.as_fd())?;
         Ok(PassedSession {

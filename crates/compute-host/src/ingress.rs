@@ -72,7 +72,7 @@ async fn serve_pooled_client(
     };
     ingress::write_value(&mut stream, &rpc::Result::Ok(admission)).await?;
     let (relay, startup) = ingress::accept_relay(&mut stream).await?;
-    let address = relay.client_address.ip();
+    let address = relay.client_address;
     match crate::pooling::serve_client(host, guard, branch_name, stream, address, &startup).await? {
         Some((guard, stream)) => {
             pass_relayed_client(stream, secrets, guard.get_socket_path(), relay, &startup).await
@@ -165,11 +165,15 @@ fn read_parent_pid(pid: u32) -> Option<u32> {
     parent_pid.trim().parse().ok()
 }
 
-/// Returns once the postmaster has handled the packet, as libpq expects.
-pub async fn cancel_query(host: &Host, request: CancelQuery) -> rpc::Result<()> {
-    if let Some(result) = host.poolers.cancel_query(&request).await {
-        return result.map_err(|error| ErrorKind::Unavailable.with_message(error));
+pub async fn cancel_query(host: &Arc<Host>, request: CancelQuery) -> rpc::Result<()> {
+    match crate::pooling::cancel_query(host, &request).await {
+        Some(result) => result,
+        None => cancel_backend_query(host, request).await,
     }
+}
+
+/// Returns once the postmaster has handled the packet, as libpq expects.
+pub async fn cancel_backend_query(host: &Host, request: CancelQuery) -> rpc::Result<()> {
     let refuse_backend =
         || ErrorKind::NotFound.with_message(format!("no backend has ID {}", request.backend_pid));
     let postmaster_pid = read_parent_pid(request.backend_pid).ok_or_else(refuse_backend)?;

@@ -21,8 +21,8 @@ pub struct ComputeOptions {
     /// The pg_config of a PostgreSQL installation; repeat for each major version [default: all found]
     #[arg(long, env = pg_installation::PG_CONFIG_VARIABLE)]
     pub pg_config: Vec<PathBuf>,
-    /// PgBouncer 1.22 or later, for pooled URLs [default: that of `make pgbouncer`, or else the one on PATH]
-    #[arg(long, env = "BUNTING_PGBOUNCER", value_name = "PATH")]
+    /// Ignored. A command line for 0.2.0 can have it
+    #[arg(long, hide = true, value_name = "PATH")]
     pub pgbouncer: Option<PathBuf>,
     /// The extensions that tenants may create where installed, besides PostgreSQL's trusted ones
     #[arg(long, env = types::names::ALLOWED_EXTENSIONS_VARIABLE, value_name = "NAMES", value_delimiter = ',')]

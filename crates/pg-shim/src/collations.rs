@@ -88,10 +88,23 @@ fn store_collation_name(hint: &[u8]) -> Option<*const c_char> {
 
 /// Raises an error if any object may depend on the collation `oid`.
 unsafe fn check_dependents(oid: Oid) {
-    // SAFETY: the caller is in a transaction, and `ScanKeyInit` sets each key.
+    // SAFETY: the caller is in a transaction.
+    unsafe {
+        // PostgreSQL records no dependency on a pinned collation, such as `unicode`.
+        if has_dependents(abi::CollationRelationId, oid) || oid < abi::FirstUnpinnedObjectId {
+            OUTDATED_COLLATION.raise_error();
+        }
+    }
+}
+
+/// # Safety
+///
+/// Must run inside a transaction. May raise a PostgreSQL error.
+pub unsafe fn has_dependents(catalog_oid: Oid, oid: Oid) -> bool {
+    // SAFETY: as for this function, and `ScanKeyInit` sets each key.
     unsafe {
         let mut keys = [
-            (abi::Anum_pg_depend_refclassid, abi::CollationRelationId),
+            (abi::Anum_pg_depend_refclassid, catalog_oid),
             (abi::Anum_pg_depend_refobjid, oid),
         ]
         .map(|(column, value)| {
@@ -105,10 +118,7 @@ unsafe fn check_dependents(oid: Oid) {
         let has_dependents = !abi::systable_getnext(scan).is_null();
         abi::systable_endscan(scan);
         abi::table_close(catalog, lock);
-        // PostgreSQL records no dependency on a pinned collation, such as `unicode`.
-        if has_dependents || oid < abi::FirstUnpinnedObjectId {
-            OUTDATED_COLLATION.raise_error();
-        }
+        has_dependents
     }
 }
 

@@ -34,6 +34,7 @@ mod extensions;
 mod files;
 mod invalidations;
 mod owner_login;
+mod pooling;
 mod prefetch;
 mod privileges;
 mod process;
@@ -88,6 +89,7 @@ extern "C" fn _PG_init() {
     privileges::install_hooks();
     provenance::install_hooks();
     read_only::install_hooks();
+    pooling::install_hooks();
     utility::install_hooks();
     verifiers::install_hooks();
     decoding::install_hooks();

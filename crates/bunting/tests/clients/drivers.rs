@@ -58,6 +58,22 @@ pub async fn build_python_command(script: &str) -> Command {
     command
 }
 
+pub async fn build_node_command(script: &str) -> Command {
+    let mut command = Command::new("node");
+    command.env(
+        "NODE_PATH",
+        install_driver("node").await.join("node_modules"),
+    );
+    command.arg(get_source_path(script));
+    command
+}
+
+pub async fn build_php_command(script: &str) -> Command {
+    let mut command = Command::new(install_driver("php").await.join("php"));
+    command.arg(get_source_path(script));
+    command
+}
+
 #[tokio::test]
 async fn psycopg_copies_cancels_and_listens() {
     let mut command = build_python_command("python/check_psycopg.py").await;
@@ -84,12 +100,7 @@ async fn alembic_migrates_and_sqlalchemy_queries_with_asyncpg() {
 
 #[tokio::test]
 async fn node_postgres_copies_cancels_and_listens() {
-    let mut command = Command::new("node");
-    command.env(
-        "NODE_PATH",
-        install_driver("node").await.join("node_modules"),
-    );
-    command.arg(get_source_path("node/check-node-postgres.js"));
+    let mut command = build_node_command("node/check-node-postgres.js").await;
     check_program(&mut command, "items", 10_100).await;
 }
 

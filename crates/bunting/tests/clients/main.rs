@@ -3,6 +3,7 @@
 
 mod drivers;
 mod migrations;
+mod pooled_sessions;
 mod pooled_url;
 mod pooler;
 mod programs;

@@ -1,5 +1,6 @@
 //! A branch's pooled URL.
 
+use crate::{drivers::build_python_command, run_command};
 use futures::future::join_all;
 use serde_json::Value;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,12 +21,20 @@ async fn get_refusal(url: &str) -> SqlState {
     error.code().unwrap_or_else(|| panic!("{error:?}")).clone()
 }
 
-fn count_poolers(cluster: &TestCluster) -> usize {
-    let directory = cluster.get_node("compute-1").data_dir.join("computes");
-    let entries = directory.read_dir().unwrap().flatten();
-    entries
-        .filter(|it| it.path().join("users.txt").exists())
-        .count()
+/// Returns the direct and the pooled URL of the tenant `shop`, whose compute has 4 * `pool_size` + 3 connections.
+pub async fn create_pooled_tenant(cluster: &TestCluster, pool_size: u32) -> (Branch, Branch) {
+    let main = cluster.create_tenant("shop").await;
+    let count = (4 * pool_size + 3).to_string();
+    cluster
+        .run_command(&["tenant", "set", "shop", "--max-connections", &count])
+        .await;
+    cluster.suspend_compute(&main).await;
+    (main, get_pooled_branch(cluster).await)
+}
+
+async fn get_sqlstate(client: &Client, sql: &str) -> SqlState {
+    let error = client.batch_execute(sql).await.expect_err(sql);
+    error.code().unwrap_or_else(|| panic!("{error:?}")).clone()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,9 +97,13 @@ async fn many_clients_share_few_backends_through_a_restart_and_a_suspension() {
     };
     let (result, ()) = tokio::join!(first.batch_execute("SELECT pg_sleep(600)"), cancel);
     assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
-    assert_eq!(count_poolers(&cluster), 1);
     drop((first, clients));
-    wait_until("the pool ends", async || count_poolers(&cluster) == 0).await;
+    let observer = main.connect_client().await;
+    let sql = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'owner'";
+    wait_until("the pool's backends exit", async || {
+        query_i64(&observer, sql).await == 1
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -161,4 +174,155 @@ async fn passwords_addresses_and_promotions_hold_through_the_pool() {
     query_rows(&client, "SELECT 1").await;
     run_command("compute restart shop main").await;
     assert!(client.batch_execute("SELECT 1").await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sessions_keep_their_settings_and_statements_in_one_backend_and_through_a_restart() {
+    let cluster = TestCluster::start().await;
+    let (_, pooled) = create_pooled_tenant(&cluster, 1).await;
+    // The definitions exceed what the host sends unasked.
+    let padding = " ".repeat(3000);
+    let sql = format!("SELECT current_setting('app.id') || ' ' || $1 {padding}");
+    let sessions = join_all((0..30).map(async |index| {
+        let client = pooled.connect_client().await;
+        query_rows(&client, &format!("SET app.id = {index}")).await;
+        let statements = join_all((0..4).map(|_| client.prepare(&sql))).await;
+        (
+            index,
+            Vec::from_iter(statements.into_iter().map(Result::unwrap)),
+            client,
+        )
+    }))
+    .await;
+    for _ in 0..2 {
+        join_all(sessions.iter().map(async |(index, statements, client)| {
+            for statement in statements {
+                let row = client.query_one(statement, &[&"a"]).await.unwrap();
+                assert_eq!(row.get::<_, &str>(0), format!("{index} a"));
+            }
+            let sql = "SELECT count(*) FROM pg_prepared_statements";
+            assert_eq!(query_i64(client, sql).await, 4);
+        }))
+        .await;
+        cluster
+            .run_command(&["compute", "restart", "shop", "main"])
+            .await;
+    }
+
+    let (first, second) = (&sessions[0].2, &pooled.connect_client().await);
+    let sql = "SELECT current_setting('app.id')";
+    assert_eq!(get_sqlstate(second, sql).await, SqlState::UNDEFINED_OBJECT);
+    query_rows(first, "CREATE SEQUENCE numbers; SELECT nextval('numbers')").await;
+    for sql in ["SELECT lastval()", "SELECT currval('numbers')"] {
+        assert_eq!(
+            get_sqlstate(second, sql).await,
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+        );
+    }
+    let mut command = build_python_command("python/check_unnamed_statement.py").await;
+    run_command(command.env("DATABASE_URL", &pooled.url)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_keeps_its_backend_only_while_it_has_state_that_cannot_move() {
+    let cluster = TestCluster::start().await;
+    let (_, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let (first, second) = (pooled.connect_client().await, pooled.connect_client().await);
+    let long_statement = format!("PREPARE long AS SELECT '{}'", "x".repeat(2 << 20));
+    let cases = [
+        ("CREATE TEMPORARY TABLE scratch ()", "DROP TABLE scratch"),
+        ("LISTEN events", "UNLISTEN events"),
+        ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)"),
+        ("DECLARE one CURSOR WITH HOLD FOR SELECT 1", "CLOSE one"),
+        (&long_statement, "DEALLOCATE long"),
+    ];
+    let get_pid = async |client| query_i64(client, "SELECT pg_backend_pid()").await;
+    for (create_state, remove_state) in cases {
+        query_rows(&first, create_state).await;
+        let pinned_pid = get_pid(&first).await;
+        assert_ne!(get_pid(&second).await, pinned_pid, "{remove_state}");
+        assert_eq!(get_pid(&first).await, pinned_pid, "{remove_state}");
+        query_rows(&first, remove_state).await;
+        wait_until(remove_state, async || {
+            get_pid(&first).await == get_pid(&second).await
+        })
+        .await;
+    }
+
+    query_rows(&first, "SELECT setseed(0.5)").await;
+    let expected = query_text(&first, "SELECT random()").await;
+    query_rows(&first, "SELECT setseed(0.5)").await;
+    assert_ne!(query_text(&second, "SELECT random()").await, expected);
+    assert_eq!(query_text(&first, "SELECT random()").await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_pool_serves_another_database_and_cancels_a_waiting_request() {
+    let cluster = TestCluster::start().await;
+    let (main, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let owner = main.connect_client().await;
+    query_rows(&owner, "CREATE DATABASE billing").await;
+    let clients = join_all((0..4).map(|_| pooled.connect_client())).await;
+    let is_served = AtomicBool::new(false);
+    let run_load = async |client| {
+        while !is_served.load(Relaxed) {
+            query_rows(client, "SELECT pg_sleep(0.01)").await;
+        }
+    };
+    tokio::join!(join_all(clients.iter().map(run_load)), async {
+        let client = connect_client(&pooled.url.replace("/app", "/billing")).await;
+        assert_eq!(
+            query_text(&client, "SELECT current_database()").await,
+            "billing"
+        );
+        is_served.store(true, Relaxed);
+    });
+
+    query_rows(&clients[0], "BEGIN").await;
+    let token = clients[1].cancel_token();
+    let cancel = async {
+        loop {
+            token.cancel_query(NoTls).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        sqlstate = get_sqlstate(&clients[1], "CREATE TABLE cancelled ()") => {
+            assert_eq!(sqlstate, SqlState::QUERY_CANCELED);
+        }
+        () = cancel => {}
+    }
+    query_rows(&clients[0], "COMMIT; CREATE TABLE cancelled ()").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn login_has_its_own_privileges_and_stays_read_only_no_longer_than_its_database() {
+    let cluster = TestCluster::start().await;
+    let (main, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let owner = main.connect_client().await;
+    assert!(
+        try_connect(&pooled.url.replace(&main.get_password(), "wrong"))
+            .await
+            .is_err()
+    );
+    let separator = if pooled.url.contains('?') { '&' } else { '?' };
+    let url = format!("{}{separator}options=-czero_damaged_pages%3Don", pooled.url);
+    assert_eq!(get_refusal(&url).await, SqlState::INSUFFICIENT_PRIVILEGE);
+
+    query_rows(
+        &owner,
+        "ALTER DATABASE app SET default_transaction_read_only = on",
+    )
+    .await;
+    let (earlier, sql) = (
+        pooled.connect_client().await,
+        "CREATE TABLE IF NOT EXISTS orders ()",
+    );
+    assert_eq!(
+        get_sqlstate(&earlier, sql).await,
+        SqlState::READ_ONLY_SQL_TRANSACTION
+    );
+    query_rows(&owner, "ALTER DATABASE app RESET ALL").await;
+    query_rows(&pooled.connect_client().await, sql).await;
+    query_rows(&earlier, sql).await;
 }

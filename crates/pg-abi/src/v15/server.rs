@@ -70,6 +70,23 @@ pub unsafe fn list_settings<'a>() -> &'a [*mut config_generic] {
     unsafe { std::slice::from_raw_parts(get_guc_variables(), GetNumConfigOptions() as usize) }
 }
 
+/// Restores the order in which the server searches the settings, after a name has changed.
+#[inline]
+pub unsafe fn sort_settings() {
+    let list_characters = |setting: &*mut config_generic| {
+        let name = unsafe { std::ffi::CStr::from_ptr((**setting).name) };
+        (name.to_bytes().iter()).map(|byte| byte.to_ascii_lowercase() as c_char)
+    };
+    unsafe { std::slice::from_raw_parts_mut(get_guc_variables(), GetNumConfigOptions() as usize) }
+        .sort_by(|left, right| list_characters(left).cmp(list_characters(right)));
+}
+
+/// Lets any source replace the setting's value, and its value for `RESET`.
+#[inline]
+pub unsafe fn clear_setting_sources(setting: *mut config_generic) {
+    unsafe { ((*setting).source, (*setting).reset_source) = (PGC_S_DEFAULT, PGC_S_DEFAULT) }
+}
+
 /// Inside a write to a relation file, whether the storage manager's caller could process interrupts.
 /// Each lightweight lock counts in `InterruptHoldoffCount`.
 #[inline]

@@ -821,6 +821,7 @@ pub const INDOPTION_DESC: u32 = 1;
 pub const INDOPTION_NULLS_FIRST: u32 = 2;
 pub const ACL_SELECT: u32 = 2;
 pub const ACL_EXECUTE: u32 = 128;
+pub const CURSOR_OPT_PARALLEL_OK: u32 = 2048;
 pub const FirstMultiXactId: u32 = 1;
 pub const XLOG_MULTIXACT_ZERO_OFF_PAGE: u32 = 0;
 pub const XLOG_MULTIXACT_ZERO_MEM_PAGE: u32 = 16;
@@ -938,6 +939,8 @@ pub const Anum_pg_database_datcollversion: u32 = 17;
 pub const Template1DbOid: u32 = 1;
 pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
 pub const DbRoleSettingRelationId: u32 = 2964;
+pub const GUC_NO_RESET_ALL: u32 = 16;
+pub const GUC_CUSTOM_PLACEHOLDER: u32 = 512;
 pub const GUC_UNIT_MS: u32 = 268435456;
 pub const DependRelationId: u32 = 2608;
 pub const DependReferenceIndexId: u32 = 2674;
@@ -948,6 +951,7 @@ pub const Anum_pg_extension_oid: u32 = 1;
 pub const Anum_pg_extension_extname: u32 = 2;
 pub const Anum_pg_extension_extversion: u32 = 6;
 pub const InheritsRelationId: u32 = 2611;
+pub const ClanguageId: u32 = 13;
 pub const LargeObjectMetadataRelationId: u32 = 2995;
 pub const NamespaceRelationId: u32 = 2615;
 pub const TEXT_PATTERN_BTREE_FAM_OID: u32 = 2095;
@@ -1004,8 +1008,12 @@ pub const XLOG_INVALIDATIONS: u32 = 32;
 pub const F_OIDEQ: u32 = 184;
 pub const F_OIDNE: u32 = 185;
 pub const F_NEXTVAL: u32 = 1574;
+pub const F_SETSEED: u32 = 1599;
+pub const F_SET_CONFIG: u32 = 2078;
+pub const F_PG_PREPARED_STATEMENT: u32 = 2510;
 pub const F_PG_CURRENT_WAL_LSN: u32 = 2849;
 pub const F_PG_CURRENT_WAL_INSERT_LSN: u32 = 2852;
+pub const F_PG_LISTENING_CHANNELS: u32 = 3035;
 pub const F_PG_EXTENSION_CONFIG_DUMP: u32 = 3086;
 pub const F_PG_CURRENT_WAL_FLUSH_LSN: u32 = 3330;
 pub const F_GEN_RANDOM_UUID: u32 = 3432;
@@ -3903,6 +3911,24 @@ pub struct CopyStmt {
     pub options: *mut List,
     pub whereClause: *mut Node,
 }
+pub const VAR_SET_VALUE: VariableSetKind = 0;
+pub const VAR_SET_DEFAULT: VariableSetKind = 1;
+pub const VAR_SET_CURRENT: VariableSetKind = 2;
+pub const VAR_SET_MULTI: VariableSetKind = 3;
+pub const VAR_RESET: VariableSetKind = 4;
+pub const VAR_RESET_ALL: VariableSetKind = 5;
+pub type VariableSetKind = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct VariableSetStmt {
+    pub type_: NodeTag,
+    pub kind: VariableSetKind,
+    pub name: *mut ffi::c_char,
+    pub args: *mut List,
+    pub jumble_args: bool,
+    pub is_local: bool,
+    pub location: ParseLoc,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct CreateStmt {
@@ -3969,6 +3995,13 @@ pub struct CreatedbStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct ExplainStmt {
+    pub type_: NodeTag,
+    pub query: *mut Node,
+    pub options: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct CreateTableAsStmt {
     pub type_: NodeTag,
     pub query: *mut Node,
@@ -3987,6 +4020,29 @@ pub type DiscardMode = ffi::c_uint;
 pub struct DiscardStmt {
     pub type_: NodeTag,
     pub target: DiscardMode,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PrepareStmt {
+    pub type_: NodeTag,
+    pub name: *mut ffi::c_char,
+    pub argtypes: *mut List,
+    pub query: *mut Node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ExecuteStmt {
+    pub type_: NodeTag,
+    pub name: *mut ffi::c_char,
+    pub params: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct DeallocateStmt {
+    pub type_: NodeTag,
+    pub name: *mut ffi::c_char,
+    pub isall: bool,
+    pub location: ParseLoc,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -5056,6 +5112,14 @@ pub struct RmgrData {
         unsafe extern "C" fn(ctx: *mut LogicalDecodingContext, buf: *mut XLogRecordBuffer),
     >,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SearchPathMatcher {
+    pub schemas: *mut List,
+    pub addCatalog: bool,
+    pub addTemp: bool,
+    pub generation: uint64,
+}
 pub const OAT_POST_CREATE: ObjectAccessType = 0;
 pub const OAT_DROP: ObjectAccessType = 1;
 pub const OAT_POST_ALTER: ObjectAccessType = 2;
@@ -5439,8 +5503,13 @@ pub type GucIntCheckHook = ::std::option::Option<
         source: GucSource,
     ) -> bool,
 >;
+pub type GucRealCheckHook = ::std::option::Option<
+    unsafe extern "C" fn(newval: *mut f64, extra: *mut *mut ffi::c_void, source: GucSource) -> bool,
+>;
 pub type GucIntAssignHook =
     ::std::option::Option<unsafe extern "C" fn(newval: ffi::c_int, extra: *mut ffi::c_void)>;
+pub type GucRealAssignHook =
+    ::std::option::Option<unsafe extern "C" fn(newval: f64, extra: *mut ffi::c_void)>;
 pub type GucShowHook = ::std::option::Option<unsafe extern "C" fn() -> *const ffi::c_char>;
 pub const GUC_ACTION_SET: GucAction = 0;
 pub const GUC_ACTION_LOCAL: GucAction = 1;
@@ -5734,98 +5803,6 @@ pub struct ParamExecData {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
-pub struct xl_seq_rec {
-    pub locator: RelFileLocator,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct AttrMap {
-    pub attnums: *mut AttrNumber,
-    pub maplen: ffi::c_int,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct TupleConversionMap {
-    pub indesc: TupleDesc,
-    pub outdesc: TupleDesc,
-    pub attrMap: *mut AttrMap,
-    pub invalues: *mut Datum,
-    pub inisnull: *mut bool,
-    pub outvalues: *mut Datum,
-    pub outisnull: *mut bool,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct instr_time {
-    pub ticks: int64,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct BufferUsage {
-    pub shared_blks_hit: int64,
-    pub shared_blks_read: int64,
-    pub shared_blks_dirtied: int64,
-    pub shared_blks_written: int64,
-    pub local_blks_hit: int64,
-    pub local_blks_read: int64,
-    pub local_blks_dirtied: int64,
-    pub local_blks_written: int64,
-    pub temp_blks_read: int64,
-    pub temp_blks_written: int64,
-    pub shared_blk_read_time: instr_time,
-    pub shared_blk_write_time: instr_time,
-    pub local_blk_read_time: instr_time,
-    pub local_blk_write_time: instr_time,
-    pub temp_blk_read_time: instr_time,
-    pub temp_blk_write_time: instr_time,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct WalUsage {
-    pub wal_records: int64,
-    pub wal_fpi: int64,
-    pub wal_bytes: uint64,
-    pub wal_buffers_full: int64,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct Instrumentation {
-    pub need_timer: bool,
-    pub need_bufusage: bool,
-    pub need_walusage: bool,
-    pub async_mode: bool,
-    pub running: bool,
-    pub starttime: instr_time,
-    pub counter: instr_time,
-    pub firsttuple: f64,
-    pub tuplecount: f64,
-    pub bufusage_start: BufferUsage,
-    pub walusage_start: WalUsage,
-    pub startup: f64,
-    pub total: f64,
-    pub ntuples: f64,
-    pub ntuples2: f64,
-    pub nloops: f64,
-    pub nfiltered1: f64,
-    pub nfiltered2: f64,
-    pub bufusage: BufferUsage,
-    pub walusage: WalUsage,
-}
-#[repr(C)]
-pub struct WorkerInstrumentation {
-    pub num_workers: ffi::c_int,
-    pub instrument: __IncompleteArrayField<Instrumentation>,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct ErrorSaveContext {
-    pub type_: NodeTag,
-    pub error_occurred: bool,
-    pub details_wanted: bool,
-    pub error_data: *mut ErrorData,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
 pub struct PlannedStmt {
     pub type_: NodeTag,
     pub commandType: CmdType,
@@ -5988,6 +5965,161 @@ pub const ROW_MARK_KEYSHARE: RowMarkType = 3;
 pub const ROW_MARK_REFERENCE: RowMarkType = 4;
 pub const ROW_MARK_COPY: RowMarkType = 5;
 pub type RowMarkType = ffi::c_uint;
+pub type PostRewriteHook =
+    ::std::option::Option<unsafe extern "C" fn(querytree_list: *mut List, arg: *mut ffi::c_void)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CachedPlanSource {
+    pub magic: ffi::c_int,
+    pub raw_parse_tree: *mut RawStmt,
+    pub analyzed_parse_tree: *mut Query,
+    pub query_string: *const ffi::c_char,
+    pub commandTag: CommandTag,
+    pub param_types: *mut Oid,
+    pub num_params: ffi::c_int,
+    pub parserSetup: ParserSetupHook,
+    pub parserSetupArg: *mut ffi::c_void,
+    pub postRewrite: PostRewriteHook,
+    pub postRewriteArg: *mut ffi::c_void,
+    pub cursor_options: ffi::c_int,
+    pub fixed_result: bool,
+    pub resultDesc: TupleDesc,
+    pub context: MemoryContext,
+    pub query_list: *mut List,
+    pub relationOids: *mut List,
+    pub invalItems: *mut List,
+    pub search_path: *mut SearchPathMatcher,
+    pub query_context: MemoryContext,
+    pub rewriteRoleId: Oid,
+    pub rewriteRowSecurity: bool,
+    pub dependsOnRLS: bool,
+    pub gplan: *mut CachedPlan,
+    pub is_oneshot: bool,
+    pub is_complete: bool,
+    pub is_saved: bool,
+    pub is_valid: bool,
+    pub generation: ffi::c_int,
+    pub node: dlist_node,
+    pub generic_cost: f64,
+    pub total_custom_cost: f64,
+    pub num_custom_plans: int64,
+    pub num_generic_plans: int64,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CachedPlan {
+    pub magic: ffi::c_int,
+    pub stmt_list: *mut List,
+    pub is_oneshot: bool,
+    pub is_saved: bool,
+    pub is_valid: bool,
+    pub planRoleId: Oid,
+    pub dependsOnRole: bool,
+    pub saved_xmin: TransactionId,
+    pub generation: ffi::c_int,
+    pub refcount: ffi::c_int,
+    pub context: MemoryContext,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PreparedStatement {
+    pub stmt_name: [ffi::c_char; 64usize],
+    pub plansource: *mut CachedPlanSource,
+    pub from_sql: bool,
+    pub prepare_time: TimestampTz,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_seq_rec {
+    pub locator: RelFileLocator,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AttrMap {
+    pub attnums: *mut AttrNumber,
+    pub maplen: ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TupleConversionMap {
+    pub indesc: TupleDesc,
+    pub outdesc: TupleDesc,
+    pub attrMap: *mut AttrMap,
+    pub invalues: *mut Datum,
+    pub inisnull: *mut bool,
+    pub outvalues: *mut Datum,
+    pub outisnull: *mut bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct instr_time {
+    pub ticks: int64,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct BufferUsage {
+    pub shared_blks_hit: int64,
+    pub shared_blks_read: int64,
+    pub shared_blks_dirtied: int64,
+    pub shared_blks_written: int64,
+    pub local_blks_hit: int64,
+    pub local_blks_read: int64,
+    pub local_blks_dirtied: int64,
+    pub local_blks_written: int64,
+    pub temp_blks_read: int64,
+    pub temp_blks_written: int64,
+    pub shared_blk_read_time: instr_time,
+    pub shared_blk_write_time: instr_time,
+    pub local_blk_read_time: instr_time,
+    pub local_blk_write_time: instr_time,
+    pub temp_blk_read_time: instr_time,
+    pub temp_blk_write_time: instr_time,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WalUsage {
+    pub wal_records: int64,
+    pub wal_fpi: int64,
+    pub wal_bytes: uint64,
+    pub wal_buffers_full: int64,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct Instrumentation {
+    pub need_timer: bool,
+    pub need_bufusage: bool,
+    pub need_walusage: bool,
+    pub async_mode: bool,
+    pub running: bool,
+    pub starttime: instr_time,
+    pub counter: instr_time,
+    pub firsttuple: f64,
+    pub tuplecount: f64,
+    pub bufusage_start: BufferUsage,
+    pub walusage_start: WalUsage,
+    pub startup: f64,
+    pub total: f64,
+    pub ntuples: f64,
+    pub ntuples2: f64,
+    pub nloops: f64,
+    pub nfiltered1: f64,
+    pub nfiltered2: f64,
+    pub bufusage: BufferUsage,
+    pub walusage: WalUsage,
+}
+#[repr(C)]
+pub struct WorkerInstrumentation {
+    pub num_workers: ffi::c_int,
+    pub instrument: __IncompleteArrayField<Instrumentation>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ErrorSaveContext {
+    pub type_: NodeTag,
+    pub error_occurred: bool,
+    pub details_wanted: bool,
+    pub error_data: *mut ErrorData,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ConditionVariable {
@@ -6131,6 +6263,27 @@ pub struct ExprContext {
     pub ecxt_newtuple: *mut TupleTableSlot,
     pub ecxt_estate: *mut EState,
     pub ecxt_callbacks: *mut ExprContext_CB,
+}
+pub const ExprSingleResult: ExprDoneCond = 0;
+pub const ExprMultipleResult: ExprDoneCond = 1;
+pub const ExprEndResult: ExprDoneCond = 2;
+pub type ExprDoneCond = ffi::c_uint;
+pub const SFRM_ValuePerCall: SetFunctionReturnMode = 1;
+pub const SFRM_Materialize: SetFunctionReturnMode = 2;
+pub const SFRM_Materialize_Random: SetFunctionReturnMode = 4;
+pub const SFRM_Materialize_Preferred: SetFunctionReturnMode = 8;
+pub type SetFunctionReturnMode = ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ReturnSetInfo {
+    pub type_: NodeTag,
+    pub econtext: *mut ExprContext,
+    pub expectedDesc: TupleDesc,
+    pub allowedModes: ffi::c_int,
+    pub returnMode: SetFunctionReturnMode,
+    pub isDone: ExprDoneCond,
+    pub setResult: *mut Tuplestorestate,
+    pub setDesc: TupleDesc,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -6984,6 +7137,13 @@ pub struct AggStatePerHashData {
     pub hashGrpColIdxHash: *mut AttrNumber,
     pub aggnode: *mut Agg,
 }
+pub const RAW_PARSE_DEFAULT: RawParseMode = 0;
+pub const RAW_PARSE_TYPE_NAME: RawParseMode = 1;
+pub const RAW_PARSE_PLPGSQL_EXPR: RawParseMode = 2;
+pub const RAW_PARSE_PLPGSQL_ASSIGN1: RawParseMode = 3;
+pub const RAW_PARSE_PLPGSQL_ASSIGN2: RawParseMode = 4;
+pub const RAW_PARSE_PLPGSQL_ASSIGN3: RawParseMode = 5;
+pub type RawParseMode = ffi::c_uint;
 pub type sa_family_t = ffi::c_ushort;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7963,6 +8123,20 @@ pub struct config_generic {
     pub sourcefile: *mut ffi::c_char,
     pub sourceline: ffi::c_int,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct config_real {
+    pub gen_: config_generic,
+    pub variable: *mut f64,
+    pub boot_val: f64,
+    pub min: f64,
+    pub max: f64,
+    pub check_hook: GucRealCheckHook,
+    pub assign_hook: GucRealAssignHook,
+    pub show_hook: GucShowHook,
+    pub reset_val: f64,
+    pub reset_extra: *mut ffi::c_void,
+}
 pub const RLS_NONE: CheckEnableRlsResult = 0;
 pub const RLS_NONE_ENV: CheckEnableRlsResult = 1;
 pub const RLS_ENABLED: CheckEnableRlsResult = 2;
@@ -8074,6 +8248,22 @@ pub const TYPEOID: SysCacheIdentifier = 82;
 pub const USERMAPPINGOID: SysCacheIdentifier = 83;
 pub const USERMAPPINGUSERSERVER: SysCacheIdentifier = 84;
 pub type SysCacheIdentifier = ffi::c_uint;
+pub const STARTUP_PACKET_TIMEOUT: TimeoutId = 0;
+pub const DEADLOCK_TIMEOUT: TimeoutId = 1;
+pub const LOCK_TIMEOUT: TimeoutId = 2;
+pub const STATEMENT_TIMEOUT: TimeoutId = 3;
+pub const STANDBY_DEADLOCK_TIMEOUT: TimeoutId = 4;
+pub const STANDBY_TIMEOUT: TimeoutId = 5;
+pub const STANDBY_LOCK_TIMEOUT: TimeoutId = 6;
+pub const IDLE_IN_TRANSACTION_SESSION_TIMEOUT: TimeoutId = 7;
+pub const TRANSACTION_TIMEOUT: TimeoutId = 8;
+pub const IDLE_SESSION_TIMEOUT: TimeoutId = 9;
+pub const IDLE_STATS_UPDATE_TIMEOUT: TimeoutId = 10;
+pub const CLIENT_CONNECTION_CHECK_TIMEOUT: TimeoutId = 11;
+pub const STARTUP_PROGRESS_TIMEOUT: TimeoutId = 12;
+pub const USER_TIMEOUT: TimeoutId = 13;
+pub const MAX_TIMEOUTS: TimeoutId = 23;
+pub type TimeoutId = ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct AttrMissing {
@@ -8145,7 +8335,13 @@ unsafe extern "C" {
     pub static mut error_context_stack: *mut ErrorContextCallback;
     pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
+    pub fn palloc(size: Size) -> *mut ffi::c_void;
     pub fn pfree(pointer: *mut ffi::c_void);
+    pub fn MemoryContextStrdup(
+        context: MemoryContext,
+        string: *const ffi::c_char,
+    ) -> *mut ffi::c_char;
+    pub fn fmgr_info(functionId: Oid, finfo: *mut FmgrInfo);
     pub fn OidFunctionCall0Coll(functionId: Oid, collation: Oid) -> Datum;
     pub fn OidFunctionCall1Coll(functionId: Oid, collation: Oid, arg1: Datum) -> Datum;
     pub fn OidInputFunctionCall(
@@ -8170,12 +8366,21 @@ unsafe extern "C" {
     pub fn copyObjectImpl(from: *const ffi::c_void) -> *mut ffi::c_void;
     pub fn lappend(list: *mut List, datum: *mut ffi::c_void) -> *mut List;
     pub fn list_free(list: *mut List);
+    pub fn populate_compact_attribute(tupdesc: TupleDesc, attnum: ffi::c_int);
     pub fn CreateTemplateTupleDesc(natts: ffi::c_int) -> TupleDesc;
     pub fn TupleDescCopyEntry(
         dst: TupleDesc,
         dstAttno: AttrNumber,
         src: TupleDesc,
         srcAttno: AttrNumber,
+    );
+    pub fn TupleDescInitBuiltinEntry(
+        desc: TupleDesc,
+        attributeNumber: AttrNumber,
+        attributeName: *const ffi::c_char,
+        oidtypeid: Oid,
+        typmod: int32,
+        attdim: ffi::c_int,
     );
     pub fn getmissingattr(tupleDesc: TupleDesc, attnum: ffi::c_int, isnull: *mut bool) -> Datum;
     pub fn tbm_extract_page_tuple(
@@ -8225,9 +8430,12 @@ unsafe extern "C" {
     );
     pub fn CreateAuxProcessResourceOwner();
     pub fn GetTransactionSnapshot() -> Snapshot;
+    pub fn GetCatalogSnapshot(relid: Oid) -> Snapshot;
     pub fn PushActiveSnapshot(snapshot: Snapshot);
     pub fn PopActiveSnapshot();
     pub fn GetActiveSnapshot() -> Snapshot;
+    pub fn RegisterSnapshot(snapshot: Snapshot) -> Snapshot;
+    pub fn UnregisterSnapshot(snapshot: Snapshot);
     pub static mut NBuffers: ffi::c_int;
     pub static mut BufferBlocks: *mut ffi::c_char;
     pub static mut NLocBuffer: ffi::c_int;
@@ -8363,6 +8571,7 @@ unsafe extern "C" {
         page_std: bool,
     ) -> XLogRecPtr;
     pub fn log_newpage_buffer(buffer: Buffer, page_std: bool) -> XLogRecPtr;
+    pub fn GetTempNamespaceState(tempNamespaceId: *mut Oid, tempToastNamespaceId: *mut Oid);
     pub fn get_collation_oid(collname: *mut List, missing_ok: bool) -> Oid;
     pub static mut object_access_hook: object_access_hook_type;
     pub fn getExtensionOfObject(classId: Oid, objectId: Oid) -> Oid;
@@ -8408,6 +8617,7 @@ unsafe extern "C" {
     ) -> *const ffi::c_char;
     pub fn GetConfigOptionResetString(name: *const ffi::c_char) -> *const ffi::c_char;
     pub fn ProcessConfigFile(context: GucContext);
+    pub fn ResetAllOptions();
     pub fn NewGUCNestLevel() -> ffi::c_int;
     pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ffi::c_int);
     pub fn set_config_option(
@@ -8420,6 +8630,25 @@ unsafe extern "C" {
         elevel: ffi::c_int,
         is_reload: bool,
     ) -> ffi::c_int;
+    pub fn set_config_option_ext(
+        name: *const ffi::c_char,
+        value: *const ffi::c_char,
+        context: GucContext,
+        source: GucSource,
+        srole: Oid,
+        action: GucAction,
+        changeVal: bool,
+        elevel: ffi::c_int,
+        is_reload: bool,
+    ) -> ffi::c_int;
+    pub fn ApplySetting(
+        snapshot: Snapshot,
+        databaseid: Oid,
+        roleid: Oid,
+        relsetting: Relation,
+        source: GucSource,
+    );
+    pub fn make_parsestate(parentParseState: *mut ParseState) -> *mut ParseState;
     pub fn is_member_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn get_rolespec_oid(role: *const RoleSpec, missing_ok: bool) -> Oid;
@@ -8437,8 +8666,26 @@ unsafe extern "C" {
     pub fn defGetString(def: *mut DefElem) -> *mut ffi::c_char;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;
+    pub fn ResetPlanCache();
+    pub fn CreateCachedPlan(
+        raw_parse_tree: *mut RawStmt,
+        query_string: *const ffi::c_char,
+        commandTag: CommandTag,
+    ) -> *mut CachedPlanSource;
+    pub fn SaveCachedPlan(plansource: *mut CachedPlanSource);
+    pub fn StorePreparedStatement(
+        stmt_name: *const ffi::c_char,
+        plansource: *mut CachedPlanSource,
+        from_sql: bool,
+    );
+    pub fn FetchPreparedStatement(
+        stmt_name: *const ffi::c_char,
+        throwError: bool,
+    ) -> *mut PreparedStatement;
+    pub fn DropAllPreparedStatements();
     pub fn InvalidateSystemCaches();
     pub fn AlterPublicationOwner(name: *const ffi::c_char, newOwnerId: Oid) -> ObjectAddress;
+    pub fn ResetSequenceCaches();
     pub static mut pgWalUsage: WalUsage;
     pub fn InstrStartNode(instr: *mut Instrumentation);
     pub fn InstrStopNode(instr: *mut Instrumentation, nTuples: f64);
@@ -8466,6 +8713,14 @@ unsafe extern "C" {
         instrument_options: ffi::c_int,
     ) -> *mut QueryDesc;
     pub fn FreeQueryDesc(qdesc: *mut QueryDesc);
+    pub fn MemoryContextDelete(context: MemoryContext);
+    pub fn AllocSetContextCreateInternal(
+        parent: MemoryContext,
+        name: *const ffi::c_char,
+        minContextSize: Size,
+        initBlockSize: Size,
+        maxBlockSize: Size,
+    ) -> MemoryContext;
     pub static mut ExecutorStart_hook: ExecutorStart_hook_type;
     pub static mut ExecutorRun_hook: ExecutorRun_hook_type;
     pub static mut ExecutorFinish_hook: ExecutorFinish_hook_type;
@@ -8475,6 +8730,12 @@ unsafe extern "C" {
     pub fn standard_ExecutorFinish(queryDesc: *mut QueryDesc);
     pub fn standard_ExecutorEnd(queryDesc: *mut QueryDesc);
     pub fn ExecSetExecProcNode(node: *mut PlanState, function: ExecProcNodeMtd);
+    pub fn CreateStandaloneExprContext() -> *mut ExprContext;
+    pub fn FreeExprContext(econtext: *mut ExprContext, isCommit: bool);
+    pub static mut standard_conforming_strings: bool;
+    pub fn raw_parser(str_: *const ffi::c_char, mode: RawParseMode) -> *mut List;
+    pub fn PortalHashTableDeleteAll();
+    pub fn ThereAreNoReadyPortals() -> bool;
     pub static mut SPI_processed: uint64;
     pub fn SPI_connect() -> ffi::c_int;
     pub fn SPI_finish() -> ffi::c_int;
@@ -8486,6 +8747,8 @@ unsafe extern "C" {
         fnumber: ffi::c_int,
     ) -> *mut ffi::c_char;
     pub fn GetDatabaseEncoding() -> ffi::c_int;
+    pub fn GetDatabaseEncodingName() -> *const ffi::c_char;
+    pub fn pg_client_to_server(s: *const ffi::c_char, len: ffi::c_int) -> *mut ffi::c_char;
     pub fn load_hba() -> bool;
     pub static mut MyClientConnectionInfo: ClientConnectionInfo;
     pub static mut ClientAuthentication_hook: ClientAuthentication_hook_type;
@@ -8525,6 +8788,11 @@ unsafe extern "C" {
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ffi::c_int);
     pub fn superuser() -> bool;
     pub fn superuser_arg(roleid: Oid) -> bool;
+    pub fn pg_split_opts(
+        argv: *mut *mut ffi::c_char,
+        argcp: *mut ffi::c_int,
+        optstr: *const ffi::c_char,
+    );
     pub fn has_rolreplication(roleid: Oid) -> bool;
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub fn makeVar(
@@ -8559,6 +8827,8 @@ unsafe extern "C" {
     ) -> bool;
     pub static mut get_relation_info_hook: get_relation_info_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
+    pub fn transformTopLevelStmt(pstate: *mut ParseState, parseTree: *mut RawStmt) -> *mut Query;
+    pub fn stmt_requires_parse_analysis(parseTree: *mut RawStmt) -> bool;
     pub fn FigureColname(node: *mut Node) -> *mut ffi::c_char;
     pub fn typenameTypeIdAndMod(
         pstate: *mut ParseState,
@@ -8616,6 +8886,12 @@ unsafe extern "C" {
         cursorOptions: ffi::c_int,
         boundParams: ParamListInfo,
     ) -> *mut PlannedStmt;
+    pub fn process_postgres_switches(
+        argc: ffi::c_int,
+        argv: *mut *mut ffi::c_char,
+        ctx: GucContext,
+        dbname: *mut *const ffi::c_char,
+    );
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
     pub fn standard_ProcessUtility(
         pstmt: *mut PlannedStmt,
@@ -8635,6 +8911,7 @@ unsafe extern "C" {
     pub fn text_to_cstring(t: *const text) -> *mut ffi::c_char;
     pub fn get_attname(relid: Oid, attnum: AttrNumber, missing_ok: bool) -> *mut ffi::c_char;
     pub fn get_attnum(relid: Oid, attname: *const ffi::c_char) -> AttrNumber;
+    pub fn get_language_name(langoid: Oid, missing_ok: bool) -> *mut ffi::c_char;
     pub fn get_func_name(funcid: Oid) -> *mut ffi::c_char;
     pub fn func_volatile(funcid: Oid) -> ffi::c_char;
     pub fn get_relname_relid(relname: *const ffi::c_char, relnamespace: Oid) -> Oid;
@@ -8653,4 +8930,5 @@ unsafe extern "C" {
         attributeNumber: AttrNumber,
         isNull: *mut bool,
     ) -> Datum;
+    pub fn disable_timeout(id: TimeoutId, keep_indicator: bool);
 }

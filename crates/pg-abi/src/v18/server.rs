@@ -63,6 +63,22 @@ pub unsafe fn list_settings<'a>() -> &'a [*mut config_generic] {
     unsafe { std::slice::from_raw_parts(get_guc_variables(&mut count), count as usize) }
 }
 
+/// The settings are in a hash table.
+#[inline]
+pub unsafe fn sort_settings() {}
+
+/// The settings with a source other than the default are in a list.
+#[inline]
+pub unsafe fn clear_setting_sources(setting: *mut config_generic) {
+    unsafe {
+        if (*setting).source != PGC_S_DEFAULT {
+            let dlist_node { prev, next } = (*setting).nondef_link;
+            ((*prev).next, (*next).prev) = (next, prev);
+        }
+        ((*setting).source, (*setting).reset_source) = (PGC_S_DEFAULT, PGC_S_DEFAULT);
+    }
+}
+
 /// The storage manager holds interrupts once.
 #[inline]
 pub unsafe fn is_write_interruptible() -> bool {

@@ -29,7 +29,7 @@ const HANDOFF_TIMEOUT: Timespec = Timespec {
 const TCP_RTO_MAX_MS: c_int = 44;
 const DEFAULT_RETRANSMISSION_MILLISECONDS_MAX: c_int = 120_000;
 
-fn set_address(target: &mut SockAddr, address: impl SocketAddrArg) {
+pub fn set_address(target: &mut SockAddr, address: impl SocketAddrArg) {
     // SAFETY: `addr` has the size and alignment of any socket address.
     target.salen = unsafe { address.write_sockaddr((&raw mut target.addr).cast()) };
 }
@@ -127,6 +127,9 @@ impl Connection {
             }
             // The session does not depend on the sender, which may have exited.
             let _ = rustix::net::send(&handoff_socket, &[0], SendFlags::NOSIGNAL);
+            if handoff.is_pooled {
+                crate::pooling::join_pool(std::os::fd::AsFd::as_fd(&handoff_socket));
+            }
             self.handoff_socket = Some(handoff_socket);
             self.local_address = Some(rustix::net::getsockname(client)?);
         }

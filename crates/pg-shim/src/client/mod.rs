@@ -66,6 +66,18 @@ unsafe extern "C" fn recv(
 ) -> isize {
     // SAFETY: the arguments are the caller's.
     unsafe {
+        if !crate::pooling::is_active() || get_client_socket() != Some(socket) {
+            return receive_bytes(socket, buffer, length, flags);
+        }
+        crate::pooling::read_input(slice::from_raw_parts_mut(buffer.cast(), length), |bytes| {
+            receive_bytes(socket, bytes.as_mut_ptr().cast(), bytes.len(), flags)
+        })
+    }
+}
+
+unsafe fn receive_bytes(socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize {
+    // SAFETY: the arguments are those of `recv`.
+    unsafe {
         if get_client_socket() == Some(socket) {
             // Before the connection is borrowed, because this can wait for a lightweight lock.
             commit::pace_if_unlocked();
@@ -112,6 +124,12 @@ unsafe extern "C" fn send(
         }
         convert_result(connection.write_plaintext(output))
     }
+}
+
+/// For a backend of a pool, whose connection is the host's.
+pub fn set_client_address(address: std::net::SocketAddr) {
+    // SAFETY: a backend that has a client has a `Port`.
+    connection::set_address(unsafe { &mut (*crate::abi::MyProcPort).raddr }, address);
 }
 
 /// Disconnects the client, if this process has one. Must run outside `recv` and `send`.

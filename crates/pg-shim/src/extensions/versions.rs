@@ -31,6 +31,7 @@ pub unsafe extern "C" fn check_function_version(oid: Oid) -> bool {
         if oid < abi::FirstNormalObjectId || !abi::IsTransactionState() {
             return false;
         }
+        crate::pooling::record_function_lookup(oid);
         if !HAS_READ_CATALOG.get() {
             record_unsupported_extensions();
             HAS_READ_CATALOG.set(true);

@@ -14,22 +14,22 @@ use std::cell::{LazyCell, RefCell};
 use std::ffi::{CStr, c_char, c_void};
 
 pub use columns::{classify_conversion, decode_text};
-pub use runs::{begin_client_wait, end_client_wait};
+pub use runs::{begin_client_wait, end_client_wait, record_discard};
 pub use statements::{begin_statement, finish_statement, record_object_access};
 pub use writes::record_writes;
 
 /// Unlike a thread-local value it has no destructor, so the abort of an exiting process can use it.
-struct ProcessLocal<T>(LazyCell<RefCell<T>>);
+pub struct ProcessLocal<T>(LazyCell<RefCell<T>>);
 
 // SAFETY: a PostgreSQL process has one thread.
 unsafe impl<T> Sync for ProcessLocal<T> {}
 
 impl<T: Default> ProcessLocal<T> {
-    const fn new() -> Self {
+    pub const fn new() -> Self {
         Self(LazyCell::new(RefCell::default))
     }
 
-    fn with_borrow_mut<R>(&self, update: impl FnOnce(&mut T) -> R) -> R {
+    pub fn with_borrow_mut<R>(&self, update: impl FnOnce(&mut T) -> R) -> R {
         update(&mut self.0.borrow_mut())
     }
 }

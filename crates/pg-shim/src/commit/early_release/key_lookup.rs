@@ -23,8 +23,8 @@ use std::{
 
 const READY_FOR_QUERY: u8 = b'Z';
 /// The completions of Parse, Bind and Close, the descriptions of parameters and rows, `DataRow`,
-/// `CommandComplete` and `ReadyForQuery`.
-const LOOKUP_MESSAGE_TYPES: &[u8] = b"123tTDCZ";
+/// `CommandComplete`, `ReadyForQuery`, and the reports of a pooled session, which depend on no row.
+const LOOKUP_MESSAGE_TYPES: &[u8] = b"123tTDCZ~";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RequestState {
