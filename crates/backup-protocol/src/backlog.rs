@@ -16,6 +16,7 @@ struct Target<V> {
     value: V,
 }
 
+#[derive(Clone)]
 pub struct Backlog<K, V> {
     /// Each queue is not empty, and ascends in both fields.
     targets: HashMap<K, VecDeque<Target<V>>>,
@@ -60,9 +61,9 @@ impl<K: Eq + Hash, V: Copy + Ord> Backlog<K, V> {
         self.targets.keys()
     }
 
-    /// Yields each key of which something has been missing since before `time`, with its last target.
+    /// Yields each key of which something has been missing since before `time` or an unknown time, with its last target.
     pub fn iter_overdue(&self, time: Timestamp) -> impl Iterator<Item = (&K, V)> {
-        let is_overdue = move |since: Option<Timestamp>| since.is_some_and(|since| since < time);
+        let is_overdue = move |since: Option<Timestamp>| since < Some(time);
         let overdue = self
             .targets
             .iter()

@@ -2,6 +2,8 @@
 //! far it is complete. `simulation::model::backup` checks them against cleanup and compaction.
 
 pub mod backlog;
+pub mod inventory;
 pub mod order;
+pub mod poll_time;
 pub mod retention;
 pub mod steps;

@@ -1,8 +1,9 @@
 //! Decides which node copies a tenant, and which of its data a record needs.
 
-use catalog::{BranchRecord, BranchState, TenantRecord};
+use catalog::{BranchRecord, BranchState, TenantRecord, TokenScope};
+use std::collections::BTreeSet;
 use types::{
-    BranchId, LogConfiguration, Lsn, ShardId,
+    BranchId, DiskId, LogConfiguration, LogMember, Lsn, NodeRecord, ShardId,
     backup::{SLOT_COUNT, SlotSet},
 };
 
@@ -35,6 +36,41 @@ pub fn iter_required_positions(tenant: &TenantRecord) -> impl Iterator<Item = (B
         let horizon = (branch.id, branch.horizon.cut.lsn);
         fork.into_iter().chain(parked).chain([horizon])
     })
+}
+
+/// Yields the positions without which a recovery drops a promotion or a token of `tenant`. They may not be
+/// archived yet, and a log may have lost them with its disks, so no record waits for them.
+pub fn iter_relied_positions(tenant: &TenantRecord) -> impl Iterator<Item = (BranchId, Lsn)> {
+    let promotions = iter_needed_branches(tenant).filter_map(|it| Some((it.id, it.promotion_lsn?)));
+    promotions.chain(tenant.tokens.values().filter_map(|scope| match scope {
+        TokenScope::CopiesOf { source, start } => Some((*source, start.lsn)),
+        _ => None,
+    }))
+}
+
+/// Returns whether no election can decide the tail of this log. The log then ends with its archive.
+pub fn has_lost_quorum(
+    configuration: &LogConfiguration,
+    destroyed_disks: &BTreeSet<DiskId>,
+    nodes: &[NodeRecord],
+) -> bool {
+    // A destroyed disk with which a node is registered has returned.
+    let is_lost = |member: &&LogMember| match nodes.iter().find(|it| it.node == member.node) {
+        Some(record) => record.disk != Some(member.disk),
+        None => destroyed_disks.contains(&member.disk),
+    };
+    configuration.members.iter().filter(is_lost).count() * 2 > configuration.members.len()
+}
+
+/// Returns whether both halves of `shard` have manifests among `shards`. Cleanup deletes the layers that
+/// its own manifest names, and no page node reads that one again.
+pub fn is_superseded(shard: ShardId, shards: &[ShardId]) -> bool {
+    let count = shard.count.checked_mul(2);
+    let Some(count) = count.filter(|count| shards.iter().any(|it| it.count >= *count)) else {
+        return false;
+    };
+    let halves = [shard.index, shard.index + shard.count].map(|index| ShardId { index, count });
+    (halves.iter()).all(|half| shards.contains(half) || is_superseded(*half, shards))
 }
 
 /// Returns whether the node `node_name`, which knows a log's configuration `generation`, had left that log
@@ -95,6 +131,14 @@ mod tests {
                 "{name}"
             );
         }
+    }
+
+    #[test]
+    fn shard_is_superseded_once_all_its_pages_have_later_manifests() {
+        let shard = |index, count| ShardId { index, count };
+        let shards = [shard(0, 1), shard(0, 2), shard(1, 4), shard(3, 4)];
+        assert!(is_superseded(shard(0, 1), &shards) && is_superseded(shard(1, 2), &shards));
+        assert!(!is_superseded(shard(0, 1), &shards[..3]) && !is_superseded(shard(0, 2), &shards));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use crate::order::{iter_needed_branches, iter_required_positions};
 use catalog::{BranchRecord, TenantRecord};
+use layers::RootSummary;
 use types::{BranchId, Lsn};
 
 /// What the backup has of one branch.
@@ -15,6 +16,18 @@ pub struct BranchProgress {
     pub covered_lsn: Lsn,
 }
 
+impl BranchProgress {
+    /// `stored_horizon` is the branch's horizon in the backup's record, once that has the branch. A recovery
+    /// finds no log of another branch, and none after a gap above that horizon.
+    pub fn get_recoverable_lsn(self, stored_horizon: Option<Lsn>) -> Lsn {
+        if stored_horizon >= Some(self.gap_end_lsn) {
+            self.backed_up_lsn
+        } else {
+            Lsn::ZERO
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ManifestStep {
     /// The primary has a later manifest, or has split the shard.
@@ -22,6 +35,22 @@ pub enum ManifestStep {
     /// Up to the manifest's durable LSN.
     CopyLog,
     Write,
+}
+
+/// Returns whether the primary's manifest `next` replaces the backup's. Each comes with its version, which
+/// starts again if the primary loses a manifest and rebuilds it. `horizon_lsn` was read before `next`.
+pub fn is_manifest_newer(
+    stored: Option<(u64, RootSummary)>,
+    (version, next): (u64, RootSummary),
+    horizon_lsn: Lsn,
+) -> bool {
+    let is_later = |(stored_version, stored): (u64, RootSummary)| {
+        version > stored_version
+            || next.durable_lsn > stored.durable_lsn
+            || (next.assignment.zip(stored.assignment)).is_some_and(|(next, stored)| next > stored)
+    };
+    // One below the horizon stands in for a lost one, which the scrubber needs from the backup.
+    next.durable_lsn >= horizon_lsn && stored.is_none_or(is_later)
 }
 
 /// The backup must have all objects that the manifest names.
@@ -64,4 +93,36 @@ pub fn choose_record_step(
         return RecordStep::CopyLayers;
     }
     uncovered.map_or(RecordStep::Write, |branch| RecordStep::Retry(branch.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rebuilt_manifest_replaces_the_lost_one_and_its_stand_in_does_not() {
+        let build_root = |version, assignment, durable_lsn| {
+            let summary = RootSummary {
+                assignment: Some(assignment),
+                durable_lsn: Lsn(durable_lsn),
+                horizon: Lsn::ZERO,
+            };
+            (version, summary)
+        };
+        let stored = build_root(30, 2, 500);
+        for (next, expected) in [
+            (stored, false),
+            (build_root(29, 2, 400), false),
+            (build_root(1, 2, 600), true),
+            (build_root(1, 3, 500), true),
+            (build_root(31, 2, 300), true),
+            (build_root(31, 3, 299), false),
+        ] {
+            assert_eq!(
+                is_manifest_newer(Some(stored), next, Lsn(300)),
+                expected,
+                "{next:?}"
+            );
+        }
+    }
 }

@@ -48,7 +48,7 @@ impl Backup {
     }
 
     async fn clean_tenant(&self, id: TenantId, tenant: &Tenant) -> anyhow::Result<()> {
-        let mut state = tenant.layers.lock().await;
+        let (mut copy_states, mut state) = (tenant.layers.lock().await, LayerState::default());
         let (now, delay) = (Timestamp::now(), self.options.deletion_delay);
         let expired_at = SystemTime::now() - delay;
         let record_key = format!("{TENANT_PREFIX}{}", tenant.record.lock().name);
@@ -90,7 +90,7 @@ impl Backup {
         }
         self.add_named_objects(id, &pending, &mut named, &mut state)
             .await?;
-        *state = LayerState::default();
+        copy_states.clear();
         // No snapshot may outlive an object that it names.
         let expired = snapshots.iter().flat_map(|(time, snapshot)| {
             snapshot

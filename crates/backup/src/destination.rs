@@ -1,15 +1,16 @@
 //! The backup bucket: its checks at the start, the fence of `bunting recover`, and its state.
 
-use crate::TRANSFER_TIMEOUT;
+use crate::{TRANSFER_TIMEOUT, claim::Claim};
 use anyhow::{Context, ensure};
 use boot_clock::BootInstant;
 use bytes::Bytes;
+use node::Node;
 use object_client::{CasOutcome, ObjectClient};
 use std::time::Duration;
 use tokio::{sync::watch, time::sleep};
 use types::{
-    FormatVersion, Timestamp,
-    backup::{BackupState, FENCE_KEY, STATE_KEY, SlotSet},
+    FormatVersion,
+    backup::{BackupState, FENCE_KEY, STATE_KEY},
 };
 
 const FENCE_READ_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,27 +29,41 @@ pub enum Refusal {
     OtherCluster,
     #[error("a backup needs format version 3. Upgrade all other nodes first")]
     EarlierFormat,
+    #[error(
+        "the cluster has one backup bucket, and {0} uses another than this node. Give this node that bucket, or stop all other backup nodes and run `bunting node remove` for each"
+    )]
+    SecondBucket(String),
+    #[error("the cluster's backup has moved to another bucket. Give this node that one")]
+    Moved,
+    #[error(
+        "the primary bucket is earlier than this backup, so it was set back to a copy, or has lost its object backup-claim. Give this node an empty bucket"
+    )]
+    EarlierPrimary,
 }
 
 pub struct Destination {
     /// For reads. A write follows `wait_for_permission`.
     pub objects: ObjectClient,
+    pub claim: Claim,
     permitted_until: watch::Sender<BootInstant>,
 }
 
 impl Destination {
-    /// Marks an empty bucket as the backup of `primary`. Waits while a store is unreachable.
-    pub async fn open(
-        primary: &ObjectClient,
-        objects: ObjectClient,
-    ) -> anyhow::Result<(Self, BackupState)> {
-        let destination = Self {
-            objects,
-            permitted_until: watch::Sender::new(BootInstant::now()),
-        };
+    /// Marks an empty bucket as the backup of the cluster of `node`. Waits while a store is unreachable.
+    pub async fn open(node: &Node, objects: ObjectClient) -> anyhow::Result<(Self, BackupState)> {
         loop {
-            match destination.claim_bucket(primary).await {
-                Ok(state) => return Ok((destination, state)),
+            match Self::claim_bucket(node, &objects).await {
+                Ok((claim, state)) => {
+                    let permitted_until = watch::Sender::new(BootInstant::now());
+                    return Ok((
+                        Self {
+                            objects,
+                            claim,
+                            permitted_until,
+                        },
+                        state,
+                    ));
+                }
                 Err(error) if is_permanent(&error) => return Err(error),
                 Err(error) => tracing::warn!("cannot open the backup yet: {error:#}"),
             }
@@ -56,43 +71,45 @@ impl Destination {
         }
     }
 
-    async fn claim_bucket(&self, primary: &ObjectClient) -> anyhow::Result<BackupState> {
-        let identity = node::read_identity(primary, None, false).await?;
+    async fn claim_bucket(
+        node: &Node,
+        objects: &ObjectClient,
+    ) -> anyhow::Result<(Claim, BackupState)> {
+        let identity = node::read_identity(&node.objects, None, false).await?;
         let identity = identity.context("the primary bucket has no identity")?;
         let is_supported = identity.format_version >= FormatVersion::V3;
         ensure!(is_supported, Refusal::EarlierFormat);
-        ensure!(!self.is_fenced().await?, Refusal::Recovered);
+        ensure!(!is_fenced(objects).await?, Refusal::Recovered);
         let has_objects = async |prefix| {
-            let page = self.objects.list_page(prefix, None, 1).await?;
+            let page = objects.list_page(prefix, None, 1).await?;
             anyhow::Ok(!page.is_empty())
         };
         ensure!(!has_objects("identity").await?, Refusal::Primary);
         let has_catalog = has_objects("catalog").await?;
         let initial = BackupState::new(identity.id.0, identity.recovery_epoch);
-        let Some(stored) = self.objects.get_object(STATE_KEY).await? else {
-            ensure!(!has_catalog, Refusal::Primary);
-            let creation = self
-                .objects
-                .put_immutable(STATE_KEY, initial.encode().into());
-            return Ok(creation.await.map(|()| initial)?);
+        let Some(stored) = objects.get_object(STATE_KEY).await? else {
+            // A backup that has lost only its state starts again with no time.
+            ensure!(
+                !has_catalog || crate::claim::is_claimed(&node.objects, objects).await?,
+                Refusal::Primary
+            );
+            let claim = Claim::acquire(node, objects).await?;
+            (objects.put_immutable(STATE_KEY, initial.encode().into())).await?;
+            return Ok((claim, initial));
         };
         let state = BackupState::decode(&stored.bytes).context(STATE_KEY)?;
         ensure!(
             state.primary_id == initial.primary_id,
             Refusal::OtherCluster
         );
-        Ok(state)
-    }
-
-    async fn is_fenced(&self) -> anyhow::Result<bool> {
-        Ok(self.objects.get_object(FENCE_KEY).await?.is_some())
+        Ok((Claim::acquire(node, objects).await?, state))
     }
 
     /// Permits writes, and returns once this node must stop.
     pub async fn watch_fence(&self) -> anyhow::Error {
         loop {
             let deadline = BootInstant::now() + WRITE_PERMISSION_DURATION;
-            match tokio::try_join!(self.is_fenced(), self.has_state()) {
+            match tokio::try_join!(is_fenced(&self.objects), self.has_state()) {
                 Ok((true, _)) => return Refusal::Recovered.into(),
                 // What this node remembers of the bucket is then wrong.
                 Ok((_, false)) => return anyhow::anyhow!("the backup bucket has lost {STATE_KEY}"),
@@ -133,20 +150,17 @@ impl Destination {
         Ok(())
     }
 
-    /// Records that `slots` are complete until `time`, and returns the stored state.
-    pub async fn advance_state(
+    /// Applies `change` to the stored state, and returns the result.
+    pub async fn update_state(
         &self,
-        slots: SlotSet,
-        time: Option<Timestamp>,
+        change: impl Fn(&mut BackupState),
     ) -> anyhow::Result<BackupState> {
         loop {
             let object = self.objects.get_object(STATE_KEY).await?;
             let object = object.with_context(|| format!("{STATE_KEY} is missing"))?;
             let stored = BackupState::decode(&object.bytes).context(STATE_KEY)?;
             let mut state = stored.clone();
-            if let Some(time) = time {
-                state.advance_slots(slots, time);
-            }
+            change(&mut state);
             if state == stored {
                 return Ok(state);
             }
@@ -158,6 +172,10 @@ impl Destination {
             }
         }
     }
+}
+
+async fn is_fenced(objects: &ObjectClient) -> anyhow::Result<bool> {
+    Ok(objects.get_object(FENCE_KEY).await?.is_some())
 }
 
 fn is_permanent(error: &anyhow::Error) -> bool {

@@ -2,11 +2,7 @@
 
 use crate::Backup;
 use parking_lot::Mutex;
-use std::{
-    collections::{HashMap, hash_map::Entry},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 use types::{BranchKey, TenantId};
 
@@ -19,6 +15,8 @@ pub enum Job {
     Record(String),
     Log(BranchKey),
     Layers(TenantId),
+    /// With the tenant's name.
+    Repair(TenantId, String),
 }
 
 /// The primary does not have all that the job needs yet. That is no failure.
@@ -26,16 +24,9 @@ pub enum Job {
 #[error("{0}")]
 pub struct NotReady(pub String);
 
-#[derive(Clone, Copy, Default)]
-struct JobState {
-    /// A request has arrived since the attempt began.
-    is_requested: bool,
-    /// The backup is not known to be complete until an attempt after that request succeeds.
-    is_required: bool,
-}
-
 pub struct Jobs {
-    pending: Mutex<HashMap<Job, JobState>>,
+    /// With whether a request has arrived since the attempt began.
+    pending: Mutex<HashMap<Job, bool>>,
     record_permits: Semaphore,
     log_permits: Semaphore,
     layer_permits: Semaphore,
@@ -53,10 +44,6 @@ impl Default for Jobs {
 }
 
 impl Jobs {
-    pub fn has_required_job(&self) -> bool {
-        self.pending.lock().values().any(|state| state.is_required)
-    }
-
     pub fn has_record_job(&self) -> bool {
         let pending = self.pending.lock();
         pending.keys().any(|job| matches!(job, Job::Record(_)))
@@ -64,15 +51,10 @@ impl Jobs {
 }
 
 impl Backup {
-    pub fn request_job(self: &Arc<Self>, job: Job, is_required: bool) {
-        let mut pending = self.jobs.pending.lock();
-        let entry = pending.entry(job.clone());
-        if let Entry::Vacant(_) = entry {
+    pub fn request_job(self: &Arc<Self>, job: Job) {
+        if self.jobs.pending.lock().insert(job.clone(), true).is_none() {
             tasks::spawn_critical_task("a copy to the backup", self.clone().run_job(job));
         }
-        let state = entry.or_default();
-        state.is_requested = true;
-        state.is_required |= is_required;
     }
 
     async fn run_job(self: Arc<Self>, job: Job) {
@@ -80,19 +62,16 @@ impl Backup {
         let permits = match job {
             Job::Record(_) => &jobs.record_permits,
             Job::Log(_) => &jobs.log_permits,
-            Job::Layers(_) => &jobs.layer_permits,
+            Job::Layers(_) | Job::Repair(..) => &jobs.layer_permits,
         };
         loop {
             let permit = permits.acquire().await;
-            let was_required = jobs.pending.lock().get_mut(&job).is_some_and(|state| {
-                state.is_requested = false;
-                state.is_required
-            });
-            let slots = *self.slots.lock();
+            jobs.pending.lock().insert(job.clone(), false);
             let result = match &job {
                 Job::Record(key) => self.copy_record(key).await,
                 Job::Log(key) => self.copy_pending_log(*key).await,
                 Job::Layers(id) => self.copy_changed_layers(*id).await,
+                Job::Repair(id, name) => self.repair_tenant(*id, name).await,
             };
             drop(permit);
             if let Err(error) = result {
@@ -104,16 +83,10 @@ impl Backup {
                 continue;
             }
             retry_delay = RETRY_DELAY_MIN;
-            let has_same_slots = slots == *self.slots.lock();
             let mut pending = jobs.pending.lock();
-            match pending.get_mut(&job) {
-                Some(state) if state.is_requested => {
-                    state.is_required &= !(was_required && has_same_slots);
-                }
-                _ => {
-                    pending.remove(&job);
-                    return;
-                }
+            if pending.get(&job) != Some(&true) {
+                pending.remove(&job);
+                return;
             }
         }
     }

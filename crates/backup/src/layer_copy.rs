@@ -7,9 +7,9 @@ use crate::{Backup, jobs::NotReady, log_copy::Log, record_copy::Tenant};
 use anyhow::{Context, bail, ensure};
 use backup_protocol::{
     order,
-    steps::{ManifestStep, choose_manifest_step},
+    steps::{ManifestStep, choose_manifest_step, is_manifest_newer},
 };
-use catalog::TenantRecord;
+use catalog::{BranchRecord, TenantRecord};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use layers::{NamedRun, RunId, ShardRoot};
 use object_client::{CasOutcome, Object, ObjectClient};
@@ -18,14 +18,19 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
-use types::{BranchKey, Lsn, ShardId, TenantId};
+use types::{BranchId, BranchKey, Lsn, ShardId, TenantId};
 
+const CONCURRENT_BRANCHES_MAX: usize = 32;
 const CONCURRENT_RUNS_MAX: usize = 16;
 const CONCURRENT_OBJECTS_MAX: usize = 16;
 /// Layers can be ahead of the archive by one archive interval.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Bounds the memory of the verifications of all tenants.
+static RUN_PERMITS: Semaphore = Semaphore::const_new(1024);
 
 pub struct StoredRoot {
     pub shard: ShardId,
@@ -36,13 +41,13 @@ pub struct StoredRoot {
 /// By object key.
 pub type Roots = BTreeMap<String, StoredRoot>;
 
-/// What the backup has of one tenant.
+/// What the backup has of one branch.
 #[derive(Default)]
 pub struct LayerState {
     /// The verified runs that no manifest names yet.
-    pub copied_runs: HashSet<(BranchKey, RunId)>,
+    copied_runs: HashSet<RunId>,
     /// By object key, the runs of segments.
-    pub segments: HashMap<String, Vec<RunId>>,
+    segments: HashMap<String, Vec<RunId>>,
 }
 
 pub fn parse_shard(manifest_key: &str) -> Option<ShardId> {
@@ -51,10 +56,13 @@ pub fn parse_shard(manifest_key: &str) -> Option<ShardId> {
     (index < count).then_some(ShardId { index, count })
 }
 
+/// Leaves out the shards whose halves have manifests.
 pub async fn read_roots(objects: &ObjectClient, branch: BranchKey) -> anyhow::Result<Roots> {
     let listing = objects.list_objects(&format!("manifests/{branch}")).await?;
     let keys = listing.into_iter().map(|info| info.key);
-    let reads = keys.filter_map(|key| Some((parse_shard(&key)?, key)));
+    let keys = Vec::from_iter(keys.filter_map(|key| Some((parse_shard(&key)?, key))));
+    let shards = Vec::from_iter(keys.iter().map(|(shard, _)| *shard));
+    let reads = (keys.into_iter()).filter(|(shard, _)| !order::is_superseded(*shard, &shards));
     let reads = reads.map(async |(shard, key)| {
         let object = objects.get_object(&key).await?;
         let object = object.ok_or_else(|| NotReady(format!("{key} was deleted")))?;
@@ -68,7 +76,10 @@ pub async fn read_roots(objects: &ObjectClient, branch: BranchKey) -> anyhow::Re
             },
         ))
     });
-    Ok(try_join_all(reads).await?.into_iter().collect())
+    Ok(try_join_all(Vec::from_iter(reads))
+        .await?
+        .into_iter()
+        .collect())
 }
 
 pub fn find_covered_lsn(roots: &Roots) -> Option<Lsn> {
@@ -95,29 +106,58 @@ impl Backup {
         tenant: &Tenant,
         record: &TenantRecord,
     ) -> anyhow::Result<()> {
-        let mut state = tenant.layers.lock().await;
-        let mut branches = Vec::from_iter(order::iter_needed_branches(record));
-        // Parents come first.
-        branches.sort_by_key(|branch| branch.created_at);
-        for branch in branches {
-            let key = record.get_key(branch);
-            let log = self.open_log(key, branch).await?;
-            self.copy_branch(key, &log, &mut state).await?;
+        let mut states = tenant.layers.lock().await;
+        // Most branches of a large tenant have no manifest.
+        let listing = self
+            .primary
+            .list_objects(&format!("manifests/{}", record.id))
+            .await?;
+        let ids = listing
+            .iter()
+            .filter_map(|info| info.key.split('/').nth(2)?.parse().ok());
+        let ids = HashSet::<BranchId>::from_iter(ids);
+        let branches = order::iter_needed_branches(record).filter(|it| ids.contains(&it.id));
+        let copies = Vec::from_iter(branches.map(|branch| {
+            let mut state = states.remove(&branch.id).unwrap_or_default();
+            async move {
+                let copy = async {
+                    let log = self.open_log(record.get_key(branch), branch).await?;
+                    self.copy_branch(branch, &log, &mut state).await
+                };
+                let result = copy.await;
+                (branch.id, result, state)
+            }
+        }));
+        let mut copies = stream::iter(copies).buffer_unordered(CONCURRENT_BRANCHES_MAX);
+        // One branch that cannot be copied does not hold the others.
+        let mut outcome = Ok(());
+        while let Some((id, result, mut state)) = copies.next().await {
+            if result.is_ok() {
+                state.copied_runs.clear();
+            }
+            if !state.copied_runs.is_empty() || !state.segments.is_empty() {
+                states.insert(id, state);
+            }
+            outcome = outcome.and(result);
         }
-        state.copied_runs.clear();
-        Ok(())
+        outcome
     }
 
     async fn copy_branch(
         self: &Arc<Self>,
-        key: BranchKey,
+        branch: &BranchRecord,
         log: &Log,
         state: &mut LayerState,
     ) -> anyhow::Result<()> {
+        let key = log.key;
         let mut stored = read_roots(&self.destination.objects, key).await?;
         let mut changed = read_roots(&self.primary, key).await?;
-        changed.retain(|key, it| {
-            stored.get(key).map(|it| it.root.get_version()) < Some(it.root.get_version())
+        let shards = Vec::from_iter(stored.values().chain(changed.values()).map(|it| it.shard));
+        let describe_root = |it: &StoredRoot| (it.root.get_version(), it.root.get_summary());
+        changed.retain(|key, next| {
+            let stored = stored.get(key).map(describe_root);
+            !order::is_superseded(next.shard, &shards)
+                && is_manifest_newer(stored, describe_root(next), branch.horizon.cut.lsn)
         });
         if !changed.is_empty() {
             self.copy_named_objects(key, &stored, &changed, state)
@@ -150,8 +190,11 @@ impl Backup {
         loop {
             self.copy_log(log, lsn).await?;
             let step = choose_manifest_step(lsn, log.state.lock().progress);
-            if step != ManifestStep::CopyLog {
-                return Ok(step == ManifestStep::Write);
+            // The archive of a log without a quorum may never reach its layers.
+            if step != ManifestStep::CopyLog
+                || self.has_lost_quorum(log, &self.node.directory.get_known_nodes())
+            {
+                return Ok(step != ManifestStep::Skip);
             }
             let is_in_time = Instant::now() < deadline;
             ensure!(is_in_time, NotReady(format!("{lsn} is not archived")));
@@ -168,16 +211,26 @@ impl Backup {
     ) -> anyhow::Result<Vec<RunId>> {
         let mut ids = Vec::from_iter(root.iter_runs().map(|run| run.get_id()));
         for segment_key in root.iter_segment_keys(key) {
-            if !state.segments.contains_key(&segment_key) {
-                let object = self.destination.objects.get_object(&segment_key).await?;
-                let object = object.with_context(|| format!("the backup lacks {segment_key}"))?;
-                let runs = NamedRun::decode_segment(&object.bytes).context(segment_key.clone())?;
-                let run_ids = runs.iter().map(NamedRun::get_id).collect();
-                state.segments.insert(segment_key.clone(), run_ids);
-            }
-            ids.extend(&state.segments[&segment_key]);
+            let runs = self.read_segment_runs(&segment_key, state).await?;
+            ids.extend(runs.with_context(|| format!("the backup has lost {segment_key}"))?);
         }
         Ok(ids)
+    }
+
+    /// Returns `None` if the backup's segment is missing or damaged.
+    async fn read_segment_runs(
+        &self,
+        key: &str,
+        state: &mut LayerState,
+    ) -> anyhow::Result<Option<Vec<RunId>>> {
+        if !state.segments.contains_key(key)
+            && let Some(object) = self.destination.objects.get_object(key).await?
+            && let Ok(runs) = NamedRun::decode_segment(&object.bytes)
+        {
+            let ids = runs.iter().map(NamedRun::get_id).collect();
+            state.segments.insert(key.to_owned(), ids);
+        }
+        Ok(state.segments.get(key).cloned())
     }
 
     /// Writes no object that a manifest of the backup names, so later damage cannot spread to it.
@@ -190,8 +243,14 @@ impl Backup {
     ) -> anyhow::Result<()> {
         let (mut known_runs, mut known_segments) = (HashSet::new(), HashSet::new());
         for StoredRoot { root, .. } in stored.values() {
-            known_runs.extend(self.list_named_runs(key, root, state).await?);
-            known_segments.extend(root.iter_segment_keys(key));
+            known_runs.extend(root.iter_runs().map(|run| run.get_id()));
+            for segment_key in Vec::from_iter(root.iter_segment_keys(key)) {
+                // A lost segment must not keep a later manifest from replacing this one.
+                if let Some(ids) = self.read_segment_runs(&segment_key, state).await? {
+                    known_runs.extend(ids);
+                    known_segments.insert(segment_key);
+                }
+            }
         }
         let mut runs = Vec::new();
         for StoredRoot { root, .. } in changed.values() {
@@ -205,20 +264,30 @@ impl Backup {
             runs.extend(root.iter_runs());
         }
         runs.retain(|run| {
-            !state.copied_runs.contains(&(key, run.get_id())) && known_runs.insert(run.get_id())
+            !state.copied_runs.contains(&run.get_id()) && known_runs.insert(run.get_id())
         });
         // The smallest runs are replaced first.
         runs.sort_by_key(NamedRun::get_byte_count);
-        let copies = Vec::from_iter(runs.into_iter().map(|run| self.clone().copy_run(key, run)));
+        let copies = Vec::from_iter(runs.into_iter().map(|run| {
+            let object_keys = run.list_object_keys(key);
+            self.clone().copy_run(key, run, object_keys)
+        }));
         let mut copies = stream::iter(copies).buffer_unordered(CONCURRENT_RUNS_MAX);
         let mut result = Ok(());
         while let Some(copy) = copies.next().await {
-            result = result.and(copy.map(|id| state.copied_runs.extend([(key, id)])));
+            result = result.and(copy.map(|id| state.copied_runs.extend([id])));
         }
         result
     }
 
-    async fn copy_run(self: Arc<Self>, key: BranchKey, run: NamedRun) -> anyhow::Result<RunId> {
+    /// Copies `object_keys`, and verifies all of `run`.
+    pub async fn copy_run(
+        self: Arc<Self>,
+        key: BranchKey,
+        run: NamedRun,
+        object_keys: Vec<String>,
+    ) -> anyhow::Result<RunId> {
+        let _permit = RUN_PERMITS.acquire().await;
         let copy_object = |object_key: String| {
             let (backup, byte_count) = (self.clone(), run.get_object_bytes_max());
             let task = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -228,7 +297,7 @@ impl Backup {
             }));
             async move { task.await? }
         };
-        let copies = stream::iter(run.list_object_keys(key)).map(copy_object);
+        let copies = stream::iter(object_keys).map(copy_object);
         let copies = copies.buffer_unordered(CONCURRENT_OBJECTS_MAX);
         copies.try_collect::<()>().await?;
         self.layers.verify_named_run(key, &run).await?;

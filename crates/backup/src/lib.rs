@@ -4,13 +4,18 @@
 //! - A manifest in the backup names only verified objects there, and the log has reached its durable LSN.
 //! - A tenant's record there has its template, the log up to each fork point and parked position, and
 //!   manifests that reach each horizon.
-//! - The version of a manifest or record never falls, and no object is deleted because the primary lacks it.
+//! - No earlier manifest or record replaces a later one, and no object is deleted because the primary lacks it.
+//! - A slot's time passes a commit only once the slot's inventory lists its record and its log.
 //!
 //! `docs/backup.md` describes its use.
 
+mod audit;
+mod claim;
 mod cleanup;
+mod coverage;
 mod destination;
 mod frame_copy;
+mod inventories;
 mod jobs;
 mod layer_copy;
 mod log_copy;
@@ -29,10 +34,14 @@ use node::{Node, Role};
 use object_client::ObjectClient;
 use parking_lot::Mutex;
 use rpc::backup::{FetchBackupObject, FindBackupLog, RefreshBackupState};
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::sync::{Notify, Semaphore, watch};
 use types::{
-    BranchKey, TenantId,
+    BranchKey, DiskId, TenantId,
     backup::{BackupState, SlotSet},
 };
 
@@ -55,10 +64,17 @@ struct Backup {
     slots: Mutex<SlotSet>,
     tenants: Mutex<HashMap<TenantId, Arc<record_copy::Tenant>>>,
     logs: Mutex<HashMap<BranchKey, Arc<log_copy::Log>>>,
-    /// By object key, the catalog records as last read.
-    records: Mutex<HashMap<String, record_copy::ReadRecord>>,
+    /// By object key, each record that a sweep has listed or a job has read.
+    records: Mutex<HashMap<String, Option<coverage::ReadRecord>>>,
+    /// The tenants of which the backup has lost an object.
+    damaged_tenants: Mutex<BTreeSet<TenantId>>,
+    /// Those of the backup's cluster record.
+    destroyed_disks: Mutex<BTreeSet<DiskId>>,
+    inventories: inventories::Inventories,
+    node_records_lock: tokio::sync::Mutex<()>,
     jobs: jobs::Jobs,
-    last_sweep: Mutex<Option<sweep::CompletedSweep>>,
+    /// The start of the last sweep that has completed.
+    swept_at: Mutex<Option<Instant>>,
     sweep_request: Notify,
     /// Is sent after each round.
     state: watch::Sender<BackupState>,
@@ -70,7 +86,7 @@ struct Backup {
 pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let objects = ObjectClient::new(&options.build_backup_store())?.with_hedging(false);
     let node = Node::start(Role::BackupNode, options.node.clone()).await?;
-    let opening = Destination::open(&node.objects, objects);
+    let opening = Destination::open(&node, objects);
     let Some(opened) = node.shutdown.run_until_cancelled(opening).await else {
         return Ok(());
     };
@@ -92,8 +108,12 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         tenants: Mutex::default(),
         logs: Mutex::default(),
         records: Mutex::default(),
+        node_records_lock: Default::default(),
         jobs: jobs::Jobs::default(),
-        last_sweep: Mutex::default(),
+        damaged_tenants: Mutex::default(),
+        destroyed_disks: Mutex::default(),
+        inventories: Default::default(),
+        swept_at: Mutex::default(),
         sweep_request: Notify::new(),
         state: watch::Sender::new(state),
         log_bytes: Semaphore::new(TRANSFER_BYTES_MAX),
@@ -102,13 +122,16 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     tasks::spawn_critical_loop("the backup's rounds", backup.clone().run_rounds());
     tasks::spawn_critical_loop("the backup's sweeps", backup.clone().run_sweeps());
     tasks::spawn_critical_loop("the backup's cleanup", backup.clone().run_cleanups());
+    tasks::spawn_critical_loop("the backup's audits", backup.clone().run_audits());
+    let (destination, claim) = (&backup.destination, backup.destination.claim);
     let router = rpc::Router::new()
         .add_route(backup.clone(), refresh_state)
         .add_route(backup.clone(), find_log)
         .add_route(backup.clone(), fetch_object);
     tokio::select! {
         result = backup.node.serve_requests(router, None) => result,
-        error = backup.destination.watch_fence() => Err(error),
+        error = destination.watch_fence() => Err(error),
+        error = claim.watch_claim(&backup.primary, destination) => Err(error),
     }
 }
 

@@ -20,8 +20,8 @@ pub struct Log {
 
 pub struct LogState {
     pub progress: BranchProgress,
-    /// Whether the backup's record of the tenant has the branch.
-    pub is_recorded: bool,
+    /// The branch's horizon in the backup's record of the tenant, once that has the branch.
+    pub stored_horizon: Option<Lsn>,
     /// The highest archived position that a log node has reported.
     pub archived_lsn: Lsn,
     /// The log up to here does not wait for the archive.
@@ -37,13 +37,19 @@ impl Log {
         self.state.lock().progress.backed_up_lsn
     }
 
-    /// A recovery finds no log whose branch the backup's record lacks.
     pub fn get_recoverable_lsn(&self) -> Lsn {
         let state = self.state.lock();
-        if state.is_recorded {
-            state.progress.backed_up_lsn
+        state.progress.get_recoverable_lsn(state.stored_horizon)
+    }
+
+    /// Returns where to read frames. The members of a new log have not reported it yet.
+    pub fn list_addresses(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let members = state.configuration.iter().flat_map(|it| it.iter_members());
+        if state.reported_addresses.is_empty() {
+            members.map(|member| member.node.address.clone()).collect()
         } else {
-            Lsn::ZERO
+            state.reported_addresses.clone()
         }
     }
 
@@ -70,13 +76,14 @@ impl Backup {
         let roots = crate::layer_copy::read_roots(&self.destination.objects, key).await?;
         let covered_lsn = crate::layer_copy::find_covered_lsn(&roots).unwrap_or(branch.start.lsn);
         let archive = Archive::new(self.destination.objects.clone(), key);
+        let last_object = recovery::find_last_object(&archive, branch, covered_lsn).await?;
         let state = LogState {
             progress: BranchProgress {
                 gap_end_lsn: Lsn::ZERO,
-                backed_up_lsn: archive.find_contiguous_end(covered_lsn).await?,
+                backed_up_lsn: last_object.map_or(branch.start.lsn, |object| object.end_lsn),
                 covered_lsn,
             },
-            is_recorded: false,
+            stored_horizon: None,
             archived_lsn: Lsn::ZERO,
             overdue_lsn: Lsn::ZERO,
             reported_addresses: Vec::new(),
@@ -162,7 +169,7 @@ impl Backup {
         Ok(())
     }
 
-    async fn copy_log_object(
+    pub async fn copy_log_object(
         self: Arc<Self>,
         key: BranchKey,
         object: ArchivedObject,

@@ -2,10 +2,11 @@
 
 use crate::{
     Backup,
+    coverage::ReadRecord,
     jobs::{Job, NotReady},
     layer_copy::LayerState,
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use backup_protocol::{
     order,
     steps::{RecordStep, choose_record_step},
@@ -13,8 +14,8 @@ use backup_protocol::{
 use catalog::TenantRecord;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use std::sync::Arc;
-use types::{BranchKey, KeptRecord, Lsn, TenantId, backup::SlotSet};
+use std::{collections::HashMap, sync::Arc};
+use types::{BranchId, BranchKey, KeptRecord, Lsn, TenantId, backup::LOG_NODE_LIST_PREFIX};
 
 pub const CLUSTER_KEY: &str = "catalog/cluster";
 pub const TENANT_PREFIX: &str = "catalog/tenants/";
@@ -23,91 +24,125 @@ const CONCURRENT_BRANCHES_MAX: usize = 16;
 pub struct Tenant {
     /// The newest record that this node has read.
     pub record: Mutex<Arc<TenantRecord>>,
+    /// The last record of which this node has made sure that the backup has it, and whose logs it follows.
+    pub stored_record: Mutex<Option<Arc<TenantRecord>>>,
     /// Locked while layers are copied or deleted.
-    pub layers: tokio::sync::Mutex<LayerState>,
-}
-
-#[derive(Clone, Copy)]
-pub struct ReadRecord {
-    pub version: u64,
-    /// The tenant, if this node has left the record to another. Otherwise the backup has `version`.
-    pub skipped_tenant: Option<TenantId>,
-}
-
-impl ReadRecord {
-    /// Returns whether the node of `slots` has nothing to do for `version`.
-    pub fn is_finished(self, version: u64, slots: SlotSet) -> bool {
-        self.version >= version
-            && !self
-                .skipped_tenant
-                .is_some_and(|id| slots.contains_tenant(id))
-    }
+    pub layers: tokio::sync::Mutex<HashMap<BranchId, LayerState>>,
 }
 
 impl Backup {
     pub async fn copy_record(self: &Arc<Self>, key: &str) -> anyhow::Result<()> {
-        let stored = self.read_record(&self.destination.objects, key).await;
-        let stored = stored.context("in the backup")?;
-        let primary = self.read_record(&self.primary, key).await?;
-        let get_version = |it: &Option<KeptRecord>| it.as_ref().map(|it| it.version);
-        let decode = |it: &KeptRecord| self.catalog.decode_tenant(key, &it.bytes);
-        let previous = stored.as_ref().and_then(decode);
-        let is_displaced = (previous.as_ref().zip(get_version(&primary)))
-            .is_some_and(|(previous, version)| previous.is_displaced_by(version));
-        let is_new = !is_displaced && get_version(&primary) > get_version(&stored);
-        // The logs of a record that the primary has lost are still copied.
-        let Some(newest) = (if is_new { &primary } else { &stored }) else {
-            return Ok(());
+        let read = if key.starts_with(LOG_NODE_LIST_PREFIX) {
+            self.node.directory.list_current_nodes().await?;
+            self.copy_node_records().await?;
+            ReadRecord {
+                version: u64::MAX,
+                ..ReadRecord::default()
+            }
+        } else {
+            self.copy_catalog_record(key).await?
         };
-        let tenant = decode(newest);
-        let id = tenant.as_ref().map(|tenant| tenant.id);
-        let skipped_tenant = id.filter(|id| !self.slots.lock().contains_tenant(*id));
-        if skipped_tenant.is_none() {
-            match tenant.clone() {
-                Some(tenant) => self.copy_tenant_data(tenant, previous.as_deref()).await?,
-                None if key == CLUSTER_KEY => self.copy_templates().await?,
-                None => {}
-            }
-            if is_new {
-                self.destination.wait_for_permission().await;
-                self.catalog.restore_kept_record(newest).await?;
-            }
-            let keys = tenant
-                .iter()
-                .flat_map(|it| it.iter_branches().map(|branch| it.get_key(branch)));
-            for log in keys.filter_map(|key| self.find_log(key)) {
-                log.state.lock().is_recorded = true;
-            }
-            if let Some(previous) = previous.filter(|previous| Some(previous.id) != id) {
-                self.forget_tenant(previous.id);
-            }
-        }
-        ensure!(
-            !is_displaced,
-            "the primary lost {key}, and the name was used again. The backup keeps the lost tenant, and lacks the new one. \
-             Recover the lost tenant from a copy of the backup, and then delete that object from the backup"
-        );
-        let version = newest.version;
-        let record = ReadRecord {
-            version,
-            skipped_tenant,
-        };
-        self.records.lock().insert(key.to_owned(), record);
+        self.records.lock().insert(key.to_owned(), Some(read));
         Ok(())
     }
 
+    async fn copy_catalog_record(self: &Arc<Self>, key: &str) -> anyhow::Result<ReadRecord> {
+        let stored = self.read_record(&self.destination.objects, key).await?;
+        let primary = self.read_record(&self.primary, key).await?;
+        // No change of a damaged record is acknowledged, so it counts as lost while the other bucket has a copy.
+        let (stored, primary) = match (stored, primary) {
+            (Err(error), Ok(None) | Err(_)) | (Ok(None), Err(error)) => return Err(error.into()),
+            (stored, primary) => (stored.unwrap_or_default(), primary.unwrap_or_default()),
+        };
+        let get_version = |it: &Option<KeptRecord>| it.as_ref().map(|it| it.version);
+        let decode = |it: &KeptRecord| self.catalog.decode_tenant(key, &it.bytes);
+        let previous = stored.as_ref().and_then(decode);
+        let is_new = get_version(&primary) > get_version(&stored);
+        // The logs of a record that the primary has lost are still copied.
+        let Some(newest) = (if is_new { &primary } else { &stored }) else {
+            return self.read_absence(key).await;
+        };
+        let record = decode(newest);
+        let read = ReadRecord {
+            version: newest.version,
+            tenant: record.as_ref().map(|record| record.id),
+            is_abandoned: false,
+        };
+        let slots = *self.slots.lock();
+        if read.tenant.is_some_and(|id| !slots.contains_tenant(id)) {
+            return Ok(read);
+        }
+        let mut tenant = None;
+        match record.clone() {
+            Some(record) => {
+                tenant = Some(self.copy_tenant_data(record, previous.as_deref()).await?)
+            }
+            None if key == CLUSTER_KEY => self.copy_templates().await?,
+            None => {}
+        }
+        if is_new {
+            self.destination.wait_for_permission().await;
+            self.catalog.restore_kept_record(newest).await?;
+        }
+        if let Some((tenant, record)) = tenant.zip(record) {
+            for branch in record.iter_branches() {
+                if let Some(log) = self.find_log(record.get_key(branch)) {
+                    log.state.lock().stored_horizon = Some(branch.horizon.cut.lsn);
+                }
+            }
+            *tenant.stored_record.lock() = Some(record);
+            // The first sweep can precede the cluster's record, which precedes every tenant.
+            if !self.has_record(CLUSTER_KEY, 1, slots) {
+                self.request_record(CLUSTER_KEY.to_owned());
+            }
+        } else if key == CLUSTER_KEY {
+            *self.destroyed_disks.lock() = self.catalog.get_cluster().await?.destroyed_disks;
+        }
+        if let Some(previous) = previous.filter(|previous| Some(previous.id) != read.tenant) {
+            if previous.is_displaced_by(newest.version) {
+                let name = previous.format_displaced_name();
+                let error = anyhow::anyhow!(
+                    "the name was used again, so the backup keeps the lost tenant as {name}"
+                );
+                crate::report_failure(
+                    format_args!("find the previous {key} in the primary"),
+                    &error,
+                );
+                self.request_record(format!("{TENANT_PREFIX}{name}"));
+            } else {
+                self.forget_tenant(previous.id);
+            }
+        }
+        Ok(read)
+    }
+
+    /// An emptied primary, and one that has lost only the record, give up no tenant.
+    async fn read_absence(&self, key: &str) -> anyhow::Result<ReadRecord> {
+        let version_key = key.replacen(TENANT_PREFIX, "catalog-versions/", 1);
+        let is_abandoned = self.primary.head_object(&version_key).await?.is_none()
+            && (node::read_identity(&self.primary, None, false).await?).is_some();
+        Ok(ReadRecord {
+            is_abandoned,
+            ..ReadRecord::default()
+        })
+    }
+
+    /// The inner error means that the object is damaged.
     async fn read_record(
         &self,
         objects: &object_client::ObjectClient,
         key: &str,
-    ) -> anyhow::Result<Option<KeptRecord>> {
+    ) -> anyhow::Result<Result<Option<KeptRecord>, catalog::Error>> {
         let Some(object) = objects.get_object(key).await? else {
-            return Ok(None);
+            return Ok(Ok(None));
         };
-        Ok(Some(KeptRecord {
-            key: key.to_owned(),
-            version: self.catalog.decode_kept_version(key, &object.bytes)?,
-            bytes: object.bytes,
+        let version = self.catalog.decode_kept_version(key, &object.bytes);
+        Ok(version.map(|version| {
+            Some(KeptRecord {
+                key: key.to_owned(),
+                version,
+                bytes: object.bytes,
+            })
         }))
     }
 
@@ -115,7 +150,7 @@ impl Backup {
         self: &Arc<Self>,
         record: Arc<TenantRecord>,
         stored: Option<&TenantRecord>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Arc<Tenant>> {
         let (tenant, is_first_read) = self.update_tenant(&record);
         if stored.is_none_or(|stored| stored.template != record.template) {
             self.copy_template(&record.template.get_object_key())
@@ -125,8 +160,9 @@ impl Backup {
             let key = record.get_key(branch);
             async move {
                 let log = self.open_log(key, branch).await?;
-                log.state.lock().is_recorded |=
-                    stored.is_some_and(|it| it.get_branch(branch.id).is_ok());
+                if let Some(stored) = stored.and_then(|it| it.get_branch(branch.id).ok()) {
+                    log.state.lock().stored_horizon = Some(stored.horizon.cut.lsn);
+                }
                 let configuration = Some(branch.log_configuration.clone());
                 self.copy_log_past_horizon(&log, branch.horizon.cut.lsn)
                     .await?;
@@ -171,9 +207,15 @@ impl Backup {
             }
         }
         if is_first_read && !has_copied_layers {
-            self.request_job(Job::Layers(record.id), false);
+            self.request_job(Job::Layers(record.id));
         }
-        Ok(())
+        for (branch, lsn) in Vec::from_iter(order::iter_relied_positions(&record)) {
+            if let Some(log) = find_log(branch).filter(|log| log.get_backed_up_lsn() < lsn) {
+                self.copy_log(&log, lsn).await?;
+                self.copy_frames(&log, lsn).await?;
+            }
+        }
+        Ok(tenant)
     }
 
     /// Also returns whether the tenant was unknown.
@@ -183,6 +225,7 @@ impl Backup {
         let tenant = tenants.entry(record.id).or_insert_with(|| {
             Arc::new(Tenant {
                 record: Mutex::new(record.clone()),
+                stored_record: Mutex::default(),
                 layers: Default::default(),
             })
         });

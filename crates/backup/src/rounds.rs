@@ -1,12 +1,13 @@
 //! Twice a second, asks the log nodes what the backup lacks, and stores how far it is complete.
 
-use crate::{Backup, jobs::Job};
-use backup_protocol::{backlog::Backlog, order};
+use crate::{Backup, jobs::Job, log_copy::Log};
+use backup_protocol::{backlog::Backlog, order, poll_time::choose_poll_time};
+use boot_clock::BootInstant;
 use futures::future::join_all;
 use node::{NodeRecord, Ping, Role};
 use rpc::{
     backup::{ExchangeBackedUp, PendingLog},
-    recovery::{KeptVersion, ListKeptRecords, ReleaseKeptRecords},
+    recovery::{KeepRecord, KeptVersion, ListKeptRecords, ReleaseKeptRecords},
 };
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -15,8 +16,8 @@ use std::{
 };
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use types::{
-    BranchKey, Lsn, Timestamp,
-    backup::{PROGRESS_KEY, SlotSet},
+    BranchKey, FormatVersion, Lsn, Timestamp,
+    backup::{HOLD_START_KEY, PROGRESS_KEY, SlotSet, build_hold_start},
 };
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,19 +29,42 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// A record usually follows its log within this time.
 const UNKNOWN_LOG_DELAY: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Default)]
+struct PollReply {
+    logs: Vec<PendingLog>,
+    records: Vec<KeptVersion>,
+    /// The version of the node's `HOLD_START_KEY`.
+    hold_start: Option<u64>,
+    /// What the node's clock showed at the poll's start, or a little earlier.
+    clock: Timestamp,
+}
+
 #[derive(Default)]
 struct Rounds {
     nodes: Vec<NodeRecord>,
     /// By name, when each other backup node last answered.
     peers: HashMap<String, Instant>,
     /// By log node, its last reply.
-    replies: HashMap<String, (Vec<PendingLog>, Vec<KeptVersion>)>,
+    replies: HashMap<String, PollReply>,
     /// The logs that no record names, with the time of their first report.
     unknown_logs: HashMap<BranchKey, Instant>,
     logs: Backlog<BranchKey, Lsn>,
     records: Backlog<String, u64>,
-    /// The start of the last poll that has seen every acknowledged commit.
+    /// The start of the last poll that has seen every acknowledged commit of the present slots.
     polled_at: Option<Timestamp>,
+    /// The start of the last poll that any log node has answered.
+    clock: Option<Timestamp>,
+    /// A sweep that began earlier may have missed a tenant that a peer has copied, or a log node's record.
+    changed_at: Option<Instant>,
+    /// Whether every tenant of the present slots is known, and its record is copied.
+    has_all_tenants: bool,
+}
+
+impl Rounds {
+    /// Earlier polls show nothing about the commits of another slot, or on another log node.
+    fn forget_polls(&mut self) {
+        (self.polled_at, self.changed_at) = (None, Some(Instant::now()));
+    }
 }
 
 impl Backup {
@@ -51,12 +75,34 @@ impl Backup {
         loop {
             ticks.tick().await;
             let (slots, time) = self.run_round(&mut rounds).await;
-            match timeout(STORE_TIMEOUT, self.destination.advance_state(slots, time)).await {
-                Ok(Ok(state)) => drop(self.state.send_replace(state)),
-                Ok(Err(error)) => crate::report_failure("store the backup's state", &error),
-                Err(error) => crate::report_failure("store the backup's state", &error.into()),
+            let update = timeout(
+                STORE_TIMEOUT,
+                self.advance_state(slots, time.zip(rounds.clock)),
+            );
+            if let Err(error) = update.await.unwrap_or_else(|error| Err(error.into())) {
+                crate::report_failure("store the backup's state", &error);
             }
         }
+    }
+
+    /// `times` are the time until which `slots` are complete, and the present one.
+    async fn advance_state(
+        &self,
+        slots: SlotSet,
+        times: Option<(Timestamp, Timestamp)>,
+    ) -> anyhow::Result<()> {
+        let listed_slots = match times {
+            Some(_) => self.store_inventories(slots).await?,
+            None => SlotSet::default(),
+        };
+        let update = self.destination.update_state(|state| {
+            state.inventory_slots.0 |= listed_slots.0;
+            if let Some((time, now)) = times {
+                state.advance_slots(slots, time, now);
+            }
+        });
+        self.state.send_replace(update.await?);
+        Ok(())
     }
 
     /// Lets a controller tell the lag while no backup node answers.
@@ -76,26 +122,34 @@ impl Backup {
         self.node.directory.get_recent_nodes(Role::LogNode).await;
         let nodes = self.node.directory.get_known_nodes();
         if nodes != rounds.nodes {
+            if iter_log_nodes(&nodes).any(|node| !rounds.nodes.contains(node)) {
+                rounds.forget_polls();
+            }
             rounds.nodes = nodes;
             self.sweep_request.notify_one();
         }
         let slots = self.update_slots(rounds).await;
-        let started_at = Timestamp::now();
         let is_poll_complete = self.poll_log_nodes(rounds, slots).await;
         self.update_record_backlog(rounds, slots);
+        let is_swept = self
+            .swept_at
+            .lock()
+            .is_some_and(|it| Some(it) > rounds.changed_at);
+        rounds.has_all_tenants = !self.request_missing_records(slots) && is_swept;
         self.update_log_addresses(rounds);
         self.update_log_backlog(rounds, slots, is_poll_complete);
         self.request_overdue_logs(rounds);
         if is_poll_complete {
-            rounds.polled_at = Some(started_at);
+            rounds.polled_at = rounds.clock;
         }
-        let is_swept = self.last_sweep.lock().is_some_and(|it| it.slots == slots);
         let time = rounds.records.get_complete_until(rounds.polled_at);
         let time = rounds.logs.get_complete_until(time);
-        (
-            slots,
-            time.filter(|_| is_swept && !self.jobs.has_required_job()),
-        )
+        // The copy of an announcement may have found a log node that this round has not asked.
+        let nodes = self.node.directory.get_known_nodes();
+        let is_known = rounds.has_all_tenants
+            && iter_log_nodes(&nodes).eq(iter_log_nodes(&rounds.nodes))
+            && self.damaged_tenants.lock().is_empty();
+        (slots, time.filter(|_| is_known))
     }
 
     async fn update_slots(&self, rounds: &mut Rounds) -> SlotSet {
@@ -116,27 +170,26 @@ impl Backup {
             .retain(|_, answered_at| answered_at.elapsed() < PEER_TIMEOUT);
         let peer_names = Vec::from_iter(rounds.peers.keys().map(String::as_str));
         let slots = order::assign_slots(own_name, &peer_names);
-        if std::mem::replace(&mut *self.slots.lock(), slots) != slots {
+        let previous = std::mem::replace(&mut *self.slots.lock(), slots);
+        if previous != slots {
             tracing::info!(slot_count = slots.0.count_ones(), "copying other tenants");
-            *self.last_sweep.lock() = None;
-            // Another node may change the logs that this one has left.
-            self.logs
-                .lock()
-                .retain(|key, _| slots.contains_tenant(key.tenant));
-            self.tenants
-                .lock()
-                .retain(|id, _| slots.contains_tenant(*id));
+        }
+        if slots.0 & !previous.0 != 0 {
+            rounds.forget_polls();
             self.sweep_request.notify_one();
         }
+        // A job may have added a tenant after this node had left it.
+        self.retain_slots(SlotSet(slots.0 & previous.0));
         slots
     }
 
     /// Returns whether every acknowledged commit is on a node that has answered.
     async fn poll_log_nodes(&self, rounds: &mut Rounds, slots: SlotSet) -> bool {
-        let log_nodes = rounds.nodes.iter().filter(|it| it.role == Role::LogNode);
-        let previous = &*rounds;
-        let polls = Vec::from_iter(log_nodes.map(|it| async move {
-            let reply = self.poll_log_node(previous, &it.node, slots).await;
+        let (previous, own_time, started_at) = (&*rounds, Timestamp::now(), BootInstant::now());
+        let polls = Vec::from_iter(iter_log_nodes(&rounds.nodes).map(|it| async move {
+            let reply = self
+                .poll_log_node(previous, &it.node, slots, started_at)
+                .await;
             (it.node.name.clone(), reply)
         }));
         let polls = join_all(polls).await;
@@ -145,7 +198,9 @@ impl Backup {
             .into_iter()
             .filter_map(|(name, it)| Some((name, it.ok()?)));
         rounds.replies = replies.collect();
-        let misses_quorum = |log: &Arc<crate::log_copy::Log>| {
+        let log_times = rounds.replies.values().map(|reply| reply.clock);
+        rounds.clock = choose_poll_time(own_time, log_times.collect()).or(rounds.clock);
+        let misses_quorum = |log: &Arc<Log>| {
             let state = log.state.lock();
             let members = state.configuration.iter().flat_map(|it| it.iter_members());
             let silent = members.filter(|it| !rounds.replies.contains_key(&it.node.name));
@@ -161,14 +216,23 @@ impl Backup {
         rounds: &Rounds,
         node: &types::NodeAddress,
         slots: SlotSet,
-    ) -> rpc::Result<(Vec<PendingLog>, Vec<KeptVersion>)> {
-        let (logs, mut records) = rounds.replies.get(&node.name).cloned().unwrap_or_default();
+        started_at: BootInstant,
+    ) -> rpc::Result<PollReply> {
+        let PollReply {
+            logs,
+            mut records,
+            hold_start,
+            ..
+        } = rounds.replies.get(&node.name).cloned().unwrap_or_default();
         // The configuration must precede the poll, or the present members could answer without a commit.
         let is_abandoned = |pending: &&PendingLog| {
             self.find_log(pending.key).is_some_and(|log| {
-                let configuration = &log.state.lock().configuration;
-                (configuration.as_ref())
-                    .is_some_and(|it| order::is_former_member(it, &node.name, pending.generation))
+                let configuration = log.state.lock().configuration.clone();
+                configuration.is_some_and(|it| {
+                    order::is_former_member(&it, &node.name, pending.generation)
+                        || pending.generation <= it.generation
+                            && self.has_lost_quorum(&log, &rounds.nodes)
+                })
             })
         };
         let abandoned = logs.iter().filter(is_abandoned);
@@ -178,12 +242,18 @@ impl Backup {
             None => (self.is_orphan(rounds, log.key)).then_some((log.key, log.end_lsn)),
         };
         let positions = logs.into_iter().filter_map(find_position).collect();
-        records.retain(|kept| {
-            let read = self.records.lock().get(&kept.key).copied();
-            read.is_some_and(|it| it.skipped_tenant.is_none() && it.version >= kept.version)
-        });
+        records.retain(|kept| self.has_record(&kept.key, kept.version, SlotSet::ALL));
         let (client, address) = (&self.node.client, &node.address);
         let list_records = async {
+            if let Some(record) = self.destination.claim.replaced_at.map(build_hold_start)
+                && hold_start < Some(record.version)
+                && self.node.format.supports(FormatVersion::V4)
+            {
+                // A node with a full disk needs the releases all the more.
+                let _ = client
+                    .call_with_timeout(address, &KeepRecord(record), CALL_TIMEOUT)
+                    .await;
+            }
             if !records.is_empty() {
                 let release = ReleaseKeptRecords { records };
                 client
@@ -196,21 +266,42 @@ impl Backup {
         };
         let exchange = ExchangeBackedUp { positions };
         let exchange = client.call_with_timeout(address, &exchange, CALL_TIMEOUT);
-        let (mut logs, records) = tokio::try_join!(exchange, list_records)?;
+        let read_clock = async {
+            let status = client
+                .call_with_timeout(address, &Ping, CALL_TIMEOUT)
+                .await?;
+            Ok(status.clock - started_at.elapsed())
+        };
+        let (mut logs, mut records, clock) = tokio::try_join!(exchange, list_records, read_clock)?;
+        let hold_start = records
+            .extract_if(.., |kept| kept.key == HOLD_START_KEY)
+            .last();
         logs.retain(|log| slots.contains_tenant(log.key.tenant));
         for log in &mut logs {
             if abandoned.contains(&(log.key, log.generation)) {
                 log.end_lsn = log.end_lsn.min(log.archived_lsn);
             }
         }
-        Ok((logs, records))
+        Ok(PollReply {
+            logs,
+            records,
+            hold_start: hold_start.map(|kept| kept.version),
+            clock,
+        })
+    }
+
+    pub fn has_lost_quorum(&self, log: &Log, nodes: &[NodeRecord]) -> bool {
+        let configuration = &log.state.lock().configuration;
+        (configuration.as_ref())
+            .is_some_and(|it| order::has_lost_quorum(it, &self.destroyed_disks.lock(), nodes))
     }
 
     /// A record precedes its logs, so a log that no later record names belongs to a purged branch.
     /// A record that only the log nodes have may name it.
     fn is_orphan(&self, rounds: &Rounds, key: BranchKey) -> bool {
-        let times = rounds.unknown_logs.get(&key).zip(*self.last_sweep.lock());
-        times.is_some_and(|(reported_at, sweep)| *reported_at < sweep.started_at)
+        let times = rounds.unknown_logs.get(&key).zip(*self.swept_at.lock());
+        times.is_some_and(|(reported_at, swept_at)| *reported_at < swept_at)
+            && rounds.has_all_tenants
             && !self.jobs.has_record_job()
             && rounds.records.iter_keys().next().is_none()
             && self.find_log(key).is_none()
@@ -223,7 +314,7 @@ impl Backup {
         is_poll_complete: bool,
     ) {
         let mut end_lsns = HashMap::<BranchKey, Lsn>::new();
-        for pending in rounds.replies.values().flat_map(|(logs, _)| logs) {
+        for pending in rounds.replies.values().flat_map(|reply| &reply.logs) {
             let end_lsn = end_lsns.entry(pending.key).or_default();
             *end_lsn = pending.end_lsn.max(*end_lsn);
             rounds
@@ -233,7 +324,7 @@ impl Backup {
                 let mut state = log.state.lock();
                 state.archived_lsn = state.archived_lsn.max(pending.archived_lsn);
                 if state.archived_lsn > state.progress.backed_up_lsn {
-                    self.request_job(Job::Log(pending.key), false);
+                    self.request_job(Job::Log(pending.key));
                 }
             }
         }
@@ -250,10 +341,7 @@ impl Backup {
             .filter(|key| self.find_log(**key).is_none())
         {
             let reported_at = *rounds.unknown_logs.entry(*key).or_insert_with(Instant::now);
-            let is_swept = self
-                .last_sweep
-                .lock()
-                .is_some_and(|it| it.started_at > reported_at);
+            let is_swept = *self.swept_at.lock() > Some(reported_at);
             if reported_at.elapsed() > UNKNOWN_LOG_DELAY && !is_swept {
                 self.sweep_request.notify_one();
             }
@@ -274,7 +362,12 @@ impl Backup {
     fn update_log_addresses(&self, rounds: &Rounds) {
         let mut copies = HashMap::<BranchKey, BTreeSet<(Lsn, &String)>>::new();
         for NodeRecord { node, .. } in &rounds.nodes {
-            for log in rounds.replies.get(&node.name).iter().flat_map(|it| &it.0) {
+            for log in rounds
+                .replies
+                .get(&node.name)
+                .iter()
+                .flat_map(|it| &it.logs)
+            {
                 copies
                     .entry(log.key)
                     .or_default()
@@ -290,27 +383,28 @@ impl Backup {
     }
 
     fn request_overdue_logs(self: &Arc<Self>, rounds: &Rounds) {
-        let due_time = Timestamp::now() - self.options.log_delay;
+        let due_time = rounds.clock.unwrap_or_default() - self.options.log_delay;
         for (key, end_lsn) in rounds.logs.iter_overdue(due_time) {
             if let Some(log) = self.find_log(*key) {
                 log.state.lock().overdue_lsn = end_lsn;
-                self.request_job(Job::Log(*key), false);
+                self.request_job(Job::Log(*key));
             }
         }
     }
 
     fn update_record_backlog(self: &Arc<Self>, rounds: &mut Rounds, slots: SlotSet) {
-        for kept in rounds.replies.values().flat_map(|(_, records)| records) {
+        for kept in rounds.replies.values().flat_map(|reply| &reply.records) {
             rounds
                 .records
                 .add_target(kept.key.clone(), kept.version, rounds.polled_at);
         }
-        rounds.records.remove_reached(|key, version| {
-            let read = self.records.lock().get(key).copied();
-            read.is_some_and(|read| read.is_finished(version, slots))
-        });
+        (rounds.records).remove_reached(|key, version| self.has_record(key, version, slots));
         for key in rounds.records.iter_keys() {
-            self.request_job(Job::Record(key.clone()), false);
+            self.request_job(Job::Record(key.clone()));
         }
     }
+}
+
+fn iter_log_nodes(nodes: &[NodeRecord]) -> impl Iterator<Item = &NodeRecord> {
+    nodes.iter().filter(|it| it.role == Role::LogNode)
 }

@@ -71,8 +71,14 @@ impl Backup {
         self.destination.upload_object(key, bytes).await
     }
 
-    /// Makes the backup's node records equal to `nodes`, by which a recovery finds the log nodes.
-    pub async fn copy_node_records(&self, nodes: &[node::NodeRecord]) -> anyhow::Result<()> {
+    pub async fn count_node_records(&self) -> anyhow::Result<usize> {
+        Ok(self.destination.objects.list_objects("nodes").await?.len())
+    }
+
+    /// Makes the backup's node records those of the known nodes, by which a recovery finds the log nodes.
+    pub async fn copy_node_records(&self) -> anyhow::Result<()> {
+        let _guard = self.node_records_lock.lock().await;
+        let nodes = self.node.directory.get_known_nodes();
         let keys = Vec::from_iter(nodes.iter().map(|it| format!("nodes/{}", it.node.name)));
         let copies = Vec::from_iter(keys.iter().map(|key| self.copy_if_present(key)));
         let copies = stream::iter(copies).buffer_unordered(CONCURRENT_OBJECTS_MAX);

@@ -9,24 +9,16 @@ use crate::{
 use node::NodeRecord;
 use object_client::ObjectInfo;
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 use tokio::time::{sleep, timeout};
-use types::backup::SlotSet;
 
 /// Also exceeds the rounding of a modification time.
 const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// An object that is older cannot get another write with the same modification time.
 const SETTLED_AGE: Duration = Duration::from_secs(60);
-
-/// A sweep that has requested a copy of everything in `slots` that had changed by `started_at`.
-#[derive(Clone, Copy)]
-pub struct CompletedSweep {
-    pub slots: SlotSet,
-    pub started_at: Instant,
-}
 
 #[derive(Default)]
 struct Sweeper {
@@ -71,50 +63,42 @@ impl Backup {
     }
 
     async fn sweep_primary(self: &Arc<Self>, sweeper: &mut Sweeper) -> anyhow::Result<()> {
-        let (slots, started_at) = (*self.slots.lock(), Instant::now());
-        let is_first = self
-            .last_sweep
-            .lock()
-            .is_none_or(|last| last.slots != slots);
+        let started_at = Instant::now();
         let nodes = self.node.directory.get_known_nodes();
-        if nodes != sweeper.copied_nodes {
-            self.copy_node_records(&nodes).await?;
+        if nodes != sweeper.copied_nodes || self.count_node_records().await? < nodes.len() {
+            self.copy_node_records().await?;
             sweeper.copied_nodes = nodes;
         }
-        let (mut listing, manifests, ()) = tokio::try_join!(
+        let (mut listing, manifests, stored, ()) = tokio::try_join!(
             async { anyhow::Ok(self.primary.list_objects(TENANT_PREFIX).await?) },
             async { anyhow::Ok(self.primary.list_objects("manifests").await?) },
+            async { anyhow::Ok(self.destination.objects.list_objects(TENANT_PREFIX).await?) },
             self.copy_shared_objects(),
         )?;
         // Active tenants come first.
         listing.sort_by_key(|info| std::cmp::Reverse(info.modified_at));
-        let mut stored = Vec::new();
-        if is_first {
-            stored = self.destination.objects.list_objects(TENANT_PREFIX).await?;
-            sweeper.listed.clear();
+        let stored_keys = HashSet::<_>::from_iter(stored.into_iter().map(|info| info.key));
+        for key in listing.iter().map(|info| &info.key).chain(&stored_keys) {
+            // The backup may have lost a record that has not changed.
+            if !stored_keys.contains(key) || !self.records.lock().contains_key(key) {
+                self.request_record(key.clone());
+            }
         }
         listing.extend(
             manifests
                 .into_iter()
                 .filter(|it| parse_shard(&it.key).is_some()),
         );
-        self.request_job(Job::Record(CLUSTER_KEY.to_owned()), is_first);
+        (self.records.lock().entry(CLUSTER_KEY.to_owned())).or_default();
+        self.request_job(Job::Record(CLUSTER_KEY.to_owned()));
         for key in sweeper.find_changed_keys(listing) {
             if key.starts_with(TENANT_PREFIX) {
-                self.request_job(Job::Record(key), is_first);
+                self.request_job(Job::Record(key));
             } else if let Some(Ok(id)) = key.split('/').nth(1).map(str::parse) {
-                self.request_job(Job::Layers(id), false);
+                self.request_job(Job::Layers(id));
             }
         }
-        for info in stored
-            .into_iter()
-            .filter(|it| !sweeper.listed.contains_key(&it.key))
-        {
-            self.request_job(Job::Record(info.key), true);
-        }
-        if slots == *self.slots.lock() {
-            *self.last_sweep.lock() = Some(CompletedSweep { slots, started_at });
-        }
+        *self.swept_at.lock() = Some(started_at);
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 //! Usage: `BUNTING_TEST_BINARY=PATH measure_recovery TENANT_COUNT`
 //!
 //! The backup holds that many copies of one real tenant, each with its own record, log and manifest.
-//! The copies have no layers, which a recovery does not read.
+//! Their layers are empty objects, because a recovery only lists them.
 
 use catalog::{Catalog, TenantRecord};
 use futures::{StreamExt, stream};
@@ -51,6 +51,7 @@ async fn main() {
             payload: Payload::from_uncompressed(chunk.wal),
         });
     }
+    let layers = objects.list_objects("layers").await.unwrap();
     let add_tenant = async |index| -> ArchivedObject {
         let record = TenantRecord {
             id: TenantId::generate(),
@@ -61,6 +62,13 @@ async fn main() {
         let manifest_key = format!("manifests/{key}/0of1");
         let manifest = objects.put_object(&manifest_key, root.bytes.clone());
         manifest.await.unwrap();
+        for layer in &layers {
+            let layer_key = (layer.key).replace(&tenant.id.to_string(), &record.id.to_string());
+            objects
+                .put_object(&layer_key, Default::default())
+                .await
+                .unwrap();
+        }
         catalog.create_tenant(record).await.unwrap();
         let archive = Archive::new(objects.clone(), key);
         archive.upload_frames(frames.clone()).await.unwrap()

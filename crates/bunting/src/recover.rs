@@ -21,7 +21,15 @@ pub struct Options {
     /// Only check that the backup can be recovered: read every object that these tenants need [default: all]
     #[arg(long, value_name = "TENANT", num_args = 0.., conflicts_with_all = ["confirm", "skip_damaged"])]
     drill: Option<Vec<String>>,
-    /// Finish without the tenants that are damaged in the backup
+    /// State that the disks of these log nodes are gone. A node that does not answer stops the command otherwise
+    #[arg(
+        long,
+        value_name = "NAME",
+        value_delimiter = ',',
+        conflicts_with = "drill"
+    )]
+    lost_log_nodes: Vec<String>,
+    /// Finish without what is damaged in the backup: the log after a gap, or else the whole tenant
     #[arg(long)]
     skip_damaged: bool,
     #[command(flatten)]
@@ -44,7 +52,7 @@ pub async fn run_command(options: Options, output: Output) -> anyhow::Result<()>
     if let Some(tenants) = &options.drill {
         return run_drill(&objects, secret, tenants, output).await;
     }
-    let plan = prepare_plan(&objects, secret, BackupNodes::Unknown, &options).await?;
+    let plan = prepare_plan(&objects, secret, BackupNodes::Unknown, |_| false, &options).await?;
     let report = plan.run_recovery(options.skip_damaged).await?;
     let next_step = "Start each node with this bucket and an empty data directory.";
     output.print_result(&report, || format_report(&report, next_step))
@@ -66,7 +74,9 @@ async fn run_on_local_cluster(options: &Options, output: Output) -> anyhow::Resu
             }
             let objects = local.connect_backup().await?;
             local.start_log_nodes().await;
-            let plan = prepare_plan(&objects, &secret, BackupNodes::Local, options).await?;
+            let is_lost = |name: &str| !local.has_journal(name);
+            let plan =
+                prepare_plan(&objects, &secret, BackupNodes::Local, is_lost, options).await?;
             local.begin_recovery()?;
             plan.run_recovery(options.skip_damaged).await?
         }
@@ -85,6 +95,7 @@ async fn prepare_plan(
     objects: &ObjectClient,
     secret: &str,
     backup_nodes: BackupNodes,
+    is_disk_lost: impl Fn(&str) -> bool,
     options: &Options,
 ) -> anyhow::Result<Plan> {
     let plan = Plan::prepare(objects, secret, backup_nodes).await?;
@@ -95,6 +106,11 @@ async fn prepare_plan(
             "{summary}. A recovery cannot be undone; add --confirm to start it"
         ))
     );
+    let is_declared = |name: &str| options.lost_log_nodes.iter().any(|it| it == name);
+    plan.check_losses(
+        |name| is_disk_lost(name) || is_declared(name),
+        options.skip_damaged,
+    )?;
     eprintln!("Recovering: {summary}");
     Ok(plan)
 }
@@ -110,8 +126,13 @@ async fn run_drill(
     let problems = report.problems.join("\n");
     anyhow::ensure!(problems.is_empty(), "the backup has problems:\n{problems}");
     output.print_result(&report, || {
+        let remark = if report.has_inventory {
+            ""
+        } else {
+            " It has no inventory yet, so a missing tenant or end of a log is not noticed."
+        };
         format!(
-            "The backup can be recovered: {} tenants with {} branches, complete until {}. Checked {} objects.",
+            "The backup can be recovered: {} tenants with {} branches, complete until {}. Checked {} objects.{remark}",
             report.tenant_count, report.branch_count, report.backup_time, report.object_count
         )
     })
@@ -137,5 +158,7 @@ fn format_report(report: &Report, next_step: &str) -> String {
         ),
         ("Skipped tenants", join_names(&report.skipped_tenants)),
     ]);
-    format!("{fields}The backup is now the cluster's store. {next_step}")
+    let dropped = report.dropped_changes.iter();
+    let dropped = String::from_iter(dropped.map(|change| format!("{change}\n")));
+    format!("{fields}{dropped}The backup is now the cluster's store. {next_step}")
 }

@@ -143,6 +143,7 @@ impl TenantRecord {
             creation: new.operation,
             promotion: None,
             is_promotion_pending: false,
+            promotion_lsn: None,
             created_at: new.created_at,
             expires_at: new.expires_at,
             source: new.source,
@@ -348,6 +349,17 @@ impl TenantRecord {
     ) -> Result<(), Refusal> {
         let event_id = operation.0 | 1;
         self.get_branch_mut(id)?.lost_slots = types::LostSlots::new(event_id, slots);
+        Ok(())
+    }
+
+    /// Notes that the last promotion of branch `id` relies on its log up to `lsn`.
+    pub fn raise_promotion_lsn(
+        &mut self,
+        id: BranchId,
+        lsn: Option<types::Lsn>,
+    ) -> Result<(), Refusal> {
+        let branch = self.get_branch_mut(id)?;
+        branch.promotion_lsn = branch.promotion_lsn.max(lsn);
         Ok(())
     }
 

@@ -51,6 +51,16 @@ impl TenantRecord {
         Ok(())
     }
 
+    /// Follows `record_rewind`. Gives all shards one assignment, which tells later manifests from earlier ones.
+    pub fn mark_rewound_assignment(&mut self) {
+        let assignments = self.page_shards.iter().map(|it| it.assignment_generation);
+        let assignment = assignments.max().unwrap_or_default();
+        self.rewound_assignment = assignment.checked_sub(1);
+        for shard in &mut self.page_shards {
+            shard.assignment_generation = assignment;
+        }
+    }
+
     fn raise_assignments(&mut self) {
         for shard in &mut self.page_shards {
             shard.assignment_generation += 1;

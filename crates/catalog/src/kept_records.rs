@@ -73,7 +73,7 @@ impl Catalog {
     }
 
     /// Stores `kept` unless the store has that version or a later one, and returns whether it did.
-    /// A tenant whose name has passed on is queued for its purge. One that `kept` would displace stays.
+    /// A tenant whose name has passed on is queued for its purge. One that `kept` displaces gets another name.
     pub async fn restore_kept_record(&self, kept: &KeptRecord) -> Result<bool, Error> {
         let key = &kept.key;
         let version = self.decode_kept_version(key, &kept.bytes)?;
@@ -89,20 +89,52 @@ impl Catalog {
                 && tenant.as_ref().is_none_or(|next| next.id != previous.id)
             {
                 if previous.is_displaced_by(version) {
-                    return Ok(false);
+                    self.store_displaced_tenant(&previous).await?;
+                } else {
+                    self.store_deleted_tenant(previous).await?;
                 }
-                self.store_deleted_tenant(previous).await?;
             }
             if let Some(tenant) = tenant.as_ref().filter(|tenant| tenant.is_deleted) {
                 self.announce_deletion(tenant).await?;
             }
+            let bytes = match stored_bytes.filter(|_| key == cluster::KEY) {
+                Some(stored) => self.keep_known_retention(stored, &kept.bytes)?,
+                None => None,
+            };
+            let bytes = bytes.map_or_else(|| kept.bytes.clone(), Into::into);
             let expected = stored.as_ref().map(|object| &object.version);
-            let write = self
-                .objects
-                .compare_and_swap(key, expected, kept.bytes.clone());
+            let write = self.objects.compare_and_swap(key, expected, bytes);
             if let CasOutcome::Written(_) = write.await? {
                 return Ok(true);
             }
+        }
+    }
+
+    /// If the cluster record `next` replaces one that the primary has lost, returns it with the window of `stored`.
+    fn keep_known_retention(&self, stored: &[u8], next: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let decode = |bytes| decode_record::<ClusterRecord>(cluster::KEY, bytes, &self.format);
+        let mut record = decode(next)?;
+        match decode(stored) {
+            Ok(stored) if stored.retention.is_known() && !record.retention.is_known() => {
+                record.retention = stored.retention;
+                encode_record(&record, FormatVersion::NEWEST).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn store_displaced_tenant(&self, tenant: &TenantRecord) -> Result<(), Error> {
+        let mut record = tenant.clone();
+        record.name = tenant.format_displaced_name();
+        if record.is_deleted {
+            self.announce_deletion(&record).await?;
+        }
+        let key = crate::stored::get_tenant_key(&record.name);
+        let bytes = Entry::Tenant(record.into()).encode(rand::random(), FormatVersion::NEWEST)?;
+        match (self.objects.compare_and_swap(&key, None, bytes.into())).await? {
+            CasOutcome::Indeterminate => Err(Error::unconfirmed_write()),
+            // A conflict is with an earlier attempt, because the name has the tenant's ID.
+            CasOutcome::Written(_) | CasOutcome::Conflict => Ok(()),
         }
     }
 

@@ -154,6 +154,15 @@ impl Catalog {
         }
     }
 
+    /// For a writer that does not track versions. `record` must be stored.
+    pub async fn copy_version(&self, record: &TenantRecord) -> Result<(), Error> {
+        let bytes = FORMAT.encode(&TenantVersion::from_record(record)).into();
+        Ok((self
+            .objects
+            .put_object(&get_version_key(&record.name), bytes))
+        .await?)
+    }
+
     async fn store_version(&self, name: &str, pending: &PendingVersion) -> Result<(), Error> {
         if let Some(entry) = &pending.unkept
             && !self.keep_entry(name, entry).await

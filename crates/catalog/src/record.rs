@@ -52,6 +52,9 @@ pub struct TenantRecord {
     /// How often the layers were rewound. A page that was read at a lower count may be wrong.
     #[serde(default)]
     pub reingest_count: u32,
+    /// No manifest of a later assignment precedes the last rewind. Needs format version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewound_assignment: Option<u32>,
 }
 
 /// Identifies one client request across its retries.
@@ -69,6 +72,10 @@ pub struct BranchRecord {
     pub promotion: Option<(OperationId, BranchId)>,
     /// Set until that promotion has advanced this branch's sequences. No client is admitted meanwhile.
     pub is_promotion_pending: bool,
+    /// That promotion relies on the branch's log up to here: its contents, and then its advanced sequences.
+    /// Needs format version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub promotion_lsn: Option<Lsn>,
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     /// The branch that the user branched from, which the API reports as the parent.

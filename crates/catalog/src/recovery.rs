@@ -92,6 +92,18 @@ impl TenantRecord {
             .take_while(|it| it.id == branch.id || it.continuation == Some(branch.id))
     }
 
+    /// Notes that the layers of branch `id` have no pages before `point`, because they are newer than this record.
+    /// The log before `point` stays needed unless `has_layers`, which says that every shard's layers reach it.
+    pub fn follow_layer_horizon(&mut self, id: BranchId, point: LogPoint, has_layers: bool) {
+        if let Ok(branch) = self.get_branch_mut(id) {
+            branch.horizon.time = branch.horizon.time.max(point.max_commit_time);
+            if has_layers {
+                branch.horizon.cut = point;
+            }
+            self.horizon_time = self.horizon_time.max(point.max_commit_time);
+        }
+    }
+
     /// Leaves the logs of a tenant that is being purged without members.
     pub fn abandon_logs(&mut self) {
         for branch in self.branches.values_mut().map(Arc::make_mut) {
@@ -125,49 +137,30 @@ impl TenantRecord {
         }
     }
 
-    /// `ends` has an entry for each branch that needs a continuation. Afterwards every log is parked.
+    /// Follows `drop_unsupported_changes`. `ends` has an entry for each branch that needs a continuation.
+    /// Afterwards every log is parked.
     pub fn continue_branches(
         &mut self,
         recovery: Recovery,
         ends: &BTreeMap<BranchId, RecoveredEnd>,
     ) {
         let new_ids = BTreeMap::from_iter(ends.keys().map(|id| (*id, recovery.derive_id(*id))));
-        // A parent starts below its children.
-        let mut branches = Vec::from_iter(self.branches.values().cloned());
-        branches.sort_by_key(|branch| branch.start.lsn);
-        // By branch: the branch whose own log holds the end of its history, and that end.
-        let mut holders = BTreeMap::<BranchId, (Option<BranchId>, RecoveredEnd)>::new();
-        for branch in branches {
+        for branch in Vec::from_iter(self.branches.values().cloned()) {
             let mut previous = BranchRecord::clone(&branch);
-            let Some(mut own_end) = ends.get(&branch.id).copied() else {
+            previous.promotion_lsn = None;
+            let Some(end) = ends.get(&branch.id).copied() else {
                 if !branch.log_configuration.is_parked() {
                     previous.park_at(branch.start);
                 }
                 self.branches.insert(branch.id, Arc::new(previous));
                 continue;
             };
-            if branch.upgrade.is_some_and(|it| {
-                it.start_lsn == branch.start.lsn && own_end.point.lsn < it.end_lsn
-            }) {
-                // No position within an upgrade has a consistent state.
-                own_end.point = branch.start;
-            }
-            let inherited = branch.parent.and_then(|id| holders.get(&id).copied());
-            let lost_start = inherited.filter(|(_, end)| end.point.lsn < branch.start.lsn);
-            let (holder, end) = match lost_start {
-                Some((holder, mut end)) => {
-                    // The log before the branch point is missing, so the branch's own log is unusable.
-                    end.complete_until.get_or_insert(end.point.max_commit_time);
-                    (previous.parent, previous.start) = (holder, end.point);
-                    previous.state = BranchState::Purging {
-                        at: recovery.started_at,
-                    };
-                    (holder, end)
-                }
-                None if own_end.point.lsn == branch.start.lsn => (branch.parent, own_end),
-                None => (Some(branch.id), own_end),
+            // The branch whose own log holds that end.
+            let holder = if end.point.lsn == branch.start.lsn {
+                branch.parent
+            } else {
+                Some(branch.id)
             };
-            holders.insert(branch.id, (holder, end));
             let new_id = new_ids[&branch.id];
             let continuation = self.build_continuation(&branch, new_id, holder, end, recovery);
             self.branches.insert(new_id, Arc::new(continuation));
@@ -204,6 +197,7 @@ impl TenantRecord {
             start: end.point,
             restored_instant: None,
             cut_bounds: Vec::new(),
+            promotion_lsn: None,
             upgrade: branch.upgrade.filter(|it| it.end_lsn <= end.point.lsn),
             closure_renewal_count: 0,
             horizon: Horizon {

@@ -17,6 +17,8 @@ pub(crate) const TENANT_PREFIX: &str = "catalog/tenants/";
 /// A tombstone is smaller than this and a record is larger, so a listing tells them apart.
 pub(crate) const TOMBSTONE_BYTES_MAX: u64 = 64;
 
+/// Leaves room in a name for the suffix of a displaced tenant.
+const DISPLACED_NAME_PREFIX_BYTES_MAX: usize = 24;
 const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,10 +83,16 @@ pub(crate) fn get_first_version(created_at: Timestamp) -> u64 {
 
 impl TenantRecord {
     /// Returns whether the entry with `version` was written to this record's key after the store had
-    /// lost that key. This tenant was then never deleted, and that entry must not replace its record.
+    /// lost that key. This tenant was then never deleted, so its record must be kept.
     pub fn is_displaced_by(&self, version: u64) -> bool {
         let is_purging = self.is_deleted && self.recoverable_since.is_none();
         !is_purging && version >> u32::BITS > self.version >> u32::BITS
+    }
+
+    /// Returns the name under which a backup keeps this tenant once it is displaced.
+    pub fn format_displaced_name(&self) -> String {
+        let prefix = &self.name[..self.name.len().min(DISPLACED_NAME_PREFIX_BYTES_MAX)];
+        format!("{prefix}-lost-{}", self.id)
     }
 }
 

@@ -556,7 +556,7 @@ async fn apply_moves(
     if compute_count > 0 {
         fences::schedule_fences(environment, &tenant.name).await?;
     }
-    let update = environment.update_tenant(&tenant, move |record| {
+    let change = move |record: &mut TenantRecord| {
         if !is_current() {
             return Err(Refusal::Outdated);
         }
@@ -566,8 +566,13 @@ async fn apply_moves(
             let _ = record.move_compute(planned.subject, planned.generation, &planned.target);
         }
         Ok(())
-    });
-    let tenant = update.await?;
+    };
+    // The scrubber needs shard owners for a deleted tenant that can return.
+    let tenant = if tenant.recoverable_since.is_some() && compute_count == 0 {
+        environment.update_logs(&tenant, change).await?
+    } else {
+        environment.update_tenant(&tenant, change).await?
+    };
     tracing::info!(
         tenant = tenant.name,
         shard_count,

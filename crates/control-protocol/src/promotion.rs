@@ -18,10 +18,10 @@ use crate::{
     logs,
     records::is_purging,
 };
-use catalog::{ClientRequest, Refusal, TenantRecord};
+use catalog::{ClientRequest, REPLACED_NAME_INFIX, Refusal, TenantRecord};
 use futures::future::try_join_all;
 use std::{result::Result as StdResult, sync::Arc};
-use types::{BranchId, Timestamp};
+use types::{BranchId, FormatVersion, Lsn, Timestamp};
 
 /// Leaves room in a name for the suffix that a promotion adds.
 const REPLACED_NAME_PREFIX_BYTES_MAX: usize = 32;
@@ -106,16 +106,23 @@ pub async fn complete_promotion<F: Future<Output = Result<()>>>(
     let Some(source @ (_, replaced)) = tenant.find_pending_promotion(id) else {
         return Ok(tenant.clone());
     };
+    let mut merged_lsn = None;
     // Only a branch that is deleted for a whole retention window is purged.
     if tenant.get_branch(replaced).is_ok_and(|it| !is_purging(it)) {
         let ids = [id, replaced];
         revoke_writers(environment, tenant, ids).await?;
         // A caller that finds the fences recorded does not stop the computes that start next.
         let fenced = fences::record_fences(environment, tenant, |branch| ids.contains(&branch.id));
-        merge_sequences(fenced.await?, replaced).await?;
+        let fenced = fenced.await?;
+        merge_sequences(fenced.clone(), replaced).await?;
+        if environment.get_format_version() >= FormatVersion::V4 {
+            let head = logs::resolve_head(environment, &fenced, fenced.get_branch(id)?);
+            merged_lsn = Some(head.await?.position.lsn);
+        }
     }
     let update = environment.update_tenant(tenant, move |record| {
         if record.find_pending_promotion(id) == Some(source) {
+            record.raise_promotion_lsn(id, merged_lsn)?;
             record.finish_promotion(id)?;
         }
         Ok(())
@@ -155,6 +162,8 @@ pub struct Exchange {
     ids: [BranchId; 2],
     /// The merge of the sequences needs the replaced branch's log.
     archives_log: bool,
+    /// The promoted branch's head before the promotion. Absent before format version 4.
+    promoted_lsn: Option<Lsn>,
 }
 
 impl Exchange {
@@ -186,7 +195,7 @@ async fn prepare_exchange(
     if promotion.reset_time.is_none() {
         promoted.check_history_exposure(replaced)?;
     }
-    futures::try_join!(
+    let (head, ..) = futures::try_join!(
         logs::resolve_head(environment, tenant, promoted),
         async {
             if logs::is_quorum_destroyed(environment, replaced) {
@@ -212,6 +221,8 @@ async fn prepare_exchange(
         promotion,
         ids,
         archives_log,
+        promoted_lsn: Some(head.position.lsn)
+            .filter(|_| environment.get_format_version() >= FormatVersion::V4),
     })
 }
 
@@ -266,6 +277,7 @@ pub async fn exchange_names(
             let previous = record.get_branch(replaced)?.clone();
             let history_start = record.get_branch(promoted)?.history_start;
             record.promote_branch(request.operation, promoted, replaced, &name, seed)?;
+            record.raise_promotion_lsn(promoted, exchange.promoted_lsn)?;
             if let Some(slots) = &lost_slots {
                 record.invalidate_slots(promoted, request.operation, slots.clone())?;
             }
@@ -287,5 +299,5 @@ pub async fn exchange_names(
 /// Returns the preferred name for the branch that loses `name` at `time`.
 pub(crate) fn format_replaced_name(name: &str, time: Timestamp) -> String {
     let prefix = &name[..name.len().min(REPLACED_NAME_PREFIX_BYTES_MAX)];
-    format!("{prefix}-before-{}", format_compact_time(time))
+    format!("{prefix}{REPLACED_NAME_INFIX}{}", format_compact_time(time))
 }

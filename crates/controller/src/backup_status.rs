@@ -6,7 +6,7 @@ use rpc::backup::RefreshBackupState;
 use std::time::Duration;
 use types::{
     Timestamp,
-    backup::{BackupState, PROGRESS_KEY},
+    backup::{BackupState, PROGRESS_KEY, is_future_time},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -16,6 +16,11 @@ const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
 struct Progress {
     complete_until: Option<Timestamp>,
     unreachable_nodes: Vec<String>,
+}
+
+/// The store's clock keeps a controller whose own is behind from understating the lag.
+pub fn get_latest_time(node: &Node) -> Timestamp {
+    Timestamp::now().max(node.get_store_time().unwrap_or_default())
 }
 
 /// Returns `None` if `nodes`, the backup nodes, is empty.
@@ -38,19 +43,23 @@ async fn read_progress(node: &Node, nodes: Vec<NodeRecord>) -> Option<Progress> 
         let object = objects.get_object(PROGRESS_KEY).await.ok().flatten();
         states.extend(object.and_then(|object| BackupState::decode(&object.bytes).ok()));
     }
-    let merged = states.into_iter().reduce(|mut merged, state| {
-        merged.merge_state(&state);
-        merged
+    // Each state is that of one bucket. A time from a clock that was ahead shows nothing.
+    let now = get_latest_time(node);
+    states.retain(|state| {
+        !(state.complete_until.iter().flatten()).any(|it| is_future_time(*it, now))
     });
     Some(Progress {
-        complete_until: merged.and_then(|state| state.get_complete_until()),
+        complete_until: states
+            .iter()
+            .filter_map(BackupState::get_complete_until)
+            .max(),
         unreachable_nodes,
     })
 }
 
 /// Returns `None` if no backup node is registered.
 pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
-    let now = Timestamp::now();
+    let now = get_latest_time(node);
     let nodes = node.directory.get_recent_nodes(Role::BackupNode).await;
     let Progress {
         complete_until,
@@ -66,7 +75,7 @@ pub async fn read_status(node: &Node) -> Option<api::BackupStatus> {
 /// Returns whether the cluster is known to have no backup, or one with all that was acknowledged before
 /// the call. Stops waiting after `timeout`, or once no backup node answers.
 pub async fn wait_for_backup(node: &Node, timeout: Duration) -> bool {
-    let (time, started_at) = (Timestamp::now(), tokio::time::Instant::now());
+    let (time, started_at) = (get_latest_time(node), tokio::time::Instant::now());
     let Ok(mut nodes) = node.directory.list_current_nodes().await else {
         return false;
     };

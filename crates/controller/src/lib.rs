@@ -173,8 +173,9 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         promotion_locks: Default::default(),
         node: node.clone(),
     });
-    let keeper = record_keeper::LogNodeKeeper(Arc::downgrade(&controller));
-    controller.catalog.set_keeper(Box::new(keeper));
+    let keeper = record_keeper::LogNodeKeeper::new(&controller);
+    controller.catalog.set_keeper(Box::new(keeper.clone()));
+    tasks::spawn_critical_loop("the list of log nodes", keeper.repeat_announcements());
     tasks::spawn_critical_loop(
         "the copies of tenant versions",
         controller.catalog.clone().track_versions(),

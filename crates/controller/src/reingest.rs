@@ -1,6 +1,6 @@
 //! Holds a tenant's cleanup, and rebuilds its layers from the log. `docs/integrity.md` has the steps.
 //!
-//! A reingest that is interrupted leaves its hold, and is completed by another.
+//! No layer is dropped before the log that replaces it is verified. A reingest that is interrupted leaves its hold, and is completed by another.
 
 use crate::{Controller, format_version::require_format, maintenance};
 use api::ErrorCode;
@@ -60,6 +60,15 @@ pub async fn reingest_tenant(
     require_format(controller, FormatVersion::V3, "a reingest")?;
     let name = &tenant.name.clone();
     maintenance::schedule_cleanup(controller, name).await;
+    let was_held = tenant.cleanup_hold.is_some();
+    let tenant = hold_cleanup(controller, &tenant).await?;
+    if let Err(error) = verify_logs(controller, &tenant).await {
+        if !was_held {
+            release_hold(controller, &tenant).await?;
+        }
+        let message = format!("the reingest is refused, and the layers are unchanged: {error}");
+        return Err(Error::new(error.0.code, message));
+    }
     let reingest = async {
         let rewind = rewind_layers(controller, tenant, since).await?;
         fences::complete_fences(controller, &rewind.tenant).await?;
@@ -81,14 +90,7 @@ pub async fn reingest_tenant(
                 "the tenant serves its new layers, but the backup may still have the earlier ones, which `bunting recover` would bring back; see `bunting backup status`",
             ));
         }
-        let count = rewind.tenant.reingest_count;
-        let release = controller.update_tenant(&rewind.tenant, move |record| {
-            // A later reingest releases the hold itself.
-            if record.reingest_count == count {
-                record.release_cleanup(CleanupHold::Reingest);
-            }
-            Ok(())
-        });
+        let release = release_hold(controller, &rewind.tenant);
         Ok(api::Reingested {
             tenant: name.to_owned(),
             branches,
@@ -100,6 +102,44 @@ pub async fn reingest_tenant(
         let message = format!("the reingest is incomplete, and cleanup stays held: {error}. Correct that, and repeat `bunting reingest`");
         Error::new(error.0.code, message)
     })
+}
+
+async fn hold_cleanup(controller: &Controller, tenant: &TenantRecord) -> Result<Arc<TenantRecord>> {
+    let hold = controller.update_tenant(tenant, |record| {
+        record.hold_cleanup(CleanupHold::Reingest);
+        Ok(())
+    });
+    Ok(hold.await?)
+}
+
+async fn release_hold(controller: &Controller, tenant: &TenantRecord) -> Result<Arc<TenantRecord>> {
+    let count = tenant.reingest_count;
+    let release = controller.update_tenant(tenant, move |record| {
+        // A later reingest releases the hold itself.
+        if record.reingest_count == count {
+            record.release_cleanup(CleanupHold::Reingest);
+        }
+        Ok(())
+    });
+    Ok(release.await?)
+}
+
+/// Reads all that a rewind may need again, and repairs what has an intact copy. `tenant` has a hold.
+async fn verify_logs(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
+    let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
+    let results = map_branches(branches, async |branch| {
+        let end_lsn = crate::verify::find_archive_end(controller, tenant, branch).await?;
+        let range = branch.horizon.cut.lsn..end_lsn;
+        let (report, _) = crate::scrub::scrub_log(controller, tenant, branch, range).await?;
+        match report.problems.first() {
+            Some(problem) => Err(Error::new_invalid_value(format!(
+                "branch {}: {problem}. Put that log back, or wait until it has left the retention window",
+                branch.name
+            ))),
+            None => Ok(()),
+        }
+    });
+    results.await.into_iter().collect()
 }
 
 struct Rewind {
@@ -116,11 +156,8 @@ async fn rewind_layers(
     since: Option<Timestamp>,
 ) -> Result<Rewind> {
     for _ in 0..ATTEMPT_COUNT_MAX {
-        let hold = controller.update_tenant(&tenant, |record| {
-            record.hold_cleanup(CleanupHold::Reingest);
-            Ok(())
-        });
-        let held = assignments::fail_over(controller, hold.await?, None).await?;
+        let held = hold_cleanup(controller, &tenant).await?;
+        let held = assignments::fail_over(controller, held, None).await?;
         if held.cleanup_hold.is_some()
             && let Some(rewind) = try_rewind(controller, &held, since).await?
         {
@@ -174,6 +211,7 @@ async fn try_rewind(
         computes::stop_compute(controller, tenant, branch, StopMode::Kill)
     })
     .await;
+    let marks_assignment = controller.node.format.supports(FormatVersion::V4);
     let update = maintenance::change_before_job(controller, &tenant.name, |deadline| {
         let rewound = tenant.clone();
         controller.update_tenant(tenant, move |record| {
@@ -186,7 +224,11 @@ async fn try_rewind(
             {
                 return Err(Refusal::Outdated);
             }
-            record.record_rewind(&rewound.page_shards)
+            record.record_rewind(&rewound.page_shards)?;
+            if marks_assignment {
+                record.mark_rewound_assignment();
+            }
+            Ok(())
         })
     });
     let updated = match update.await {

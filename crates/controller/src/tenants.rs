@@ -59,6 +59,7 @@ pub async fn create_tenant(
         recent_operations: Vec::new(),
         cleanup_hold: None,
         reingest_count: 0,
+        rewound_assignment: None,
     };
     record.add_branch(NewBranch {
         id: branch_id,

@@ -31,7 +31,12 @@ use workload::{Context, Ledger, Workload};
 
 /// The clients run this long before the first fault, so that some restores meet no fault.
 const INITIAL_DURATION: Duration = Duration::from_secs(3);
-const CLOCK_SCENARIOS: [Scenario; 2] = [Scenario::StepClock, Scenario::StepOtherClocks];
+const CLOCK_SCENARIOS: [Scenario; 4] = [
+    Scenario::StepClock,
+    Scenario::StepOtherClocks,
+    Scenario::LoseRegionAfterBackupFaults,
+    Scenario::LoseBucketAfterBackupFaults,
+];
 
 #[derive(Debug, clap::Args)]
 pub struct Options {

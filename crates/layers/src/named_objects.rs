@@ -37,6 +37,11 @@ impl ShardRoot {
         self.0.durable.lsn
     }
 
+    /// Returns false if cleanup has removed the pages at `lsn`.
+    pub fn has_pages(&self, lsn: Lsn) -> bool {
+        self.0.check_readable(lsn).is_ok()
+    }
+
     pub fn get_summary(&self) -> RootSummary {
         let generation = Some(self.0.generation).filter(|it| *it != Generation::SPLIT);
         RootSummary {

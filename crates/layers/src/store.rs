@@ -197,14 +197,15 @@ impl Store {
     }
 
     /// Replaces a damaged or missing manifest with the copy on disk or in the backup, if that reaches `horizon`, and
-    /// is this assignment's or the branch `is_never_rewound`. Returns whether it has. That fences every handle of the branch.
+    /// is this assignment's or later than `rewound_assignment`, which is `None` without a rewind.
+    /// Returns whether it has. That fences every handle of the branch.
     pub async fn restore_manifest(
         &self,
         options: BranchOptions,
         horizon: types::Lsn,
-        is_never_rewound: bool,
+        rewound_assignment: Option<u32>,
     ) -> crate::Result<bool> {
-        crate::branch::restore_manifest(self.shared.clone(), options, horizon, is_never_rewound)
+        crate::branch::restore_manifest(self.shared.clone(), options, horizon, rewound_assignment)
             .await
     }
 

@@ -135,11 +135,15 @@ impl LocalRecovery {
         Ok(ObjectClient::new(&self.cluster.get_backup_store_options())?)
     }
 
-    /// Starts each log node that is down and has a journal. One that fails counts as unreachable.
+    pub fn has_journal(&self, name: &str) -> bool {
+        let path = self.cluster.directory.join(name).join("journal");
+        path.try_exists().unwrap_or(true)
+    }
+
+    /// Starts each log node that is down and has a journal. One that fails counts as silent.
     pub async fn start_log_nodes(&mut self) {
         for node in self.cluster.clone().iter_role(Role::LogNode) {
-            let journal = self.cluster.directory.join(&node.name).join("journal");
-            if journal.exists()
+            if self.has_journal(&node.name)
                 && let Err(error) = self.start_node(&node.name).await
             {
                 eprintln!("{error:#}");

@@ -51,6 +51,7 @@ pub(crate) async fn scrub_layers(
         shard,
         horizon_lsn,
         is_never_rewound,
+        rewound_assignment,
         cursor,
         byte_count,
     } = request;
@@ -58,9 +59,11 @@ pub(crate) async fn scrub_layers(
     let mut repair_count = 0;
     if cursor.is_none() {
         let options = describe_branch(&registry, &spec, shard).await?;
+        let rewound_assignment =
+            (!is_never_rewound).then(|| rewound_assignment.unwrap_or(u32::MAX));
         let restore = registry
             .store
-            .restore_manifest(options, horizon_lsn, is_never_rewound);
+            .restore_manifest(options, horizon_lsn, rewound_assignment);
         if restore.await.map_err(convert_error)? {
             registry.close_shard(spec.log.key.tenant, shard).await;
             repair_count += 1;

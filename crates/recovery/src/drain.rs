@@ -67,6 +67,10 @@ impl Drain<'_> {
             anyhow::Ok((member, reply))
         }));
         let mut copies = Copies::default();
+        // If a member answers, the operator has declared each silent one lost. The others then count even after a reboot.
+        let members = spec.configuration.iter_members();
+        let lost = members.filter(|it| self.nodes.is_lost(&it.node.name));
+        copies.lost_disks.extend(lost.map(|member| member.disk));
         for (member, reply) in try_join_all(calls).await? {
             match reply {
                 Reply::Answered { status, .. } => {

@@ -1,6 +1,6 @@
 //! `bunting recover`: turns the backup bucket into the cluster's store, in place.
 //!
-//! 1. Refuse a bucket that is no backup, and a primary that still runs.
+//! 1. Refuse a bucket that is no backup, a primary that still runs, a silent log node and a damaged backup.
 //! 2. Store `recovery/state`, which stops the backup nodes, and freeze the log nodes that answer.
 //! 3. Store the catalog records that those log nodes keep.
 //! 4. For each tenant, drain its logs into the archive, and continue each branch at the end of its log.
@@ -8,6 +8,7 @@
 //!
 //! Each step can be repeated. `docs/disaster-recovery.md` describes the command.
 
+pub mod check;
 mod drain;
 mod drill;
 mod log_end;
@@ -17,18 +18,21 @@ mod state;
 mod tenant;
 
 pub use drill::{DrillReport, run_drill};
+pub use log_end::find_last_object;
 
 use catalog::{Catalog, ClusterRecord, TenantRecord};
+use check::Checker;
 use futures::{StreamExt, stream};
 use log_nodes::LogNodes;
 use object_client::ObjectClient;
 use serde::{Deserialize, Serialize};
-use state::{Backup, RecoveryState};
+use state::{Backup, Damage, RecoveryState};
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
 };
 use tenant::Context;
+use types::backup::SlotSet;
 
 const CONCURRENT_TENANTS_MAX: usize = 768;
 const ATTEMPT_COUNT_MAX: usize = 3;
@@ -46,6 +50,10 @@ pub enum Refusal {
         "{name} at {address} runs with another cluster secret. Nothing is changed. Use the cluster's current secret, or stop that process if it belongs to another cluster"
     )]
     OtherSecret { name: String, address: String },
+    #[error(
+        "these log nodes do not answer, and may hold commits that no other has: {0}. Nothing is changed. Start them and repeat the command, or add `--lost-log-nodes {0}` if their disks are gone"
+    )]
+    SilentLogNodes(String),
     #[error("{0}")]
     Damaged(String),
 }
@@ -67,6 +75,9 @@ pub struct Report {
     pub unreachable_log_nodes: Vec<String>,
     /// The damaged tenants that were left out, each with its problem.
     pub skipped_tenants: Vec<String>,
+    /// The branches, promotions, tokens and parts of logs that are dropped, because log that they rely on is lost.
+    #[serde(default)]
+    pub dropped_changes: Vec<String>,
 }
 
 /// What the caller knows about the backup nodes.
@@ -85,6 +96,7 @@ pub struct Plan {
     backup_nodes: BackupNodes,
     state: Option<RecoveryState>,
     log_nodes: LogNodes,
+    damage: Damage,
 }
 
 impl Plan {
@@ -100,10 +112,9 @@ impl Plan {
             RecoveryState::read(&objects)
         )?;
         let credentials = rpc::Credentials::from_secret(cluster_secret)?;
-        credentials.set_recovery_epoch(backup.primary_epoch);
+        credentials.set_recovery_epoch(backup.state.primary_epoch.unwrap_or_default());
         let client = rpc::Client::new(credentials);
-        let directory = node::NodeDirectory::new(objects.clone(), client.clone());
-        let records = directory.list_current_nodes().await?;
+        let records = list_node_records(&objects, cluster_secret).await?;
         let check_backup = async {
             match (backup_nodes, &state) {
                 (BackupNodes::Unknown, None) => {
@@ -124,7 +135,13 @@ impl Plan {
             check_secret,
             check_backup
         )?;
+        // Once the log nodes' records have replaced the backup's, the check would ask for more than the backup had.
+        let damage = match &state {
+            Some(state) => state.damage.clone(),
+            None => find_damage(&objects, &backup).await?,
+        };
         Ok(Self {
+            damage,
             objects,
             cluster_secret: cluster_secret.to_owned(),
             backup,
@@ -132,6 +149,24 @@ impl Plan {
             state,
             log_nodes,
         })
+    }
+
+    /// Refuses a recovery that would lose something which the operator has not given up.
+    pub fn check_losses(
+        &self,
+        is_lost: impl Fn(&str) -> bool,
+        skips_damaged: bool,
+    ) -> Result<(), Refusal> {
+        self.log_nodes.check_silent_nodes(is_lost)?;
+        let problems = &self.damage.problems;
+        if problems.is_empty() || skips_damaged || self.state.is_some() {
+            return Ok(());
+        }
+        Err(Refusal::Damaged(format!(
+            "the backup has {} problems:\n{}\nNothing is changed. Put the objects back and repeat the command, or add --skip-damaged",
+            problems.len(),
+            problems[..problems.len().min(NAMED_PROBLEMS_MAX)].join("\n")
+        )))
     }
 
     /// Says what the recovery would start from.
@@ -172,7 +207,7 @@ impl Plan {
     /// With `skips_damaged`, a damaged tenant is left out. Otherwise it keeps the recovery from finishing.
     pub async fn run_recovery(self, skips_damaged: bool) -> anyhow::Result<Report> {
         let (objects, log_nodes) = (self.objects, self.log_nodes);
-        let mut state = RecoveryState::start_recovery(&objects).await?;
+        let mut state = RecoveryState::start_recovery(&objects, self.damage).await?;
         if let Some(report) = &state.report {
             state.finish_recovery(&objects).await?;
             return Ok(report.clone());
@@ -192,8 +227,19 @@ impl Plan {
             ..Report::default()
         };
         abandon_purged_logs(&catalog).await?;
+        if skips_damaged
+            && let Err(catalog::Error::Corrupt { key, .. }) = catalog.get_cluster().await
+        {
+            // Without the record, cleanup keeps everything until the operator sets the window again.
+            objects.delete_object(&key).await?;
+        }
         let context = Arc::new(Context {
             template_keys: list_template_keys(&objects).await?,
+            destroyed_disks: catalog.get_cluster().await?.destroyed_disks,
+            checker: Checker::open(&objects, backup.state.clone(), SlotSet::ALL, None).await?,
+            node_records: list_node_records(&objects, &self.cluster_secret).await?,
+            damage: state.damage.clone(),
+            skips_damaged,
             objects,
             catalog,
             backup,
@@ -218,11 +264,39 @@ impl Plan {
         for (name, _) in &damaged {
             state::set_record_aside(&context.objects, name).await?;
         }
+        report.dropped_changes = state::list_dropped_changes(&context.objects).await?;
         reset_cluster_record(&context).await?;
         state.report = Some(report.clone());
         state.finish_recovery(&context.objects).await?;
         Ok(report)
     }
+}
+
+async fn find_damage(objects: &ObjectClient, backup: &Backup) -> anyhow::Result<Damage> {
+    let checker = Checker::open(objects, backup.state.clone(), SlotSet::ALL, None).await?;
+    let names = checker.list_tenants().await?;
+    let slots = checker.lost_inventories.keys().map(|slot| 1 << slot);
+    let mut damage = Damage {
+        tenant_names: BTreeSet::new(),
+        slots_without_inventory: SlotSet(slots.sum()),
+        problems: checker.list_shared_problems(!names.is_empty()).await?,
+    };
+    let add_problems = |name: String, findings: check::Findings| {
+        for problem in findings.problems {
+            (damage.problems).push(format!("{name}: {}", problem.description));
+            damage.tenant_names.insert(name.clone());
+        }
+    };
+    (Arc::new(checker).check_tenants(names, CONCURRENT_TENANTS_MAX, add_problems)).await?;
+    Ok(damage)
+}
+
+async fn list_node_records(
+    objects: &ObjectClient,
+    cluster_secret: &str,
+) -> anyhow::Result<Vec<node::NodeRecord>> {
+    let client = rpc::Client::new(rpc::Credentials::from_secret(cluster_secret)?);
+    (node::NodeDirectory::new(objects.clone(), client).list_current_nodes()).await
 }
 
 async fn list_template_keys(objects: &ObjectClient) -> anyhow::Result<BTreeSet<String>> {
@@ -245,7 +319,19 @@ async fn recover_tenants(
     context: &Arc<Context>,
     report: &mut Report,
 ) -> anyhow::Result<Vec<(String, anyhow::Error)>> {
-    let names = context.catalog.list_stored_tenants().await?;
+    let mut names = BTreeSet::from_iter(context.catalog.list_stored_tenants().await?);
+    for name in &context.damage.tenant_names - &names {
+        // A log node may have supplied the tombstone of a tenant whose record the backup had lost.
+        if !context
+            .checker
+            .check_tenant(&name)
+            .await?
+            .problems
+            .is_empty()
+        {
+            names.insert(name);
+        }
+    }
     let tasks = names.into_iter().enumerate().map(|(index, name)| {
         let context = context.clone();
         tokio::spawn(async move {

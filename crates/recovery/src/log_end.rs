@@ -1,4 +1,4 @@
-//! Finds where a branch's log ends in the backup.
+//! Finds positions in the backup's log of a branch, above all its end.
 
 use anyhow::Context;
 use catalog::BranchRecord;
@@ -6,7 +6,7 @@ use futures::{TryStreamExt, future::ready};
 use log_archive::{Archive, ArchivedObject, decode_max_commit_time, decode_object};
 use object_client::ObjectClient;
 use tokio::sync::Semaphore;
-use types::{BranchKey, LogPoint, Lsn};
+use types::{BranchKey, LogPoint, Lsn, Timestamp};
 
 /// The first step back from layers that are ahead of the archive. Each later one is longer.
 const SEARCH_DISTANCE_MIN: u64 = 64 << 20;
@@ -43,12 +43,78 @@ pub async fn find_last_object(
     }
 }
 
+/// Returns the object that holds the byte before `lsn`.
+async fn find_object_before(archive: &Archive, lsn: Lsn) -> anyhow::Result<Option<ArchivedObject>> {
+    let objects = archive.list_contiguous(Lsn(lsn.0.saturating_sub(1)));
+    Ok(Box::pin(objects).try_next().await?)
+}
+
+/// Returns the end of the first object after `gap_lsn`.
+pub async fn find_point_after_gap(
+    objects: &ObjectClient,
+    key: BranchKey,
+    gap_lsn: Lsn,
+) -> anyhow::Result<Option<LogPoint>> {
+    let archive = Archive::new(objects.clone(), key);
+    let Some(lsn) = archive.find_step_end(gap_lsn, 0, 1).await? else {
+        return Ok(None);
+    };
+    let Some(object) = find_object_before(&archive, lsn).await? else {
+        return Ok(None);
+    };
+    read_end_point(objects, key, object).await.map(Some)
+}
+
+/// Returns the point at `lsn`, which is the end of a commit after `earlier`, unless the log there is missing.
+pub async fn find_commit_point(
+    objects: &ObjectClient,
+    key: BranchKey,
+    earlier: LogPoint,
+    lsn: Lsn,
+) -> anyhow::Result<Option<LogPoint>> {
+    let archive = Archive::new(objects.clone(), key);
+    let Some(object) = find_object_before(&archive, lsn).await? else {
+        return Ok(None);
+    };
+    let Some((mut point, later_time)) = read_point(objects, key, object, lsn).await? else {
+        return Ok(None);
+    };
+    let earlier_time = match find_object_before(&archive, object.start_lsn).await? {
+        _ if object.start_lsn <= earlier.lsn => earlier.max_commit_time,
+        Some(previous) => (read_end_point(objects, key, previous).await?).max_commit_time,
+        None => later_time,
+    };
+    point.max_commit_time = point.max_commit_time.max(earlier_time);
+    Ok(Some(point))
+}
+
 /// Checks `object`, and returns the position at which a branch can start after it.
 pub async fn read_end_point(
     objects: &ObjectClient,
     key: BranchKey,
     object: ArchivedObject,
 ) -> anyhow::Result<LogPoint> {
+    let end = read_point(objects, key, object, object.end_lsn).await?;
+    let (point, max_commit_time) = end.with_context(|| {
+        format!(
+            "object {} ends with no complete record",
+            object.get_key(key)
+        )
+    })?;
+    Ok(LogPoint {
+        max_commit_time,
+        ..point
+    })
+}
+
+/// Returns the point at `lsn` with the time of the object's own commits, and the lineage's time at its end.
+/// Returns `None` if no record ends at `lsn`.
+async fn read_point(
+    objects: &ObjectClient,
+    key: BranchKey,
+    object: ArchivedObject,
+    lsn: Lsn,
+) -> anyhow::Result<Option<(LogPoint, Timestamp)>> {
     let _permit = if object.get_wal_length() > SMALL_OBJECT_WAL_BYTES_MAX {
         Some(DOWNLOAD_PERMITS.acquire().await)
     } else {
@@ -60,15 +126,24 @@ pub async fn read_end_point(
     let decode = tokio::task::spawn_blocking(move || {
         let chunks = decode_object(key, object, &bytes.bytes)?;
         let find_point = || {
-            let chunk = chunks.last()?;
-            let scan = pg_wal::scan_records(chunk.start_lsn, &chunk.wal).ok()?;
-            Some(LogPoint {
-                lsn: Some(scan.end_lsn).filter(|lsn| *lsn == object.end_lsn)?,
-                last_record_lsn: scan.last_record_lsn?,
-                max_commit_time: decode_max_commit_time(&bytes.bytes)?,
-            })
+            let (mut last_scan, mut max_commit_time) = (None, Timestamp::ZERO);
+            for chunk in chunks.iter().filter(|chunk| chunk.start_lsn < lsn) {
+                let length = chunk
+                    .wal
+                    .len()
+                    .min(lsn.bytes_since(chunk.start_lsn) as usize);
+                let scan = pg_wal::scan_records(chunk.start_lsn, &chunk.wal[..length]).ok()?;
+                max_commit_time = max_commit_time.max(scan.max_commit_time);
+                last_scan = Some(scan);
+            }
+            let point = LogPoint {
+                lsn,
+                last_record_lsn: last_scan.filter(|it| it.end_lsn == lsn)?.last_record_lsn?,
+                max_commit_time,
+            };
+            Some((point, decode_max_commit_time(&bytes.bytes)?))
         };
-        find_point().with_context(|| format!("object {object_key} ends with no complete record"))
+        Ok(find_point())
     });
     decode.await?
 }

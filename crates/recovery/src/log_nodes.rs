@@ -7,11 +7,14 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use node::{NodeRecord, NodeStatus, Ping, Role};
 use rpc::recovery::{FreezeLogs, ListKeptRecords, ReadKeptRecord};
 use std::{collections::BTreeMap, time::Duration};
-use types::NodeAddress;
+use types::{
+    NodeAddress, Timestamp,
+    backup::{HOLD_START_KEY, LOG_NODE_LIST_PREFIX, decode_log_nodes},
+};
 
 /// Below a handshake's timeout, whose error would look like a refusal.
 const PING_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A silent node counts as lost after this many pings, with every commit that only it could prove.
+/// A node counts as silent after this many pings.
 const PING_COUNT_MAX: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CONCURRENT_RECORDS_MAX: usize = 256;
@@ -24,6 +27,10 @@ pub struct LogNodes {
     pub reachable: BTreeMap<String, String>,
     /// The names of the others, and of those that have lost their disk.
     pub unreachable: Vec<String>,
+    /// Those of `unreachable` whose disk may still exist.
+    silent: Vec<String>,
+    /// Whether the nodes have kept all that this backup lacks, and released nothing to another.
+    has_hold: bool,
 }
 
 /// The bucket also accepts each secret from before a rotation, with which running log nodes would count as lost.
@@ -51,44 +58,102 @@ async fn ping_node(client: &rpc::Client, address: &str) -> Option<NodeStatus> {
 }
 
 impl LogNodes {
-    /// Changes nothing. Refuses if a controller of the cluster answers.
+    /// Changes nothing. Refuses if a controller of the cluster answers. `records` are the backup's, and
+    /// the log nodes among them name those that were added since.
     pub async fn find_survivors(
         client: rpc::Client,
         backup: &Backup,
         records: &[NodeRecord],
     ) -> anyhow::Result<Self> {
-        let records = records.iter();
-        let records = records.filter(|it| matches!(it.role, Role::Controller | Role::LogNode));
-        let pings = records.map(async |record| {
-            let ping = ping_node(&client, &record.node.address);
-            let is_member = |status: &NodeStatus| {
-                status.store_id == Some(node::StoreId(backup.primary_id))
-                    && status.record == *record
-            };
-            (record, ping.await.as_ref().is_some_and(is_member))
-        });
-        let (mut reachable, mut unreachable) = (BTreeMap::new(), Vec::new());
-        for (record, is_answering) in join_all(pings).await {
-            let name = record.node.name.clone();
-            match (record.role, is_answering) {
-                (Role::Controller, true) => {
-                    return Err(Refusal::RunningPrimary(format!("{name} answers")).into());
+        let mut nodes = Self {
+            client,
+            reachable: BTreeMap::new(),
+            unreachable: Vec::new(),
+            silent: Vec::new(),
+            has_hold: true,
+        };
+        let store_id = Some(node::StoreId(backup.state.primary_id));
+        let is_same = |left: &NodeRecord, right: &NodeRecord| {
+            (&left.node, left.disk) == (&right.node, right.disk)
+        };
+        let (mut found, mut visited) = (records.to_vec(), Vec::new());
+        while !found.is_empty() {
+            let visited_count = visited.len();
+            for record in std::mem::take(&mut found) {
+                if matches!(record.role, Role::Controller | Role::LogNode)
+                    && !visited.iter().any(|it| is_same(it, &record))
+                {
+                    visited.push(record);
                 }
-                (Role::LogNode, true) => drop(reachable.insert(name, record.node.address.clone())),
-                (Role::LogNode, false) => unreachable.push(name),
-                _ => {}
+            }
+            let records = &visited[visited_count..];
+            let pings = (records.iter()).map(|it| ping_node(&nodes.client, &it.node.address));
+            for (record, status) in records.iter().zip(join_all(pings).await) {
+                let NodeAddress { name, address } = record.node.clone();
+                let status = status.filter(|it| it.record.node == record.node);
+                let member = status.as_ref().filter(|it| it.store_id == store_id);
+                let is_member = member.is_some_and(|it| is_same(&it.record, record));
+                found.extend(member.map(|it| it.record.clone()));
+                match (record.role, is_member) {
+                    (Role::Controller, true) => {
+                        return Err(Refusal::RunningPrimary(format!("{name} answers")).into());
+                    }
+                    (Role::LogNode, true) => {
+                        nodes.reachable.insert(name.clone(), address);
+                        found.extend(nodes.read_announcements(&name, backup).await?);
+                    }
+                    (Role::LogNode, false) => {
+                        if status.is_none_or(|it| it.record.disk == record.disk) {
+                            nodes.silent.push(name.clone());
+                        }
+                        nodes.unreachable.push(name);
+                    }
+                    _ => {}
+                }
             }
         }
-        Ok(Self {
-            client,
-            reachable,
-            unreachable,
-        })
+        Ok(nodes)
+    }
+
+    /// Returns the log nodes that the controllers have announced to node `name`, and updates `has_hold`.
+    async fn read_announcements(
+        &mut self,
+        name: &str,
+        backup: &Backup,
+    ) -> anyhow::Result<Vec<NodeRecord>> {
+        let mut records = Vec::new();
+        for kept in self.call_node(name, &ListKeptRecords).await? {
+            if kept.key == HOLD_START_KEY {
+                self.has_hold &= Timestamp(kept.version as i64) <= backup.complete_until;
+            } else if kept.key.starts_with(LOG_NODE_LIST_PREFIX)
+                && let Some(list) = self
+                    .call_node(name, &ReadKeptRecord { key: kept.key })
+                    .await?
+            {
+                records.extend(decode_log_nodes(&list.bytes)?);
+            }
+        }
+        Ok(records)
+    }
+
+    /// If a log node answers, the region is not lost, and a silent one may hold commits that no other has.
+    pub fn check_silent_nodes(&self, is_lost: impl Fn(&str) -> bool) -> Result<(), Refusal> {
+        let names = Vec::from_iter(self.silent.iter().filter(|name| !is_lost(name)).cloned());
+        if self.reachable.is_empty() || names.is_empty() {
+            return Ok(());
+        }
+        Err(Refusal::SilentLogNodes(names.join(",")))
+    }
+
+    pub fn is_lost(&self, name: &str) -> bool {
+        !self.reachable.contains_key(name) && self.unreachable.iter().any(|it| it == name)
     }
 
     /// Returns whether the reachable nodes hold every catalog change that the backup lacks.
     pub fn have_all_records(&self) -> bool {
-        !self.reachable.is_empty() && self.unreachable.len() <= MISSING_NODE_COUNT_MAX
+        self.has_hold
+            && !self.reachable.is_empty()
+            && self.unreachable.len() <= MISSING_NODE_COUNT_MAX
     }
 
     /// A node that fails now ends the command, because a repetition may get more from it.
@@ -116,7 +181,7 @@ impl LogNodes {
             .map(async |name| (name, self.call_node(name, &ListKeptRecords).await));
         let mut holders = BTreeMap::<String, Vec<(u64, &String)>>::new();
         for (name, listing) in join_all(listings).await {
-            for kept in listing? {
+            for kept in (listing?.into_iter()).filter(|it| it.key.starts_with("catalog/")) {
                 let key_holders = holders.entry(kept.key).or_default();
                 key_holders.push((kept.version, name));
             }

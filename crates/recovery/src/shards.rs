@@ -1,6 +1,7 @@
 //! A tenant's manifests in the backup, which can be newer than its record.
 
 use crate::Refusal;
+use backup_protocol::inventory::LayerBounds;
 use catalog::{BranchRecord, TenantRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 use layers::{RootSummary, ShardRoot};
@@ -13,6 +14,8 @@ const CONCURRENT_READS_MAX: usize = 128;
 pub struct StoredShards {
     /// By branch, shard count and shard index.
     roots: BTreeMap<(BranchId, u8, u8), RootSummary>,
+    /// With the same keys.
+    decoded_roots: BTreeMap<(BranchId, u8, u8), ShardRoot>,
     /// Covers each split that a manifest shows.
     shard_count: u8,
     /// Those that have a manifest and are purged, or whose creation is lost.
@@ -51,12 +54,15 @@ impl StoredShards {
             }
             Some(async move {
                 let stored = read_envelope(objects, &info.key, ShardRoot::decode).await?;
-                anyhow::Ok((root, stored.get_summary()))
+                anyhow::Ok((root, stored))
             })
         });
         let roots = stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_READS_MAX);
-        let shards = Self::new(roots.try_collect().await?, tenant.page_shards.len() as u8);
+        let decoded_roots: BTreeMap<_, ShardRoot> = roots.try_collect().await?;
+        let roots = (decoded_roots.iter()).map(|(key, root)| (*key, root.get_summary()));
+        let shards = Self::new(roots.collect(), tenant.page_shards.len() as u8);
         Ok(Self {
+            decoded_roots,
             unknown_branches,
             ..shards
         })
@@ -72,12 +78,13 @@ impl StoredShards {
         Self {
             shard_count: counts.fold(recorded_count, u8::max),
             roots,
+            decoded_roots: BTreeMap::new(),
             unknown_branches: BTreeSet::new(),
         }
     }
 
     /// Yields for each shard the root from which it starts: its own, or that of the shard that it was split from.
-    pub fn iter_roots(
+    fn iter_roots(
         &self,
         branch: BranchId,
     ) -> impl Iterator<Item = Option<(ShardId, &RootSummary)>> {
@@ -93,11 +100,28 @@ impl StoredShards {
         })
     }
 
-    /// Returns the LSN up to which every shard has layers.
-    pub fn get_durable_lsn(&self, branch: &BranchRecord) -> Lsn {
+    pub fn list_used_roots(&self, branch: BranchId) -> Vec<&ShardRoot> {
+        let shards = self.iter_roots(branch).flatten();
+        let keys = BTreeSet::from_iter(shards.map(|(it, _)| (branch, it.count, it.index)));
+        Vec::from_iter(keys.iter().map(|key| &self.decoded_roots[key]))
+    }
+
+    pub fn get_bounds(&self, branch: &BranchRecord) -> LayerBounds {
         let roots = self.iter_roots(branch.id);
         let lsns = roots.map(|root| root.map_or(branch.start.lsn, |(_, it)| it.durable_lsn));
-        lsns.min().unwrap_or(branch.start.lsn)
+        let horizons = self
+            .iter_roots(branch.id)
+            .flatten()
+            .map(|(_, it)| it.horizon);
+        LayerBounds {
+            durable_lsn: lsns.min().unwrap_or(branch.start.lsn),
+            horizon_lsn: horizons.max().unwrap_or_default(),
+        }
+    }
+
+    /// Returns false if cleanup has removed the pages of `branch` at `lsn`.
+    pub fn has_pages(&self, branch: BranchId, lsn: Lsn) -> bool {
+        (self.list_used_roots(branch).iter()).all(|root| root.has_pages(lsn))
     }
 
     /// Refuses if cleanup has removed the pages at `end_lsn`.

@@ -5,10 +5,14 @@ use anyhow::Context;
 use catalog::Recovery;
 use object_client::ObjectClient;
 use serde::{Deserialize, Serialize};
-use std::{num::NonZero, time::Duration};
+use std::{
+    collections::BTreeSet,
+    num::NonZero,
+    time::{Duration, UNIX_EPOCH},
+};
 use types::{
     Timestamp,
-    backup::{self, FENCE_KEY, STATE_KEY},
+    backup::{self, FENCE_KEY, STATE_KEY, SlotSet},
     envelope::Format,
 };
 
@@ -17,6 +21,10 @@ const FORMAT: Format = Format {
     magic: *b"BRCV",
     version: 1,
 };
+const CLOCK_KEY: &str = "recovery/clock";
+const DROPPED_CHANGES_PREFIX: &str = "recovery/dropped";
+/// Amazon S3 rounds a modification time up to a second.
+const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// A backup node that follows a primary advances its state several times in this period.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
 /// A backup node starts no write 3 s after it has last found the fence absent.
@@ -28,13 +36,24 @@ pub struct RecoveryState {
     pub recovery: Recovery,
     /// Present once every tenant is recovered.
     pub report: Option<Report>,
+    #[serde(default)]
+    pub damage: Damage,
+}
+
+/// What the check before the first change has found.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Damage {
+    pub tenant_names: BTreeSet<String>,
+    /// Nothing shows whether the logs of their tenants reach the backup's time.
+    pub slots_without_inventory: SlotSet,
+    pub problems: Vec<String>,
 }
 
 /// A backup whose first copy is complete.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Backup {
-    pub primary_id: u64,
-    pub primary_epoch: u64,
+    pub state: backup::BackupState,
+    /// `Timestamp::ZERO` if the state's time comes from a clock that was ahead.
     pub complete_until: Timestamp,
 }
 
@@ -56,18 +75,23 @@ impl Backup {
             )
         );
         let state = backup::BackupState::decode(&object.bytes).context(STATE_KEY)?;
+        let time = state.get_complete_until().ok_or_else(|| {
+            refuse("is a backup whose first copy is incomplete; see `bunting backup status`")
+        })?;
+        let now = Timestamp::now().max(read_write_time(objects, STATE_KEY).await?);
         Ok(Self {
-            primary_id: state.primary_id,
-            primary_epoch: state.primary_epoch.unwrap_or_default(),
-            complete_until: state.get_complete_until().ok_or_else(|| {
-                refuse("is a backup whose first copy is incomplete; see `bunting backup status`")
-            })?,
+            complete_until: if backup::is_future_time(time, now) {
+                Timestamp::ZERO
+            } else {
+                time
+            },
+            state,
         })
     }
 
     /// Finds a primary that this machine cannot reach, but a backup node can.
     pub async fn check_is_still(
-        self,
+        &self,
         objects: &ObjectClient,
         cluster_secret: &str,
     ) -> anyhow::Result<()> {
@@ -89,17 +113,23 @@ impl RecoveryState {
     }
 
     /// Returns the recovery that has begun first.
-    pub async fn start_recovery(objects: &ObjectClient) -> anyhow::Result<Self> {
+    pub async fn start_recovery(objects: &ObjectClient, damage: Damage) -> anyhow::Result<Self> {
         loop {
             if let Some(state) = Self::read(objects).await? {
                 return Ok(state);
             }
+            objects.put_object(CLOCK_KEY, Default::default()).await?;
             let recovery = Recovery {
                 epoch: rand::random::<NonZero<u64>>().get(),
-                started_at: Timestamp::now(),
+                // A clock that is behind would end the lost intervals before the last lost commit.
+                started_at: Timestamp::now().max(read_write_time(objects, CLOCK_KEY).await?),
             };
-            let report = None;
-            let bytes = FORMAT.encode_named(&Self { recovery, report }).into();
+            let state = Self {
+                recovery,
+                report: None,
+                damage: damage.clone(),
+            };
+            let bytes = FORMAT.encode_named(&state).into();
             // The next read shows which write has won.
             let _ = objects.compare_and_swap(FENCE_KEY, None, bytes).await?;
         }
@@ -119,6 +149,38 @@ impl RecoveryState {
         objects.delete_prefix("nodes").await?;
         node::write_recovered_identity(objects, self.recovery.epoch).await
     }
+}
+
+/// Returns a time that the store's clock had reached at the last write of `key`.
+async fn read_write_time(objects: &ObjectClient, key: &str) -> anyhow::Result<Timestamp> {
+    let info = objects.head_object(key).await?;
+    let modified_at = info
+        .with_context(|| format!("{key} is missing"))?
+        .modified_at;
+    Ok(Timestamp::ZERO + modified_at.duration_since(UNIX_EPOCH)? - STORE_CLOCK_RESOLUTION)
+}
+
+/// Precedes the tenant's new record, so that the report of a repeated command lists `descriptions` too.
+pub async fn store_dropped_changes(
+    objects: &ObjectClient,
+    name: &str,
+    descriptions: &[String],
+) -> anyhow::Result<()> {
+    if !descriptions.is_empty() {
+        let lines = descriptions.iter().map(|it| format!("{name}: {it}\n"));
+        let key = format!("{DROPPED_CHANGES_PREFIX}/{name}");
+        (objects.put_object(&key, String::from_iter(lines).into())).await?;
+    }
+    Ok(())
+}
+
+pub async fn list_dropped_changes(objects: &ObjectClient) -> anyhow::Result<Vec<String>> {
+    let mut lines = Vec::new();
+    for info in objects.list_objects(DROPPED_CHANGES_PREFIX).await? {
+        let object = objects.get_object(&info.key).await?.context(info.key)?;
+        lines.extend(str::from_utf8(&object.bytes)?.lines().map(str::to_owned));
+    }
+    Ok(lines)
 }
 
 /// Removes a damaged tenant from the catalog, and keeps its record and its objects.

@@ -1,10 +1,19 @@
 //! The recovery of one tenant.
 
 use crate::{
-    Refusal, drain::Drain, log_end, log_nodes::LogNodes, shards::StoredShards, state::Backup,
+    Refusal,
+    check::Checker,
+    drain::Drain,
+    log_end,
+    log_nodes::LogNodes,
+    shards::StoredShards,
+    state::{self, Backup, Damage},
 };
 use anyhow::ensure;
-use catalog::{BranchRecord, Catalog, MaintenanceJob, RecoveredEnd, Recovery, TenantRecord};
+use backup_protocol::order::has_lost_quorum;
+use catalog::{
+    BranchRecord, BranchState, Catalog, MaintenanceJob, RecoveredEnd, Recovery, TenantRecord,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use log_archive::{Archive, ArchivedObject};
 use object_client::ObjectClient;
@@ -16,7 +25,7 @@ use std::{
     },
     time::Duration,
 };
-use types::{BranchId, LogPoint, Timestamp};
+use types::{BranchId, DiskId, LogPoint, Lsn, Timestamp};
 
 const CONCURRENT_BRANCHES_MAX: usize = 128;
 /// Leaves the first minute to the clients.
@@ -32,6 +41,12 @@ pub struct Context {
     pub recovery: Recovery,
     pub log_nodes: LogNodes,
     pub template_keys: BTreeSet<String>,
+    pub destroyed_disks: BTreeSet<DiskId>,
+    pub node_records: Vec<node::NodeRecord>,
+    pub damage: Damage,
+    pub checker: Checker,
+    /// Whether the operator accepts the part of a log before a gap.
+    pub skips_damaged: bool,
     pub drained_bytes: AtomicU64,
 }
 
@@ -42,9 +57,9 @@ pub async fn find_end(
     branch: &BranchRecord,
     last_object: Option<ArchivedObject>,
 ) -> anyhow::Result<LogPoint> {
-    match last_object {
-        None => Ok(branch.start),
-        Some(object) if object.end_lsn == branch.horizon.cut.lsn => Ok(branch.horizon.cut),
+    // The layers reach the horizon, so it stands in for a log that is lost below it.
+    match last_object.filter(|object| object.end_lsn > branch.horizon.cut.lsn) {
+        None => Ok(branch.horizon.cut),
         Some(object) => log_end::read_end_point(objects, tenant.get_key(branch), object).await,
     }
 }
@@ -56,20 +71,43 @@ impl Context {
         name: &str,
         index: usize,
     ) -> anyhow::Result<Arc<TenantRecord>> {
-        let tenant = self.catalog.read_stored_tenant(name).await?;
+        let tenant = self.replace_record(name, index).await?;
+        // The scrubber needs it to find and to repair a lost record.
+        self.catalog.copy_version(&tenant).await?;
+        Ok(tenant)
+    }
+
+    async fn replace_record(&self, name: &str, index: usize) -> anyhow::Result<Arc<TenantRecord>> {
+        let tenant = match self.catalog.read_stored_tenant(name).await {
+            Err(catalog::Error::Refused(_)) => {
+                let problem = format!("object catalog/tenants/{name} is missing");
+                return Err(Refusal::Damaged(problem).into());
+            }
+            result => result?,
+        };
         if tenant.is_recovered_by(self.recovery) {
             return Ok(tenant);
         }
-        let job = MaintenanceJob {
-            due_at: self.recovery.started_at
-                + (MAINTENANCE_DELAY + MAINTENANCE_SPACING * index as u32),
-            tenant_name: name.to_owned(),
-        };
+        let due_at =
+            self.recovery.started_at + (MAINTENANCE_DELAY + MAINTENANCE_SPACING * index as u32);
+        let live = tenant
+            .iter_branches()
+            .filter(|it| it.state == BranchState::Live);
+        let due_times = BTreeSet::from_iter(live.filter_map(|it| it.expires_at).chain([due_at]));
         let schedule = async {
             if tenant.is_deleted {
                 self.catalog.announce_deletion(&tenant).await?;
             }
-            Ok(self.catalog.schedule_maintenance(&job).await?)
+            let writes = Vec::from_iter(due_times.into_iter().map(async |due_at| {
+                let tenant_name = name.to_owned();
+                (self.catalog.schedule_maintenance(&MaintenanceJob {
+                    due_at,
+                    tenant_name,
+                }))
+                .await
+            }));
+            let writes = stream::iter(writes).buffer_unordered(CONCURRENT_BRANCHES_MAX);
+            Ok(writes.try_collect::<()>().await?)
         };
         let (recovered, ()) = tokio::try_join!(self.build_record(&tenant), schedule)?;
         let (version, recovery) = (tenant.version, self.recovery);
@@ -102,11 +140,60 @@ impl Context {
                 .buffer_unordered(CONCURRENT_BRANCHES_MAX)
                 .try_collect()
                 .await?;
-            record.purge_unknown_branches(&shards.unknown_branches, self.recovery.started_at);
+            let mut dropped = self.check_drained_tenant(&tenant.name).await?;
+            let has_pages = |id, lsn| shards.has_pages(id, lsn);
+            let now = self.recovery.started_at;
+            dropped.extend(record.drop_unsupported_changes(&mut ends, has_pages, now));
+            state::store_dropped_changes(&self.objects, &tenant.name, &dropped).await?;
+            self.follow_layer_horizons(&mut record, &shards).await?;
+            record.purge_unknown_branches(&shards.unknown_branches, now);
             record.page_shards = shards.reassign_shards(&tenant.page_shards);
         }
         record.continue_branches(self.recovery, &ends);
         Ok(record)
+    }
+
+    /// The log nodes may have replaced what the backup had lost. Returns the gaps that remain.
+    async fn check_drained_tenant(&self, name: &str) -> anyhow::Result<Vec<String>> {
+        if !self.damage.tenant_names.contains(name) {
+            return Ok(Vec::new());
+        }
+        let findings = self.checker.check_tenant(name).await?;
+        let problems = Vec::from_iter(findings.problems.iter().map(|it| it.description.clone()));
+        let is_accepted = problems.is_empty() || self.skips_damaged && findings.has_prefixes();
+        ensure!(is_accepted, Refusal::Damaged(problems.join("; ")));
+        Ok(problems)
+    }
+
+    /// A manifest is copied before the record whose horizon its cleanup has applied.
+    async fn follow_layer_horizons(
+        &self,
+        record: &mut TenantRecord,
+        shards: &StoredShards,
+    ) -> anyhow::Result<()> {
+        for branch in Vec::from_iter(record.branches.values().cloned()) {
+            let (key, cut, bounds) = (
+                record.get_key(&branch),
+                branch.horizon.cut,
+                shards.get_bounds(&branch),
+            );
+            if bounds.horizon_lsn <= cut.lsn || matches!(branch.state, BranchState::Purging { .. })
+            {
+                continue;
+            }
+            let (objects, lsn) = (&self.objects, bounds.horizon_lsn);
+            match log_end::find_commit_point(objects, key, cut, lsn).await? {
+                Some(point) => {
+                    record.follow_layer_horizon(branch.id, point, bounds.durable_lsn >= lsn)
+                }
+                None => {
+                    if let Some(later) = log_end::find_point_after_gap(objects, key, lsn).await? {
+                        record.follow_layer_horizon(branch.id, later, false);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn recover_log(
@@ -117,11 +204,12 @@ impl Context {
     ) -> anyhow::Result<(BranchId, RecoveredEnd)> {
         let key = tenant.get_key(branch);
         let archive = Archive::new(self.objects.clone(), key);
-        let durable_lsn = shards.get_durable_lsn(branch);
+        let durable_lsn = shards.get_bounds(branch).durable_lsn;
         let mut last_object = log_end::find_last_object(&archive, branch, durable_lsn).await?;
         let mut is_complete = self.log_nodes.have_all_records();
         if !branch.log_configuration.is_parked() {
-            let stored_lsn = last_object.map_or(branch.start.lsn, |object| object.end_lsn);
+            let stored_lsn = last_object.map_or(Lsn::ZERO, |object| object.end_lsn);
+            let stored_lsn = stored_lsn.max(branch.horizon.cut.lsn);
             let mut drain = Drain {
                 nodes: &self.log_nodes,
                 archive: &archive,
@@ -138,9 +226,18 @@ impl Context {
         }
         let point = find_end(&self.objects, tenant, branch, last_object).await?;
         shards.check_readable(branch, point.lsn)?;
-        // The log was parked above this end, so the backup's time does not hold for it.
-        let base = branch.log_configuration.base;
-        let complete_until = if base.is_some_and(|base| base.lsn > point.lsn) {
+        let configuration = &branch.log_configuration;
+        let is_damaged = self.damage.tenant_names.contains(&tenant.name)
+            || self
+                .damage
+                .slots_without_inventory
+                .contains_tenant(tenant.id);
+        // The backup's time does not hold for a log that has lost objects, or commits with its disks.
+        let may_be_short =
+            is_damaged || has_lost_quorum(configuration, &self.destroyed_disks, &self.node_records);
+        let complete_until = if configuration.base.is_some_and(|base| base.lsn > point.lsn)
+            || may_be_short && !is_complete
+        {
             Some(Timestamp::ZERO)
         } else {
             (!is_complete).then_some(self.backup.complete_until)

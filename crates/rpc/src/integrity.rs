@@ -21,6 +21,9 @@ pub struct ScrubLayers {
     /// The tenant has had no reingest, and none is running, so no copy of the manifest precedes one.
     #[serde(default)]
     pub is_never_rewound: bool,
+    /// Otherwise, no copy of a later assignment than this precedes one.
+    #[serde(default)]
+    pub rewound_assignment: Option<u32>,
     /// From the previous response. A node that cannot decode it starts again.
     pub cursor: Option<Bytes>,
     pub byte_count: u64,

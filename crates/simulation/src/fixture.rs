@@ -99,6 +99,7 @@ pub fn build_tenant() -> TenantRecord {
         recent_operations: Vec::new(),
         cleanup_hold: None,
         reingest_count: 0,
+        rewound_assignment: None,
         settings: Default::default(),
         page_shards: vec![PageShard {
             node: build_address(),

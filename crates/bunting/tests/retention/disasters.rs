@@ -9,7 +9,7 @@ use test_cluster::{
 
 const ROWS_QUERY: &str = "SELECT coalesce(string_agg(name, ',' ORDER BY id), '') FROM items";
 
-async fn start_cluster() -> (TestCluster, Branch) {
+pub async fn start_cluster() -> (TestCluster, Branch) {
     let builder = TestCluster::builder().with_short_timeouts();
     let builder = builder.with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s");
     let builder = builder.with_environment("BUNTING_PAGE_FLUSH_INTERVAL", "1s");
@@ -18,7 +18,7 @@ async fn start_cluster() -> (TestCluster, Branch) {
     (cluster, main)
 }
 
-async fn create_tenant(cluster: &TestCluster, name: &str) -> Branch {
+pub async fn create_tenant(cluster: &TestCluster, name: &str) -> Branch {
     let main = cluster.create_tenant(name).await;
     let sql = "CREATE TABLE items (id serial, name text)";
     let client = main.connect_client().await;
@@ -26,22 +26,22 @@ async fn create_tenant(cluster: &TestCluster, name: &str) -> Branch {
     main
 }
 
-async fn insert_row(branch: &Branch, name: &str) {
+pub async fn insert_row(branch: &Branch, name: &str) {
     let client = branch.wait_for_connection().await;
     let sql = "INSERT INTO items (name) VALUES ($1)";
     client.execute(sql, &[&name]).await.unwrap();
 }
 
-async fn read_rows(branch: &Branch) -> String {
+pub async fn read_rows(branch: &Branch) -> String {
     query_text(&branch.wait_for_connection().await, ROWS_QUERY).await
 }
 
-fn parse_time(value: &Value) -> jiff::Timestamp {
+pub fn parse_time(value: &Value) -> jiff::Timestamp {
     value.as_str().unwrap().parse().unwrap()
 }
 
 /// Returns the report of a drill that covers all that has happened so far.
-async fn wait_for_backup(cluster: &TestCluster) -> Value {
+pub async fn wait_for_backup(cluster: &TestCluster) -> Value {
     let now = get_current_time();
     test_cluster::wait_for_value(
         "the backup is current",
@@ -60,8 +60,18 @@ async fn run_recovery(
     store: &object_client::ObjectStoreOptions,
     cluster_secret: &str,
 ) -> Result<(), String> {
+    run_recovery_with(cluster, store, cluster_secret, &[]).await
+}
+
+pub async fn run_recovery_with(
+    cluster: &TestCluster,
+    store: &object_client::ObjectStoreOptions,
+    cluster_secret: &str,
+    arguments: &[&str],
+) -> Result<(), String> {
     let mut command = cluster.build_command();
     command.args(["recover", "--confirm", "--s3-endpoint", &store.endpoints[0]]);
+    command.args(arguments);
     command.env("BUNTING_S3_ACCESS_KEY_ID", &store.access_key_id);
     command.env("BUNTING_S3_SECRET_ACCESS_KEY", &store.secret_access_key);
     command.env("BUNTING_CLUSTER_SECRET", cluster_secret);
@@ -70,7 +80,7 @@ async fn run_recovery(
     output.status.success().then_some(()).ok_or(stderr)
 }
 
-async fn lose_region(cluster: &TestCluster) {
+pub async fn lose_region(cluster: &TestCluster) {
     cluster.run_command(&["down", "--kill"]).await;
     for node in cluster.open_local_cluster().get_nodes() {
         if node.name != "backup-store" {
@@ -312,8 +322,7 @@ async fn wrong_bucket_is_refused_and_a_damaged_tenant_is_named() {
         let message = refusal.get_message();
         assert!(message.contains("damaged: log object log/"), "{message}");
     }
-    let refusal = cluster.try_start_all_nodes().await.unwrap_err();
-    assert!(refusal.get_message().contains("bunting recover --confirm"));
+    assert!(!objects_directory.join("recovery").exists());
     let report = cluster
         .run_command(&["recover", "--confirm", "--skip-damaged"])
         .await;
@@ -418,7 +427,7 @@ async fn name_of_a_tenant_whose_record_is_missing_is_not_given_to_a_new_one() {
 }
 
 #[tokio::test]
-async fn backup_keeps_a_tenant_whose_record_is_lost_and_whose_name_is_used_again() {
+async fn backup_has_both_tenants_if_a_record_is_lost_and_its_name_is_used_again() {
     let (cluster, main) = start_cluster().await;
     insert_row(&main, "first").await;
     cluster.suspend_compute(&main).await;
@@ -429,31 +438,18 @@ async fn backup_keeps_a_tenant_whose_record_is_lost_and_whose_name_is_used_again
     objects.delete_batch(&keys).await.unwrap();
     cluster.start_node("controller-1").await;
 
-    let count_reports = || {
-        cluster
-            .read_log("backup-1")
-            .matches("the name was used again")
-            .count()
-    };
-    cluster.create_tenant("shop").await;
-    wait_until("the backup reports the new tenant", async || {
-        count_reports() > 0
-    })
-    .await;
+    let successor = create_tenant(&cluster, "shop").await;
+    insert_row(&successor, "successor").await;
+    assert_eq!(wait_for_backup(&cluster).await["tenant_count"], 2);
     let failures = cluster.read_metric("backup-1", "bunting_backup_failures_total");
     assert!(failures.await > 0.0);
-    cluster
-        .run_command(&["tenant", "delete", "shop", "--purge"])
-        .await;
-    // The first of these reports may come from a read that preceded the tombstone.
-    let report_count = count_reports();
-    wait_until("the backup reports the tombstone", async || {
-        count_reports() > report_count + 1
-    })
-    .await;
 
     lose_region(&cluster).await;
     cluster.run_command(&["recover", "--confirm"]).await;
     cluster.start_all_nodes().await;
-    assert_eq!(read_rows(&main).await, "first");
+    assert_eq!(read_rows(&successor).await, "successor");
+    let name = format!("shop-lost-{}", main.json["tenant_id"].as_str().unwrap());
+    let shown = cluster.run_command(&["branch", "url", &name, "main"]).await;
+    let url = shown["url"].as_str().unwrap().to_owned();
+    assert_eq!(read_rows(&Branch { url, ..main }).await, "first");
 }

@@ -6,6 +6,8 @@
 mod aborted_log;
 mod archive;
 mod backup;
+mod backup_lag;
+mod backup_losses;
 mod backup_rates;
 mod backup_sources;
 mod branch_points;
@@ -24,6 +26,7 @@ mod page_memory;
 mod promotion;
 mod purge;
 mod races;
+mod recovered_changes;
 mod reingest;
 mod scrub;
 mod settings;

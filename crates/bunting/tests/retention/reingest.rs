@@ -220,3 +220,51 @@ async fn reingest_succeeds_only_once_it_survives_the_loss_of_the_bucket() {
     cluster.start_all_nodes().await;
     assert_eq!(count_intact_rows(&main, "orders").await, ROW_COUNT);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
+    let cluster = TestCluster::builder()
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .with_environment("BUNTING_PARK_AFTER", "300ms")
+        .with_environment("BUNTING_PAGE_FLUSH_INTERVAL", "1s")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 100, 1).await;
+    let has_log = async || !database.list_objects(&cluster, "log").await.is_empty();
+    wait_until("the log is archived", has_log).await;
+    // The page node ingests that log for the next start.
+    cluster.suspend_compute(&database.branch).await;
+    database.check_head().await;
+    park_branch(&cluster, &database.branch).await;
+    let (objects, key) = (
+        cluster.connect_object_store(),
+        format!("manifests/{}/0of1", database.infix),
+    );
+    let (_, end_lsn) = database.list_log_ranges(&cluster).await[0];
+    wait_until("the layers cover the first object", async || {
+        let object = objects.get_object(&key).await.unwrap();
+        object.is_some_and(|it| {
+            layers::ShardRoot::decode(&it.bytes)
+                .unwrap()
+                .get_durable_lsn()
+                .0
+                >= end_lsn
+        })
+    })
+    .await;
+    crate::damage::flip_bit(
+        &cluster,
+        &database.list_objects(&cluster, "log").await[0].key,
+    );
+
+    let failure = cluster.expect_failure(&["reingest", "ledger"]).await;
+    assert!(
+        failure.get_message().contains("layers are unchanged"),
+        "{failure:?}"
+    );
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let record = catalog.read_stored_tenant("ledger").await.unwrap();
+    assert_eq!((record.reingest_count, record.cleanup_hold), (0, None));
+    wipe_caches(&cluster).await;
+    database.check_head().await;
+}

@@ -186,13 +186,9 @@ async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an earlier copy of the manifest may precede a reingest")]
 async fn scrubber_repairs_the_manifest_of_an_idle_branch_of_a_reingested_tenant() {
     let problems = scrub_idle_manifest(true).await;
-    assert!(
-        problems.is_empty(),
-        "known issue: an earlier copy of the manifest may precede a reingest: {problems:?}"
-    );
+    assert!(problems.is_empty(), "{problems:?}");
 }
 
 /// Damages the manifest after a hold has ended, and returns the problems of the next pass.
@@ -223,4 +219,84 @@ async fn scrub_idle_manifest(is_reingested: bool) -> Vec<serde_json::Value> {
         database.check_head().await;
     }
     problems
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scrubber_repairs_a_record_from_a_backup_node_that_has_started_after_the_damage() {
+    let cluster = TestCluster::builder()
+        .with_arguments(["--backup"])
+        .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
+        .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
+        .with_environment("BUNTING_PARK_AFTER", "300ms")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 100, 1).await;
+    park_branch(&cluster, &database.branch).await;
+    crate::backup::wait_for_backup(&cluster).await;
+    cluster.stop_node("backup-1").await;
+    flip_bit(&cluster, "catalog/tenants/ledger");
+    cluster.start_node("backup-1").await;
+    wait_for_repair(&cluster).await;
+    database.check_head().await;
+}
+
+async fn wait_for_repair(cluster: &TestCluster) {
+    wait_for_value("the damage is repaired", LONG_TIMEOUT, async || {
+        (wait_for_pass(cluster).await["problems"] == serde_json::json!([])).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scrubber_replaces_the_manifest_that_a_shard_has_taken_from_before_its_split() {
+    let cluster = configure_cleanup(std::time::Duration::from_secs(5))
+        .with_arguments(["--backup"])
+        .with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s")
+        .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
+        .start()
+        .await;
+    let database = crate::backup_losses::split_and_expire(&cluster).await;
+    cluster.suspend_compute(&database.branch).await;
+    crate::backup::wait_for_backup(&cluster).await;
+    for name in ["controller-1", "page-1"] {
+        cluster.stop_node(name).await;
+    }
+    cluster.wipe_node("page-1");
+    let (objects, prefix) = (
+        cluster.connect_object_store(),
+        format!("manifests/{}", database.infix),
+    );
+    let mut parent = objects.get_object(&format!("{prefix}/0of1")).await.unwrap();
+    let bytes = parent.take().unwrap().bytes;
+    objects
+        .put_object(&format!("{prefix}/0of2"), bytes)
+        .await
+        .unwrap();
+    cluster.start_all_nodes().await;
+    wait_for_repair(&cluster).await;
+    database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scrubber_checks_a_deleted_tenant_whose_page_node_is_removed() {
+    let cluster = TestCluster::builder()
+        .with_short_timeouts()
+        .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
+        .with_environment("BUNTING_PARK_AFTER", "300ms")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 100, 1).await;
+    park_branch(&cluster, &database.branch).await;
+    cluster.run_command(&["tenant", "delete", "ledger"]).await;
+    wait_until("no tenant is active", async || {
+        list_objects(&cluster, "catalog/active").await.is_empty()
+    })
+    .await;
+    cluster.add_node("page-node").await;
+    cluster.stop_node("page-1").await;
+    wait_until("the node is removed", async || {
+        (cluster.try_run(&["node", "remove", "page-1"]).await).is_ok()
+    })
+    .await;
+    wait_for_repair(&cluster).await;
 }

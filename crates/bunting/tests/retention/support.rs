@@ -224,3 +224,10 @@ pub async fn wait_until_deleted(cluster: &TestCluster, key_part: &str) {
 pub async fn sleep_randomly(mean: Duration) {
     tokio::time::sleep(mean.mul_f64(rand::random_range(0.0..2.0))).await;
 }
+
+/// The cluster needs a short `BUNTING_PARK_AFTER`.
+pub async fn park_branch(cluster: &TestCluster, branch: &Branch) {
+    cluster.suspend_compute(branch).await;
+    let is_parked = async || cluster.show_branch(branch).await["is_parked"] == true;
+    wait_until("the log is parked", is_parked).await;
+}

@@ -59,6 +59,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         fenced_generation: 9,
         lost_intervals: Vec::new(),
         continuation: None,
+        promotion_lsn: None,
         upgrade: None,
         closure_renewal_count: 0,
         successors: Vec::new(),
@@ -87,6 +88,7 @@ pub fn build_tenant(name: &str, is_deleted: bool) -> TenantRecord {
         token_generation: 26,
         cleanup_hold: None,
         reingest_count: 0,
+        rewound_assignment: None,
         recent_operations: vec![
             (OperationId(41), None),
             (OperationId(42), Some(BranchId(2))),

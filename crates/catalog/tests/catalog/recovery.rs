@@ -13,7 +13,12 @@ const RECOVERY: Recovery = Recovery {
 };
 
 /// Each entry has a branch's start and the end of its log. Each branch is a child of the previous one.
-fn recover_lineage(ranges: &[(u64, u64)], complete_until: Option<Timestamp>) -> TenantRecord {
+/// Also returns the dropped changes.
+fn recover_lineage(
+    ranges: &[(u64, u64)],
+    complete_until: Option<Timestamp>,
+    change: impl FnOnce(&mut TenantRecord),
+) -> (TenantRecord, Vec<String>) {
     let mut tenant = build_tenant("shop", false);
     let template = BranchRecord::clone(tenant.iter_branches().next().unwrap());
     tenant.branches.clear();
@@ -25,6 +30,8 @@ fn recover_lineage(ranges: &[(u64, u64)], complete_until: Option<Timestamp>) -> 
             name: format!("branch-{number}"),
             state: BranchState::Live,
             creation: OperationId(number),
+            promotion: None,
+            password_seed: Some(PasswordSeed(number.into())),
             source: parent,
             parent,
             start: build_point(start),
@@ -39,10 +46,12 @@ fn recover_lineage(ranges: &[(u64, u64)], complete_until: Option<Timestamp>) -> 
         ends.insert(branch.id, end);
         tenant.branches.insert(branch.id, Arc::new(branch));
     }
+    change(&mut tenant);
+    let dropped = tenant.drop_unsupported_changes(&mut ends, |_, _| true, RECOVERY.started_at);
     tenant.continue_branches(RECOVERY, &ends);
     assert!(tenant.is_recovered_by(RECOVERY) && !tenant.has_active_log());
     assert!(!tenant.iter_branches().any(BranchRecord::is_recoverable));
-    tenant
+    (tenant, dropped)
 }
 
 fn get_origin(tenant: &TenantRecord, name: &str) -> (Option<BranchId>, Lsn) {
@@ -52,7 +61,7 @@ fn get_origin(tenant: &TenantRecord, name: &str) -> (Option<BranchId>, Lsn) {
 
 #[test]
 fn each_branch_continues_under_a_new_id_with_its_source_and_its_creation() {
-    let tenant = recover_lineage(&[(800, 2000), (1600, 1600)], None);
+    let (tenant, _) = recover_lineage(&[(800, 2000), (1600, 1600)], None, |_| {});
     assert_eq!(
         get_origin(&tenant, "branch-1"),
         (Some(BranchId(1)), Lsn(2000))
@@ -68,18 +77,58 @@ fn each_branch_continues_under_a_new_id_with_its_source_and_its_creation() {
 }
 
 #[test]
-fn descendants_of_a_missing_branch_point_continue_at_the_last_recovered_position() {
+fn descendants_of_a_missing_branch_point_are_dropped_with_their_tokens() {
     let ranges = [(800, 2000), (2400, 3200), (2800, 4000)];
-    let tenant = recover_lineage(&ranges, Some(Timestamp(500)));
+    let (tenant, dropped) = recover_lineage(&ranges, Some(Timestamp(500)), |tenant| {
+        tenant.tokens.clear();
+        for (number, source, lsn) in [(1, 1, 2000), (2, 1, 2008), (3, 2, 2400)] {
+            let (time, lsn) = (Timestamp(10), Lsn(lsn));
+            let (source, start) = (BranchId(source), HistoryStart { time, lsn });
+            (tenant.tokens).insert([number; 32], TokenScope::CopiesOf { source, start });
+        }
+    });
+    assert_eq!(dropped.len(), 4, "{dropped:?}");
+    assert_eq!(Vec::from_iter(tenant.tokens.keys()), [&[1; 32]]);
     for name in ["branch-2", "branch-3"] {
-        assert_eq!(get_origin(&tenant, name), (Some(BranchId(1)), Lsn(2000)));
-        let branch = tenant.find_live_branch(name).unwrap();
-        let is_lost = |time| branch.find_lost_interval(Timestamp(time)).is_some();
-        assert_eq!(
-            [500, 501, 900, 901].map(is_lost),
-            [false, true, true, false]
-        );
+        assert!(tenant.find_live_branch(name).is_err());
     }
+    let branch = tenant.find_live_branch("branch-1").unwrap();
+    let is_lost = |time| branch.find_lost_interval(Timestamp(time)).is_some();
+    assert_eq!(
+        [500, 501, 900, 901].map(is_lost),
+        [false, true, true, false]
+    );
     assert_eq!(tenant.get_pins(BranchId(1)), [Lsn(2000)]);
     assert!(tenant.get_pins(BranchId(2)).is_empty());
+}
+
+#[test]
+fn promotion_stays_only_with_its_branch_point_and_its_log() {
+    // The start of the copy, the log that its promotion relies on, and where the name continues.
+    for (start, promotion_lsn, expected) in [
+        (1600, 3200, (Some(BranchId(2)), Lsn(3200))),
+        (1600, 3208, (Some(BranchId(1)), Lsn(2000))),
+        (2400, 3200, (Some(BranchId(1)), Lsn(2000))),
+    ] {
+        let (tenant, dropped) = recover_lineage(&[(800, 2000), (start, 3200)], None, |tenant| {
+            let (name, [replaced, promoted]) = ("branch-1-before-today", [1, 2].map(BranchId));
+            let promotion =
+                tenant.promote_branch(OperationId(9), promoted, replaced, name, PasswordSeed(9));
+            promotion.unwrap();
+            (tenant.raise_promotion_lsn(promoted, Some(Lsn(promotion_lsn)))).unwrap();
+        });
+        assert_eq!(get_origin(&tenant, "branch-1"), expected);
+        let holder = tenant.find_live_branch("branch-1").unwrap();
+        let is_kept = expected.0 == Some(BranchId(2));
+        assert_eq!(
+            [dropped.is_empty(), holder.lost_intervals.is_empty()],
+            [is_kept; 2]
+        );
+        let live = tenant
+            .iter_branches()
+            .filter(|it| it.state == BranchState::Live);
+        let password_holders = live.filter(|it| it.password_seed == Some(PasswordSeed(1)));
+        assert_eq!(Vec::from_iter(password_holders), [holder]);
+        assert!(tenant.iter_branches().all(|it| it.promotion_lsn.is_none()));
+    }
 }

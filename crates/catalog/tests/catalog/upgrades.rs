@@ -81,7 +81,9 @@ fn a_backup_with_part_of_an_upgrade_recovers_the_state_before_it() {
             epoch: 2,
             started_at: Timestamp(9),
         };
-        tenant.continue_branches(recovery, &ends.collect());
+        let mut ends = ends.collect();
+        tenant.drop_unsupported_changes(&mut ends, |_, _| true, recovery.started_at);
+        tenant.continue_branches(recovery, &ends);
         let branch = tenant.find_live_branch(&name).unwrap();
         assert_eq!(
             (branch.start.lsn, tenant.get_postgres_version(branch)),

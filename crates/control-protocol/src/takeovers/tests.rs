@@ -56,6 +56,7 @@ impl Cluster {
             recent_operations: Vec::new(),
             cleanup_hold: None,
             reingest_count: 0,
+            rewound_assignment: None,
         };
         Self { topology, tenant }
     }

@@ -26,10 +26,10 @@ fn find_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeView> {
 /// Refuses to take away a node whose work would have nowhere to go.
 fn check_remaining_nodes(topology: &Topology, node: &NodeView) -> Result<()> {
     let (role, name) = (node.record.role, &node.record.node.name);
-    let minimum = if role == Role::LogNode {
-        LOG_MEMBER_COUNT
-    } else {
-        1
+    let minimum = match role {
+        Role::LogNode => LOG_MEMBER_COUNT,
+        Role::BackupNode => 0,
+        _ => 1,
     };
     let others: Vec<_> = topology
         .iter_role(role)
@@ -208,6 +208,14 @@ pub async fn remove_node(
         return Err(Error::new_invalid_value(format!(
             "node {name} is running, because it answers a controller or a compute host; drain and stop it first"
         )));
+    }
+    if node.record.role == Role::BackupNode
+        && topology.iter_role(Role::BackupNode).count() == 1
+        && !crate::record_keeper::end_hold(controller).await
+    {
+        return Err(Error::new_unavailable(
+            "no two log nodes have stored the end of the backup",
+        ));
     }
     let quorums = if node.record.role == Role::LogNode && !is_off_for_good {
         RemainingQuorums::collect(controller, name).await?

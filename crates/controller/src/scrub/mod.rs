@@ -7,6 +7,8 @@ mod progress;
 mod repair;
 mod step;
 
+pub use repair::scrub_log;
+
 use crate::Controller;
 use bytesize::ByteSize;
 use control_protocol::{

@@ -3,7 +3,7 @@
 use crate::Controller;
 use catalog::{BranchRecord, TenantRecord};
 use control_protocol::{ClusterView, calls::call_while_up, error::Result};
-use log_archive::{Archive, ArchivedObject, decode_object};
+use log_archive::{Archive, ArchivedObject, VerifyReport, decode_object};
 use log_reader::read_object_frames;
 use node::Role;
 use rpc::{
@@ -11,7 +11,7 @@ use rpc::{
     integrity::RestoreTemplate,
 };
 use std::{ops::Range, time::Duration};
-use types::{BranchKey, Lsn, TemplateId, Timestamp};
+use types::{BranchKey, Lsn, TemplateId};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -24,7 +24,7 @@ const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub async fn restore_record(controller: &Controller, name: &str) -> Result<bool> {
     let (nodes, required_time) = (
         &controller.node.directory,
-        Timestamp::now() + types::CLOCK_SKEW_MAX,
+        crate::backup_status::get_latest_time(&controller.node) + types::CLOCK_SKEW_MAX,
     );
     let wait_for_backup = async {
         while nodes
@@ -68,9 +68,35 @@ pub async fn restore_template(controller: &Controller, id: TemplateId) -> Result
     Ok(())
 }
 
+/// Verifies `range` of the archive, and repairs it. Returns what remains wrong, and the number of repairs.
+pub async fn scrub_log(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    range: Range<Lsn>,
+) -> Result<(VerifyReport, u64)> {
+    let archive = Archive::new(controller.node.objects.clone(), tenant.get_key(branch));
+    let mut report = archive.verify_range(range.clone()).await?;
+    let (mut repair_count, mut repaired_lsn) = (0, Lsn::ZERO);
+    let mut damaged_ranges = report.problem_ranges.clone();
+    damaged_ranges.sort_by_key(|range| (range.start, std::cmp::Reverse(range.end)));
+    // A damaged object is also reported as a gap.
+    for damaged in damaged_ranges {
+        if damaged.end > repaired_lsn
+            && restore_log(controller, tenant, branch, damaged.clone()).await?
+        {
+            (repair_count, repaired_lsn) = (repair_count + 1, damaged.end);
+        }
+    }
+    if !report.problems.is_empty() {
+        report = archive.verify_range(range).await?;
+    }
+    Ok((report, repair_count))
+}
+
 /// Archives `range` again from a log node that has not trimmed it yet, or else from the backup.
 /// Returns whether they had all of it.
-pub async fn restore_log(
+async fn restore_log(
     controller: &Controller,
     tenant: &TenantRecord,
     branch: &BranchRecord,

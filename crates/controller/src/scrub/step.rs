@@ -224,23 +224,8 @@ impl BranchScrub<'_> {
         let archive = Archive::new(controller.node.objects.clone(), tenant.get_key(branch));
         let step_end = archive.find_step_end(start_lsn, byte_count, ARCHIVE_OBJECTS_PER_STEP_MAX);
         let step_end = step_end.await?.map_or(end_lsn, |lsn| lsn.min(end_lsn));
-        let mut report = archive.verify_range(start_lsn..step_end).await?;
-        let mut repair_count = 0;
-        let mut repaired_lsn = Lsn::ZERO;
-        report
-            .problem_ranges
-            .sort_by_key(|range| (range.start, std::cmp::Reverse(range.end)));
-        // A damaged object is also reported as a gap.
-        for range in report.problem_ranges.clone() {
-            if range.end > repaired_lsn
-                && repair::restore_log(controller, tenant, branch, range.clone()).await?
-            {
-                (repair_count, repaired_lsn) = (repair_count + 1, range.end);
-            }
-        }
-        if !report.problems.is_empty() {
-            report = archive.verify_range(start_lsn..step_end).await?;
-        }
+        let (report, repair_count) =
+            repair::scrub_log(controller, tenant, branch, start_lsn..step_end).await?;
         self.totals.add_totals(Totals {
             object_count: report.object_count,
             byte_count: report.byte_count,
@@ -261,11 +246,9 @@ impl BranchScrub<'_> {
         cursor: Option<bytes::Bytes>,
         byte_count: u64,
     ) -> Result<Part> {
-        let (controller, mut tenant) = (self.controller, self.tenant.clone());
-        if !tenant.is_deleted {
-            // A parked tenant may name a page node that was removed.
-            tenant = assignments::fail_over(controller, tenant, None).await?;
-        }
+        let controller = self.controller;
+        // A parked tenant may name a page node that was removed.
+        let tenant = assignments::fail_over(controller, self.tenant.clone(), None).await?;
         let Some((_, node)) = iter_shards(&tenant).find(|(current, _)| *current == shard) else {
             return Ok(Part::Layers { shard, cursor });
         };
@@ -276,6 +259,8 @@ impl BranchScrub<'_> {
             shard,
             horizon_lsn,
             is_never_rewound: tenant.reingest_count == 0 && tenant.cleanup_hold.is_none(),
+            rewound_assignment: (tenant.rewound_assignment)
+                .filter(|_| tenant.cleanup_hold.is_none()),
             cursor,
             byte_count,
         };

@@ -3,6 +3,7 @@
 //! A recovery may lose commits, which the other scenarios' checker never accepts. So a disaster has
 //! its own cluster, clients and checks.
 
+mod backup_faults;
 mod check;
 mod clients;
 
@@ -41,12 +42,13 @@ pub enum Disaster {
 pub async fn run_disaster(
     sibling: &Cluster,
     disaster: Disaster,
+    has_backup_faults: bool,
     rng: &mut StdRng,
 ) -> anyhow::Result<()> {
     let cluster = sibling
         .start_with_arguments(RETENTION, &SETTINGS, &["--backup"])
         .await?;
-    let result = recover_from_disaster(&cluster, disaster, rng).await;
+    let result = recover_from_disaster(&cluster, disaster, has_backup_faults, rng).await;
     if result.is_err() {
         cluster.get_directory().keep_files()?;
     }
@@ -56,6 +58,7 @@ pub async fn run_disaster(
 async fn recover_from_disaster(
     cluster: &Cluster,
     disaster: Disaster,
+    has_backup_faults: bool,
     rng: &mut StdRng,
 ) -> anyhow::Result<()> {
     let service = &cluster.service;
@@ -70,6 +73,12 @@ async fn recover_from_disaster(
     ];
     tasks.extend(STEADY_TENANTS.map(|tenant| clients.write_steadily(tenant).boxed()));
     let mut load = select_all(tasks);
+    if has_backup_faults {
+        tokio::select! {
+            (result, ..) = &mut load => result.context("a client has failed in a fault of the backup")?,
+            result = backup_faults::disturb_backup(cluster, rng) => result?,
+        }
+    }
     let load_duration = Duration::from_millis(rng.random_range(LOAD_MILLISECONDS));
     let split_lead = Duration::from_millis(rng.random_range(0..4000));
     let split_and_wait = async {
@@ -84,6 +93,13 @@ async fn recover_from_disaster(
     tokio::select! {
         (result, ..) = &mut load => result.context("a client has failed without a fault")?,
         result = split_and_wait => result?,
+    }
+
+    if has_backup_faults && disaster == Disaster::LostBucket {
+        tokio::select! {
+            (result, ..) = &mut load => result.context("a client has failed beside new log nodes")?,
+            result = backup_faults::add_unknown_log_nodes(cluster) => result?,
+        }
     }
 
     let disaster_time = get_time();

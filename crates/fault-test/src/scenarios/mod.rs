@@ -136,6 +136,10 @@ pub enum Scenario {
     OverlapFaultsInRepair,
     /// Upgrade a branch under load to PostgreSQL 18, after attempts in which the controllers and its host die
     UpgradeBranch,
+    /// `lose-region`, after a new backup bucket has met a split, a peer, a wrong clock and the loss of an object
+    LoseRegionAfterBackupFaults,
+    /// `lose-bucket` after the same faults, with log nodes that the backup does not know
+    LoseBucketAfterBackupFaults,
 }
 
 impl Scenario {
@@ -239,8 +243,14 @@ impl<'a> Injector<'a> {
             PauseController => self.pause_controller().await,
             LoseControllerAndProxy => self.lose_controller_and_proxy().await,
             LoseDisksWithoutArchive => self.lose_disks_without_archive().await,
-            LoseRegion => run_disaster(self.cluster, Disaster::LostRegion, &mut self.rng).await,
-            LoseBucket => run_disaster(self.cluster, Disaster::LostBucket, &mut self.rng).await,
+            LoseRegion | LoseBucket | LoseRegionAfterBackupFaults | LoseBucketAfterBackupFaults => {
+                let disaster = match scenario {
+                    LoseRegion | LoseRegionAfterBackupFaults => Disaster::LostRegion,
+                    _ => Disaster::LostBucket,
+                };
+                let has_backup_faults = !matches!(scenario, LoseRegion | LoseBucket);
+                run_disaster(self.cluster, disaster, has_backup_faults, &mut self.rng).await
+            }
             DisturbObjectStore => self.disturb_object_store().await,
             OverlapFaultsInRepair => self.replace_log_node_during_faults().await,
             UpgradeBranch => self.upgrade_branch().await,

@@ -50,6 +50,8 @@ impl BranchCore {
                 self.spawn_task(self.clone().confirm_absence());
                 (None, None)
             }
+            // This shard has had a manifest, so the runs of its parent's may be deleted.
+            None if self.read_local_copy().is_some() => (None, None),
             None => (self.adopt_parent_shard().await?, None),
         };
         // If the store has lost the manifest, the scrubber needs that copy.

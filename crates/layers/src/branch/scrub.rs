@@ -210,7 +210,7 @@ pub(crate) async fn restore_manifest(
     store: Arc<StoreCore>,
     options: BranchOptions,
     horizon: Lsn,
-    is_never_rewound: bool,
+    rewound_assignment: Option<u32>,
 ) -> Result<bool> {
     let branch = Branch::create(store, options, None);
     let core = &branch.core;
@@ -220,7 +220,9 @@ pub(crate) async fn restore_manifest(
     );
     let object = objects.get_object(&key).await?;
     let is_damaged = |bytes: &[u8]| match Manifest::decode(bytes) {
-        Ok(_) | Err(types::envelope::EnvelopeError::UnsupportedVersion { .. }) => false,
+        // An owner that finds no manifest starts from the parent shard's, or from an empty one.
+        Ok(manifest) => manifest.durable.lsn < horizon,
+        Err(types::envelope::EnvelopeError::UnsupportedVersion { .. }) => false,
         Err(_) => true,
     };
     if object.as_ref().is_some_and(|it| !is_damaged(&it.bytes)) {
@@ -230,7 +232,8 @@ pub(crate) async fn restore_manifest(
     let is_usable = |copy: &Manifest| {
         let assignment = copy.generation.assignment;
         let is_earlier = assignment < core.assignment_generation;
-        (assignment == core.assignment_generation || is_earlier && is_never_rewound)
+        (assignment == core.assignment_generation
+            || is_earlier && Some(assignment) > rewound_assignment)
             && copy.durable.lsn >= horizon
     };
     let copy = match core.read_local_copy().filter(is_usable) {

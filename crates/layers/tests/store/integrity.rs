@@ -66,7 +66,7 @@ async fn manifest_is_restored_only_from_a_copy_that_reaches_the_horizon() {
     node.open_root().get_checkpoint().await.unwrap();
     let restore = async |horizon| {
         node.store
-            .restore_manifest(describe_root(&node), horizon, false)
+            .restore_manifest(describe_root(&node), horizon, Some(u32::MAX))
             .await
             .unwrap()
     };
@@ -98,7 +98,7 @@ async fn local_copy_outlasts_an_open_that_finds_no_manifest() {
     }
     let restore = node
         .store
-        .restore_manifest(describe_root(&node), START_LSN, false);
+        .restore_manifest(describe_root(&node), START_LSN, Some(u32::MAX));
     assert!(restore.await.unwrap());
     let branch = bucket.start_node(2, create_small_options()).open_root();
     log.check_history(&branch, 0..KEY_COUNT, START_LSN, 97)
@@ -112,13 +112,13 @@ async fn local_copy_of_an_earlier_assignment_needs_its_runs_and_no_rewind() {
     let branch = node.open_root();
     branch.get_checkpoint().await.unwrap();
     branch.close().await;
-    let restore = async |is_never_rewound| {
+    let restore = async |is_never_rewound: bool| {
         let options = BranchOptions {
             assignment_generation: 2,
             ..describe_root(&node)
         };
         let store = &node.store;
-        let restore = store.restore_manifest(options, START_LSN, is_never_rewound);
+        let restore = store.restore_manifest(options, START_LSN, (!is_never_rewound).then_some(1));
         restore.await.unwrap()
     };
     damage_manifest(&bucket).await;

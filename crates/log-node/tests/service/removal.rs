@@ -30,6 +30,7 @@ fn build_deleted_tenant(spec: &LogSpec) -> TenantRecord {
         recent_operations: Vec::new(),
         cleanup_hold: None,
         reingest_count: 0,
+        rewound_assignment: None,
     };
     let branch = NewBranch {
         id: spec.key.branch,

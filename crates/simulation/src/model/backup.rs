@@ -4,6 +4,8 @@
 //! Each action is one request to a bucket. The node acts on arbitrarily old copies of the record and
 //! the manifest, and can crash at any time. The primary can lose its manifest.
 
+pub mod losses;
+
 use super::retention::{Record, build_point};
 use crate::fixture::{LOG_KEY, LOG_START, build_configuration, build_new_branch, build_tenant};
 use backup_protocol::{

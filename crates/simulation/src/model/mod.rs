@@ -1,6 +1,7 @@
 //! Exhaustive checks of small configurations, with `stateright`.
 
 pub mod backup;
+pub mod backup_time;
 pub mod horizon;
 pub mod log;
 mod log_state;

@@ -1,0 +1,180 @@
+//! The backup's time rests on what one bucket holds, whatever its nodes, their clocks and the log disks do.
+
+use std::time::Duration;
+
+use jiff::SignedDuration;
+use test_cluster::{TestClock, get_current_time, wait_until};
+
+use crate::disasters::{
+    create_tenant, insert_row, lose_region, parse_time, read_rows, start_cluster, wait_for_backup,
+};
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tenants_are_copied_after_a_peer_has_come_and_gone_within_one_sweep() {
+    let (cluster, main) = start_cluster().await;
+    let mut branches = vec![main];
+    for name in ["blog", "mail", "wiki"] {
+        branches.push(create_tenant(&cluster, name).await);
+    }
+    let has_all_slots = || {
+        let log = cluster.read_log("backup-1");
+        let change = log
+            .lines()
+            .rfind(|line| line.contains("copying other tenants"));
+        change.is_some_and(|line| line.contains("64"))
+    };
+    let count_changes = || {
+        cluster
+            .read_log("backup-1")
+            .matches("copying other tenants")
+            .count()
+    };
+    let flap_peer = async |command: &[&str]| {
+        let count = count_changes();
+        cluster.run_command(command).await;
+        wait_until("the peer has slots", async || count_changes() > count).await;
+        cluster.kill_node("backup-2");
+        let is_back = async || count_changes() > count + 1 && has_all_slots();
+        wait_until("the peer's slots are back", is_back).await;
+    };
+    flap_peer(&["node", "add", "backup-node"]).await;
+    wait_for_backup(&cluster).await;
+    (cluster.inject_faults(&["--method=LIST", "--prefix=manifests", "--latency-ms=9000"])).await;
+    tokio::time::sleep(Duration::from_millis(1200)).await;
+    flap_peer(&["node", "start", "backup-2"]).await;
+    cluster.clear_faults().await;
+
+    for branch in &branches {
+        insert_row(branch, "first").await;
+    }
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    for branch in &branches {
+        assert_eq!(read_rows(branch).await, "first");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fast_clock_does_not_advance_the_time_and_a_future_time_is_replaced() {
+    let (cluster, _) = start_cluster().await;
+    let clock = TestClock::create();
+    clock.set_offset(SignedDuration::from_mins(10));
+    wait_for_backup(&cluster).await;
+    cluster.stop_node("backup-1").await;
+    // Release 0.2.0 has stored the time of such a clock.
+    let (objects, key) = (
+        crate::backup::connect_backup(&cluster),
+        types::backup::STATE_KEY,
+    );
+    let object = objects.get_object(key).await.unwrap().unwrap();
+    let mut state = types::backup::BackupState::decode(&object.bytes).unwrap();
+    (state.complete_until).fill(Some(types::Timestamp::now() + Duration::from_secs(600)));
+    objects
+        .put_object(key, state.encode().into())
+        .await
+        .unwrap();
+    (cluster.start_node_with_environment("backup-1", &clock.get_environment())).await;
+
+    let drill = wait_for_backup(&cluster).await;
+    assert!(
+        parse_time(&drill["backup_time"]) <= get_current_time(),
+        "{drill}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_bucket_is_refused_and_the_previous_one_reports_its_loss_after_a_move() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    wait_for_backup(&cluster).await;
+    let store_directory = cluster.get_node("backup-store").data_dir;
+    let previous_directory = cluster.get_scratch_directory().join("previous-backup");
+    for name in ["backup-1", "backup-store"] {
+        cluster.stop_node(name).await;
+    }
+    std::fs::rename(&store_directory, &previous_directory).unwrap();
+    cluster.start_node("backup-store").await;
+    let refusal = cluster
+        .expect_failure(&["node", "add", "backup-node"])
+        .await;
+    assert!(
+        refusal.get_message().contains("one backup bucket"),
+        "{refusal:?}"
+    );
+
+    cluster.start_node("backup-1").await;
+    create_tenant(&cluster, "later").await;
+    wait_for_backup(&cluster).await;
+    cluster.run_command(&["down", "--kill"]).await;
+    for name in ["object-store", "backup-store"] {
+        cluster.wipe_node(name);
+    }
+    std::fs::rename(previous_directory, store_directory).unwrap();
+    let report = cluster.run_command(&["recover", "--confirm"]).await;
+    assert_eq!(report["incomplete_branch_count"], 1, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_refuses_a_primary_that_was_set_back_and_its_last_node_can_be_removed() {
+    let (cluster, _) = start_cluster().await;
+    wait_for_backup(&cluster).await;
+    let (primary, backup) = (
+        cluster.connect_object_store(),
+        crate::backup::connect_backup(&cluster),
+    );
+    let read_copy = async || {
+        backup
+            .get_object("backup/claim")
+            .await
+            .unwrap()
+            .unwrap()
+            .bytes
+    };
+    let earlier = read_copy().await;
+    wait_until("the claim is renewed", async || {
+        read_copy().await != earlier
+    })
+    .await;
+    cluster.stop_node("backup-1").await;
+    primary.put_object("backup-claim", earlier).await.unwrap();
+    let refusal = cluster.expect_failure(&["node", "start", "backup-1"]).await;
+    assert!(refusal.get_message().contains("set back"), "{refusal:?}");
+
+    wait_until("the node is removed", async || {
+        (cluster.try_run(&["node", "remove", "backup-1"]).await).is_ok()
+    })
+    .await;
+    cluster.run_command(&["reingest", "shop"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_advances_beside_a_tail_that_has_lost_its_quorum() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    let client = main.connect_client().await;
+    // The commit that finds no quorum stays on the third member.
+    let sql = "DO $$ BEGIN LOOP PERFORM txid_current(), pg_sleep(0.005); UPDATE items SET id = id; COMMIT; END LOOP; END $$";
+    let commits = tokio::spawn(async move { client.batch_execute(sql).await });
+    wait_for_backup(&cluster).await;
+    for name in &LOG_NODES[..2] {
+        cluster.kill_node(name);
+    }
+    for name in &LOG_NODES[..2] {
+        cluster.wipe_node(name);
+        cluster.start_node(name).await;
+    }
+    let time = get_current_time();
+    wait_for_backup(&cluster).await;
+    commits.abort();
+
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first");
+    // Nothing shows that the lost disks had no later commit.
+    let interval = &cluster.show_branch(&main).await["lost_intervals"][0];
+    assert!(parse_time(&interval["start"]) < time, "{interval}");
+}

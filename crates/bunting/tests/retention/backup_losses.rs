@@ -1,0 +1,226 @@
+//! Objects that the backup bucket loses: the drill and `recover` name them, and a backup node copies them again.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use test_cluster::{Branch, TestCluster, get_current_time, wait_for_value, wait_until};
+use types::backup::{BackupState, STATE_KEY, SlotSet};
+
+use crate::backup::connect_backup;
+use crate::disasters::{
+    insert_row, lose_region, parse_time, read_rows, start_cluster, wait_for_backup,
+};
+use crate::support::*;
+
+/// Returns the files of the backup's objects under `prefix`, in the order of their keys.
+fn list_files(cluster: &TestCluster, prefix: &str) -> Vec<PathBuf> {
+    let directory = cluster.get_node("backup-store").data_dir.join("objects");
+    let entries = walkdir::WalkDir::new(directory.join(prefix)).sort_by_file_name();
+    let paths = entries.into_iter().flatten().map(|entry| entry.into_path());
+    Vec::from_iter(paths.filter(|path| path.is_file()))
+}
+
+/// Returns an idle tenant whose backup has layers and several log objects.
+async fn start_idle_tenant() -> (TestCluster, Branch) {
+    let (cluster, main) = start_cluster().await;
+    for name in ["first", "second", "third"] {
+        insert_row(&main, name).await;
+        // A copy of the head waits for the archive.
+        cluster.create_branch(&main, name).await;
+    }
+    insert_row(&main, "last").await;
+    cluster.suspend_compute(&main).await;
+    let has_layers = async || !list_files(&cluster, "manifests").is_empty();
+    wait_until("the backup has layers", has_layers).await;
+    wait_for_backup(&cluster).await;
+    (cluster, main)
+}
+
+async fn expect_refusals(cluster: &TestCluster, expected: &str) {
+    for mode in ["--drill", "--confirm"] {
+        let refusal = cluster.expect_failure(&["recover", mode]).await;
+        assert!(refusal.get_message().contains(expected), "{refusal:?}");
+    }
+    assert!(list_files(cluster, "recovery").is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drill_and_recovery_name_each_lost_object_and_change_nothing() {
+    let (cluster, main) = start_idle_tenant().await;
+    let time = get_current_time();
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    let log_files = list_files(&cluster, "log");
+    let select_last = |prefix| Vec::from_iter(list_files(&cluster, prefix).pop());
+    for (paths, expected) in [
+        (
+            select_last("catalog/tenants"),
+            "catalog/tenants/shop is missing",
+        ),
+        (
+            select_last("catalog/cluster.object"),
+            "catalog/cluster is missing",
+        ),
+        (select_last("backup/inventory"), "object backup/inventory/"),
+        (list_files(&cluster, "templates"), "object templates/"),
+        (list_files(&cluster, "layers"), "object layers/"),
+        (log_files[..1].to_vec(), "has a gap"),
+        (log_files[2..].to_vec(), "has a gap"),
+    ] {
+        let contents = Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()));
+        paths
+            .iter()
+            .for_each(|it| std::fs::remove_file(it).unwrap());
+        expect_refusals(&cluster, expected).await;
+        for (path, content) in paths.iter().zip(contents) {
+            std::fs::write(path, content).unwrap();
+        }
+    }
+    cluster.run_command(&["recover", "--drill"]).await;
+
+    (log_files[1..].iter()).for_each(|path| std::fs::remove_file(path).unwrap());
+    let report = (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
+    assert!(
+        report["dropped_changes"].to_string().contains("has a gap"),
+        "{report}"
+    );
+    cluster.start_all_nodes().await;
+    assert!("first".starts_with(&read_prefix(&main).await));
+    let refusal = cluster.try_restore_branch(&main, time).await.err().unwrap();
+    assert_eq!(refusal.exit_code, Some(3), "{refusal:?}");
+}
+
+/// The first log object may end before the table's creation.
+async fn read_prefix(branch: &Branch) -> String {
+    let sql = "CREATE TABLE IF NOT EXISTS items (id serial, name text)";
+    let client = branch.wait_for_connection().await;
+    client.batch_execute(sql).await.unwrap();
+    read_rows(branch).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_without_an_inventory_gets_one_and_then_copies_again_what_it_loses() {
+    let (cluster, main) = start_idle_tenant().await;
+    // Release 0.2.0 writes neither an inventory nor a claim.
+    cluster.stop_node("backup-1").await;
+    let objects = connect_backup(&cluster);
+    let object = objects.get_object(STATE_KEY).await.unwrap().unwrap();
+    let mut state = BackupState::decode(&object.bytes).unwrap();
+    state.inventory_slots = SlotSet::default();
+    (objects.put_object(STATE_KEY, state.encode().into()).await).unwrap();
+    objects.delete_prefix("backup/inventory").await.unwrap();
+    objects.delete_object("backup/claim").await.unwrap();
+    let drill = cluster.run_command(&["recover", "--drill"]).await;
+    assert_eq!(drill["has_inventory"], false);
+    cluster.start_node("backup-1").await;
+    assert_eq!(wait_for_backup(&cluster).await["has_inventory"], true);
+
+    for prefix in [
+        "log",
+        "layers",
+        "manifests",
+        "catalog/tenants",
+        "backup/inventory",
+        "templates",
+    ] {
+        objects.delete_prefix(prefix).await.unwrap();
+        let has_copy = async || !list_files(&cluster, prefix).is_empty();
+        wait_until(&format!("{prefix} is copied again"), has_copy).await;
+        wait_for_backup(&cluster).await;
+    }
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first,second,third,last");
+}
+
+/// Returns a tenant with two shards, whose cleanup has deleted a layer from before the split.
+pub async fn split_and_expire(cluster: &TestCluster) -> Database {
+    let database = Database::create(cluster, 2000, 4).await;
+    database.write_log(0.6 * MEGABYTE).await;
+    (cluster.run_command(&["tenant", "split", "ledger", "--shards=2"])).await;
+    let load = database.start_load(0.2 * MEGABYTE).await;
+    let (objects, key) = (
+        cluster.connect_object_store(),
+        format!("manifests/{}/0of1", database.infix),
+    );
+    wait_for_value("an early layer is deleted", LONG_TIMEOUT, async || {
+        let root =
+            layers::ShardRoot::decode(&objects.get_object(&key).await.unwrap()?.bytes).unwrap();
+        let stored = database.list_objects(cluster, "layers").await;
+        let stored = Vec::from_iter(
+            stored
+                .iter()
+                .filter_map(|it| layers::RunId::parse_object_key(&it.key)),
+        );
+        let is_deleted = root.iter_runs().any(|run| !stored.contains(&run.get_id()));
+        (root.get_summary().assignment.is_none() && is_deleted).then_some(())
+    })
+    .await;
+    load.stop_writers().await.unwrap();
+    database.wait_for_expiry(cluster).await;
+    database
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_copy_follows_a_split_and_a_recovery_needs_each_manifest() {
+    let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let database = split_and_expire(&cluster).await;
+    cluster.run_command(&["up", "--detach", "--backup"]).await;
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    let mut paths = list_files(&cluster, "manifests").into_iter();
+    let path = paths.find(|it| it.ends_with("1of2.object")).unwrap();
+    let content = std::fs::read(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    expect_refusals(&cluster, "a manifest under manifests/").await;
+    std::fs::write(path, content).unwrap();
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earliest_instant_is_restorable_if_the_manifests_are_newer_than_the_record() {
+    let cluster = configure_cleanup(Duration::from_secs(5))
+        .with_arguments(["--backup"])
+        .with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 200, 1).await;
+    let start_time = get_current_time();
+    wait_for_backup(&cluster).await;
+    cluster.stop_node("backup-1").await;
+    let earlier_files = ["catalog/tenants", "backup/inventory", "backup/state.object"];
+    let earlier_files = earlier_files.iter().flat_map(|it| list_files(&cluster, it));
+    let earlier_files =
+        Vec::from_iter(earlier_files.map(|path| (std::fs::read(&path).unwrap(), path)));
+    cluster.start_node("backup-1").await;
+    database.write_log(0.1 * MEGABYTE).await;
+    let head_lsn = read_flushed_lsn(&database.branch.connect_client().await).await;
+    let (objects, key) = (
+        connect_backup(&cluster),
+        format!("manifests/{}/0of1", database.infix),
+    );
+    let load = database.start_load(0.02 * MEGABYTE).await;
+    wait_for_value("the backup has a later horizon", LONG_TIMEOUT, async || {
+        let root = layers::ShardRoot::decode(&objects.get_object(&key).await.unwrap()?.bytes);
+        (root.unwrap().get_summary().horizon.0 > head_lsn).then_some(())
+    })
+    .await;
+    load.stop_writers().await.unwrap();
+    (cluster.run_command(&["retention", "set", "1h"])).await;
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    for (content, path) in earlier_files {
+        std::fs::write(path, content).unwrap();
+    }
+
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    let shown = cluster.show_branch(&database.branch).await;
+    let earliest = parse_time(&shown["earliest_restorable"]);
+    assert!(earliest > start_time, "{shown}");
+    database.check_restores(&cluster, vec![earliest]).await;
+    cluster.run_command(&["verify", "ledger"]).await;
+}
