@@ -2,7 +2,9 @@
 
 use crate::heap;
 use crate::slru::TransactionStatus;
-use pg_abi::offsets::{PAGE_SPECIAL, TUPLE_INFOMASK, TUPLE_NULL_BITMAP, TUPLE_XMAX, TUPLE_XMIN};
+use pg_abi::offsets::{
+    PAGE_SPECIAL, TUPLE_INFOMASK, TUPLE_INFOMASK2, TUPLE_NULL_BITMAP, TUPLE_XMAX, TUPLE_XMIN,
+};
 use pg_redo::Page;
 use types::PAGE_BYTES;
 
@@ -13,6 +15,8 @@ const XMAX_INVALID: u16 = pg_abi::HEAP_XMAX_INVALID as u16;
 /// With one of these, `xmax` may be a multixact or a locker, whose commit does not end the version.
 const XMAX_LOCK_BITS: u16 =
     (pg_abi::HEAP_XMAX_IS_MULTI | pg_abi::HEAP_XMAX_LOCK_ONLY | pg_abi::HEAP_XMAX_SHR_LOCK) as u16;
+/// `chunk_id`, `chunk_seq` and `chunk_data`.
+const TOAST_COLUMN_COUNT: u16 = 3;
 
 type TupleHeader = [u8; TUPLE_NULL_BITMAP];
 
@@ -50,7 +54,12 @@ fn set_tuple_hint_bits(
     };
     let mut infomask = u16::from_le_bytes([header[TUPLE_INFOMASK], header[TUPLE_INFOMASK + 1]]);
     if infomask & (XMIN_COMMITTED | XMIN_INVALID) == 0 {
-        infomask |= select_bit(TUPLE_XMIN, XMIN_COMMITTED, XMIN_INVALID);
+        // `HeapTupleSatisfiesToast` trusts this bit and never sets it, so a PL/pgSQL variable can
+        // still read the chunks that a rolled-back block inserted.
+        let infomask2 = u16::from_le_bytes([header[TUPLE_INFOMASK2], header[TUPLE_INFOMASK2 + 1]]);
+        let may_be_chunk = infomask2 & pg_abi::HEAP_NATTS_MASK as u16 == TOAST_COLUMN_COUNT;
+        let aborted_bit = if may_be_chunk { 0 } else { XMIN_INVALID };
+        infomask |= select_bit(TUPLE_XMIN, XMIN_COMMITTED, aborted_bit);
     }
     if infomask & (XMIN_COMMITTED | XMAX_COMMITTED | XMAX_INVALID | XMAX_LOCK_BITS)
         == XMIN_COMMITTED

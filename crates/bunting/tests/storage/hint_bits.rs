@@ -103,3 +103,29 @@ async fn hints_follow_the_log_of_each_branch_on_every_shard() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunks_of_a_rolled_back_value_get_no_hint() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let operator = cluster.connect_as_operator(&main).await;
+    execute_sql(&operator, "CREATE EXTENSION pageinspect").await;
+    for sql in [
+        "CREATE TABLE filler WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 50000)",
+        "CREATE TABLE items (body text) WITH (autovacuum_enabled = off, toast.autovacuum_enabled = off)",
+        "ALTER TABLE items ALTER body SET STORAGE EXTERNAL",
+        "BEGIN; INSERT INTO items VALUES (repeat('x', 3000)); ROLLBACK",
+        "INSERT INTO items VALUES (repeat('y', 3000))",
+    ] {
+        execute_sql(&client, sql).await;
+    }
+    crash_compute(&cluster, &main).await;
+    assert_eq!(read_fetched_hints(&cluster, &main).await, "II CI");
+
+    // A function that holds the first value can read it only while its chunks lack the hint `I`.
+    let operator = cluster.connect_as_operator(&main).await;
+    let toast_table =
+        "(SELECT reltoastrelid::regclass::text FROM pg_class WHERE relname = 'items')";
+    let sql = LIST_HINTS.replace("'items'", toast_table);
+    assert_eq!(query_text(&operator, &sql).await, "-I -I CI CI");
+}
