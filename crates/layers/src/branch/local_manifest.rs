@@ -36,7 +36,7 @@ impl BranchCore {
         directory.join(self.shard.to_string())
     }
 
-    /// `manifest` must be what the object store has held as `version`. A failure is ignored.
+    /// `manifest` must be what the object store has held as `version`. A failure only outdates the copy.
     pub(super) async fn save_local_manifest(
         &self,
         manifest: &Manifest,
@@ -69,14 +69,19 @@ impl BranchCore {
     }
 
     async fn write_local_file(&self, bytes: Vec<u8>) {
-        if self.store.cache.disk.get_capacity() > 0 {
-            let path = self.get_local_manifest_path();
-            let write = move || {
-                std::fs::create_dir_all(path.parent().expect("the path must have a directory"))?;
-                std::fs::write(path, bytes)
-            };
-            let _ = self.store.cache.pool.spawn_task(write).await;
-        }
+        let (store, path) = (self.store.clone(), self.get_local_manifest_path());
+        let write = move || {
+            let directory = path.parent().expect("the path must have a directory");
+            let is_written = store.cache.disk.get_capacity() > 0
+                && std::fs::create_dir_all(directory).is_ok()
+                && std::fs::write(&path, bytes).is_ok();
+            if is_written {
+                store.outdated_manifests.lock().remove(&path);
+            } else if path.exists() {
+                store.outdated_manifests.lock().insert(path);
+            }
+        };
+        let _ = self.store.cache.pool.spawn_task(write).await;
     }
 
     /// Returns the stored manifest or, if the object store is slow, this assignment's local copy.
@@ -108,7 +113,11 @@ impl BranchCore {
 
     /// The inner `None` is a recorded absence.
     fn read_local_manifest(&self) -> Option<Option<StoredManifest>> {
-        let bytes = std::fs::read(self.get_local_manifest_path()).ok()?;
+        let path = self.get_local_manifest_path();
+        if self.store.outdated_manifests.lock().contains(&path) {
+            return None;
+        }
+        let bytes = std::fs::read(path).ok()?;
         if ABSENCE_FORMAT.decode(&bytes).ok() == Some(self.assignment_generation) {
             return Some(None);
         }

@@ -48,6 +48,35 @@ async fn branch_without_a_manifest_opens_in_an_outage_and_is_fenced_if_one_exist
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn local_manifest_that_was_not_replaced_is_not_used_with_a_slow_store() {
+    let (node, mut log) = (
+        Bucket::default().start_node(1, create_small_options()),
+        Log::default(),
+    );
+    let mut write_records = async |node: &Node| {
+        let branch = node.open_root();
+        extend_log(&mut log, 10);
+        log.ingest_records(&branch, 10).await.unwrap();
+        flush_and_compact(&branch).await;
+        branch.close().await;
+        log.get_end_lsn()
+    };
+    write_records(&node).await;
+    // Like a read-only disk, a store without a disk cache reads its local manifests and writes none.
+    let mut options = create_small_options();
+    options.disk_cache_size = Some(bytesize::ByteSize(0));
+    let node = node.restart_store(options);
+    let end_lsn = write_records(&node).await;
+
+    node.connection.faults.lock().paused_prefix = Some("GET manifests/");
+    let branch = node.open_root();
+    let early = tokio::time::timeout(Duration::from_secs(3), branch.get_checkpoint()).await;
+    assert!(early.is_err(), "{early:?}");
+    node.connection.faults.lock().paused_prefix = None;
+    assert_eq!(branch.get_checkpoint().await.unwrap().lsn, end_lsn);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn depth_of_a_read_stays_logarithmic_in_the_flushes_of_an_outage() {
     let (bucket, mut log) = (Bucket::default(), Log::default());
     let mut options = create_small_options();
