@@ -6,7 +6,9 @@ use crate::{
     lock::wait_for_change,
     memory::Slot,
     page::{can_hold_sequence, get_logged_version, get_lsn},
-    slots::{FAILED, HAS_WAITER, LockedBlock, REFERENCED, UNATTENDED, VALID, WRITTEN, ZEROS},
+    slots::{
+        FAILED, HAS_WAITER, IN_MEMORY, LockedBlock, REFERENCED, UNATTENDED, VALID, WRITTEN, ZEROS,
+    },
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec},
@@ -356,7 +358,7 @@ impl Backend {
         let mut result = block.store_page(slot, page, pin, WRITTEN);
         // A failed shutdown loses the saved state. This takes no more memory than the buffers do.
         if result.is_err() && kind == WriteKind::Shutdown {
-            result = block.store_page_in_memory(slot, page, pin);
+            result = block.store_page_in_memory(slot, page, pin, WRITTEN);
         }
         if result.is_err() && is_new {
             block.remove_slot()
@@ -409,7 +411,7 @@ impl Backend {
         if let Some((block, slot)) = self.retry_on_timeout(|| self.cache.lock_unchanged(snapshot)) {
             let period = self.cache.get_header().period.load(SeqCst);
             let barrier = Barrier::Transactions;
-            let flags = slot.flags.load(Relaxed) & (WRITTEN | ZEROS);
+            let flags = slot.flags.load(Relaxed) & (WRITTEN | ZEROS | IN_MEMORY);
             block.mark_valid(slot, &page, Pin::Until { barrier, period }, flags);
         }
     }

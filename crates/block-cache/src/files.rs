@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use types::{FileId, Fork};
 
-const GENERATION_MASK: u32 = (1 << (64 - FILE_INDEX_BITS - BLOCK_BITS)) - 1;
+pub(crate) const GENERATION_MASK: u32 = (1 << (64 - FILE_INDEX_BITS - BLOCK_BITS)) - 1;
 
 /// Identifies one file from its creation to its removal, as an inode does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -149,8 +149,13 @@ impl BlockCache {
         if let Some(name) = self.get_file_name(file) {
             let entry = self.get_file_entry(file.get_index());
             let link = self.find_file_link(name);
-            entry.generation.fetch_add(1, SeqCst);
-            let free_head = header.free_file_head.swap(file.get_index(), SeqCst);
+            // A further use of the entry would repeat the handle of a removed file.
+            let is_exhausted = entry.generation.fetch_add(1, SeqCst) == GENERATION_MASK;
+            let free_head = if is_exhausted {
+                NO_INDEX
+            } else {
+                header.free_file_head.swap(file.get_index(), SeqCst)
+            };
             link.store(entry.next.swap(free_head, SeqCst), SeqCst);
         }
         Ok(())

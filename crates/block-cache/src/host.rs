@@ -205,7 +205,7 @@ impl BlockCache {
     }
 
     /// Starts a new period, and returns the one that ended.
-    pub fn advance_period(&self) -> u32 {
+    pub fn advance_period(&self) -> u64 {
         self.get_header().period.fetch_add(1, SeqCst)
     }
 }

@@ -30,8 +30,8 @@ pub(crate) struct Header {
     slot_count: AtomicU32,
     file_bucket_count: AtomicU32,
     bucket_count: AtomicU32,
-    /// Stamped on each write. Only the host increments it.
-    pub period: AtomicU32,
+    /// Stamped on each write. Only the host increments it, up to thousands of times a second.
+    pub period: AtomicU64,
     /// Nonzero from the `Reclaim` message until the host has made room.
     pub is_reclaim_requested: AtomicU32,
     /// Every transaction that logged a change at or below this LSN has ended.
@@ -55,6 +55,8 @@ pub(crate) struct Header {
     pub window_share_count: AtomicU32,
     /// How often the host has halved the reserve since an allocation failed.
     pub reserve_halving_count: AtomicU32,
+    /// The slots that got a page of memory, because the cache file refused a fetched page.
+    pub fallback_page_count: AtomicU32,
     pub channels: ChannelState,
     pub follower: crate::Follower,
 }
@@ -83,11 +85,11 @@ pub(crate) struct Slot {
     pub key: AtomicU64,
     /// See `page::get_logged_version`.
     pub logged_version: AtomicU64,
+    pub period: AtomicU64,
     pub next: AtomicU32,
     pub flags: AtomicU32,
     /// A futex that increases whenever the slot is filled, written or freed.
     pub sequence: AtomicU32,
-    pub period: AtomicU32,
     pub checksum: AtomicU32,
     /// The reads since the replacement policy's last visit.
     pub read_count: AtomicU8,
@@ -96,6 +98,8 @@ pub(crate) struct Slot {
     pub idle_rotation_count: AtomicU8,
     /// A recent estimate of the replacement policy's sketch.
     pub frequency: AtomicU8,
+    /// Counted in `Header::fallback_page_count`. It stays when the slot is freed, as the memory does.
+    pub has_fallback_page: AtomicU8,
 }
 
 #[derive(Clone, Copy, Debug)]

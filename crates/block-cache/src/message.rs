@@ -38,7 +38,7 @@ pub enum ToHost {
     BarrierPassed {
         barrier: Barrier,
         /// That of the request.
-        period: u32,
+        period: u64,
         start_lsn: Lsn,
         end_lsn: Lsn,
         /// Sampled before `end_lsn`.
@@ -60,7 +60,7 @@ pub struct ChannelOffer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToWorker {
     /// Repeated until it is answered, because a worker that exits forgets its requests.
-    AwaitBarrier { barrier: Barrier, period: u32 },
+    AwaitBarrier { barrier: Barrier, period: u64 },
     /// The oldest transaction that a read replica's snapshots take for running.
     HoldHorizon { replica_id: u64, oldest_xid: u32 },
 }

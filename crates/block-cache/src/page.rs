@@ -47,7 +47,7 @@ pub enum WriteKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pin {
     /// Until the barrier has passed for `period`, and the page service has ingested the log.
-    Until { barrier: Barrier, period: u32 },
+    Until { barrier: Barrier, period: u64 },
     /// The page service never has this version.
     Permanent,
 }
@@ -65,7 +65,7 @@ impl Pin {
         block: u32,
         page: &Page,
         kind: WriteKind,
-        period: u32,
+        period: u64,
     ) -> Self {
         let is_logged_fork = matches!(name.file, FileId::Relation(_, Fork::Main));
         let special_bytes = get_special_bytes(page);

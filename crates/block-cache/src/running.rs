@@ -138,7 +138,7 @@ mod tests {
         let full_xids = Vec::from_iter((0..100).map(|index| next_full_xid - (1 << 30) - 2 * index));
         let message = ToHost::BarrierPassed {
             barrier: Barrier::Log,
-            period: u32::MAX,
+            period: u64::MAX,
             start_lsn: Lsn(u64::MAX),
             end_lsn: Lsn(u64::MAX),
             running: RunningTransactions::from_xids(&full_xids, next_full_xid),

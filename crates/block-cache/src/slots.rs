@@ -26,8 +26,8 @@ pub(crate) const HAS_WAITER: u32 = 1 << 6;
 pub(crate) const ZEROS: u32 = 1 << 7;
 const PIN_VIRTUAL: u32 = 1 << 8;
 pub(crate) const PIN_PERMANENT: u32 = 1 << 9;
-/// The cache file refused a write of the shutdown checkpoint, so the page is in memory.
-const IN_MEMORY: u32 = 1 << 10;
+/// The cache file refused the page, so it is in memory.
+pub(crate) const IN_MEMORY: u32 = 1 << 10;
 /// A hint has found the page cached, and the read that it predicts has not come yet.
 pub(crate) const EXPECTED: u32 = 1 << 11;
 /// The host has not been told about this `REQUESTED` slot, which is requested on a page channel.
@@ -35,6 +35,9 @@ pub(crate) const UNATTENDED: u32 = 1 << 15;
 
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
 pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;
+/// On a full disk, only the slots that were never written lack space. The limit on growth leaves
+/// about a quarter of this number.
+pub(crate) const FALLBACK_PAGE_COUNT_MAX: u32 = 4096;
 const RESERVE_SLOTS_MAX: u32 = 16_384;
 const HALVED_RESERVE_SLOTS_MIN: u32 = 256;
 const RESERVE_HALVING_COUNT_MAX: u32 = 3;
@@ -183,18 +186,37 @@ impl<'a> LockedBlock<'a> {
     /// Makes the slot `VALID`, with `flags` added. On error the slot's state is unchanged.
     pub fn store_page(&self, slot: &'a Slot, page: &Page, pin: Pin, flags: u32) -> io::Result<()> {
         let is_zeros = *page == [0; PAGE_BYTES];
-        if !is_zeros {
-            self.cache.files.write_pages(self.get_index(), page)?;
+        if !is_zeros && let Err(error) = self.cache.files.write_pages(self.get_index(), page) {
+            if !self.reserve_fallback_page(slot, flags) {
+                return Err(error);
+            }
+            return self.store_page_in_memory(slot, page, pin, flags);
         }
         self.mark_valid(slot, page, pin, flags | (u32::from(is_zeros) * ZEROS));
         Ok(())
     }
 
-    /// Like `store_page` for a written page, without the cache file.
-    pub fn store_page_in_memory(&self, slot: &'a Slot, page: &Page, pin: Pin) -> io::Result<()> {
+    /// Only a fetched page takes more memory, so that writes which fail leave it to the reads.
+    fn reserve_fallback_page(&self, slot: &Slot, flags: u32) -> bool {
+        let page_count = &self.cache.get_header().fallback_page_count;
+        let increment = |count| (count < FALLBACK_PAGE_COUNT_MAX).then_some(count + 1);
+        let is_reserved = slot.has_fallback_page.load(Relaxed) != 0
+            || flags & WRITTEN == 0 && page_count.fetch_update(SeqCst, SeqCst, increment).is_ok();
+        slot.has_fallback_page.store(is_reserved.into(), Relaxed);
+        is_reserved
+    }
+
+    /// Like `store_page`, without the cache file.
+    pub fn store_page_in_memory(
+        &self,
+        slot: &'a Slot,
+        page: &Page,
+        pin: Pin,
+        flags: u32,
+    ) -> io::Result<()> {
         let (memory, offset) = self.cache.locate_memory_page(self.get_index());
         memory.write_all_at(page, offset)?;
-        self.mark_valid(slot, page, pin, WRITTEN | IN_MEMORY);
+        self.mark_valid(slot, page, pin, flags | IN_MEMORY);
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use rustix::{io::Errno, net::RecvFlags};
 use std::{
     collections::HashMap,
     os::{fd::OwnedFd, unix::fs::FileExt},
+    sync::atomic::Ordering::SeqCst,
 };
 use types::PAGE_BYTES;
 
@@ -231,6 +232,63 @@ fn a_damaged_page_ends_the_process() {
     let (_, file) = fixture.host.files.iter_files().next().unwrap();
     file.write_all_at(&[2], 100).unwrap();
     read_page(&fixture.backend, key);
+}
+
+#[test]
+fn periods_keep_increasing_past_32_bits() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    host.get_header().period.store(u32::MAX.into(), SeqCst);
+    let ended_period = host.advance_period();
+    let key = BlockKey::new(create_file(backend, 1), 0);
+    write_page(backend, key, &build_page(1000, 1));
+    let (_, status) = host.inspect_slot(1).unwrap().unwrap();
+    assert!(
+        matches!(status, SlotStatus::Written(Pin::Until { period, .. }) if period > ended_period),
+        "{status:?}"
+    );
+}
+
+#[test]
+fn a_file_handle_is_not_repeated_after_the_last_generation_of_its_entry() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    let first = create_file(backend, 1);
+    host.remove_file_entry(first).unwrap();
+    let entry = host.get_file_entry(first.get_index());
+    entry.generation.store(files::GENERATION_MASK - 1, SeqCst);
+    let last = create_file(backend, 2);
+    assert_eq!(last.get_index(), first.get_index());
+    host.remove_file_entry(last).unwrap();
+    let next = create_file(backend, 3);
+    let exists = [first, last, next].map(|file| host.get_file_name(file).is_some());
+    assert_eq!(exists, [false, false, true]);
+}
+
+#[test]
+fn fetched_pages_take_bounded_memory_on_a_full_disk() {
+    let slot_count = slots::FALLBACK_PAGE_COUNT_MAX + 1;
+    let open_full = || CacheFiles::open(|_| std::fs::File::create("/dev/full")).unwrap();
+    let geometry = Geometry::new(2 * u64::from(slot_count), 0);
+    let (host, memory) = BlockCache::create(geometry, open_full()).unwrap();
+    let mut fixture = create_fixture(64);
+    fixture.backend.cache = BlockCache::attach(memory, open_full()).unwrap();
+    let name = FileName::parse("base/1/1").unwrap();
+    let file = host.add_file(name, 2 * slot_count).unwrap().unwrap();
+    let fill_block = |block: u32| {
+        let claim = host.claim_block(BlockKey::new(file, block), true).unwrap();
+        let page = build_page(block + 1, 1);
+        host.fill_slot(claim.unwrap(), &page, Pin::NONE).unwrap()
+    };
+    (1..slot_count).for_each(|block| fill_block(block).unwrap());
+    assert!(fill_block(slot_count).is_err());
+
+    // The memory of an evicted page serves the next one, also when that is written.
+    let (slot, _) = host.inspect_slot(1).unwrap().unwrap();
+    assert!(host.evict_slot(slot, || {}).unwrap());
+    fill_block(0).unwrap();
+    let key = BlockKey::new(file, 0);
+    assert!(read_page(&fixture.backend, key) == build_page(1, 1));
+    write_page(&fixture.backend, key, &build_page(2, 2));
+    assert!(read_page(&fixture.backend, key) == build_page(2, 2));
 }
 
 #[test]

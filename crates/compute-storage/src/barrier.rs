@@ -22,12 +22,12 @@ type Reply = (Lsn, Lsn, RunningTransactions);
 
 #[derive(Default)]
 struct BarrierState {
-    passed_period: u32,
+    passed_period: u64,
     /// The transactions that were running when `passed_period` had ended.
     running: RunningTransactions,
     started_at: Option<Instant>,
     /// With the period of the unanswered request.
-    reply: Option<(u32, oneshot::Sender<Reply>)>,
+    reply: Option<(u64, oneshot::Sender<Reply>)>,
 }
 
 /// Arrays are indexed by `Barrier`.
@@ -53,7 +53,7 @@ pub enum PinStatus {
 /// The barriers at one moment.
 pub struct BarrierSnapshot {
     /// Each barrier's last passed period, and whether it is stalled.
-    progress: [(u32, bool); 3],
+    progress: [(u64, bool); 3],
     /// The transactions that `Barrier::Log` did not wait for.
     pub running: RunningTransactions,
 }
@@ -74,7 +74,7 @@ impl BarrierSnapshot {
         }
     }
 
-    fn get_barrier_status(&self, barrier: Barrier, period: u32) -> PinStatus {
+    fn get_barrier_status(&self, barrier: Barrier, period: u64) -> PinStatus {
         match self.progress[barrier as usize] {
             (passed_period, _) if period <= passed_period => PinStatus::Released,
             (_, false) => PinStatus::ReleasedSoon,
@@ -99,7 +99,7 @@ impl Barriers {
     }
 
     /// Ignores a second reply to a repeated request.
-    pub fn record_reply(&self, barrier: Barrier, period: u32, reply: Reply) {
+    pub fn record_reply(&self, barrier: Barrier, period: u64, reply: Reply) {
         let pending = &mut self.states.lock()[barrier as usize].reply;
         if let Some((_, sender)) = pending.take_if(|(expected, _)| *expected == period) {
             let _ = sender.send(reply);
@@ -140,5 +140,24 @@ pub async fn run_barrier(compute: Arc<ComputeFiles>, barrier: Barrier) {
             ..BarrierState::default()
         };
         barriers.progress.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pin_of_a_period_beyond_32_bits_waits_for_its_own_barrier() {
+        let passed_period = u64::from(u32::MAX);
+        let snapshot = BarrierSnapshot {
+            progress: [(passed_period, false); 3],
+            running: RunningTransactions::default(),
+        };
+        let barrier = Barrier::Transactions;
+        let statuses = [0, passed_period, passed_period + 1]
+            .map(|period| snapshot.get_pin_status(Pin::Until { barrier, period }));
+        let (released, pending) = (PinStatus::Released, PinStatus::ReleasedSoon);
+        assert_eq!(statuses, [released, released, pending]);
     }
 }

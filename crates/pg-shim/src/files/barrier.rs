@@ -73,7 +73,7 @@ enum Running {
 }
 
 struct PendingBarrier {
-    period: u32,
+    period: u64,
     start_lsn: Lsn,
     running: Running,
 }
@@ -98,7 +98,7 @@ fn list_virtual_transactions() -> Vec<VirtualTransactionId> {
 }
 
 impl PendingBarrier {
-    fn start(barrier: Barrier, period: u32) -> Self {
+    fn start(barrier: Barrier, period: u64) -> Self {
         // Read first: whoever logged below this position has started by the time of the snapshot.
         let start_lsn = get_insert_boundary();
         let running = match barrier {
