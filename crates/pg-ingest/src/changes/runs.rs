@@ -72,8 +72,9 @@ impl ChangeIndex<'_> {
         while start_lsn < self.head_lsn {
             let end = self
                 .reader
-                .find_boundary((start_lsn + window_bytes).min(self.head_lsn));
-            let end_lsn = end.await?.lsn;
+                .read_cursor((start_lsn + window_bytes).min(self.head_lsn))
+                .await?;
+            let end_lsn = end.point.lsn;
             let (mut finder, mut next) = (CommitFinder::new(self), Some(end_lsn));
             while let Some(lsn) = next.filter(|lsn| *lsn > start_lsn) {
                 next = finder.read_segment(lsn).await?;
@@ -81,7 +82,8 @@ impl ChangeIndex<'_> {
                     return Ok(Some(commit.after));
                 }
             }
-            if start_lsn == lsn && !self.has_committed(xid).await? {
+            // The status at the head can be that of a later transaction with this ID.
+            if end.counters.shutdown_lsn >= lsn || self.has_aborted(xid, end_lsn).await? {
                 break;
             }
             (start_lsn, window_bytes) = (end_lsn, window_bytes.saturating_mul(2));
@@ -89,13 +91,11 @@ impl ChangeIndex<'_> {
         Ok(None)
     }
 
-    /// A transaction whose status has been truncated may have committed.
-    async fn has_committed(self, xid: u32) -> Result<bool> {
+    async fn has_aborted(self, xid: u32, lsn: Lsn) -> Result<bool> {
         let (page_number, index) = Slru::TransactionStatus.locate_entry(xid);
         let key = key::build_slru_key(Slru::TransactionStatus, page_number);
-        let page = self.reader.read_value(key, self.head_lsn).await?;
-        let status = TransactionStatus::read_entry(&page, index);
-        Ok(page.is_empty() || status == Some(TransactionStatus::Committed))
+        let page = self.reader.read_value(key, lsn).await?;
+        Ok(TransactionStatus::read_entry(&page, index) == Some(TransactionStatus::Aborted))
     }
 
     /// Returns the commits of a run up to the one that ends at `last_lsn`, in log order. Returns none

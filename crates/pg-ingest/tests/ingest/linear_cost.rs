@@ -149,6 +149,23 @@ fn append_insert(log: &mut SyntheticLog, xid: u32, file_number: u32) {
     });
 }
 
+/// Commits a write and an invalidation of the table `oid`, which the history lists as its change.
+pub fn append_table_change(log: &mut SyntheticLog, xid: u32, oid: u32, time: Timestamp) {
+    append_insert(log, xid, 20_000);
+    let flags = pg_abi::XACT_XINFO_HAS_DBINFO | pg_abi::XACT_XINFO_HAS_INVALS;
+    let kind = u32::from(pg_abi::SHAREDINVALRELCACHE_ID as u8);
+    let sections = [flags, DATABASE, DEFAULT_TABLESPACE, 1];
+    let invalidation = [kind, DATABASE, oid, 0];
+    let time = time.to_postgres().to_le_bytes().to_vec();
+    log.append_record(&NewRecord {
+        resource_manager: ResourceManager::Transaction,
+        info: pg_abi::XLOG_XACT_HAS_INFO as u8,
+        xid,
+        main_data: &[time, encode_words([sections, invalidation].concat())].concat(),
+        ..NewRecord::default()
+    });
+}
+
 fn append_action_commit(log: &mut SyntheticLog, index: u32, session_count: u32, is_change: bool) {
     let record = FullRecord {
         session: Session {
@@ -270,19 +287,7 @@ async fn relations_of_one_directory_bucket_have_a_linear_cost() {
 #[tokio::test(flavor = "multi_thread")]
 async fn schema_changes_of_one_second_have_a_linear_cost() {
     check_linear_cost(|log, index| {
-        append_insert(log, FIRST_XID + index, 20_000);
-        let flags = pg_abi::XACT_XINFO_HAS_DBINFO | pg_abi::XACT_XINFO_HAS_INVALS;
-        let kind = u32::from(pg_abi::SHAREDINVALRELCACHE_ID as u8);
-        let sections = [flags, DATABASE, DEFAULT_TABLESPACE, 1];
-        let invalidation = [kind, DATABASE, 20_000 + index, 0];
-        let time = TIME.to_postgres().to_le_bytes().to_vec();
-        log.append_record(&NewRecord {
-            resource_manager: ResourceManager::Transaction,
-            info: pg_abi::XLOG_XACT_HAS_INFO as u8,
-            xid: FIRST_XID + index,
-            main_data: &[time, encode_words([sections, invalidation].concat())].concat(),
-            ..NewRecord::default()
-        });
+        append_table_change(log, FIRST_XID + index, 20_000 + index, TIME);
     })
     .await;
 }

@@ -16,3 +16,4 @@ mod rebuilds;
 mod running_state;
 mod standby;
 mod stock_recovery;
+mod wraparound;

@@ -63,6 +63,17 @@ fn append_running_transactions(log: &mut SyntheticLog, oldest_xid: u32, next_xid
     });
 }
 
+/// Zeroes page 0 of `pg_xact`. A page number has 8 bytes in PostgreSQL 18.
+pub fn append_first_status_page(log: &mut SyntheticLog) {
+    let is_wide = stock_postgres::get_version() == pg_abi::MajorVersion::V18;
+    log.append_record(&NewRecord {
+        resource_manager: ResourceManager::Clog,
+        info: pg_abi::CLOG_ZEROPAGE as u8,
+        main_data: &[0; 8][..if is_wide { 8 } else { 4 }],
+        ..NewRecord::default()
+    });
+}
+
 async fn ingest_and_read_state(branch: &TestBranch, log: &mut SyntheticLog) -> RunningState {
     branch.ingest_wal(log.take_wal()).await;
     branch.flush_layers().await;
@@ -81,14 +92,8 @@ async fn locks_and_assignments_survive_the_upgrade_and_the_wraparound() {
     let top_xid = u32::MAX - 300;
     append_shutdown(&mut log, branch.get_reader(), start.lsn, top_xid.into()).await;
     append_lock(&mut log, top_xid, 1);
-    // The template has statuses in the first page of `pg_xact`. Its number has 8 bytes in 18.
-    let is_wide = stock_postgres::get_version() == pg_abi::MajorVersion::V18;
-    log.append_record(&NewRecord {
-        resource_manager: ResourceManager::Clog,
-        info: pg_abi::CLOG_ZEROPAGE as u8,
-        main_data: &[0; 8][..if is_wide { 8 } else { 4 }],
-        ..NewRecord::default()
-    });
+    // The template has statuses there.
+    append_first_status_page(&mut log);
     let mut expected = RunningState {
         xids: vec![top_xid],
         assignments: vec![(top_xid, Vec::new())],
