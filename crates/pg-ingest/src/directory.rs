@@ -9,9 +9,11 @@
 
 use crate::key::{self, FORKS, Kind};
 use crate::{Error, Result};
+use bytes::Bytes;
 use layers::{Batch, VersionKind};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
 use types::{FileId, Fork, Key, Lsn, RelationId};
 
 pub(crate) const BUCKET_COUNT: usize = 64;
@@ -21,6 +23,7 @@ const ENTRY_BYTES: usize = 13;
 const FORK_ID_BYTES: usize = 9;
 /// Set in the fork byte of a delta that removes the fork.
 const REMOVAL_FLAG: u8 = 0x80;
+const VALIDATED: &str = "a shared bucket must be validated";
 
 type Entry = [u8; ENTRY_BYTES];
 
@@ -98,35 +101,83 @@ pub(crate) fn apply_deltas<'a>(
     Ok(output)
 }
 
+/// The buckets that ingesters hold, by checksum. All shards of a branch have the same directory, and
+/// its copies nearly the same, so they share most buckets.
+#[derive(Default)]
+pub(crate) struct SharedBuckets(Mutex<FxHashMap<u32, Weak<Vec<Entry>>>>);
+
+impl SharedBuckets {
+    fn share_buckets(&self, buckets: &[Bytes]) -> Result<Vec<Arc<Vec<Entry>>>> {
+        let share_bucket = |bucket: &Bytes| {
+            let (entries, checksum) = (split_entries(bucket)?, crc_fast::crc32_iscsi(bucket));
+            let mut shared = self.0.lock().expect("no holder panics");
+            let known = shared.get(&checksum).and_then(Weak::upgrade);
+            if let Some(known) = known.filter(|known| known[..] == *entries) {
+                return Ok(known);
+            }
+            entries
+                .iter()
+                .try_for_each(|it| decode_entry(it).map(drop))?;
+            if shared.len() == shared.capacity() {
+                shared.retain(|_, bucket| bucket.strong_count() > 0);
+            }
+            let bucket = Arc::new(entries.to_vec());
+            shared.insert(checksum, Arc::downgrade(&bucket));
+            Ok(bucket)
+        };
+        buckets.iter().map(share_bucket).collect()
+    }
+}
+
 /// The directory at the ingest position. Each change also adds its versions to a batch.
 pub(crate) struct RelationDirectory {
-    block_counts: FxHashMap<ForkId, u32>,
+    /// Where ingest started.
+    buckets: Vec<Arc<Vec<Entry>>>,
+    /// The forks that records have named since. `None` hides an entry of `buckets`.
+    block_counts: FxHashMap<ForkId, Option<u32>>,
 }
 
 impl RelationDirectory {
-    pub fn new(forks: Vec<(ForkId, u32)>) -> Self {
-        let block_counts = forks.into_iter().collect();
-        Self { block_counts }
+    pub fn new(buckets: &[Bytes], shared: &SharedBuckets) -> Result<Self> {
+        Ok(Self {
+            buckets: shared.share_buckets(buckets)?,
+            block_counts: FxHashMap::default(),
+        })
+    }
+
+    #[cold]
+    fn get_initial_count(&self, fork: ForkId) -> Option<u32> {
+        let (entries, id) = (
+            &self.buckets[get_bucket_index(fork.0)],
+            encode_entry(fork, 0),
+        );
+        let index = entries.binary_search_by(|it| it[..FORK_ID_BYTES].cmp(&id[..FORK_ID_BYTES]));
+        Some(decode_entry(&entries[index.ok()?]).expect(VALIDATED).1)
     }
 
     #[inline]
     pub fn get_block_count(&self, fork: ForkId) -> Option<u32> {
-        self.block_counts.get(&fork).copied()
+        let known = self.block_counts.get(&fork).copied();
+        known.unwrap_or_else(|| self.get_initial_count(fork))
     }
 
     pub fn list_forks(&self, database: u32) -> Vec<(ForkId, u32)> {
-        let mut forks: Vec<_> = self
-            .block_counts
-            .iter()
+        let initial = self.buckets.iter().flat_map(|bucket| bucket.iter());
+        let unchanged = initial
+            .map(|entry| decode_entry(entry).expect(VALIDATED))
+            .filter(|(fork, _)| !self.block_counts.contains_key(fork));
+        let named = self.block_counts.iter();
+        let mut forks: Vec<_> = named
+            .filter_map(|(fork, block_count)| Some((*fork, (*block_count)?)))
+            .chain(unchanged)
             .filter(|((relation, _), _)| relation.database == database)
-            .map(|(fork, block_count)| (*fork, *block_count))
             .collect();
         forks.sort_unstable();
         forks
     }
 
     pub fn set_block_count(&mut self, fork: ForkId, block_count: u32, lsn: Lsn, batch: &mut Batch) {
-        self.block_counts.insert(fork, block_count);
+        self.block_counts.insert(fork, Some(block_count));
         push_entry(fork.0, encode_entry(fork, block_count), lsn, batch);
     }
 
@@ -139,7 +190,12 @@ impl RelationDirectory {
     /// Extends `fork` to include `block`.
     #[inline]
     pub fn include_block(&mut self, fork: ForkId, block: u32, lsn: Lsn, batch: &mut Batch) {
-        if block >= self.get_block_count(fork).unwrap_or(0) {
+        let block_count = self.block_counts.get(&fork).copied().unwrap_or_else(|| {
+            let initial_count = self.get_initial_count(fork);
+            self.block_counts.insert(fork, initial_count);
+            initial_count
+        });
+        if block >= block_count.unwrap_or(0) {
             self.set_block_count(fork, block.saturating_add(1), lsn, batch);
         }
     }
@@ -173,8 +229,12 @@ impl RelationDirectory {
 
     /// Returns the size that the fork had.
     fn remove_entry(&mut self, fork: ForkId, lsn: Lsn, batch: &mut Batch) -> u32 {
-        let Some(block_count) = self.block_counts.remove(&fork) else {
+        let Some(block_count) = self.get_block_count(fork) else {
             return 0;
+        };
+        match self.get_initial_count(fork) {
+            Some(_) => self.block_counts.insert(fork, None),
+            None => self.block_counts.remove(&fork),
         };
         let mut entry = encode_entry(fork, 0);
         entry[8] |= REMOVAL_FLAG;
@@ -192,6 +252,40 @@ fn push_entry(relation: RelationId, entry: Entry, lsn: Lsn, batch: &mut Batch) {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    #[test]
+    fn directories_share_their_buckets_and_keep_their_changes_apart() {
+        let [first, second, third] = [1, 2, 3].map(|file_number| {
+            let database = 5;
+            (
+                RelationId {
+                    database,
+                    file_number,
+                },
+                Fork::Main,
+            )
+        });
+        let read_buckets = || {
+            let build_bucket = |index| {
+                let forks = [first, second].into_iter();
+                let forks = forks.filter(|fork| get_bucket_index(fork.0) == index);
+                forks.flat_map(|fork| encode_entry(fork, 7)).collect()
+            };
+            Vec::from_iter((0..BUCKET_COUNT).map(build_bucket))
+        };
+        let (shared, batch) = (SharedBuckets::default(), &mut Batch::default());
+        let [mut changed, other] =
+            [(); 2].map(|()| RelationDirectory::new(&read_buckets(), &shared).unwrap());
+        let mut pairs = changed.buckets.iter().zip(&other.buckets);
+        assert!(pairs.all(|(left, right)| Arc::ptr_eq(left, right)));
+        changed.remove_relation(first.0, Lsn(1), batch);
+        changed.include_block(second, 6, Lsn(2), batch);
+        changed.include_block(third, 0, Lsn(3), batch);
+        assert_eq!(changed.list_forks(5), [(second, 7), (third, 1)]);
+        assert_eq!(changed.get_block_count(first), None);
+        assert_eq!(other.list_forks(5), [(first, 7), (second, 7)]);
+        assert!(other.block_counts.is_empty());
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig {

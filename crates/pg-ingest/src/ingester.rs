@@ -65,12 +65,12 @@ impl Ingester {
                 _ => Ok(reader.template.cursor),
             }
         };
-        let (cursor, databases, forks) = tokio::try_join!(
+        let (cursor, databases, buckets) = tokio::try_join!(
             read_cursor,
             reader.read_databases(point.lsn),
-            reader.read_directory(point.lsn)
+            reader.read_directory_buckets(point.lsn)
         )?;
-        let directory = RelationDirectory::new(forks);
+        let directory = RelationDirectory::new(&buckets, &reader.template.shared_buckets)?;
         let cursor = Cursor { point, ..cursor };
         Ok(Self {
             translator: Box::new(Translator::new(

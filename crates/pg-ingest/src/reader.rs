@@ -113,11 +113,15 @@ impl BranchReader {
         Ok(keys)
     }
 
+    pub(crate) async fn read_directory_buckets(&self, lsn: Lsn) -> Result<Vec<Bytes>> {
+        let keys: Vec<Key> = (0..BUCKET_COUNT).map(directory::build_bucket_key).collect();
+        self.read_values(&keys, lsn).await
+    }
+
     /// Returns every fork and its size, in no particular order.
     pub(crate) async fn read_directory(&self, lsn: Lsn) -> Result<Vec<(ForkId, u32)>> {
-        let keys: Vec<Key> = (0..BUCKET_COUNT).map(directory::build_bucket_key).collect();
         let mut forks = Vec::new();
-        for bucket in self.read_values(&keys, lsn).await? {
+        for bucket in self.read_directory_buckets(lsn).await? {
             forks.extend(directory::decode_bucket(&bucket)?);
         }
         Ok(forks)

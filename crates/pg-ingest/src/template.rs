@@ -2,7 +2,7 @@
 
 use crate::cursor::{Counters, Cursor};
 use crate::databases::{Databases, GLOBAL_DATABASE, RelationMap};
-use crate::directory::{self, BUCKET_COUNT, ForkId};
+use crate::directory::{self, BUCKET_COUNT, ForkId, SharedBuckets};
 use crate::{key, record_index};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -26,6 +26,7 @@ pub struct TemplateState {
     pub(crate) control_file: Bytes,
     pub(crate) checkpoint: CheckPoint,
     pub(crate) cursor: Cursor,
+    pub(crate) shared_buckets: Arc<SharedBuckets>,
 }
 
 impl TemplateState {
@@ -65,6 +66,7 @@ impl TemplateState {
             control_file,
             checkpoint,
             cursor,
+            shared_buckets: Arc::default(),
         })
     }
 

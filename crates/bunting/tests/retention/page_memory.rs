@@ -1,7 +1,7 @@
 //! A page node stays within the smallest memory budget, with more data than that budget.
 
 use futures::future::join_all;
-use test_cluster::{Branch, TestCluster, get_current_time, query_text};
+use test_cluster::{Branch, TestCluster, connect_client, get_current_time, query_text};
 
 use crate::support::*;
 
@@ -101,6 +101,32 @@ async fn page_node_stays_within_its_memory_budget_with_concurrent_history_search
         assert_eq!(history["events"][0]["kind"], "create_table", "{history}");
     }
     check_peak_memory(&cluster, "concurrent searches");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_stays_within_its_memory_budget_with_the_history_of_a_dropped_database() {
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_PAGE_MEMORY_BUDGET", BUDGET_BYTES);
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    client
+        .batch_execute("CREATE DATABASE customers")
+        .await
+        .unwrap();
+    // The head has no catalogs of that database, so each commit's names come from its own position.
+    let sql = "DO $$ BEGIN FOR number IN 1..8000 LOOP
+        EXECUTE format('CREATE TABLE items_%s (id integer PRIMARY KEY, body text)', number);
+        IF number % 25 = 0 THEN COMMIT; END IF;
+        END LOOP; END $$";
+    let session = connect_client(&main.url.replace("/app", "/customers")).await;
+    session.batch_execute(sql).await.unwrap();
+    let sql = "DROP DATABASE customers WITH (FORCE)";
+    client.batch_execute(sql).await.unwrap();
+    let search = ["history", "shop", "--table", "items_7000"];
+    let history = cluster.run_command(&search).await;
+    assert_eq!(history["events"][0]["kind"], "create_table", "{history}");
+    check_peak_memory(&cluster, "the history of a dropped database");
 }
 
 /// Leaves a transaction open whose commit record will have 16 kB of invalidations for each iteration.

@@ -22,8 +22,10 @@ const XMAX_INVALID: u16 = pg_abi::HEAP_XMAX_INVALID as u16;
 const XMAX_IS_MULTIXACT: u16 = pg_abi::HEAP_XMAX_IS_MULTI as u16;
 
 const PAGES_PER_READ: u32 = 1024;
-/// Bounds the memory of one query, because a scan holds a whole catalog.
-const CONCURRENT_SCAN_COUNT_MAX: usize = 16;
+/// Bounds the memory of one query's searches at past positions, which is that of their pages.
+const SEARCHED_PAGES_MAX: u32 = 2 * PAGES_PER_READ;
+/// What a search of a small catalog or of the change index counts for.
+pub(super) const PAGES_PER_SEARCH_MIN: u32 = SEARCHED_PAGES_MAX / 16;
 
 /// Reads pages from any shard of the branch.
 pub trait PageSource: Sync {
@@ -59,6 +61,11 @@ impl<K: Hash + Eq, V> Memo<K, V> {
         Self(Mutex::default())
     }
 
+    fn contains_value(&self, key: &K) -> bool {
+        let cells = self.0.lock().expect("no holder panics");
+        cells.get(key).is_some_and(|cell| cell.initialized())
+    }
+
     async fn get_or_load(&self, key: K, load: impl Future<Output = Result<V>>) -> Result<Arc<V>> {
         let cell = self
             .0
@@ -78,9 +85,11 @@ pub(super) struct HeadCatalogs<'a> {
     pub index: ChangeIndex<'a>,
     pages: &'a dyn PageSource,
     snapshot: Snapshot,
-    /// The block that held a row at a position. The next hint after a lookup's position is right
-    /// unless the row has moved in between, so this spares most scans.
-    block_hints: Mutex<BTreeMap<(CatalogId, RowKey, Lsn), u32>>,
+    /// For a row and a block, the last position at which the block is known to have held it. The
+    /// next hint after a lookup's position is right unless the row has moved in between, so this
+    /// spares most scans.
+    block_hints: Mutex<BTreeMap<(CatalogId, RowKey, u32), Lsn>>,
+    scans: Memo<CatalogId, Rows>,
     relations: Mutex<RelationVersions>,
     pub scan_permits: Semaphore,
 }
@@ -89,7 +98,8 @@ pub(super) struct HeadCatalogs<'a> {
 pub(super) struct Snapshot {
     pub lsn: Lsn,
     databases: Memo<(), Databases>,
-    scans: Memo<CatalogId, Rows>,
+    /// The catalogs of which every row has a hint at or after `lsn`.
+    hinted_catalogs: Memo<CatalogId, ()>,
     blocks: Memo<(CatalogId, u32), Rows>,
     status_pages: Memo<u32, Bytes>,
 }
@@ -99,7 +109,7 @@ impl Snapshot {
         Self {
             lsn,
             databases: Memo::new(),
-            scans: Memo::new(),
+            hinted_catalogs: Memo::new(),
             blocks: Memo::new(),
             status_pages: Memo::new(),
         }
@@ -113,8 +123,9 @@ impl<'a> HeadCatalogs<'a> {
             pages,
             snapshot: Snapshot::new(index.head_lsn),
             block_hints: Mutex::default(),
+            scans: Memo::new(),
             relations: Mutex::default(),
-            scan_permits: Semaphore::new(CONCURRENT_SCAN_COUNT_MAX),
+            scan_permits: Semaphore::new(SEARCHED_PAGES_MAX as usize),
         }
     }
 
@@ -154,33 +165,50 @@ impl<'a> HeadCatalogs<'a> {
         let Some(file) = self.find_file(snapshot, id).await? else {
             return Ok(None);
         };
-        let read_hinted_row = async || {
-            let hint = self.find_hint(id, key, snapshot.lsn);
-            let Some(block) = hint else {
-                return Result::Ok(None);
-            };
-            let load = async { self.read_visible_rows(snapshot, id, file, &[block]).await };
-            let rows = snapshot.blocks.get_or_load((id, block), load).await?;
-            Ok(rows.get(&key).map(|(_, row)| row.clone()))
+        let read_hinted_row = async |hint_count_max| {
+            let blocks = self.list_hints(id, key, snapshot.lsn);
+            for block in blocks.into_iter().take(hint_count_max) {
+                let load = async { self.read_visible_rows(snapshot, id, file, &[block]).await };
+                let rows = snapshot.blocks.get_or_load((id, block), load).await?;
+                if let Some((_, row)) = rows.get(&key) {
+                    return Result::Ok(Some(row.clone()));
+                }
+            }
+            Ok(None)
         };
-        if let Some(row) = read_hinted_row().await? {
+        if let Some(row) = read_hinted_row(1).await? {
             return Ok(Some(row));
         }
-        let _permit = self.scan_permits.acquire().await;
-        // A scan that ended meanwhile may have found the row.
-        if let Some(row) = read_hinted_row().await? {
-            return Ok(Some(row));
+        if !snapshot.hinted_catalogs.contains_value(&id) {
+            let block_count = (self.index.reader.read_block_count(file, snapshot.lsn)).await?;
+            let page_count = block_count.clamp(PAGES_PER_SEARCH_MIN, PAGES_PER_READ);
+            let _permit = self.scan_permits.acquire_many(page_count).await;
+            // A scan that ended meanwhile may have found the row.
+            if let Some(row) = read_hinted_row(1).await? {
+                return Ok(Some(row));
+            }
+            // Each commit has a snapshot, and all may need a scan, so the rows are not kept.
+            let scan = self.scan_file(snapshot, id, (file, block_count), drop);
+            snapshot.hinted_catalogs.get_or_load(id, scan).await?;
         }
-        let rows = self.scan_file(snapshot, id, file).await?;
-        Ok(rows.get(&key).map(|(_, row)| row.clone()))
+        read_hinted_row(usize::MAX).await
     }
 
-    fn find_hint(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Option<u32> {
+    /// Returns the blocks that held the row at or after `lsn`, the likeliest first.
+    fn list_hints(&self, id: CatalogId, key: RowKey, lsn: Lsn) -> Vec<u32> {
         let hints = self.block_hints.lock().expect("no holder panics");
-        hints
-            .range((id, key, lsn)..=(id, key, Lsn::MAX))
-            .next()
-            .map(|(_, block)| *block)
+        let mut later = Vec::from_iter(hints.range((id, key, 0)..=(id, key, u32::MAX)));
+        later.retain(|(_, hint_lsn)| **hint_lsn >= lsn);
+        later.sort_by_key(|(_, hint_lsn)| **hint_lsn);
+        later.into_iter().map(|((.., block), _)| *block).collect()
+    }
+
+    fn add_hints(&self, id: CatalogId, blocks: impl Iterator<Item = (RowKey, u32)>, lsn: Lsn) {
+        let mut hints = self.block_hints.lock().expect("no holder panics");
+        for (key, block) in blocks {
+            let hint_lsn = hints.entry((id, key, block)).or_insert(lsn);
+            *hint_lsn = lsn.max(*hint_lsn);
+        }
     }
 
     /// Notes that `position` held this row of `pg_class` until the commit of `summary`.
@@ -202,11 +230,8 @@ impl<'a> HeadCatalogs<'a> {
         for key in keys.into_iter().filter(|_| !summary.has_other_changes) {
             self.lock_relations().add_row(id.0, key, lsn, row);
         }
-        let hints = keys.map(|key| ((id, key, lsn), position.block_number));
-        self.block_hints
-            .lock()
-            .expect("no holder panics")
-            .extend(hints);
+        let blocks = keys.map(|key| (key, position.block_number));
+        self.add_hints(id, blocks.into_iter(), lsn);
     }
 
     /// Returns the version at each of the summary's positions, committed or not, if it is retained.
@@ -285,45 +310,42 @@ impl<'a> HeadCatalogs<'a> {
     }
 
     async fn scan_head(&self, id: CatalogId) -> Result<Arc<Rows>> {
-        match self.find_file(&self.snapshot, id).await? {
-            Some(file) => self.scan_file(&self.snapshot, id, file).await,
-            None => Ok(Arc::default()),
-        }
+        let (snapshot, lsn) = (&self.snapshot, self.snapshot.lsn);
+        let Some(file) = self.find_file(snapshot, id).await? else {
+            return Ok(Arc::default());
+        };
+        let scan = async {
+            let block_count = self.index.reader.read_block_count(file, lsn).await?;
+            let mut rows = Rows::default();
+            self.scan_file(snapshot, id, (file, block_count), |part| rows.extend(part))
+                .await?;
+            if id.1 == Catalog::Class {
+                let mut relations = self.lock_relations();
+                for (key, (_, row)) in &rows {
+                    relations.add_row(id.0, *key, lsn, row);
+                }
+            }
+            Ok(rows)
+        };
+        self.scans.get_or_load(id, scan).await
     }
 
+    /// Adds a hint for each visible row, and passes the rows to `take_rows` in parts.
     async fn scan_file(
         &self,
         snapshot: &Snapshot,
         id: CatalogId,
-        file: RelationId,
-    ) -> Result<Arc<Rows>> {
-        let scan = async {
-            let mut rows = Rows::default();
-            let block_count = self
-                .index
-                .reader
-                .read_block_count(file, snapshot.lsn)
-                .await?;
-            for first in (0..block_count).step_by(PAGES_PER_READ as usize) {
-                let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
-                rows.extend(self.read_visible_rows(snapshot, id, file, &blocks).await?);
-            }
-            if id.1 == Catalog::Class && snapshot.lsn == self.snapshot.lsn {
-                let mut relations = self.lock_relations();
-                for (key, (_, row)) in &rows {
-                    relations.add_row(id.0, *key, snapshot.lsn, row);
-                }
-            }
-            let hints = rows
-                .iter()
-                .map(|(key, (block, _))| ((id, *key, snapshot.lsn), *block));
-            self.block_hints
-                .lock()
-                .expect("no holder panics")
-                .extend(hints);
-            Ok(rows)
-        };
-        snapshot.scans.get_or_load(id, scan).await
+        (file, block_count): (RelationId, u32),
+        mut take_rows: impl FnMut(Rows),
+    ) -> Result<()> {
+        for first in (0..block_count).step_by(PAGES_PER_READ as usize) {
+            let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
+            let rows = self.read_visible_rows(snapshot, id, file, &blocks).await?;
+            let blocks = rows.iter().map(|(key, (block, _))| (*key, *block));
+            self.add_hints(id, blocks, snapshot.lsn);
+            take_rows(rows);
+        }
+        Ok(())
     }
 
     async fn read_visible_rows(

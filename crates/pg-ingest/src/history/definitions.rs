@@ -1,7 +1,7 @@
 //! Finds the catalog rows of a commit that its summary lacks, through the change index.
 
 use super::catalog_rows::{Catalog, CatalogRow, FIRST_USER_OID};
-use super::catalogs::{HeadCatalogs, Snapshot};
+use super::catalogs::{HeadCatalogs, PAGES_PER_SEARCH_MIN, Snapshot};
 use super::summary::RowPosition;
 use crate::{Error, Result};
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,7 +50,8 @@ impl HeadCatalogs<'_> {
             selection: CommitSelection::Commits(vec![end_lsn]),
             relations: Some(files.iter().map(|(_, file)| *file).collect()),
         };
-        let (index, permit) = (self.index, self.scan_permits.acquire().await);
+        let permit = self.scan_permits.acquire_many(PAGES_PER_SEARCH_MIN).await;
+        let index = self.index;
         let commits = match index
             .reader
             .resolve_changes(&query, index.head_lsn, index.log)
