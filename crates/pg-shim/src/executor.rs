@@ -59,6 +59,7 @@ unsafe extern "C" fn run_executor(
     unsafe {
         crate::extensions::check_relations((*query).plannedstmt);
         crate::unlogged::rewrite_destination((*query).dest);
+        commit::install_row_size_checks();
         prefetch::track_query(query, || {
             commit::deliver_deferred_cancel();
             commit::record_plan(query);

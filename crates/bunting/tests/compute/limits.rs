@@ -148,3 +148,33 @@ async fn compute_past_its_memory_limit_restarts_and_keeps_its_commits() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_row_that_exceeds_a_record_fails_only_its_statement() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    configure_tenant(&cluster, &main, &["--logical-replication", "true"]).await;
+    let (client, other) = (main.connect_client().await, main.connect_client().await);
+    // Row 1 has 260 MiB in two columns. Row 2 has as much, but is stored compressed.
+    let schema =
+        "CREATE TABLE files (id int PRIMARY KEY, first text, second text, compressed text);
+        ALTER TABLE files ALTER first SET STORAGE EXTERNAL, ALTER second SET STORAGE EXTERNAL,
+            REPLICA IDENTITY FULL;
+        INSERT INTO files VALUES (1, repeat('x', 130 << 20), repeat('x', 130 << 20), NULL);
+        INSERT INTO files VALUES (2, NULL, 'short', repeat('x', 260 << 20))";
+    client.batch_execute(schema).await.unwrap();
+    for sql in [
+        "UPDATE files SET id = 3 WHERE id = 1",
+        "INSERT INTO files VALUES (1) ON CONFLICT (id) DO UPDATE SET first = NULL",
+        "DELETE FROM files WHERE id = 1",
+    ] {
+        let error = client.batch_execute(sql).await.unwrap_err();
+        let code = error.code().map(|code| code.code());
+        assert_eq!(code, Some("54000"), "{sql}: {error:?}");
+    }
+    // An index build requires the heap's own `TableAmRoutine`.
+    let sql = "UPDATE files SET id = 4 WHERE id = 2; CREATE INDEX ON files (id);
+        ALTER TABLE files REPLICA IDENTITY DEFAULT; DELETE FROM files WHERE id = 1";
+    client.batch_execute(sql).await.unwrap();
+    assert_eq!(query_i64(&other, "SELECT sum(id) FROM files").await, 4);
+}

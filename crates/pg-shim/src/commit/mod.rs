@@ -5,6 +5,7 @@ mod activity;
 mod cancellation;
 mod drain;
 mod early_release;
+mod old_row_size;
 mod output;
 mod pacing;
 mod record_size;
@@ -22,6 +23,7 @@ pub use drain::end_session_if_draining;
 pub use early_release::{
     find_unique_scan, record_function_call, record_plan, record_utility_command,
 };
+pub use old_row_size::install_row_size_checks;
 pub use output::{
     InputOrigin, SessionEnd, deliver_deferred_cancel, hold_input, hold_output, wait_while_connected,
 };

@@ -5,8 +5,8 @@ use crate::report::{Level, Report};
 use std::{ffi::c_void, ptr::null_mut};
 use types::FRAME_PAYLOAD_BYTES_MAX;
 
-/// Leaves room for WAL page headers and the lists of dropped objects.
-const LIST_BYTES_MAX: usize = FRAME_PAYLOAD_BYTES_MAX - (8 << 20);
+/// Leaves room for WAL page headers, and for the lists of dropped objects or a row's other parts.
+pub(super) const VARIABLE_BYTES_MAX: usize = FRAME_PAYLOAD_BYTES_MAX - (8 << 20);
 
 const OVERSIZED_RECORD: Report = Report {
     level: Level::Error,
@@ -34,7 +34,7 @@ extern "C" fn check_record_size(event: abi::XactEvent, _argument: *mut c_void) {
         let child_count = abi::xactGetCommittedChildren(&mut null_mut());
         let list_bytes = message_count as usize * size_of::<abi::SharedInvalidationMessage>()
             + child_count as usize * size_of::<abi::TransactionId>();
-        if list_bytes > LIST_BYTES_MAX {
+        if list_bytes > VARIABLE_BYTES_MAX {
             OVERSIZED_RECORD.raise_error();
         }
     }
