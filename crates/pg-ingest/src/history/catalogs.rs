@@ -162,6 +162,16 @@ impl<'a> HeadCatalogs<'a> {
         {
             return Ok(Some(row));
         }
+        // Boxed, because each commit in flight has room for several lookups.
+        Box::pin(self.read_past_row(snapshot, id, key)).await
+    }
+
+    async fn read_past_row(
+        &self,
+        snapshot: &Snapshot,
+        id: CatalogId,
+        key: RowKey,
+    ) -> Result<Option<Arc<CatalogRow>>> {
         let Some(file) = self.find_file(snapshot, id).await? else {
             return Ok(None);
         };
@@ -310,24 +320,25 @@ impl<'a> HeadCatalogs<'a> {
     }
 
     async fn scan_head(&self, id: CatalogId) -> Result<Arc<Rows>> {
-        let (snapshot, lsn) = (&self.snapshot, self.snapshot.lsn);
+        let load = async { Box::pin(self.read_head_rows(id)).await };
+        self.scans.get_or_load(id, load).await
+    }
+
+    async fn read_head_rows(&self, id: CatalogId) -> Result<Rows> {
+        let (snapshot, lsn, mut rows) = (&self.snapshot, self.snapshot.lsn, Rows::default());
         let Some(file) = self.find_file(snapshot, id).await? else {
-            return Ok(Arc::default());
+            return Ok(rows);
         };
-        let scan = async {
-            let block_count = self.index.reader.read_block_count(file, lsn).await?;
-            let mut rows = Rows::default();
-            self.scan_file(snapshot, id, (file, block_count), |part| rows.extend(part))
-                .await?;
-            if id.1 == Catalog::Class {
-                let mut relations = self.lock_relations();
-                for (key, (_, row)) in &rows {
-                    relations.add_row(id.0, *key, lsn, row);
-                }
+        let block_count = self.index.reader.read_block_count(file, lsn).await?;
+        self.scan_file(snapshot, id, (file, block_count), |part| rows.extend(part))
+            .await?;
+        if id.1 == Catalog::Class {
+            let mut relations = self.lock_relations();
+            for (key, (_, row)) in &rows {
+                relations.add_row(id.0, *key, lsn, row);
             }
-            Ok(rows)
-        };
-        self.scans.get_or_load(id, scan).await
+        }
+        Ok(rows)
     }
 
     /// Adds a hint for each visible row, and passes the rows to `take_rows` in parts.
