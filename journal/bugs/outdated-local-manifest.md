@@ -1,15 +1,15 @@
-# A page node reopened an outdated local manifest for as long as the store was slow
+# An outdated local manifest fenced its own page node again and again
 
-**Found by** an independent model that tested the core.
+**Found by** an independent model that injected disk faults.
 
-**Symptom.** After a kill with a manifest write in flight, and with a store latency of 1.2 s, the node was fenced
-every 5 s and published no flush. Updates took up to 55 s, and a restore failed.
+**Symptom.** A page node's disk became read-only, and later the object store took 1.2 s for a manifest. No connection to a suspended branch succeeded until the store was fast again.
 
-**Cause.** After 1 s the node opens its local copy of the manifest. The fence that showed the copy to be outdated
-did not replace it.
+**Cause.** A handle starts from the local copy after 1 s. A fenced handle replaces that copy so that the next does better, but a failed write was ignored.
 
-**Fix.** Every manifest that a write reads back is saved locally, also if it fences the handle.
+**Fix.** The store remembers which copies it could not replace, and a handle then waits for the object store. After a restart, one handle is fenced before that is known again.
 
-**Cost.** One local write per fence.
+**Rejected.** Keeping the newer manifests in memory, which has no bound.
 
-**Test.** `fence_replaces_an_outdated_local_manifest`.
+**Cost.** Such a branch does not open on that node during an outage of the object store.
+
+**Test.** `local_manifest_that_was_not_replaced_is_not_used_with_a_slow_store`, which fails on the earlier code.
