@@ -45,3 +45,22 @@ Passwords are now checked in the host's process, by 90 lines of SCRAM. PgBouncer
 - The differential test first used psycopg's own pipeline, and failed now and then on `pg_prepared_statements`. The driver evicts statements when replies arrive:
   300 runs of one pipeline on a direct URL had 10 different results. The test now sends the pipeline through libpq.
 - The PDO runner waited 120 s for a backend. PHP's exception kept a failed statement alive, whose `DEALLOCATE` then waited for the runner's other session.
+
+## Figures
+
+`pgbench -j 4 -T 3` at scale 10 on PostgreSQL 15, with a pool of 25, in three alternating runs. All nodes shared 4 cores of a 32-core virtual machine
+whose load average was 180 to 200. PgBouncer's side was a release build, and this side a development build (`opt-level = 1`), so only large differences count.
+
+| Transactions a second | With PgBouncer | In the host |
+|---|---|---|
+| `-S -M prepared -c 1` | 2,098; 2,649; 1,885 | 2,340; 2,362; 2,343 |
+| `-S -M prepared -c 16` | 4,957; 7,183; 4,169 | 5,410; 4,722; 5,442 |
+| `-S -M prepared -c 200` | 6,818; 7,606; 5,343 | 4,611; 4,728; 4,119 |
+| `-S -M simple -c 200` | 8,019; 8,424; 6,038 | 7,613; 5,811; 5,784 |
+| `-N -M extended -c 200` | 1,141; 1,009; 1,070 | 1,094; 973; 1,124 |
+| `-S -C -c 8` | 155; 145; 184 | 150; 153; 143 |
+
+Prepared reads of more clients than backends are 23 to 38% slower. Nearly each of those transactions moves its session and plans again, which is the likely cause; it was not profiled.
+`-N -M prepared -c 200` stalls with either pool, probably because pgbench prepares synchronously while its thread's other clients hold every backend.
+
+3,000 asyncpg clients, each with its own `SET`, connected in 8.5 s, and all 9,000 inserts saw their own setting beside a `compute restart`.
