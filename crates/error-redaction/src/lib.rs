@@ -13,6 +13,11 @@ const VALUE_FORMATS: [&str; 3] = [
     "COPY from stdin failed: %s",
     "access to library \"%s\" is not allowed",
 ];
+/// In lower case. What follows one of these can be a secret.
+pub const SECRET_MARKERS: [&str; 4] =
+    ["password", "scram-sha-256$", "postgres://", "postgresql://"];
+/// The objects whose commands take a password, which can follow a misspelled or an omitted keyword.
+const CREDENTIAL_OBJECTS: [&str; 5] = ["role", "user", "group", "subscription", "server"];
 const PLACEHOLDER: &str = "?";
 /// Its first argument is the parser's constant text, and its second a token.
 const SYNTAX_ERROR_FORMAT: &str = "%s at or near \"%s\"";
@@ -35,9 +40,15 @@ pub fn redact_message(message: &ErrorMessage) -> Option<String> {
         "" => "%s",
         format => format,
     };
+    // A password that is quoted wrongly is a name or any other token.
+    let statement = if may_hold_secret(message) {
+        ""
+    } else {
+        message.statement
+    };
     let text_at_position = message.position.map_or("", |index| {
-        let offset = message.statement.char_indices().nth(index);
-        cut_at_literal(offset.map_or("", |(offset, _)| &message.statement[offset..]))
+        let offset = statement.char_indices().nth(index);
+        cut_at_literal(offset.map_or("", |(offset, _)| &statement[offset..]))
     });
     // The analysis of a statement reports names and types, except where it converts a literal.
     let is_name_error = sqlstate.starts_with("42")
@@ -53,7 +64,7 @@ pub fn redact_message(message: &ErrorMessage) -> Option<String> {
     }
     let constants = split_format(format);
     let arguments = find_arguments(&constants, message.text).unwrap_or_default();
-    let known_texts = [cut_at_literal(message.statement), text_at_position].map(str::to_lowercase);
+    let known_texts = [cut_at_literal(statement), text_at_position].map(str::to_lowercase);
     let mut output = constants[0].clone();
     for (index, constant) in constants[1..].iter().enumerate() {
         let is_name = |argument: &&str| {
@@ -71,6 +82,18 @@ pub fn redact_message(message: &ErrorMessage) -> Option<String> {
         output += constant;
     }
     (output != message.text).then_some(output)
+}
+
+fn may_hold_secret(message: &ErrorMessage) -> bool {
+    let statement = message.statement.to_ascii_lowercase();
+    let words = statement.split(|it: char| !it.is_alphanumeric() && it != '_');
+    let words = words.filter(|word| !word.is_empty());
+    let mut pairs = words.clone().zip(words.skip(1));
+    let is_credential_command = |(verb, object): (&str, &str)| {
+        matches!(verb, "create" | "alter") && CREDENTIAL_OBJECTS.contains(&object)
+    };
+    SECRET_MARKERS.iter().any(|it| statement.contains(it))
+        || (message.sqlstate == "42601" && pairs.any(is_credential_command))
 }
 
 /// Returns the start of `sql`, up to where a string literal or a parameter may begin.
@@ -161,6 +184,22 @@ mod tests {
             get_logged_text("22003", "%.*s > 9%%", "10 > 9%", ""),
             "? > 9%"
         );
+    }
+
+    #[test]
+    fn keeps_no_token_of_a_statement_that_can_hold_a_password() {
+        for (sqlstate, format, statement) in [
+            ("42601", "at \"%s\"", "CREATE ROLE a PASSWORD ^KEY"),
+            ("42601", "at \"%s\"", "create role a Password ^\"KEY\""),
+            ("42601", "at \"%s\"", "ALTER ROLE a PASSWORD 'it'^KEY'"),
+            ("42601", "at \"%s\"", "DO $$ALTER ROLE a PASSWORD ^KEY$$"),
+            ("42601", "option \"%s\"", "ALTER\nUSER a WITH ^KEY"),
+            ("42703", "column \"%s\"", "UPDATE t SET password = ^\"KEY\""),
+            ("42703", "column \"%s\"", "SELECT ^KEY = t.password FROM t"),
+        ] {
+            let logged = get_logged_text(sqlstate, format, &format.replace("%s", "KEY"), statement);
+            assert_eq!(logged, format.replace("%s", "?"), "{statement}");
+        }
     }
 
     #[test]

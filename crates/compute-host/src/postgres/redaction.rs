@@ -2,9 +2,7 @@
 //! The shim has already removed the values from errors and warnings.
 
 use super::sql_literals::LiteralRemover;
-
-/// In lower case. The rest of a message is omitted after any of these.
-const SECRET_MARKERS: [&str; 4] = ["password", "scram-sha-256$", "postgres://", "postgresql://"];
+use error_redaction::SECRET_MARKERS;
 
 #[derive(Default)]
 enum Content {
@@ -98,9 +96,8 @@ fn remove_quoted_literals(mut line: &str) -> Result<String, String> {
     Ok(output + line)
 }
 
-/// Whether `rest`, which follows the word "password" in SQL without literals, shows that the word names a column.
+/// Whether `rest`, which follows a word with "password" in SQL without literals, shows that the word names a column.
 fn follows_column_name(rest: &str) -> bool {
-    let rest = rest.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || it == '_');
     let rest = rest.strip_prefix(['"', '\\']).unwrap_or(rest);
     let rest = rest.strip_prefix('"').unwrap_or(rest).trim_start();
     let value = rest.trim_start_matches(['=', ' ']);
@@ -119,15 +116,20 @@ fn find_secret(line: &str, is_sql: bool) -> Option<usize> {
         return None;
     }
     let line = line.to_ascii_lowercase();
-    SECRET_MARKERS
-        .iter()
-        .flat_map(|marker| line.match_indices(marker))
-        .map(|(offset, marker)| (offset + marker.len(), marker))
-        .filter(|&(end, marker)| {
-            !(is_sql && marker == "password" && follows_column_name(&line[end..]))
-        })
-        .map(|(end, _)| end)
-        .min()
+    let find_marker_end = |marker: &&str| {
+        let mut end = 0;
+        loop {
+            end += line[end..].find(marker)? + marker.len();
+            // Each word is scanned once, however often it holds the marker.
+            let rest =
+                line[end..].trim_start_matches(|it: char| it.is_ascii_alphanumeric() || it == '_');
+            if !(is_sql && *marker == "password" && follows_column_name(rest)) {
+                return Some(end);
+            }
+            end = line.len() - rest.len();
+        }
+    };
+    SECRET_MARKERS.iter().filter_map(find_marker_end).min()
 }
 
 #[cfg(test)]
@@ -168,6 +170,14 @@ mod tests {
         ] {
             assert_redaction("00000 [1] LOG:  statement: ", sql, expected);
         }
+    }
+
+    /// A scan that is quadratic in the length of this line does not end within the test's timeout.
+    #[test]
+    fn scans_a_word_that_repeats_a_marker_once() {
+        let word = "password".repeat(500_000);
+        assert_eq!(find_secret(&word, true), Some("password".len()));
+        assert_eq!(find_secret(&(word + ","), true), None);
     }
 
     #[test]
