@@ -18,6 +18,9 @@ const WRITE: Report = Report {
     hint: c"Work on a copy, or run `bunting branch unprotect`.",
 };
 
+/// `pg_notify`. A notification takes its transaction ID after the last callback that can abort.
+const NOTIFY_FUNCTION_OID: Oid = 3036;
+
 thread_local! {
     static NEXT_LOGIN_HOOK: Cell<ClientAuthentication_hook_type> = const { Cell::new(None) };
     static NEXT_START_HOOK: Cell<ExecutorStart_hook_type> = const { Cell::new(None) };
@@ -83,6 +86,9 @@ unsafe extern "C" fn process_utility(
     force_read_only_mode();
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
+        if (*(*statement).utilityStmt).type_ == T_NotifyStmt {
+            WRITE.raise_error();
+        }
         NEXT_UTILITY_HOOK.get().unwrap_or(standard_ProcessUtility)(
             statement,
             text,
@@ -105,9 +111,14 @@ unsafe extern "C" fn check_object_access(
     argument: *mut c_void,
 ) {
     force_read_only_mode();
-    if let Some(hook) = NEXT_ACCESS_HOOK.get() {
-        // SAFETY: the arguments are PostgreSQL's.
-        unsafe { hook(access, catalog, object, column, argument) }
+    // SAFETY: the arguments are PostgreSQL's, and this hook may raise an error.
+    unsafe {
+        if access == OAT_FUNCTION_EXECUTE && object == NOTIFY_FUNCTION_OID {
+            WRITE.raise_error();
+        }
+        if let Some(hook) = NEXT_ACCESS_HOOK.get() {
+            hook(access, catalog, object, column, argument);
+        }
     }
 }
 

@@ -70,6 +70,8 @@ async fn protected_branch_stays_and_a_read_only_one_refuses_every_write() {
             "SELECT nextval('users_id_seq')",
             "DO $$ BEGIN COMMIT; TRUNCATE users; END $$",
             "SELECT lo_create(0)",
+            "NOTIFY jobs",
+            "SELECT pg_notify('jobs', '')",
             "CREATE DATABASE other",
         ] {
             query_rows(&client, prefix).await;
