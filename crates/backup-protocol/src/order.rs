@@ -43,7 +43,7 @@ pub fn iter_required_positions(tenant: &TenantRecord) -> impl Iterator<Item = (B
 pub fn iter_relied_positions(tenant: &TenantRecord) -> impl Iterator<Item = (BranchId, Lsn)> {
     let promotions = iter_needed_branches(tenant).filter_map(|it| Some((it.id, it.promotion_lsn?)));
     promotions.chain(tenant.tokens.values().filter_map(|scope| match scope {
-        TokenScope::CopiesOf { source, start } => Some((*source, start.lsn)),
+        TokenScope::CopiesOf { source, start, .. } => Some((*source, start.lsn)),
         _ => None,
     }))
 }

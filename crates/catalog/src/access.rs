@@ -22,6 +22,9 @@ pub enum TokenScope {
     CopiesOf {
         source: BranchId,
         start: crate::HistoryStart,
+        /// The state at `start` has passed the check for former values. Set from format version 4 on.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_checked: bool,
     },
 }
 

@@ -1,8 +1,8 @@
 //! The index of the tenants that have an active log: empty objects named by tenant and version.
 //!
 //! The write that gives a tenant its first active log has an entry with the version of that write.
-//! An entry is removed only by a caller that has read that version or a later one, so no removal
-//! needs a clock or a lock. An entry proves nothing about the record.
+//! An entry is removed only by a caller that has read that version or a later one, or one that cannot lead
+//! to it, so no removal needs a clock or a lock. An entry proves nothing about the record.
 
 use crate::{Catalog, Error, store::Snapshot, stored::Entry};
 use std::collections::BTreeMap;
@@ -24,9 +24,13 @@ fn format_key(tenant_name: &str, version: u64) -> String {
 fn list_obsolete_versions(versions: &[u64], record_version: u64, is_active: bool) -> Vec<u64> {
     let mut settled = Vec::from_iter(versions.iter().copied().filter(|it| *it <= record_version));
     settled.sort_unstable();
-    if is_active {
-        settled.pop();
+    if is_active && settled.pop().is_none() {
+        return settled;
     }
+    // A creation that expected an absent key announced the first version of another series, which no write
+    // of this key reaches.
+    let is_unreachable = |version: &&u64| **version >> u32::BITS > record_version >> u32::BITS;
+    settled.extend(versions.iter().filter(is_unreachable));
     settled
 }
 
@@ -97,6 +101,15 @@ mod tests {
     #[test]
     fn an_active_tenant_keeps_its_latest_entry() {
         assert_eq!(list_obsolete_versions(&[10, 2, 7], 12, true), [2, 7]);
+    }
+
+    #[test]
+    fn the_entry_of_a_creation_that_found_the_key_used_is_removed() {
+        let [stored, failed] = [5, 6].map(|seconds| (seconds << 32) + 1);
+        let versions = [stored, failed];
+        assert_eq!(list_obsolete_versions(&versions, stored, true), [failed]);
+        assert_eq!(list_obsolete_versions(&versions, stored, false), versions);
+        assert!(list_obsolete_versions(&[failed], stored, true).is_empty());
     }
 
     /// The write of version 13 may be in flight.

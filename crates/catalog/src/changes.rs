@@ -383,19 +383,12 @@ impl TenantRecord {
         }
     }
 
-    /// Removes a purging branch whose objects are gone, which releases its pin.
+    /// Removes a purging branch whose objects are gone, which releases its pin. It stays the `source` of its copies.
     pub fn finish_purge(&mut self, id: BranchId) {
-        let Some(purged) = self.branches.get(&id).cloned() else {
-            return;
-        };
-        if !matches!(purged.state, BranchState::Purging { .. }) {
-            return;
-        }
-        self.branches.remove(&id);
-        for branch in self.branches.values_mut() {
-            if branch.source == Some(id) {
-                Arc::make_mut(branch).source = purged.source;
-            }
+        let is_purging =
+            |branch: &BranchRecord| matches!(branch.state, BranchState::Purging { .. });
+        if self.get_branch(id).is_ok_and(is_purging) {
+            self.branches.remove(&id);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What guards a branch against changes, and its source's past against the branch's users. No I/O.
 
-use crate::{Authority, BranchRecord, BranchState, Refusal, TenantRecord, TokenScope};
+use crate::{Authority, BranchRecord, Refusal, TenantRecord, TokenHash, TokenScope};
 use serde::{Deserialize, Serialize};
 use types::{BranchId, Lsn, Timestamp};
 
@@ -100,14 +100,25 @@ impl TenantRecord {
             _ => None,
         };
         match scope {
-            Some(TokenScope::CopiesOf { source: id, start }) if *id == source.id => {
-                Ok(source.history_start.max(*start))
-            }
+            Some(TokenScope::CopiesOf {
+                source: id, start, ..
+            }) if *id == source.id => Ok(source.history_start.max(*start)),
             Some(TokenScope::CopiesOf { .. }) => Err(Refusal::ForbiddenSource {
                 branch: source.name.clone(),
             }),
             _ => Ok(source.history_start),
         }
+    }
+
+    /// If token `hash` is tied to the live branch `name`, returns its ID and the earliest position that a copy can read.
+    pub fn find_tied_start(&self, hash: TokenHash, name: &str) -> Option<(BranchId, Lsn)> {
+        let branch = self.find_live_branch(name).ok()?;
+        let TokenScope::CopiesOf { source, start, .. } = self.tokens.get(&hash)? else {
+            return None;
+        };
+        let upgrade_end = branch.upgrade.map(|it| it.end_lsn).unwrap_or_default();
+        let lsn = start.lsn.max(branch.horizon.cut.lsn).max(upgrade_end);
+        (*source == branch.id).then_some((branch.id, lsn))
     }
 
     /// Refuses to reset `branch` to a `time` of `source` that is hidden from its users, or from the tokens of `source`.
@@ -118,7 +129,9 @@ impl TenantRecord {
         time: Timestamp,
     ) -> Result<(), Refusal> {
         let token_starts = self.tokens.values().filter_map(|scope| match scope {
-            TokenScope::CopiesOf { source: id, start } if *id == source => Some(start.time),
+            TokenScope::CopiesOf {
+                source: id, start, ..
+            } if *id == source => Some(start.time),
             _ => None,
         });
         let start = (token_starts.min().unwrap_or_default()).max(branch.history_start.time);
@@ -135,16 +148,13 @@ impl TenantRecord {
             reason: reason.to_owned(),
         };
         let id = branch.source.ok_or_else(|| refuse_reset("has no parent"))?;
-        let source = self.get_branch(id)?;
         let has_replaced_source =
             |other: &BranchRecord| other.promotion.is_some_and(|(_, replaced)| replaced == id);
-        if self.iter_branches().any(has_replaced_source) {
+        let is_replaced = self.find_replacement_since(id, branch.creation);
+        if is_replaced.unwrap_or_else(|| self.iter_branches().any(has_replaced_source)) {
             return Err(refuse_reset("has a parent that was replaced"));
         }
-        if source.state != BranchState::Live {
-            return Err(refuse_reset("has a parent that was deleted"));
-        }
-        Ok(source)
+        (self.get_live_branch(id)).map_err(|_| refuse_reset("has a parent that was deleted"))
     }
 
     /// Follows the promotion of `copy` over a branch that was `previous` before it, and deletes that branch.

@@ -78,7 +78,7 @@ pub struct BranchRecord {
     pub promotion_lsn: Option<Lsn>,
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
-    /// The branch that the user branched from, which the API reports as the parent.
+    /// The branch that the user branched from, which the API reports as the parent. It may have been purged.
     pub source: Option<BranchId>,
     /// The branch whose own log contains `start`; `None` if `start` is the template's end.
     pub parent: Option<BranchId>,

@@ -7,8 +7,10 @@ use crate::{Authority, BranchRecord, OperationId, Refusal, TenantRecord, TokenHa
 use types::{BranchId, TenantId};
 
 const REMEMBERED_REQUEST_COUNT: usize = 1000;
-/// A promotion takes two entries.
-const RECENT_OPERATION_COUNT_MAX: usize = 2 * REMEMBERED_REQUEST_COUNT;
+/// A reset takes the most entries: one for its copy, and the two of a promotion.
+const RECENT_OPERATION_COUNT_MAX: usize = 3 * REMEMBERED_REQUEST_COUNT;
+/// Releases up to 0.2.0 forget an entry from this count on.
+const COMPLETE_OPERATION_COUNT_LIMIT: usize = 2 * REMEMBERED_REQUEST_COUNT;
 /// In `recent_operations`, marks a request that changed an earlier tenant of the same name.
 const EARLIER_TENANT_MARK: Option<BranchId> = Some(BranchId(0));
 
@@ -98,7 +100,7 @@ impl TenantRecord {
     }
 
     pub fn may_have_forgotten_operations(&self) -> bool {
-        self.recent_operations.len() >= RECENT_OPERATION_COUNT_MAX
+        self.recent_operations.len() >= COMPLETE_OPERATION_COUNT_LIMIT
     }
 
     /// Refuses if the tenant has a branch other than `expected`, even a deleted one.
@@ -165,6 +167,26 @@ impl TenantRecord {
     pub fn find_recent_promotion(&self, operation: OperationId) -> Option<(BranchId, BranchId)> {
         let replaced = self.find_operation(operation.derive_replacement_key())?;
         self.find_operation(operation)?.zip(replaced)
+    }
+
+    /// Returns whether branch `id` was replaced in its last promotion after `operation`, or `None` if
+    /// the record remembers neither such a promotion nor `operation`.
+    pub(crate) fn find_replacement_since(
+        &self,
+        id: BranchId,
+        operation: OperationId,
+    ) -> Option<bool> {
+        self.recent_operations
+            .array_windows()
+            .rev()
+            .find_map(|[previous, entry]| {
+                let is_promotion = previous.0 == entry.0.derive_replacement_key();
+                if is_promotion && [previous.1, entry.1].contains(&Some(id)) {
+                    return Some(previous.1 == Some(id));
+                }
+                // The creation of an upgraded branch is a promotion, and keeps an earlier parent.
+                (!is_promotion && entry.0 == operation).then_some(false)
+            })
     }
 
     /// Returns the branch that `operation` named, if `operation` is remembered.

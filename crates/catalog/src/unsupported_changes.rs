@@ -87,7 +87,7 @@ impl TenantRecord {
         }
         let token_count = self.tokens.len();
         self.tokens.retain(|_, scope| {
-            let TokenScope::CopiesOf { source, start } = *scope else {
+            let TokenScope::CopiesOf { source, start, .. } = *scope else {
                 return true;
             };
             let is_lost = lost_ids.contains(&source)

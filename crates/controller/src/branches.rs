@@ -199,6 +199,9 @@ pub async fn create_copy(
     {
         controller.wait_for_host_clocks(time).await;
     }
+    let source_check =
+        crate::tokens::check_tied_source(controller, name, &request.source, request.authority);
+    Box::pin(source_check).await?;
     let placement = crate::late_placement::Placement::start(controller);
     let fork = fork::fork_branch(controller.as_ref(), name, request);
     let tenant = maintenance::change_expiry(controller, name, request.expires_at, fork).await?;

@@ -1,9 +1,9 @@
 //! The API tokens that reach one tenant.
 
-use crate::{Controller, changes::QUERY_TIMEOUT, format_version::require_format, stale_statistics};
+use crate::{Controller, changes::QUERY_TIMEOUT, format_version::require_format, former_values};
 use catalog::{
-    BranchRecord, ClientRequest, HistoryStart, Protection, Refusal, TenantRecord, TokenHash,
-    TokenScope,
+    Authority, BranchRecord, ClientRequest, HistoryStart, Protection, Refusal, TenantRecord,
+    TokenHash, TokenScope,
 };
 use control_protocol::{
     Storage,
@@ -26,36 +26,83 @@ pub fn format_token_id(hash: TokenHash) -> String {
     blake3::Hash::from(hash).to_hex()[..16].to_owned()
 }
 
-/// Returns the scope of a token that copies only `source_name`, as of the time `after` or later.
-/// Without that time, a copy has every commit that was acknowledged before this call.
-pub async fn find_restricted_scope(
+/// The scope of a new token.
+pub enum RequestedScope<'a> {
+    Tenant,
+    Branches,
+    /// The token copies only `source_name`, as of the time `after` or later. Without that time, a copy
+    /// has every commit that was acknowledged before the request.
+    CopiesOf {
+        source_name: &'a str,
+        after: Option<&'a str>,
+    },
+}
+
+async fn find_restricted_scope(
     controller: &Controller,
-    name: &str,
+    tenant: &Arc<TenantRecord>,
     source_name: &str,
     after: Option<&str>,
 ) -> Result<TokenScope> {
     require_format(controller, FormatVersion::V3, "a token with --from")?;
-    let mut may_delete_statistics = after.is_none();
-    loop {
-        let clock = controller.start_clock_for(after.as_slice()).await?;
-        let tenant = controller.get_current_tenant(name).await?;
-        let source = tenant.find_live_branch(source_name)?;
-        let start = find_history_start(controller, &tenant, source, after, clock).await?;
-        let (id, is_writable) = (source.id, source.protection != Protection::ReadOnly);
-        let tables = stale_statistics::find_tables(controller, &tenant, id, start.lsn).await?;
-        let Some(table) = tables.first() else {
-            return Ok(TokenScope::CopiesOf { source: id, start });
-        };
-        if !std::mem::take(&mut may_delete_statistics) || !is_writable {
-            return Err(Error::new_invalid_value(format!(
-                "the statistics of the empty table {} in database {:?} hold its former values; to delete them, repeat the command without --after, while {source_name:?} is not read-only",
-                table.name, table.database
-            )));
-        }
-        for table in tables {
-            stale_statistics::delete_statistics(controller, &tenant, id, table.database).await?;
-        }
+    let source = tenant.find_live_branch(source_name)?;
+    let id = source.id;
+    if after.is_none() && source.protection != Protection::ReadOnly {
+        former_values::remove_former_values(controller, tenant, id).await?;
     }
+    let clock = controller.start_clock_for(after.as_slice()).await?;
+    let tenant = controller.get_current_tenant(&tenant.name).await?;
+    let source = tenant.find_expected_branch(source_name, Some(id), Authority::Tenant)?;
+    let start = find_history_start(controller, &tenant, source, after, clock).await?;
+    match former_values::find_former_value(controller, &tenant, id, start.lsn).await? {
+        Some(description) => Err(Error::new_invalid_value(description)),
+        None => Ok(TokenScope::CopiesOf {
+            source: id,
+            start,
+            is_checked: controller.node.format.supports(FormatVersion::V4),
+        }),
+    }
+}
+
+/// Refuses a copy of `source_name` by a token that is tied to it and has not been checked for former values,
+/// if the earliest state that the copy could read has one.
+pub async fn check_tied_source(
+    controller: &Controller,
+    name: &str,
+    source_name: &str,
+    authority: Authority,
+) -> Result<()> {
+    let Authority::Token(hash) = authority else {
+        return Ok(());
+    };
+    // The request's authentication has cached a record with its token.
+    let tenant = controller.catalog.get_tenant(name, Duration::MAX).await?;
+    let Some(&TokenScope::CopiesOf {
+        is_checked: false, ..
+    }) = tenant.tokens.get(&hash)
+    else {
+        return Ok(());
+    };
+    let tenant = controller.get_current_tenant(name).await?;
+    let Some((id, lsn)) = tenant.find_tied_start(hash, source_name) else {
+        return Ok(());
+    };
+    if let Some(description) =
+        former_values::find_former_value(controller, &tenant, id, lsn).await?
+    {
+        let message = format!("this API token must be replaced, because {description}");
+        return Err(Error::new(api::ErrorCode::Forbidden, message));
+    }
+    if controller.node.format.supports(FormatVersion::V4) {
+        let update = controller.update_tenant(&tenant, move |record| {
+            if let Some(TokenScope::CopiesOf { is_checked, .. }) = record.tokens.get_mut(&hash) {
+                *is_checked = true;
+            }
+            Ok(())
+        });
+        update.await?;
+    }
+    Ok(())
 }
 
 async fn find_history_start(
@@ -89,7 +136,7 @@ async fn find_history_start(
 pub async fn create_token(
     controller: &Controller,
     name: &str,
-    scope: TokenScope,
+    scope: RequestedScope<'_>,
     request: ClientRequest,
 ) -> Result<String> {
     let tenant = controller.read_expected_tenant(name, &request).await?;
@@ -97,8 +144,8 @@ pub async fn create_token(
         let key = blake3::derive_key("bunting tenant token", secret.as_bytes());
         // The start of a repeated request can differ.
         let kind = match scope {
-            TokenScope::CopiesOf { .. } => TokenScope::Branches,
-            scope => scope,
+            RequestedScope::Tenant => TokenScope::Tenant,
+            _ => TokenScope::Branches,
         };
         let input = format!(
             "{:?}",
@@ -117,10 +164,21 @@ pub async fn create_token(
             .map(derive_token),
     );
     let (hash, generation) = (*hash_token(&tokens[0]).as_bytes(), tenant.token_generation);
-    let update = controller.update_once(&tenant, request, None, move |record| {
-        record.add_token(hash, scope, generation)
-    });
-    let record = update.await?;
+    let record = if tenant.is_applied(request.operation) {
+        tenant
+    } else {
+        let scope = match scope {
+            RequestedScope::Tenant => TokenScope::Tenant,
+            RequestedScope::Branches => TokenScope::Branches,
+            RequestedScope::CopiesOf { source_name, after } => {
+                find_restricted_scope(controller, &tenant, source_name, after).await?
+            }
+        };
+        let update = controller.update_once(&tenant, request, None, move |record| {
+            record.add_token(hash, scope, generation)
+        });
+        update.await?
+    };
     let is_stored = |token: &String| record.tokens.contains_key(hash_token(token).as_bytes());
     let token = tokens.into_iter().find(is_stored);
     Ok(token.ok_or(Refusal::RemovedResult { subject: "token" })?)
@@ -150,13 +208,14 @@ pub async fn revoke_tokens(
     })
 }
 
-/// Returns a record that has every successful revocation of tenant `name`. While the catalog does not
-/// answer, that is the cached one, if a log quorum confirms it.
+/// Returns a record that has every successful revocation of tenant `name`, if `age_max` is at most
+/// `RECORD_AGE_MAX`. While the catalog does not answer, that is the cached one, if a log quorum confirms it.
 pub async fn read_token_record(
     controller: &Controller,
     name: &str,
+    age_max: Duration,
 ) -> std::result::Result<Arc<TenantRecord>, catalog::Error> {
-    let mut read = pin!(controller.catalog.get_tenant(name, RECORD_AGE_MAX));
+    let mut read = pin!(controller.catalog.get_tenant(name, age_max));
     let mut confirmation = pin!(async {
         tokio::time::sleep(READ_TIMEOUT).await;
         let cached = controller.catalog.get_cached_tenant(name, Duration::MAX)?;

@@ -1,5 +1,6 @@
 //! Keeps password verifiers from the members of `pg_read_all_data`. A copy has the roles of its
 //! source, so a password that is guessed from a verifier would open the source.
+//! TOAST relations are hidden too, because they keep the values of a column that a masking has dropped.
 
 use crate::abi::{self, Oid};
 use crate::report::{Level, Report};
@@ -9,12 +10,10 @@ use std::{
 };
 
 /// Catalogs and their columns. A value of `pg_statistic` can be a verifier.
-const HIDDEN_COLUMNS: [(&CStr, &[&CStr]); 5] = [
+const HIDDEN_COLUMNS: [(&CStr, &[&CStr]); 3] = [
     (c"pg_authid", &[c"rolpassword"]),
     (c"pg_shadow", &[c"passwd"]),
     (c"pg_statistic", &[c"stavalues1", c"stavalues2"]),
-    (c"pg_toast_1260", &[c"chunk_data"]),
-    (c"pg_toast_2619", &[c"chunk_data"]),
 ];
 
 const VERIFIER_READ: Report = Report {
@@ -23,6 +22,13 @@ const VERIFIER_READ: Report = Report {
     message:
         c"permission denied: a tenant role cannot read a column that can hold password verifiers",
     hint: c"Use pg_roles or pg_stats, and pg_dumpall --no-role-passwords.",
+};
+
+const TOAST_READ: Report = Report {
+    level: Level::Error,
+    sqlstate: *b"42501",
+    message: c"permission denied: a tenant role cannot read chunk_data, which can hold password verifiers and the values of dropped columns",
+    hint: c"Read the table to which this TOAST relation belongs.",
 };
 
 /// The shim is the first preloaded library, so there is no earlier hook to call.
@@ -46,11 +52,15 @@ unsafe extern "C" fn omit_role_statistics(
 ///
 /// Must run inside a transaction. May raise a PostgreSQL error.
 pub unsafe fn check_columns(request: &abi::PermissionRequest) {
-    if request.relid >= abi::FirstNormalObjectId || request.requiredPerms == 0 {
+    if request.requiredPerms == 0 {
         return;
     }
     // SAFETY: as for this function. The statement has locked the relation.
     unsafe {
+        let is_toast = abi::get_rel_relkind(request.relid) as u8 == abi::RELKIND_TOASTVALUE;
+        if request.relid >= abi::FirstNormalObjectId && !is_toast {
+            return;
+        }
         let role = match request.checkAsUser {
             // The script of a tenant's extension runs as a superuser.
             0 if abi::creating_extension => abi::GetOuterUserId(),
@@ -67,11 +77,16 @@ pub unsafe fn check_columns(request: &abi::PermissionRequest) {
         };
         let name = CStr::from_ptr(abi::get_rel_name(request.relid));
         let mut catalogs = HIDDEN_COLUMNS.iter();
-        if catalogs.any(|(catalog, columns)| *catalog == name && columns.iter().any(is_read))
+        let (columns, report): (&[&CStr], _) = match catalogs.find(|it| it.0 == name) {
+            Some((_, columns)) => (columns, &VERIFIER_READ),
+            None if is_toast => (&[c"chunk_data"], &TOAST_READ),
+            None => return,
+        };
+        if columns.iter().any(is_read)
             && !abi::superuser_arg(role)
             && role != abi::get_role_oid(crate::service_role::SERVICE_ROLE.as_ptr(), true)
         {
-            VERIFIER_READ.raise_error();
+            report.raise_error();
         }
     }
 }

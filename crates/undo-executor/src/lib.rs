@@ -182,6 +182,9 @@ impl Executor<'_> {
         if self.facts.options.packs_ledger {
             transaction.run_statement(PACK_ENTRIES).await?;
         }
+        if let Some(snapshots) = snapshots.filter(|_| result.is_applied) {
+            snapshots.confirm_authority().await?;
+        }
         if mode == UndoMode::Sql {
             transaction.enclose_script(plan_memberships(session).await?);
         }

@@ -130,6 +130,11 @@ impl Snapshots for SnapshotComputes<'_> {
         read.boxed()
     }
 
+    /// The controller checks the job's token in this call, which those of earlier releases also answer.
+    fn confirm_authority(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.branch.call_controller(GetBranchSpec).await.map(drop) })
+    }
+
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>> {
         if !self.is_live {
             return std::future::ready(Ok(self.head)).boxed();

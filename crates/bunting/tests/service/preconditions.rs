@@ -151,6 +151,46 @@ async fn repetition_succeeds_after_later_changes() {
     assert_eq!(expect_success(&creation).await["url"], created["url"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_of_each_change_keeps_the_record_and_the_sessions() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let requests = [
+        r#"PATCH /shop/settings {"max_connections": 50}"#,
+        r#"PUT /shop/shards {"shard_count": 1}"#,
+        "PUT /shop/hold",
+        "DELETE /shop/hold",
+        "POST /shop/reingest",
+        "DELETE /shop/tokens",
+        r#"POST /shop/restores {"at": "now"}"#,
+        r#"POST /shop/branches {"name": "copy"}"#,
+        r#"POST /shop/tokens {"scope": "branches", "from": "copy"}"#,
+        "PUT /shop/branches/copy/protection",
+        "DELETE /shop/branches/copy/protection",
+        r#"PUT /shop/branches/copy/expiry {"expires_at": "1h"}"#,
+        "POST /shop/branches/copy/reset",
+        "DELETE /shop/branches/copy",
+        r#"POST /shop/branches/copy/undelete {"name": "other"}"#,
+        "POST /shop/branches/main/compute/restart",
+        "POST /shop/branches/main/compute/suspend",
+        "DELETE /shop",
+        "POST /shop/undelete",
+    ];
+    let send_requests = async || {
+        for request in requests {
+            let (status, body) = send_with_key(&cluster, request).await;
+            assert_eq!(status, 200, "{request}: {body}");
+        }
+        let tenant = catalog.read_stored_tenant("shop").await.unwrap();
+        (tenant.recent_operations.clone(), tenant.reingest_count)
+    };
+    let expected = send_requests().await;
+    let session = main.connect_client().await;
+    assert_eq!(send_requests().await, expected);
+    session.batch_execute("SELECT 1").await.unwrap();
+}
+
 /// Creates a branch, makes `later_call_count` calls, and waits for the branch's purge. Returns the
 /// status of the creation's repetition.
 async fn repeat_creation_after_purge(later_call_count: u64) -> u16 {

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use test_cluster::{TestCluster, wait_until};
+use test_cluster::{TestCluster, get_current_time, query_i64, query_rows, wait_until};
 
 use crate::{access::build_request, preconditions::send_with_key, rest_api::send_request};
 
@@ -40,6 +40,57 @@ async fn request_that_outlasts_its_token_obtains_no_later_url() {
             "{commands:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_undo_and_comparison_end_with_their_token() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let (_, token) = send_with_key(&cluster, "POST /shop/tokens").await;
+    let (client, observer) = (main.connect_client().await, main.connect_client().await);
+    let sql = "CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 10);
+        CREATE TABLE notes (id int PRIMARY KEY, note text)";
+    query_rows(&client, sql).await;
+    cluster.create_branch(&main, "empty").await;
+    // The differences exceed the buffers of the sockets.
+    let sql = "INSERT INTO notes SELECT generate_series(1, 2000), repeat('x', 50000)";
+    query_rows(&client, sql).await;
+    let since = get_current_time().to_string();
+    query_rows(&client, "UPDATE accounts SET balance = 0").await;
+    let until = get_current_time().to_string();
+    query_rows(&client, "BEGIN; SELECT FROM accounts FOR UPDATE").await;
+    let mut responses = Vec::new();
+    for (operation, body) in [
+        (
+            "diff",
+            json!({"old_branch": "empty", "new_branch": "main", "tables": ["notes"]}),
+        ),
+        (
+            "undo",
+            json!({"since": since, "until": until, "mode": "apply"}),
+        ),
+    ] {
+        let path = format!("/v1/tenants/shop/{operation}");
+        let request = build_request(&cluster, "POST", &path, token["token"].as_str());
+        responses.push(request.json(&body).send().await.unwrap());
+    }
+    let is_undo_writing = async || {
+        let sql = "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
+            WHERE usename = 'pg_bunting_service' AND relation = 'accounts'::regclass AND mode <> 'AccessShareLock'";
+        query_i64(&observer, sql).await > 0
+    };
+    wait_until("the undo has locked the table", is_undo_writing).await;
+
+    assert_eq!(send_with_key(&cluster, "DELETE /shop/tokens").await.0, 200);
+    query_rows(&client, "COMMIT").await;
+    for response in responses {
+        let text = response.text().await.unwrap();
+        let last_line = text.lines().last().unwrap();
+        assert!(last_line.contains("token is revoked"), "{last_line}");
+    }
+    wait_until("the undo has ended", async || !is_undo_writing().await).await;
+    let sql = "SELECT balance::int8 FROM accounts";
+    assert_eq!(query_i64(&client, sql).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

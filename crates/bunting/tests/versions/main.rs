@@ -6,6 +6,7 @@ mod collations;
 mod extension_packages;
 mod extension_privileges;
 mod extension_types;
+mod former_values;
 mod placement;
 mod procedures;
 mod roles;

@@ -6,6 +6,7 @@ mod passwords;
 mod records;
 mod recovery;
 mod requests;
+mod resets;
 mod restores;
 mod updates;
 mod upgrades;

@@ -133,7 +133,14 @@ pub fn build_tenant_v3(name: &str, is_deleted: bool) -> TenantRecord {
         lsn: Lsn(800),
     };
     let source = BranchId(1);
-    let scopes = [TokenScope::Branches, TokenScope::CopiesOf { source, start }];
+    let scopes = [
+        TokenScope::Branches,
+        TokenScope::CopiesOf {
+            source,
+            start,
+            is_checked: false,
+        },
+    ];
     tenant
         .tokens
         .extend([[51; 32], [52; 32]].into_iter().zip(scopes));

@@ -84,7 +84,14 @@ fn descendants_of_a_missing_branch_point_are_dropped_with_their_tokens() {
         for (number, source, lsn) in [(1, 1, 2000), (2, 1, 2008), (3, 2, 2400)] {
             let (time, lsn) = (Timestamp(10), Lsn(lsn));
             let (source, start) = (BranchId(source), HistoryStart { time, lsn });
-            (tenant.tokens).insert([number; 32], TokenScope::CopiesOf { source, start });
+            (tenant.tokens).insert(
+                [number; 32],
+                TokenScope::CopiesOf {
+                    source,
+                    start,
+                    is_checked: false,
+                },
+            );
         }
     });
     assert_eq!(dropped.len(), 4, "{dropped:?}");

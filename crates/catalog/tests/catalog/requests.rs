@@ -25,7 +25,7 @@ fn forgotten_request_is_not_applied_again() {
         ..Default::default()
     };
     apply_request(&mut tenant, 100, expected).unwrap();
-    for id in 101..3000 {
+    for id in 101..4000 {
         apply_request(&mut tenant, id, Preconditions::default()).unwrap();
     }
     assert_eq!(

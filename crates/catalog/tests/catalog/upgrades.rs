@@ -10,7 +10,7 @@ const COPY: BranchId = BranchId(100);
 const START_LSN: u64 = 1 << 40;
 const END_LSN: u64 = START_LSN + 800;
 
-fn plan_child(tenant: &TenantRecord, id: BranchId, parent: BranchId, lsn: u64) -> NewBranch {
+pub fn plan_child(tenant: &TenantRecord, id: BranchId, parent: BranchId, lsn: u64) -> NewBranch {
     let source = &tenant.branches[&parent];
     NewBranch {
         id,

@@ -3,6 +3,7 @@
 use super::{State, error::HttpResult, extract::receive_body};
 use crate::{
     Controller,
+    token_watch::is_token_valid,
     tokens::{hash_token, read_token_record},
 };
 use api::ErrorCode;
@@ -13,7 +14,10 @@ use axum::{
     response::Response,
 };
 use catalog::Authority;
-use control_protocol::error::{Error, Result};
+use control_protocol::{
+    error::{Error, Result},
+    records::RECORD_AGE_MAX,
+};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use quick_cache::sync::Cache;
 use std::{
@@ -149,22 +153,14 @@ pub async fn authenticate_request(
     Err(Error::new(code, "the API token was revoked during the request").into())
 }
 
-/// The cached record is at least as new as any that a handler has read. While it holds the token,
-/// no response has a password from after the revocation, or anything of the name's next tenant.
+/// The record is at least as new as any that a handler has read. While it holds the token, no response
+/// follows a successful revocation, has a password from after it, or has anything of the name's next tenant.
 async fn is_still_valid(controller: &Controller, caller: &Caller) -> Result<bool> {
-    let Caller::Tenant {
-        name, token_hash, ..
-    } = caller
-    else {
-        return Ok(true);
-    };
-    match controller
-        .catalog
-        .get_tenant(name, std::time::Duration::MAX)
-        .await
-    {
-        Err(catalog::Error::Refused(_)) => Ok(false),
-        tenant => Ok(tenant?.tokens.contains_key(token_hash)),
+    match caller {
+        Caller::Operator => Ok(true),
+        Caller::Tenant {
+            name, token_hash, ..
+        } => is_token_valid(controller, name, token_hash, RECORD_AGE_MAX).await,
     }
 }
 
@@ -206,7 +202,7 @@ async fn identify_caller(controller: &Controller, token: &str, address: IpAddr) 
     let limits = &controller.rate_limits;
     let result = if cached.is_some_and(|tenant| accepts(&tenant)) {
         limits.count_request(RateKey::Tenant(name.clone()))?;
-        read_token_record(controller, &name).await
+        read_token_record(controller, &name, RECORD_AGE_MAX).await
     } else {
         limits.count_request(RateKey::Address(address))?;
         controller

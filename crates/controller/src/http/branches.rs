@@ -286,7 +286,7 @@ async fn set_expiry(
 
 fn build_stop_request<'a>(
     idempotency: &Idempotency,
-    body: &impl std::fmt::Debug,
+    body: &impl super::request_encoding::RequestBody,
     branch_name: &'a str,
     mode: StopMode,
 ) -> computes::StopRequest<'a> {

@@ -13,6 +13,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use control_protocol::error::{Error, Result};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use types::names::DEFAULT_DATABASE;
@@ -70,7 +71,7 @@ async fn compare_branches(
     let database = body.database.as_deref().unwrap_or(DEFAULT_DATABASE);
     let names = [&body.tables, &body.columns, &body.ignore_columns];
     check_sql_names(database, names.into_iter().flatten().chain(&body.condition))?;
-    let request = idempotency.build_request(&body);
+    let request = idempotency.build_request(&());
     let tenant = controller
         .read_expected_tenant(&path.tenant, &request)
         .await?;
@@ -90,7 +91,7 @@ async fn compare_branches(
         divergence_point: find_divergence_point(&tenant, branches),
         request: body,
     };
-    let context = JobContext::new(controller.0, tenant, authority, None);
+    let context = JobContext::new(controller.0, tenant, &request, None);
     Ok(stream_job(context, task.branches[1], Task::Diff(task.into())).await?)
 }
 
@@ -109,12 +110,8 @@ pub fn check_sql_names<'a>(
 /// Responds with the JSON lines of `task`, which is cancelled if the client disconnects.
 pub async fn stream_job(context: JobContext, branch: BranchId, task: Task) -> Result<Response> {
     let permit = Permit::acquire(context.tenant.id)?;
-    let mut receiver = context.start_job(branch, task, permit).await?;
-    let chunks = futures::stream::poll_fn(move |context| {
-        receiver
-            .poll_recv(context)
-            .map(|chunk| chunk.map(Ok::<_, Infallible>))
-    });
+    let chunks = context.start_job(branch, task, permit).await?;
+    let chunks = chunks.map(Ok::<_, Infallible>);
     Ok((
         [(CONTENT_TYPE, "application/x-ndjson")],
         axum::body::Body::from_stream(chunks),

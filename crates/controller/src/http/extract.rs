@@ -4,7 +4,9 @@ use super::{
     access::Caller,
     error::{HttpError, HttpResult},
     preconditions::PreconditionHeaders,
+    request_encoding::RequestBody,
 };
+use crate::Controller;
 use api::ErrorCode;
 use axum::{
     body::Bytes,
@@ -13,6 +15,7 @@ use axum::{
 };
 use catalog::{Authority, ClientRequest, OperationId};
 use control_protocol::{
+    Storage,
     error::{Error, Result},
     placement::compute_hash,
 };
@@ -136,7 +139,7 @@ impl Idempotency {
         self.idempotency_key.is_some()
     }
 
-    pub fn build_request(&self, body: &impl std::fmt::Debug) -> ClientRequest {
+    pub fn build_request(&self, body: &impl RequestBody) -> ClientRequest {
         ClientRequest {
             operation: self.derive_operation(body),
             authority: self.authority,
@@ -144,18 +147,38 @@ impl Idempotency {
         }
     }
 
+    /// Like `build_request`, but takes the ID that release c1fd502 derived for `body`, if tenant `name` has applied it.
+    pub async fn resolve_request(
+        &self,
+        controller: &Controller,
+        name: &str,
+        body: &impl RequestBody,
+    ) -> Result<ClientRequest> {
+        let mut request = self.build_request(body);
+        let earlier_text = body.encode_earlier_text();
+        if let Some(operation) = earlier_text.and_then(|text| self.hash_request(&text))
+            && (controller.get_current_tenant(name).await?).is_applied(operation)
+        {
+            request.operation = operation;
+        }
+        Ok(request)
+    }
+
+    pub fn derive_operation(&self, body: &impl RequestBody) -> OperationId {
+        let operation = self.hash_request(&body.encode_text());
+        operation.unwrap_or_else(|| OperationId(rand::random()))
+    }
+
     /// The ID covers the whole request, so a key that is reused for another one cannot hide it.
-    /// Each token of the scope `branches` has its own keys.
-    pub fn derive_operation(&self, body: &impl std::fmt::Debug) -> OperationId {
-        OperationId(match (&self.idempotency_key, self.authority) {
-            (Some(key), Authority::Tenant) => {
-                compute_hash(0, &format!("{:?}", (key, &self.path, body)))
-            }
-            (Some(key), Authority::Token(hash)) => {
-                compute_hash(0, &format!("{:?}", (hash, key, &self.path, body)))
-            }
-            (None, _) => rand::random(),
-        })
+    /// Each token of the scope `branches` has its own keys. The hashed text is a stored format.
+    fn hash_request(&self, body_text: &str) -> Option<OperationId> {
+        let key = self.idempotency_key.as_ref()?.encode_text();
+        let token = match self.authority {
+            Authority::Tenant => String::new(),
+            Authority::Token(hash) => format!("[{}], ", hash.map(|it| it.to_string()).join(", ")),
+        };
+        let text = format!("({token}{key}, {}, {body_text})", self.path.encode_text());
+        Some(OperationId(compute_hash(0, &text)))
     }
 }
 
@@ -228,5 +251,30 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
         body.map(Self).map_err(|error| {
             Error::new_invalid_value(format!("invalid request body: {error}")).into()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operation_ids_are_those_of_earlier_releases() {
+        let token_text = format!("([{}7], ", "7, ".repeat(31));
+        for (authority, prefix) in [
+            (Authority::Tenant, "("),
+            (Authority::Token([7; 32]), &token_text),
+        ] {
+            let idempotency = Idempotency {
+                idempotency_key: Some("a\\'".to_owned()),
+                path: "/v1/tenants/b".to_owned(),
+                authority,
+                preconditions: Default::default(),
+            };
+            let text = format!(r#"{prefix}"a\\'", "/v1/tenants/b", ())"#);
+            let hash = blake3::hash(&[&[0; 8], text.as_bytes()].concat());
+            let operation = idempotency.derive_operation(&());
+            assert_eq!(operation.0.to_le_bytes(), hash.as_bytes()[..8]);
+        }
     }
 }

@@ -89,7 +89,18 @@ async fn reingest_tenant(
     let tenant = controller
         .read_expected_tenant(&path.tenant, &request)
         .await?;
-    Ok(Json(
-        Box::pin(reingest::reingest_tenant(&controller, tenant, since)).await?,
-    ))
+    if tenant.is_applied(request.operation) {
+        return Ok(Json(api::Reingested {
+            tenant: path.tenant,
+            branches: Vec::new(),
+            kept_layer_count: None,
+            is_cleanup_held: tenant.cleanup_hold.is_some(),
+        }));
+    }
+    let reingest = reingest::reingest_tenant(&controller, tenant.clone(), since);
+    let result = Box::pin(reingest).await?;
+    // Only now, because a repetition must complete a reingest that was interrupted.
+    let update = controller.update_once(&tenant, request, None, |_| Ok(()));
+    update.await?;
+    Ok(Json(result))
 }

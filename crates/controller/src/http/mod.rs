@@ -15,6 +15,7 @@ mod nodes;
 mod preconditions;
 mod protection;
 mod reports;
+mod request_encoding;
 mod retention;
 mod row_history;
 mod tenants;

@@ -25,7 +25,7 @@ pub fn build_routes() -> Routes {
 }
 
 /// The parsed form of [`api::Preconditions`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct PreconditionHeaders {
     pub record: Preconditions,
     request_time: Option<Timestamp>,

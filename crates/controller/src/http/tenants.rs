@@ -8,11 +8,13 @@ use super::{
 };
 use crate::{
     branches::{self, get_page_node_names},
-    late_placement, tenant_deletion, tenants, tokens, verify,
+    late_placement, tenant_deletion, tenants,
+    tokens::{self, RequestedScope},
+    verify,
 };
 use api::ErrorCode;
 use axum::{Extension, Json};
-use catalog::{Authority, BranchState, Refusal, TenantRecord, TokenScope};
+use catalog::{Authority, BranchState, Refusal, TenantRecord};
 use control_protocol::{Storage, error::Error};
 use utoipa_axum::routes;
 
@@ -178,7 +180,8 @@ async fn update_settings(
     idempotency: Idempotency,
     Body(body): Body<api::TenantSettings>,
 ) -> HttpResult<Json<api::Tenant>> {
-    let request = idempotency.build_request(&body);
+    let request = idempotency.resolve_request(&controller, &path.tenant, &body);
+    let request = request.await?;
     Ok(describe_tenant(
         &*tenants::update_settings(&controller, &path.tenant, body, request).await?,
     ))
@@ -210,24 +213,20 @@ async fn create_token(
     Body(body): Body<api::CreateToken>,
 ) -> HttpResult<Json<api::TenantToken>> {
     let scope = match (body.scope, &body.from, body.after.as_deref()) {
-        (api::TokenScope::Tenant, None, None) => TokenScope::Tenant,
-        (api::TokenScope::Branches, None, None) => TokenScope::Branches,
-        (api::TokenScope::Branches, Some(source), after) => {
-            let source = check_name(source)?;
-            tokens::find_restricted_scope(&controller, &path.tenant, &source, after).await?
-        }
+        (api::TokenScope::Tenant, None, None) => RequestedScope::Tenant,
+        (api::TokenScope::Branches, None, None) => RequestedScope::Branches,
+        (api::TokenScope::Branches, Some(source), after) => RequestedScope::CopiesOf {
+            source_name: &check_name(source)?,
+            after,
+        },
         _ => {
             let message = "--from needs --scope branches, and --after needs --from";
             return Err(Error::new_invalid_value(message).into());
         }
     };
-    let token = tokens::create_token(
-        &controller,
-        &path.tenant,
-        scope,
-        idempotency.build_request(&body),
-    )
-    .await?;
+    let request = idempotency.resolve_request(&controller, &path.tenant, &body);
+    let creation = tokens::create_token(&controller, &path.tenant, scope, request.await?);
+    let token = Box::pin(creation).await?;
     Ok(Json(api::TenantToken {
         tenant: path.tenant,
         scope: body.scope,

@@ -63,7 +63,8 @@ async fn undo_commits(
         }
         wait_until_past(until, received_at).await?;
     }
-    let request = idempotency.build_request(&body);
+    let request = idempotency.resolve_request(&controller, &path.tenant, &body);
+    let request = request.await?;
     let tenant = controller
         .read_expected_tenant(&path.tenant, &request)
         .await?;
@@ -117,7 +118,7 @@ async fn undo_commits(
         mode: body.mode,
     };
     let lease = HistoryLease::acquire(&controller.0, tenant.id).await;
-    let context = JobContext::new(controller.0, tenant, request.authority, Some(lease));
+    let context = JobContext::new(controller.0, tenant, &request, Some(lease));
     Ok(stream_job(context, branch, Task::Undo(task.into())).await?)
 }
 

@@ -42,6 +42,10 @@ pub fn create_router() -> Router {
     router = add_call(
         router,
         async |JobBranch { job, id }: JobBranch, _: GetBranchSpec| {
+            // An undo makes this call before its commit.
+            if let Some(token) = &job.token {
+                token.check_token().await?;
+            }
             Ok(job
                 .tenant
                 .build_branch_spec(job.tenant.get_live_branch(id)?))

@@ -7,12 +7,13 @@ mod sequence_log;
 
 pub use calls::create_router;
 
-use crate::{Controller, history_leases::HistoryLease};
+use crate::{Controller, history_leases::HistoryLease, token_watch::TokenWatch};
 use api::UndoEntry;
 use bytes::Bytes;
-use catalog::{Authority, TenantRecord};
+use catalog::{Authority, ClientRequest, TenantRecord};
 use control_protocol::error::{Error, Result};
 use control_protocol::{ClusterView, assignments};
+use futures::{Stream, future::OptionFuture};
 use parking_lot::Mutex;
 use rpc::ingress::{self, ServiceLogin};
 use service_session::{ServiceDatabase, request_admission};
@@ -37,6 +38,8 @@ pub struct JobContext {
     controller: Arc<Controller>,
     pub tenant: Arc<TenantRecord>,
     authority: Authority,
+    /// `None` for the operator's job.
+    token: Option<Arc<TokenWatch>>,
     lease: Option<HistoryLease>,
     /// The job commits changes on its branch.
     is_write: bool,
@@ -62,13 +65,15 @@ impl JobContext {
     pub fn new(
         controller: Arc<Controller>,
         tenant: Arc<TenantRecord>,
-        authority: Authority,
+        request: &ClientRequest,
         lease: Option<HistoryLease>,
     ) -> Self {
+        let create_watch = |hash| TokenWatch::new(controller.clone(), tenant.name.clone(), hash);
         Self {
+            token: request.expected.token.map(create_watch).map(Arc::new),
             controller,
             tenant,
-            authority,
+            authority: request.authority,
             lease,
             is_write: false,
             databases: Mutex::default(),
@@ -98,13 +103,14 @@ impl JobContext {
         assignments::run_with_failover(controller, self.tenant.clone(), Some(branch), start).await
     }
 
-    /// Returns chunks of whole JSON lines. Dropping the receiver cancels the job, whose end drops `permit`.
-    pub async fn start_job(
+    /// Returns chunks of whole JSON lines. Dropping the stream or revoking the token cancels the job, whose
+    /// end drops `permit`.
+    pub async fn start_job<P: Send + 'static>(
         mut self,
         branch: BranchId,
         task: Task,
-        permit: impl Send + 'static,
-    ) -> Result<mpsc::Receiver<Bytes>> {
+        permit: P,
+    ) -> Result<impl Stream<Item = Bytes> + use<P>> {
         self.is_write = matches!(&task, Task::Undo(undo) if undo.mode == api::UndoMode::Apply);
         let context = Arc::new(self);
         let registration = Registration(rand::random());
@@ -132,23 +138,47 @@ impl JobContext {
             }
         }
         let (sender, receiver) = mpsc::channel(1);
+        let token = context.token.clone();
         tokio::spawn(async move {
-            let is_lost = tokio::select! {
+            let revocation = token.as_deref().map(TokenWatch::wait_for_revocation);
+            let is_interrupted = tokio::select! {
                 result = forward_chunks(stream, &sender) => result.is_err(),
                 () = silence => true,
+                Some(()) = OptionFuture::from(revocation) => true,
                 () = sender.closed() => false,
             };
             drop((registration, permit));
-            if is_lost {
-                // A comparison's error has the same form.
-                let entry = serde_json::json!(UndoEntry::Error(report_lost_worker().0));
-                let _ = sender
-                    .send_timeout(format!("{entry}\n").into(), SEND_TIMEOUT)
-                    .await;
+            if is_interrupted {
+                // After a revocation, `deliver_chunks` replaces this entry.
+                let entry = format_error_entry(report_lost_worker());
+                let _ = sender.send_timeout(entry, SEND_TIMEOUT).await;
             }
         });
-        Ok(receiver)
+        Ok(deliver_chunks(receiver, context.token.clone()))
     }
+}
+
+/// A comparison's error has the same form as an undo's.
+fn format_error_entry(error: Error) -> Bytes {
+    format!("{}\n", serde_json::json!(UndoEntry::Error(error.0))).into()
+}
+
+/// Checks `token` as each chunk leaves, because a chunk can wait for a client that does not read.
+fn deliver_chunks(
+    receiver: mpsc::Receiver<Bytes>,
+    token: Option<Arc<TokenWatch>>,
+) -> impl Stream<Item = Bytes> {
+    futures::stream::unfold(Some((receiver, token)), |state| async move {
+        let (mut receiver, token) = state?;
+        let chunk = receiver.recv().await?;
+        if let Some(token) = &token
+            && let Err(error) = token.check_token().await
+        {
+            let message = format!("{error}; an undo is either complete or absent");
+            return Some((format_error_entry(Error::new(error.0.code, message)), None));
+        }
+        Some((chunk, Some((receiver, token))))
+    })
 }
 
 async fn forward_chunks(mut stream: WorkerStream, sender: &mpsc::Sender<Bytes>) -> rpc::Result<()> {

@@ -32,7 +32,7 @@ FROM pg_database d JOIN pg_roles r ON r.oid = datdba WHERE NOT rolsuper AND datc
 pub struct Database {
     pub oid: u32,
     pub name: String,
-    is_closed: bool,
+    pub is_closed: bool,
     has_connection_limit: bool,
 }
 

@@ -1,0 +1,17 @@
+# A repeated request ran again after an upgrade
+
+**Found by** an independent model.
+
+**Symptom.** A request that c1fd502 had run was repeated with its key on 0.2.0. An undo with relative times deleted a later row, a setting was reverted, and a second token was created.
+
+**Cause.** The operation ID hashed the body's `Debug` text, and three bodies had gained fields.
+
+**Fix.** `request_encoding.rs` defines the text, field by field, with fixtures. A new field does not compile until it is encoded. The text equals that of 0.2.0, so both releases derive one ID during a rolling upgrade in any order. If the tenant remembers the ID that c1fd502 derived, the request takes that.
+
+**Rejected.** Canonical JSON is shorter to write, but a controller of 0.2.0 would not recognize its IDs, and the old texts would still have to be kept.
+
+**What remains.** An undo that c1fd502 ran with `Bunting-Branch-Id`, as the command line does, has its ID only in the database's ledger, where the earlier ID is not looked up. The command line pins its times, so the repetition selects the same commits.
+
+**Cost.** One more read of the record for a keyed undo, token creation or change of settings.
+
+**Tests.** `bodies_keep_the_texts_of_earlier_releases`, `operation_ids_are_those_of_earlier_releases`.
