@@ -9,6 +9,8 @@ POSTGRESQL_18 := $(if $(filter 0,$(shell id -u)),/var/cache,$(HOME)/.cache)/bunt
 # The tests whose subject differs between major versions, and the main faults. `test` repeats them on 18.
 VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_scenarios|undo_schema)$$/) \
 	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade) | test(/^pooled_/)
+# The wraparound of the other undo scenarios runs only on 15.
+REPEATED_TESTS := ($(VERSION_SPECIFIC_TESTS)) - (binary(undo_scenarios) & test(/^wraparound::/) - test(version_18))
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.
 HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)
 RUNNABLE_TESTS = $(if $(or $(BUNTING_TEST_EARLIER_BINARY),$(HAS_HISTORY)),all(),not test(/earlier_release::|earlier_hosts::|^conversion::|the_earlier_release|rolling_upgrade/))
@@ -71,7 +73,7 @@ test-on-15: test-setup
 # Its output is printed at its end, so that it does not mix with that of the pass on 15.
 test-on-18: test-setup
 	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked --test-threads $(THREAD_COUNT_18) \
-		-E '($(VERSION_SPECIFIC_TESTS)) & $(RUNNABLE_TESTS)' >$(TARGET)/test-on-18.log 2>&1; \
+		-E '($(REPEATED_TESTS)) & $(RUNNABLE_TESTS)' >$(TARGET)/test-on-18.log 2>&1; \
 		status=$$?; cat $(TARGET)/test-on-18.log; exit $$status
 
 test-documentation: test-binaries

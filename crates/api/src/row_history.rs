@@ -68,4 +68,8 @@ pub struct RowVersion {
     pub row: Option<RowValues>,
     /// The columns to which an update gave another value.
     pub changed_columns: Vec<String>,
+    /// Directly before the commit: every column for a delete, and for an update those of `changed_columns` that existed.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, Option<String>>)]
+    pub old_values: RowValues,
 }

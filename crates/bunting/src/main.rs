@@ -59,7 +59,7 @@ enum Command {
     BackupNode(backup::Options),
     /// Run one undo or comparison for a compute host
     #[command(name = undo_worker::WORKER_COMMAND, hide = true)]
-    UndoWorker,
+    UndoWorker { disk_reserve_bytes: u64 },
     /// Measure a commit load with restores during it, or another scenario, on a temporary cluster
     Bench(bench::Options),
     /// Check every promise under load while nodes fail, on a temporary cluster
@@ -109,7 +109,7 @@ fn main() -> ExitCode {
     if matches!(arguments.command, Command::Client(_)) {
         builder.worker_threads(1);
     }
-    if matches!(arguments.command, Command::UndoWorker) {
+    if matches!(arguments.command, Command::UndoWorker { .. }) {
         builder.worker_threads(undo_worker::THREAD_COUNT);
     }
     if let Command::LogNode(options) = &arguments.command {
@@ -146,7 +146,9 @@ async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Controller(options) => controller::run_node(options).await,
         Command::Proxy(options) => proxy::run_node(options).await,
         Command::BackupNode(options) => backup::run_node(options).await,
-        Command::UndoWorker => undo_worker::run_process().await,
+        Command::UndoWorker { disk_reserve_bytes } => {
+            undo_worker::run_process(disk_reserve_bytes).await
+        }
         Command::Bench(options) => {
             let report = bench::run_benchmark(options).await?;
             output.print_result(&report, || report.format_text())

@@ -11,6 +11,7 @@ use std::{
 use tokio_postgres::{Client, Error, Row};
 
 const SAMPLE_DURATION: Duration = Duration::from_secs(1);
+const GET_CONNECTION_LIMIT: &str = "SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int";
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 const LIST_SESSIONS: &str = "
@@ -94,19 +95,21 @@ pub async fn measure_compute(
         let directory = guard.get_operator_socket_directory();
         let client = connect_to_fallback_database(&directory).await?;
         let queries = list_queries(&client).await?;
+        let limit: i32 = client.query_typed(GET_CONNECTION_LIMIT, &[]).await?[0].get(0);
         // A tenant can turn the identifiers on where the host has no such extension.
         let statements = list_statements(client).await.unwrap_or_else(|error| {
             tracing::info!(?error, "cannot read the statement statistics");
             Vec::new()
         });
-        anyhow::Ok((queries, statements))
+        anyhow::Ok((queries, statements, limit))
     };
     let result = tokio::time::timeout(QUERY_TIMEOUT, run_queries).await;
-    let (running_queries, statements) = result
+    let (running_queries, statements, connection_limit) = result
         .unwrap_or_else(|error| Err(error.into()))
         .map_err(|error| ErrorKind::Unavailable.with_message(error))?;
     Ok(Some(ComputeStatistics {
         connection_count,
+        connection_count_max: connection_limit.try_into().ok(),
         commits_per_second: commit_count / seconds,
         commit_latency_ms: (commit_count > 0.0).then(|| wait_nanoseconds / commit_count / 1e6),
         cache_misses_per_second: miss_count / seconds,

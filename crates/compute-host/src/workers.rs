@@ -27,7 +27,10 @@ pub async fn serve_worker(
 ) -> anyhow::Result<()> {
     let (mut socket, worker_socket) = UnixStream::pair()?;
     let mut command = Command::new(OWN_PROGRAM.into(), None);
-    command.add_arguments([WORKER_COMMAND]);
+    command.add_arguments([
+        WORKER_COMMAND,
+        &host.storage.get_disk_reserve_bytes().to_string(),
+    ]);
     command.set_variable("TMPDIR", std::env::temp_dir());
     command.set_input(OwnedFd::from(worker_socket.into_std()?).into());
     let _control_groups = limit_resources(host.options.get_limits(&spec.settings), &mut command);

@@ -3,7 +3,7 @@
 //! A cache without a fixed budget grows while it is less than `SURPLUS_FACTOR` times the disk's
 //! *surplus*: the free space beyond a quarter of the disk. It never shrinks (journal/cache-size.md).
 
-use crate::{HostState, compute::ComputeFiles};
+use crate::{HostState, StorageHost, compute::ComputeFiles};
 use block_cache::{FileName, Geometry};
 use bytesize::ByteSize;
 use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
@@ -38,6 +38,12 @@ pub fn check_disk_budget(budget: ByteSize) -> anyhow::Result<()> {
         "the disk budget of {byte_count} bytes is below the minimum of {DISK_BUDGET_BYTES_MIN}"
     );
     Ok(())
+}
+
+impl StorageHost {
+    pub fn get_disk_reserve_bytes(&self) -> u64 {
+        self.shared.options.disk_reserve.as_u64()
+    }
 }
 
 impl HostState {

@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ComputeStatistics {
     pub connection_count: u32,
+    /// The limit with which the compute has started. Null on a host of an earlier release.
+    #[serde(default)]
+    pub connection_count_max: Option<u32>,
     pub commits_per_second: f64,
     /// The mean wait for the log quorum. Null if nothing committed.
     pub commit_latency_ms: Option<f64>,

@@ -126,6 +126,9 @@ pub struct UndoResult {
     /// `new` those that the commits left. A value of over 200 characters is cut, and ends with `…`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rows: Vec<RowDifference>,
+    /// For the preview of a period: the first 100 sessions whose selected commits wrote `tables`, by their number of commits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sessions: Vec<UndoSession>,
     /// The row changes that the undo would also make without `tables`, `exclude_tables`, `only` and `where`.
     pub left_out: Vec<UndoTable>,
     pub conflict_count: u64,
@@ -166,6 +169,14 @@ pub enum UndoColumnAction {
     Cast,
     /// The request's `set` gives the values.
     Set,
+}
+
+/// The sessions with one role and one `application_name`. Both are absent if the log lacks them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoSession {
+    pub role: Option<String>,
+    pub application_name: Option<String>,
+    pub commit_count: u64,
 }
 
 /// A sequence that was behind a restored value before the commits too.

@@ -34,7 +34,7 @@ impl Filters {
         let oids = comparison.old.query_values(query, &[&names[0]]).await?;
         let column_names = [&request.columns[..], &request.ignore_columns];
         filters.masked_columns =
-            find_masked_columns(&comparison.old, column_names, Some(oids)).await?;
+            find_masked_columns(&comparison.old, column_names, Some(oids), Vec::new()).await?;
         let Some(text) = &request.condition else {
             return Ok(filters);
         };

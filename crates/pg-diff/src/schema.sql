@@ -110,18 +110,17 @@ SELECT name, 6, 'policy', format('%I on %s', policyname, name),
                  'USING ' || qual, 'WITH CHECK ' || with_check)
 FROM relations JOIN pg_policies ON format('%I.%I', schemaname, tablename) = name
 UNION ALL
-SELECT name, 7, 'privileges', name, ARRAY(SELECT unnest(acl)::text ORDER BY 1)::text
-FROM (SELECT name, relacl FROM relations UNION ALL SELECT name, nspacl FROM schemas) granted (name, acl)
-WHERE acl IS NOT NULL
+-- A NULL list means the owner's default privileges, which a grant or a revocation stores explicitly.
+SELECT name, 7, 'privileges', object_name, ARRAY(SELECT unnest(acl)::text ORDER BY 1)::text
+FROM (SELECT name, name, relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM relations
+      UNION ALL SELECT name, name, nspacl, acldefault('n', nspowner) FROM schemas
+      UNION ALL SELECT name, oid::regprocedure::text, proacl, acldefault('f', proowner) FROM functions
+      UNION ALL SELECT name, 'type ' || oid::regtype, typacl, acldefault('T', typowner) FROM types
+     ) granted (name, object_name, acl, default_acl)
+WHERE NOT (acl @> default_acl AND acl <@ default_acl)
 UNION ALL
 SELECT name, 7, 'privileges', format('%s.%I', name, attname), ARRAY(SELECT unnest(attacl)::text ORDER BY 1)::text
 FROM relations JOIN pg_attribute ON attrelid = relations.oid AND NOT attisdropped AND attacl IS NOT NULL
-UNION ALL
-SELECT name, 7, 'privileges', oid::regprocedure::text, ARRAY(SELECT unnest(proacl)::text ORDER BY 1)::text
-FROM functions WHERE proacl IS NOT NULL
-UNION ALL
-SELECT name, 7, 'privileges', 'type ' || oid::regtype, ARRAY(SELECT unnest(typacl)::text ORDER BY 1)::text
-FROM types WHERE typacl IS NOT NULL
 UNION ALL
 SELECT coalesce(name, ''), 7, 'privileges', (pg_identify_object(d.tableoid, d.oid, 0)).identity || ' by default',
        ARRAY(SELECT unnest(defaclacl)::text ORDER BY 1)::text

@@ -98,6 +98,8 @@ pub struct KeyColumn {
     /// In the table itself.
     pub column_index: usize,
     pub literal: String,
+    /// The type's output, which has the same value under any settings.
+    pub canonical_literal: String,
     /// The bytes of every equal value without its header, if they are always the same.
     pub unique_bytes: Option<Bytes>,
     results: Mutex<HashMap<Vec<u8>, Ordering>>,
@@ -115,6 +117,7 @@ impl KeyColumn {
         struct Row {
             #[serde(deserialize_with = "decode_hex")]
             array: Option<Vec<u8>>,
+            text: String,
         }
         let column = &table.columns[column_index];
         let refuse_key = |reason: &str| {
@@ -124,10 +127,11 @@ impl KeyColumn {
         if column.expression.is_some() {
             return Err(refuse_key("the column is virtual, so no row stores it"));
         }
-        let literal = format!("'{}'", text.replace('\'', "''"));
+        let quote_text = |text: &str| format!("'{}'", text.replace('\'', "''"));
+        let literal = quote_text(text);
         let value = format!("{literal}::{} {}", column.type_name, column.collation);
         let query = format!(
-            "SELECT encode(bunting_pack(ARRAY[{value}]), 'hex') AS array, btrecordcmp(ROW({value}), ROW({value}))"
+            "SELECT encode(bunting_pack(ARRAY[{value}]), 'hex') AS array, format('%s', {value}) AS text, btrecordcmp(ROW({value}), ROW({value}))"
         );
         let rows: Vec<Row> =
             session
@@ -151,6 +155,7 @@ impl KeyColumn {
         Ok(Self {
             column_index,
             literal,
+            canonical_literal: quote_text(rows.first().map_or(text, |row| &row.text)),
             unique_bytes,
             results: Mutex::default(),
         })

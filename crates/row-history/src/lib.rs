@@ -64,6 +64,8 @@ pub struct Version {
     pub new_row: Option<Vec<Value>>,
     /// The columns of `new_row` whose values differ from those of `old_row`, if there are both.
     pub changed_columns: Vec<String>,
+    /// The values of those in `old_row`, under their names in `new_row`.
+    pub replaced_values: Vec<Value>,
 }
 
 #[derive(Clone, Debug)]

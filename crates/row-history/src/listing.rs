@@ -33,11 +33,14 @@ fn has_changed(old: Option<&Row>, new: Option<&Row>) -> bool {
     }
     list_changed_values(old, new)
         .iter()
-        .any(|(_, is_new_column)| !is_new_column)
+        .any(|(_, old_text)| old_text.is_some())
 }
 
-/// Returns the values of `new` that `old` lacks, each with whether it lacks the whole column.
-fn list_changed_values<'a>(old: &Row, new: &'a Row) -> Vec<(&'a Value, bool)> {
+/// Returns the values of `new` that `old` lacks, each with its text in `old`, if that has the column.
+fn list_changed_values<'a>(
+    old: &'a Row,
+    new: &'a Row,
+) -> Vec<(&'a Value, Option<&'a Option<String>>)> {
     let get_identity = |value: &Value| {
         if old.table_oid == new.table_oid {
             (value.column_number, String::new())
@@ -52,7 +55,7 @@ fn list_changed_values<'a>(old: &Row, new: &'a Row) -> Vec<(&'a Value, bool)> {
         .collect();
     let values = new.values.iter().filter_map(|value| {
         let old_text = old_texts.get(&get_identity(value));
-        (old_text != Some(&&value.text)).then_some((value, old_text.is_none()))
+        (old_text != Some(&&value.text)).then_some((value, old_text.copied()))
     });
     values.collect()
 }
@@ -85,7 +88,7 @@ pub async fn read_history(pages: &Pages<'_, impl Services>, query: &Query) -> Re
     let conditions = (definition.key.iter()).map(|key| {
         format!(
             "{} = {}",
-            root.columns[key.column_index].quoted_name, key.literal
+            root.columns[key.column_index].quoted_name, key.canonical_literal
         )
     });
     let mut listing = Listing {
@@ -189,7 +192,7 @@ impl<S: Services> Listing<'_, S> {
             (self.lsn, self.has_left_latest_definition) = (commit.before, true);
             self.definition_change = Some(commit);
             let Some(earlier) = definitions.open_earlier(&definition, self.lsn).await? else {
-                self.finish_definition_change(None);
+                self.finish_definition_change(None, false);
                 return Ok(None);
             };
             last_tuple = last_tuple.and_then(|tuple| earlier.adopt_tuple(&definition, tuple));
@@ -221,7 +224,9 @@ impl<S: Services> Listing<'_, S> {
         }
         let mut rows = self.format_rows(definition, &tuples).await?.into_iter();
         if needs_last_row {
-            self.finish_definition_change(rows.next().flatten());
+            let row = rows.next().flatten();
+            let is_backfilled = self.is_backfilled(definition, row.as_ref()).await?;
+            self.finish_definition_change(row, is_backfilled);
         }
         for (commit, row) in commits.iter().zip(rows) {
             if self.history.versions.len() == self.query.version_count_max {
@@ -267,10 +272,35 @@ impl<S: Services> Listing<'_, S> {
         Ok(rows)
     }
 
+    /// Whether `definition_change` has rewritten the table, added a column and updated the row `old`. The values
+    /// do not tell that from a default.
+    async fn is_backfilled(&self, definition: &Definition, old: Option<&Row>) -> Result<bool> {
+        let (Some(commit), Some(old), Some(Some(new))) = (&self.definition_change, old, &self.row)
+        else {
+            return Ok(false);
+        };
+        if has_changed(Some(old), Some(new))
+            || old.location.0 == new.location.0
+            || list_changed_values(old, new).is_empty()
+        {
+            return Ok(false);
+        }
+        let heap = definition.table.get_root();
+        let [old, new] = [old, new].map(|it| (heap.locate_file(it.location.0), it.location.1));
+        let changes = self
+            .pages
+            .read_changes(commit.after, vec![old.0, new.0])
+            .await?;
+        let mut rows = changes.iter().flat_map(|it| it.iter_rows());
+        Ok(rows.any(|row| row.old.is_some_and(|it| it == old || row.new == Some(new))))
+    }
+
     /// `row` is the one at `self.lsn`, as the first window of a definition has found it.
-    fn finish_definition_change(&mut self, row: Option<Row>) {
+    fn finish_definition_change(&mut self, row: Option<Row>, is_backfilled: bool) {
         match (self.definition_change.take(), &self.row) {
-            (Some(commit), Some(new)) if has_changed(row.as_ref(), new.as_ref()) => {
+            (Some(commit), Some(new))
+                if is_backfilled || has_changed(row.as_ref(), new.as_ref()) =>
+            {
                 return self.push_version(commit, row);
             }
             (Some(_), _) => {}
@@ -283,10 +313,20 @@ impl<S: Services> Listing<'_, S> {
         self.advance_to(commit.before, commit.time - Duration::from_micros(1));
         let new_row = self.row.replace(old_row.clone()).flatten();
         let rows = old_row.iter().zip(&new_row);
-        let changed_values = rows.flat_map(|(old, new)| list_changed_values(old, new));
+        let changed_values =
+            Vec::from_iter(rows.flat_map(|(old, new)| list_changed_values(old, new)));
+        let replaced_values = changed_values.iter().filter_map(|(value, old_text)| {
+            let text = (*old_text)?.clone();
+            Some(Value {
+                text,
+                ..(*value).clone()
+            })
+        });
         self.history.versions.push(Version {
             commit,
+            replaced_values: replaced_values.collect(),
             changed_columns: changed_values
+                .iter()
                 .map(|(it, _)| it.column_name.clone())
                 .collect(),
             old_row: old_row.map(|it| it.values),

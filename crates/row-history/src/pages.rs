@@ -9,8 +9,10 @@ use page_trace::{
     heap::{HeapTrace, ValueFilter, Writer},
 };
 use pg_session::Session;
+use rpc::lineage::ResolveChanges;
 use rpc::traces::{FindOutcomes, FindStableRange, ReadPastPages, TraceHeap, TraceLeaf, TraceScope};
 use std::{collections::BTreeMap, ops::Range};
+use types::changes::{Change, ChangeQuery, CommitSelection};
 use types::{BranchSpec, FileId, Fork, LogPoint, Lsn, NodeAddress, RelationId, ShardId};
 
 pub trait Services: Sync {
@@ -93,6 +95,25 @@ impl<S: Services> Pages<'_, S> {
     pub(crate) async fn read_page(&self, file: RelationId, block: u32, lsn: Lsn) -> Result<Bytes> {
         let mut pages = self.read_pages(file, &[block], lsn).await?;
         Ok(pages.remove(&block).unwrap_or_default())
+    }
+
+    /// Returns the changes of `files` by the commit that ends at `lsn`. The first shard has the change index.
+    pub(crate) async fn read_changes(
+        &self,
+        lsn: Lsn,
+        files: Vec<RelationId>,
+    ) -> Result<Vec<Change>> {
+        let query = ChangeQuery {
+            selection: CommitSelection::Commits(vec![lsn]),
+            relations: Some(files),
+        };
+        let build_request = |scope: TraceScope| ResolveChanges {
+            spec: scope.spec,
+            through_lsn: scope.head_lsn,
+            query,
+        };
+        let commit = self.call_shard(0, build_request).await?.commits.pop();
+        Ok(commit.unwrap_or_default().changes)
     }
 
     pub(crate) async fn trace_leaf(

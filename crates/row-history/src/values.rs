@@ -11,7 +11,7 @@ use page_trace::datum::{Layout, Storage, ToastPointer};
 use page_trace::{heap, page};
 use pg_session::Session;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use tokio_postgres::types::ToSql;
 use types::Lsn;
 
@@ -91,15 +91,16 @@ pub(crate) async fn evaluate_tuples(
         texts: Vec<Option<String>>,
     }
     let layouts = heap.list_layouts(heap.columns.len());
-    let (mut rows, mut pointers) = (Vec::new(), HashMap::new());
+    let (mut rows, mut pointers) = (Vec::new(), HashSet::new());
+    // Once the OIDs have wrapped around, another value may have the pointer of a deleted one.
     for (tuple, lsn) in tuples {
         let values = heap.read_values(tuple, &layouts)?;
         for storage in iter_storages(heap, &values) {
             if let Storage::External(pointer) = storage {
-                pointers.insert(pointer, *lsn);
+                pointers.insert((pointer, *lsn));
             }
         }
-        rows.push(values);
+        rows.push((values, *lsn));
     }
     let reads = Vec::from_iter(
         pointers
@@ -115,8 +116,8 @@ pub(crate) async fn evaluate_tuples(
         let index = heap.find_column_index(&column.name)?;
         let datums = rows
             .iter()
-            .map(|row| match column.layout.read_storage(row[index]?) {
-                Some(Storage::External(pointer)) => Some(&external_datums[&pointer][..]),
+            .map(|(row, lsn)| match column.layout.read_storage(row[index]?) {
+                Some(Storage::External(pointer)) => Some(&external_datums[&(pointer, *lsn)][..]),
                 _ => row[index],
             });
         arrays.push(
@@ -155,7 +156,7 @@ async fn read_external_datum(
     heap: &Relation,
     pointer: ToastPointer,
     lsn: Lsn,
-) -> Result<(ToastPointer, Vec<u8>)> {
+) -> Result<((ToastPointer, Lsn), Vec<u8>)> {
     let report = || {
         report_damage(format_args!(
             "TOAST value {} of {} at {lsn}",
@@ -197,5 +198,8 @@ async fn read_external_datum(
         }
     });
     let content = Vec::from_iter(BTreeMap::from_iter(chunks).into_values()).concat();
-    Ok((pointer, pointer.build_datum(&content).ok_or_else(report)?))
+    Ok((
+        (pointer, lsn),
+        pointer.build_datum(&content).ok_or_else(report)?,
+    ))
 }

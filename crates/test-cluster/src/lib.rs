@@ -18,6 +18,7 @@
 
 mod clock;
 mod commands;
+mod counters;
 mod earlier_release;
 mod mounts;
 mod nodes;

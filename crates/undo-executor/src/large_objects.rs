@@ -1,11 +1,23 @@
 //! Stages and writes large objects.
 
 use crate::transaction::Transaction;
+use pg_session::Session;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use undo_facts::large_objects::LargeObjects;
 use undo_plan::Result;
 use undo_plan::statements::constraints::format_is_reversed;
-use undo_plan::statements::large_objects::{CONTENTS, OBJECT_STAGING, STATES};
+use undo_plan::statements::large_objects::{
+    CONTENTS, OBJECT_STAGING, STATES, check_remaining_rows,
+};
+use undo_plan::target::Target;
+
+/// The users' columns whose type is `oid`, or a domain over it such as `lo`.
+const LIST_OID_COLUMNS: &str = "
+WITH RECURSIVE types (oid) AS (SELECT 'oid'::regtype::oid UNION SELECT t.oid FROM types JOIN pg_type t ON typbasetype = types.oid)
+SELECT c.oid::int8 AS table_oid, (pg_identify_object(c.tableoid, c.oid, 0)).identity AS table, quote_ident(attname) AS column
+FROM types JOIN pg_attribute ON atttypid = types.oid JOIN pg_class c ON c.oid = attrelid
+WHERE attnum > 0 AND relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384 AND relnamespace <> 'information_schema'::regnamespace
+ORDER BY c.oid, attnum";
 
 pub(crate) async fn stage_objects(
     objects: &LargeObjects,
@@ -34,6 +46,41 @@ GROUP BY object_oid"
     let query =
         format!("SELECT * FROM ({query}) objects WHERE old_version IS DISTINCT FROM new_version");
     transaction.create_table_as(OBJECT_STAGING, &query).await
+}
+
+#[derive(serde::Deserialize)]
+pub(crate) struct OidColumn {
+    pub table_oid: u32,
+    table: String,
+    column: String,
+}
+
+/// Returns the columns that may refer to a staged object which the undo unlinks.
+pub(crate) async fn list_referring_columns(session: &Session) -> Result<Vec<OidColumn>> {
+    let query = format!("SELECT EXISTS (SELECT FROM {OBJECT_STAGING} WHERE old_version IS NULL)");
+    if !session.query_values::<bool>(&query, &[]).await?[0] {
+        return Ok(Vec::new());
+    }
+    session.query_records(LIST_OID_COLUMNS, &[]).await
+}
+
+/// Records a conflict for each object that the undo would unlink although a row of any table still refers to it.
+pub(crate) async fn check_object_references(
+    transaction: &mut Transaction<'_>,
+    targets: &[Target<'_>],
+) -> Result<()> {
+    for OidColumn {
+        table_oid,
+        table,
+        column,
+    } in list_referring_columns(transaction.session).await?
+    {
+        let target = targets.iter().find(|it| it.table.oid == table_oid);
+        transaction
+            .run_statement(check_remaining_rows(&table, &column, target))
+            .await?;
+    }
+    Ok(())
 }
 
 pub(crate) async fn apply_object_actions(transaction: &mut Transaction<'_>) -> Result<()> {

@@ -4,7 +4,7 @@
 //! step. It also is if all their values are equal, so a user can insert a missing parent again.
 //! Under a temporal foreign key, the periods of one key are one parent, which lasts while any of them does.
 
-use crate::replacements::LIST_COMMITTED;
+use crate::older_versions::{list_older_xids, read_xid_bound};
 use crate::tracing::Tracing;
 use crate::transaction::Transaction;
 use pg_session::Session;
@@ -28,6 +28,7 @@ use undo_plan::sql::{continue_list, format_literal, join_conditions, join_list};
 use undo_plan::statements::constraints::CONFLICTS;
 use undo_plan::statements::foreign_keys::{LOCKED_PARENTS, ORPHAN_REASON, select_current_parents};
 use undo_plan::target::{Target, list_step_cuts};
+use undo_plan::transaction_ids::XIDS_PER_EPOCH;
 
 /// `(id, step_index, versions, key, child_ids)`: the rows that restored children refer to.
 const PARENTS: &str = "pg_temp.undo_parents";
@@ -402,8 +403,12 @@ impl ParentCheck<'_, '_> {
             CommitPages::new(snapshots, step.clone(), files),
             HashMap::new(),
         );
+        let bound = read_xid_bound(session).await?;
         while let Some(commits) = pages.read_page().await? {
-            for commit in commits {
+            for commit in commits
+                .into_iter()
+                .filter(|it| it.full_xid + XIDS_PER_EPOCH >= bound)
+            {
                 let own_xids = commit
                     .subtransactions
                     .into_iter()
@@ -451,7 +456,9 @@ impl ParentCheck<'_, '_> {
             let rows = format!(
                 "FROM {LOCKED_PARENTS} WHERE key_index = {key_index} AND id >> {STEP_SHIFT} = {step_index}"
             );
-            let Some(earlier_xids) = self.list_earlier_versions(&rows, step).await? else {
+            let Some(earlier_xids) =
+                list_older_xids(session, self.tracing.snapshots, &rows, step.start.lsn).await?
+            else {
                 continue;
             };
             let query = format!(
@@ -467,21 +474,6 @@ impl ParentCheck<'_, '_> {
             }
         }
         Ok(format!("id = ANY ('{{{}}}')", join_list(ids)))
-    }
-
-    /// Returns the values of `version` in `rows` that had committed before `step`, or `None` without any row.
-    async fn list_earlier_versions(
-        &self,
-        rows: &str,
-        step: &Range<Cut>,
-    ) -> Result<Option<Vec<i64>>> {
-        let query = format!("SELECT DISTINCT version {rows}");
-        let xids: Vec<i64> = self.transaction.session.query_values(&query, &[]).await?;
-        if xids.is_empty() {
-            return Ok(None);
-        }
-        let before = open_session(self.tracing.snapshots, step.start.lsn).await?;
-        Ok(Some(before.query_values(LIST_COMMITTED, &[&xids]).await?))
     }
 
     /// Returns a query for the IDs of the children that would refer to another row, or `None` if no child is
@@ -523,7 +515,9 @@ impl ParentCheck<'_, '_> {
         for (step_index, step) in list_step_cuts(targets) {
             let rows =
                 format!("FROM {PARENTS}, unnest(versions) version WHERE step_index = {step_index}");
-            let Some(earlier_xids) = self.list_earlier_versions(&rows, step).await? else {
+            let Some(earlier_xids) =
+                list_older_xids(session, self.tracing.snapshots, &rows, step.start.lsn).await?
+            else {
                 continue;
             };
             let query = format!(

@@ -84,7 +84,7 @@ pub(crate) async fn adopt_reapplied_versions(
     transaction: &mut Transaction<'_>,
     targets: &[Target<'_>],
 ) -> Result<()> {
-    for target in targets {
+    for target in targets.iter().filter(|it| !it.may_repeat_xids) {
         let Target { staging, table, .. } = target;
         let Some(entries) = find_reversed_entries(ledger, transaction.session, table.oid).await?
         else {

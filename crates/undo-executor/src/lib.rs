@@ -17,6 +17,7 @@ mod later_columns;
 mod later_parents;
 mod ledger;
 mod older_children;
+mod older_versions;
 mod privileges;
 mod recreated_columns;
 mod recreated_objects;
@@ -24,6 +25,7 @@ mod replacement_halves;
 mod replacements;
 mod report;
 mod roles;
+mod row_filter;
 mod selection;
 mod sequences;
 mod stage;
@@ -40,10 +42,13 @@ use crate::definitions::SchemaExecution;
 use crate::definitions::attachments::check_attachments;
 use crate::evaluation::{EVALUATION_SETTINGS, check_generated_values, check_recreated_columns};
 use crate::invalid_checks::drop_violated_checks;
-use crate::large_objects::{apply_object_actions, stage_objects};
+use crate::large_objects::{
+    apply_object_actions, check_object_references, list_referring_columns, stage_objects,
+};
 use crate::later_columns::LaterColumns;
 use crate::later_parents::{check_parents, check_written_children};
 use crate::ledger::{adopt_reapplied_versions, find_reversed_entries, record_schema_changes};
+use crate::older_versions::read_xid_bound;
 use crate::privileges::{plan_memberships, plan_row_security_bypass};
 use crate::recreated_columns::match_columns;
 use crate::recreated_objects::update_references;
@@ -72,7 +77,7 @@ use undo_plan::Result;
 use undo_plan::catalog::{ForeignKey, Index, Table};
 use undo_plan::changes::{Batch, Identity, TableHistory};
 use undo_plan::ledger::{LEDGER, PACK_ENTRIES, StagedSet};
-use undo_plan::refusals::refuse_reversal;
+use undo_plan::refusals::{refuse_request, refuse_reversal};
 use undo_plan::sql::{format_literal, join_list};
 use undo_plan::statements::apply::{REINSERTIONS, apply_actions, disable_replica_triggers};
 use undo_plan::statements::constraints::{
@@ -84,6 +89,7 @@ use undo_plan::statements::foreign_keys::{check_foreign_key, check_recreated_key
 use undo_plan::statements::large_objects::check_objects;
 use undo_plan::statements::stage::copy_added_values;
 use undo_plan::target::{TableDefinition, Target};
+use undo_plan::transaction_ids::{may_repeat_xids, select_expiry};
 
 /// A superuser must run this in a database before `Executor::execute_transaction` or a script runs there.
 pub fn build_setup(options: &undo_plan::options::Options) -> &'static str {
@@ -259,9 +265,21 @@ impl Executor<'_> {
                 LaterColumns::parse_assignments(session, snapshots, &self.facts.options).await?,
             );
         }
+        let next_xid = read_xid_bound(session).await?;
         let mut targets = self
             .lock_tables(transaction, later_columns.as_mut(), reversals, &mut result)
             .await?;
+        for target in &mut targets {
+            target.may_repeat_xids = may_repeat_xids(target, next_xid);
+            target.is_traced |= target.may_repeat_xids;
+            if target.may_repeat_xids && transaction.writes_script {
+                return Err(refuse_request(format!(
+                    "a script cannot tell which rows of {} were written again, because the commits are over 4 billion \
+                     transactions old; pass --apply instead of --sql",
+                    target.table.name
+                )));
+            }
+        }
         let mut table_oids: Vec<u32> = targets.iter().map(|target| target.table.oid).collect();
         let mut keys = list_foreign_keys(session, &table_oids).await?;
         // A recreated partition is attached after the rows, some of which may refer to its own.
@@ -284,11 +302,10 @@ impl Executor<'_> {
         let change_count = targets.iter().map(Target::count_changes).sum();
         report_progress("loading changes", change_count);
         let merges_columns = self.facts.options.merges_columns;
-        stage_changes(transaction, &targets, tracing.as_mut(), merges_columns).await?;
+        stage_changes(transaction, &targets, tracing.as_mut(), self.facts).await?;
         if let Some(objects) = &self.facts.large_objects {
             stage_objects(objects, transaction).await?;
         }
-        self.select_matching_rows(transaction, &targets).await?;
         let sets = self.list_staged_sets(&targets);
         let is_refilled = |target: &Target| has_refills(reversals, target.history);
         for (index, set) in sets.iter().enumerate() {
@@ -312,6 +329,14 @@ impl Executor<'_> {
             keys.iter()
                 .flat_map(|key| [key.child.table_oids[0], key.parent.table_oids[0]]),
         );
+        if self.facts.large_objects.is_some() {
+            table_oids.extend(
+                list_referring_columns(session)
+                    .await?
+                    .iter()
+                    .map(|it| it.table_oid),
+            );
+        }
         let bypass = plan_row_security_bypass(session, &table_oids).await?;
         transaction.add_to_script(bypass.begin);
         if let Some(tracing) = &mut tracing {
@@ -461,6 +486,12 @@ impl Executor<'_> {
             let has_new_oids = reversals.iter().any(SchemaReversal::recreates_objects);
             let table_oids = (!has_new_oids).then_some(restored_oids);
             update_references(transaction, table_oids).await?;
+            let error = ErrorCode::Conflict.with_message(
+                "nothing was changed, because too many transactions have run since the undo read the log; repeat the command",
+            );
+            transaction
+                .refuse_rows(&select_expiry(&targets, next_xid), error)
+                .await?;
         }
         Ok(result)
     }
@@ -608,6 +639,9 @@ impl Executor<'_> {
             checks.extend(check_objects(targets));
         }
         transaction.run_statements(checks).await?;
+        if self.facts.large_objects.is_some() {
+            check_object_references(transaction, targets).await?;
+        }
         if let Some((tracing, ledger)) = tracing.zip(self.facts.ledger.as_ref()) {
             check_children(
                 transaction,
@@ -652,6 +686,7 @@ impl Executor<'_> {
             let table_oids = join_list(sets.iter().map(|set| &set.table_oid));
             statements.push(ledger.delete_other_entries(&table_oids));
             statements.push(ledger.record_reinserted_rows());
+            statements.extend(ledger.record_filter_names());
             statements.extend(
                 sets.iter()
                     .map(|set| ledger.write_entry(set, self.facts.options.merges_columns)),
@@ -671,7 +706,14 @@ impl Executor<'_> {
                 }
             }
         }
-        transaction.run_statements(statements).await
+        let result = transaction.run_statements(statements).await;
+        result.map_err(|mut error| {
+            if error.message.contains("replica identity") {
+                error.message += "; nothing was changed. Set the table's REPLICA IDENTITY, also in its subscribers, \
+                                  or leave it out with --exclude-table";
+            }
+            error
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use crate::transaction::Transaction;
 use pg_session::Session;
 use undo_facts::catalog::{find_table, list_columns, load_column_types};
 use undo_plan::Result;
-use undo_plan::ledger::{ENTRIES, RECREATED_OBJECT};
+use undo_plan::ledger::select_recreated_objects;
 use undo_plan::sql::{join_list, join_with};
 use undo_plan::statements::apply::disable_replica_triggers;
 
@@ -31,7 +31,7 @@ pub(crate) async fn update_references(
     table_oids: Option<Vec<u32>>,
 ) -> Result<()> {
     let session = transaction.session;
-    let entries = format!("FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT}");
+    let entries = select_recreated_objects();
     if !has_rows(session, &entries).await? {
         return Ok(());
     }

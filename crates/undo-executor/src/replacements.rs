@@ -4,11 +4,11 @@
 //! the key by then. This also holds for a delete and an insert of one key, which are reversed as an update.
 
 use crate::older_children::format_older_children;
+use crate::older_versions::remove_committed_children;
 use crate::tracing::Tracing;
 use crate::transaction::Transaction;
 use pg_session::spool::LineWriter;
 use types::Lsn;
-use undo_facts::sessions::open_session;
 use undo_plan::Result;
 use undo_plan::catalog::ForeignKey;
 use undo_plan::ledger::Ledger;
@@ -23,33 +23,6 @@ use undo_plan::target::{Target, list_step_cuts};
 
 const LIFETIMES: &str = "pg_temp.undo_lifetimes";
 const REFERENCES: &str = "pg_temp.undo_replaced_references";
-
-/// Those of the 32-bit transaction IDs $1 that had committed when a snapshot compute started. That compute
-/// assigns the later IDs again. A transaction whose status is no longer stored has committed.
-pub(crate) const LIST_COMMITTED: &str = "
-SELECT xid FROM unnest($1::int8[]) xid, CAST(string_to_array((pg_control_checkpoint()).next_xid, ':') AS int8[]) parts,
-  int8or(parts[1] << 32, parts[2]) next_xid, int8and(next_xid - xid, 4294967295) age
-WHERE CASE WHEN age BETWEEN 1 AND least(next_xid, 2147483647)
-  THEN coalesce(pg_xact_status((next_xid - age)::text::xid8) = 'committed', true) END";
-
-/// Deletes those of the `references`, a `FROM` and a `WHERE` clause, whose `version` had committed at `lsn`.
-pub(crate) async fn remove_committed_children(
-    transaction: &mut Transaction<'_>,
-    tracing: &Tracing<'_>,
-    references: &str,
-    lsn: Lsn,
-) -> Result<()> {
-    let query = format!("SELECT DISTINCT version::text::int8 {references}");
-    let xids: Vec<i64> = transaction.session.query_values(&query, &[]).await?;
-    if xids.is_empty() {
-        return Ok(());
-    }
-    let snapshot = open_session(tracing.snapshots, lsn).await?;
-    let earlier: Vec<i64> = snapshot.query_values(LIST_COMMITTED, &[&xids]).await?;
-    let earlier = join_list(earlier);
-    let delete = format!("DELETE {references} AND version = ANY ('{{{earlier}}}')");
-    transaction.run_statement(delete).await
-}
 
 /// Deletes the children that have had their reference since `start` from `table`, which is like `REFERENCES`.
 pub(crate) async fn remove_older_children(
@@ -112,15 +85,16 @@ pub(crate) async fn check_children(
         ),
         None => "true".to_owned(),
     };
-    for (index, step) in steps.iter().enumerate() {
-        for (lsn, negation) in [(step.end, ""), (step.start, "NOT ")] {
+    let step_cuts = list_step_cuts(targets);
+    for (index, step) in &step_cuts {
+        for (cut, negation) in [(step.end, ""), (step.start, "NOT ")] {
             let references = format!(
                 "FROM {REFERENCES} WHERE step_index = {index} AND removal_id IS NULL AND {negation}{is_covered}"
             );
-            remove_committed_children(transaction, tracing, &references, lsn).await?;
+            remove_committed_children(transaction, tracing, targets, &references, cut).await?;
         }
     }
-    if let Some(cuts) = list_step_cuts(targets).into_values().next() {
+    if let Some(cuts) = step_cuts.into_values().next() {
         for key in keys {
             remove_older_children(transaction, tracing, REFERENCES, key, cuts.start).await?;
         }

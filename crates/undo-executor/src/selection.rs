@@ -1,13 +1,12 @@
 //! Selects the staged changes that the executor reverses.
 
 use crate::Executor;
-use crate::conditions::Condition;
 use crate::recreated_columns::convert_to_refills;
 use crate::replacement_halves::{format_id_table, select_halves};
 use crate::report::count_actions;
+use crate::row_filter::{MATCHES, format_unmatched_table};
 use crate::transaction::Transaction;
 use outcomes::{UndoResult, UndoTable};
-use undo_facts::catalog::{find_table, list_columns};
 use undo_plan::Result;
 use undo_plan::changes::REFILL_BIT;
 use undo_plan::ledger::StagedSet;
@@ -39,74 +38,7 @@ async fn remove_changes(
     Ok(counts)
 }
 
-/// The IDs of the changes that satisfy the request's condition.
-const MATCHES: &str = "pg_temp.undo_matches";
-
-/// Returns the temporary table of the IDs of the other changes.
-fn format_unmatched_table(target: &Target) -> String {
-    format!("{}_unmatched", target.staging)
-}
-
 impl Executor<'_> {
-    /// Evaluates the request's condition, if it has one. Either half of a move selects both.
-    pub(crate) async fn select_matching_rows(
-        &self,
-        transaction: &mut Transaction<'_>,
-        targets: &[Target<'_>],
-    ) -> Result<()> {
-        let (Some(text), session) = (&self.facts.options.condition, transaction.session) else {
-            return Ok(());
-        };
-        transaction.create_table(MATCHES, "id int8").await?;
-        for (index, target) in targets.iter().enumerate() {
-            let columns = Vec::from_iter(target.columns.iter().map(|it| &it.definition));
-            let condition =
-                Condition::create(session, index, &target.table.root_name, &columns, text).await?;
-            let old =
-                condition.format_call(target.columns.iter().map(|it| it.old.format_value("s")));
-            let new =
-                condition.format_call(target.columns.iter().map(|it| it.new.format_value("s")));
-            let insert = format!(
-                "INSERT INTO {MATCHES} SELECT id FROM {} s
-                 WHERE CASE WHEN old_version IS NOT NULL THEN {old} END OR CASE WHEN new_version IS NOT NULL THEN {new} END",
-                target.staging
-            );
-            let result = session.run_statements(&insert).await;
-            result.map_err(|error| condition.explain_error(error))?;
-        }
-        // A wrong condition is an error even if its table has no change.
-        let selected_oids = self
-            .facts
-            .ledger
-            .iter()
-            .flat_map(|it| &it.selected_oids)
-            .flatten();
-        if targets.is_empty()
-            && let Some(oid) = selected_oids.max()
-            && let Some(table) = find_table(session, *oid).await?
-        {
-            let columns = list_columns(session, *oid).await?;
-            Condition::create(
-                session,
-                0,
-                &table.root_name,
-                &Vec::from_iter(&columns),
-                text,
-            )
-            .await?;
-        }
-        transaction
-            .replace_with_rows(transaction.get_script_length(), MATCHES)
-            .await?;
-        for target in targets {
-            let query = format!("SELECT id FROM {} EXCEPT TABLE {MATCHES}", target.staging);
-            transaction
-                .create_table_as(&format_unmatched_table(target), &query)
-                .await?;
-        }
-        Ok(())
-    }
-
     /// The large objects come last, because their selection follows that of the rows.
     pub fn list_staged_sets<'a>(&self, targets: &'a [Target]) -> Vec<StagedSet<'a>> {
         let only = self.facts.options.only.map(format_kind_literal);
@@ -149,9 +81,10 @@ impl Executor<'_> {
             });
         }
         if self.facts.large_objects.is_some() {
-            let is_unnamed = (!self.facts.options.tables.is_empty()
-                || self.facts.options.condition.is_some())
-            .then(|| "true".to_owned());
+            let options = &self.facts.options;
+            let names = [&options.tables, &options.excluded_tables, &options.columns];
+            let selects_rows = names.iter().any(|it| !it.is_empty()) || options.condition.is_some();
+            let is_unnamed = selects_rows.then(|| "true".to_owned());
             let is_unreferenced = format_is_unreferenced(targets);
             sets.push(StagedSet {
                 reported_name: OBJECT_TABLE_NAME,

@@ -25,6 +25,16 @@ DO $$ BEGIN
             ADD IF NOT EXISTS new_column_number pg_catalog.int2, ADD IF NOT EXISTS request_id pg_catalog.text,
             ADD IF NOT EXISTS result pg_catalog.json;
     END IF;
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute
+        WHERE attrelid = 'information_schema.bunting_undo'::pg_catalog.regclass AND attname = 'full_xids') THEN
+        -- PostgreSQL evaluates a stable default once for all stored rows, which are older than this transaction.
+        ALTER TABLE information_schema.bunting_undo ADD IF NOT EXISTS undo_full_xids pg_catalog.int8range,
+            ADD IF NOT EXISTS full_xids pg_catalog.int8range
+                DEFAULT pg_catalog.int8range(0, pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8);
+        ALTER TABLE information_schema.bunting_undo ALTER full_xids SET DEFAULT pg_catalog.int8range(
+            pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8,
+            pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, '[]');
+    END IF;
 END $$;
 GRANT SELECT, INSERT, UPDATE, DELETE ON information_schema.bunting_undo TO owner, pg_database_owner;
 -- Only a superuser can lock these catalogs. A write that appends to an object locks none of its rows.

@@ -5,17 +5,20 @@
 //! of them before which the row had its old key.
 
 use crate::evaluation::load_rows_in_utc;
+use crate::row_filter::RowFilter;
 use crate::tracing::Tracing;
 use crate::transaction::Transaction;
 use pg_session::spool::{Extent, LineWriter};
 use std::collections::BTreeSet;
+use undo_facts::Facts;
 use undo_plan::Result;
 use undo_plan::changes::{HEADER_FIELD_COUNT, STEP_SHIFT};
 use undo_plan::refusals::refuse_reversal;
 use undo_plan::sql::{continue_list, encode_field, join_list, join_with};
 use undo_plan::statements::stage::mask_updates;
 use undo_plan::statements::stage::{
-    LINKS, MOVES, REPLACEMENTS, delete_empty_changes, join_steps, pair_deletes_with_inserts,
+    LINKS, MOVES, REPLACEMENTS, cancel_reversed_updates, delete_empty_changes, join_steps,
+    pair_deletes_with_inserts,
 };
 use undo_plan::statements::tracing::TRACED_COLUMNS;
 use undo_plan::statements::wide_tables::format_record;
@@ -25,19 +28,28 @@ pub(crate) async fn stage_changes(
     transaction: &mut Transaction<'_>,
     targets: &[Target<'_>],
     mut tracing: Option<&mut Tracing<'_>>,
-    merges_columns: bool,
+    facts: &Facts,
 ) -> Result<()> {
+    let (options, filter) = (
+        &facts.options,
+        RowFilter::create(transaction, facts, targets).await?,
+    );
     let mut earlier_steps = BTreeSet::new();
     let mut partitions = Vec::new();
-    for target in targets {
+    for (index, target) in targets.iter().enumerate() {
         load_changes(transaction, target).await?;
         if let Some(tracing) = &mut tracing {
             tracing.link_steps(transaction, target).await?;
         }
+        set_initial_values(transaction, target, "true").await?;
+        if let Some(filter) = &filter {
+            filter
+                .test_old_versions(transaction.session, index, target)
+                .await?;
+        }
         if target.has_masked_columns() {
             transaction.run_statement(mask_updates(target)).await?;
         }
-        set_initial_values(transaction, target, "true").await?;
         earlier_steps.extend(target.batches[1..].iter().map(|batch| batch.step_index));
         if target.table.is_partition && (target.has_deletes() || target.has_inserts()) {
             partitions.push(target);
@@ -57,13 +69,26 @@ pub(crate) async fn stage_changes(
     let may_pass_writes = |target: &Target| {
         target
             .get_traced_history()
-            .is_some_and(|it| merges_columns || it.is_refilled())
+            .is_some_and(|it| options.merges_columns || it.is_refilled())
     };
     let mut joins = Vec::from_iter(earlier_steps.iter().rev().map(|index| (*index, false)));
     if targets.iter().any(may_pass_writes) {
         joins.extend(earlier_steps.iter().rev().map(|index| (*index, true)));
     }
+    let mut ledger = tracing
+        .and_then(|it| it.ledger)
+        .filter(|_| options.merges_columns);
     for (step_index, passes_writes) in joins {
+        if let Some(ledger) = ledger.take_if(|_| passes_writes) {
+            for target in targets
+                .iter()
+                .filter(|it| it.is_traced && it.batches.len() > 1)
+            {
+                transaction
+                    .run_statement(cancel_reversed_updates(target, ledger))
+                    .await?;
+            }
+        }
         for target in targets {
             // After the first pass, the insert of a move may have the ID of a step that has no batch here.
             let has_joins = if passes_writes {
@@ -74,7 +99,7 @@ pub(crate) async fn stage_changes(
                     .any(|batch| batch.step_index == step_index)
             };
             if has_joins {
-                let statement = join_steps(target, step_index, passes_writes, merges_columns);
+                let statement = join_steps(target, step_index, passes_writes, options);
                 transaction.run_statement(statement).await?;
             }
         }
@@ -126,7 +151,10 @@ pub(crate) async fn stage_changes(
                 .await?;
         }
     }
-    Ok(())
+    match filter {
+        Some(filter) => filter.test_new_versions(transaction, targets).await,
+        None => Ok(()),
+    }
 }
 
 async fn load_changes(transaction: &mut Transaction<'_>, target: &Target<'_>) -> Result<()> {

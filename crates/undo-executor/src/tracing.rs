@@ -429,7 +429,7 @@ FROM copies i WHERE d.ctid = delete_tid"
         let definitions = format!("id int8, tid tid, is_written bool, version xid, key {key_type}");
         transaction.create_table(&versions, &definitions).await?;
         let script_length = transaction.get_script_length();
-        if merges_columns {
+        if merges_columns || target.may_repeat_xids {
             // The log that is read afterwards then has the last write of each of these rows.
             let lock = format!(
                 "SELECT count(*) FROM {staging} s, LATERAL ({}) t",

@@ -4,8 +4,9 @@
 //! step is accepted only if no key can have passed to another row: no parent was updated or deleted, and no other
 //! table stood in for the parents' table.
 
+use crate::older_versions::remove_committed_children;
 use crate::privileges::plan_row_security_bypass;
-use crate::replacements::{remove_committed_children, remove_older_children};
+use crate::replacements::remove_older_children;
 use crate::tracing::Tracing;
 use crate::transaction::Transaction;
 use pg_session::Session;
@@ -312,7 +313,7 @@ async fn refuse_later_children(
     );
     transaction.create_table_as(REFERENCES, &query).await?;
     let rows = format!("FROM {REFERENCES} WHERE true");
-    remove_committed_children(transaction, tracing, &rows, start.lsn).await?;
+    remove_committed_children(transaction, tracing, targets, &rows, start).await?;
     remove_older_children(transaction, tracing, REFERENCES, key, start).await?;
     let (name, child, parent) = (&key.name, &key.child.name, &key.parent.name);
     let error = report_conflict(format!(

@@ -10,7 +10,7 @@ use types::RelationId;
 use undo_plan::Result;
 use undo_plan::changes::{Changes, InterleavedChanges, Lifetime};
 use undo_plan::interleaving::{
-    Interleaving, Row, RunValues, UNLINKED_POSITIONS, Version, choose_cuts, merge_runs,
+    Interleaving, Row, RunMerging, RunValues, UNLINKED_POSITIONS, Version, choose_cuts, merge_runs,
 };
 use undo_plan::positions::format_tid;
 use undo_plan::sql::encode_field;
@@ -22,9 +22,11 @@ pub(crate) async fn trace_step(
     step: &Step,
     files: Vec<RelationId>,
     has_earlier_steps: bool,
+    separates_inserts: bool,
 ) -> Result<Interleaving> {
     let mut interleaving =
         Interleaving::new(&step.commits, step.before..step.after, has_earlier_steps);
+    interleaving.separates_inserts = separates_inserts;
     let mut pages = CommitPages::new(snapshots, step.get_cuts(), files);
     while let Some(commits) = pages.read_page().await? {
         commits
@@ -107,13 +109,13 @@ impl<S: Snapshots> VersionReader<'_, S> {
         Ok(lines)
     }
 
-    /// With `compared_columns`, a row's runs are merged where they can be. Each other run but the last is a conflict.
+    /// With `merging`, a row's runs are merged where they can be. Each other run but the last is a conflict.
     pub async fn read_runs(
         &self,
         table_oid: u32,
         rows: &[Row],
         id_base: u64,
-        compared_columns: Option<&[bool]>,
+        merging: Option<RunMerging<'_>>,
     ) -> Result<(Changes, InterleavedChanges)> {
         let mut writer = ChangeWriter::new(self.spool, self.columns);
         let (mut overwritten, mut details) =
@@ -137,8 +139,14 @@ impl<S: Snapshots> VersionReader<'_, S> {
                         [&run.old, &run.new].map(|it| it.as_ref().and_then(|_| lines.next()));
                     RunValues { index, old, new }
                 }));
-                if let Some(is_compared) = compared_columns {
-                    runs = merge_runs(runs, self.columns, is_compared);
+                if let Some(merging) = &merging {
+                    for (values, run) in runs.iter_mut().zip(&row.runs).skip(1) {
+                        let id = id_base + run.number;
+                        if merging.unreversed_ids.iter().any(|it| !it.contains(&id)) {
+                            values.cancel_update();
+                        }
+                    }
+                    runs = merge_runs(runs, self.columns, merging);
                 }
                 let end_indexes = Vec::from_iter(
                     runs.iter()

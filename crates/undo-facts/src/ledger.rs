@@ -6,7 +6,9 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use types::Lsn;
 use undo_plan::Result;
-use undo_plan::ledger::{ENTRIES, EarlierUndo, Ledger, RECREATED_OBJECT, format_object_entries};
+use undo_plan::ledger::{
+    ENTRIES, EarlierUndo, Ledger, format_object_entries, select_recreated_objects,
+};
 use undo_plan::statements::counts::format_kind_literal;
 
 /// For each of the objects $1, their row types, array types and extension members: a row of its OID and
@@ -28,13 +30,13 @@ SELECT format('(%s, %s(%L)::oid)', o.oid, function_name, name) FROM objects o, L
 pub async fn list_earlier_undos(session: &Session, table_oid: u32) -> Result<Vec<EarlierUndo>> {
     let query = format!(
         "WITH entries AS (SELECT * FROM {ENTRIES} entry WHERE table_oid = $1)
-SELECT xid, lower(lsns) AS start_lsn, upper(lsns) AS end_lsn,
+SELECT xid, lower(full_xids) AS first_full_xid, upper(full_xids) AS end_full_xid, lower(lsns) AS start_lsn, upper(lsns) AS end_lsn,
   CASE WHEN entry_type IN ('replaced rows', 'unmerged') THEN positions END AS replaced_positions,
   CASE entry_type WHEN 'reinserted rows' THEN positions ELSE '{{}}' END AS reinserted_positions
-FROM (SELECT version::text::int8, range, entry_type, positions FROM entries, unnest(commits) range WHERE lower(range) >= 0
-  UNION SELECT undo.undo_xid, undo.reversed_lsns, list.entry_type, list.positions
-  FROM entries undo LEFT JOIN entries list ON list.positions IS NOT NULL AND list.undo_xid = undo.undo_xid
-  WHERE undo.entry_type = 'reversed undo') undos (xid, lsns, entry_type, positions)"
+FROM (SELECT version::text::int8, full_xids, range, entry_type, positions FROM entries, unnest(commits) range WHERE lower(range) >= 0
+  UNION SELECT undo.undo_xid, undo.full_xids, undo.reversed_lsns, list.entry_type, list.positions
+  FROM entries undo LEFT JOIN entries list ON list.positions IS NOT NULL AND (list.undo_xid, list.full_xids) = (undo.undo_xid, undo.full_xids)
+  WHERE undo.entry_type = 'reversed undo') undos (xid, full_xids, lsns, entry_type, positions)"
     );
     session.query_records(&query, &[&table_oid]).await
 }
@@ -57,6 +59,29 @@ pub async fn list_reversed_keys(ledger: &Ledger, session: &Session) -> Result<Ha
         ledger.format_commits()
     );
     Ok(HashSet::from_iter(session.query_values(&query, &[]).await?))
+}
+
+/// Returns, by table OID, the IDs of the changes that each entry of `Ledger::select_unmerged_entries` has left.
+pub(crate) async fn list_unreversed_ids(
+    ledger: &Ledger,
+    session: &Session,
+) -> Result<HashMap<u32, Vec<HashSet<u64>>>> {
+    #[derive(serde::Deserialize)]
+    struct Entry {
+        table_oid: u32,
+        change_ids: HashSet<u64>,
+    }
+    let query = format!(
+        "SELECT table_oid::int8, change_ids {}",
+        ledger.select_unmerged_entries()
+    );
+    let mut ids = HashMap::<_, Vec<_>>::new();
+    for entry in session.query_records::<Entry>(&query, &[]).await? {
+        ids.entry(entry.table_oid)
+            .or_default()
+            .push(entry.change_ids);
+    }
+    Ok(ids)
 }
 
 /// Whether an undo of the same commits has reversed all changes of the table.
@@ -83,7 +108,8 @@ pub(crate) async fn plan_object_entries(before: &Session, oids: &[u32]) -> Resul
 /// Returns `old_oid` if no undo has recreated the object.
 pub async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
     let query = format!(
-        "SELECT new_oid FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT} AND table_oid = $1 ORDER BY age(version)"
+        "SELECT new_oid {} AND table_oid = $1 ORDER BY upper(full_xids) DESC, age(version)",
+        select_recreated_objects()
     );
     let oids = session.query_values(&query, &[&old_oid]).await?;
     Ok(oids.first().copied().unwrap_or(old_oid))
@@ -92,7 +118,8 @@ pub async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
 /// Returns the current OID of each recreated object, by its old one.
 pub async fn list_new_oids(session: &Session) -> Result<HashMap<u32, u32>> {
     let query = format!(
-        "SELECT ARRAY[table_oid, new_oid] FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT} ORDER BY age(version) DESC"
+        "SELECT ARRAY[table_oid, new_oid] {} ORDER BY upper(full_xids), age(version) DESC",
+        select_recreated_objects()
     );
     let pairs: Vec<Vec<u32>> = session.query_values(&query, &[]).await?;
     Ok(pairs.iter().map(|it| (it[0], it[1])).collect())

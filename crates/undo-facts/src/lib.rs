@@ -28,9 +28,9 @@ mod versions;
 use crate::catalog::RoleName;
 use crate::definitions::SchemaReversal;
 use crate::large_objects::LargeObjects;
-use crate::ledger::list_reversed_keys;
+use crate::ledger::{list_reversed_keys, list_unreversed_ids};
 use crate::sessions::{SessionPool, Snapshots};
-use crate::step::StepReader;
+use crate::step::{StepReader, query_tables};
 use crate::tables::{list_masked_columns, select_tables};
 use outcomes::UndoResult;
 use pg_session::spool::Spool;
@@ -68,12 +68,27 @@ pub async fn read_facts(
         reader.selection = Some(select_tables([&pools, &other_pools], &options.tables).await?);
     }
     reader.excluded_oids = select_tables([&pools, &other_pools], &options.excluded_tables).await?;
+    reader.facts.masked_columns = list_masked_columns(
+        now,
+        [&other_pools[0], &pools[0], &pools[1]],
+        options,
+        reader.selection.as_ref(),
+    )
+    .await?;
     drop(other_pools);
-    reader.facts.masked_columns =
-        list_masked_columns(now, options, reader.selection.as_ref()).await?;
     let mut ledger = Ledger::new(&steps, &reader.facts.masked_columns);
+    if options.has_column_filter() {
+        let query = ledger.set_filter_names(&steps, options);
+        if let Some(ids) = now.query_values::<Vec<i64>>(&query, &[]).await?.pop() {
+            ledger.subset_id = ids.first().map(|id| id.cast_unsigned());
+        }
+    }
     ledger.reversed_keys = list_reversed_keys(&ledger, now).await?;
+    if options.merges_columns {
+        reader.unreversed_ids = list_unreversed_ids(&ledger, now).await?;
+    }
     (reader.facts.ledger, reader.facts.reports_progress) = (Some(ledger), true);
+    reader.register_tables(&query_tables(now).await?);
     let mut last_pools = Some(pools);
     for (step_index, step) in steps.into_iter().enumerate().rev() {
         let create_pools = || [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));

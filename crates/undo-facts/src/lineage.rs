@@ -127,6 +127,37 @@ impl<'a> CommitPages<'a> {
     }
 }
 
+/// Leaves in `positions` only those of `file` at which no commit within `cuts` can have added a version.
+pub async fn remove_written_positions(
+    snapshots: &dyn Snapshots,
+    file: RelationId,
+    cuts: Range<Cut>,
+    positions: &mut HashSet<Position>,
+) -> Result<()> {
+    let mut pages = CommitPages::new(snapshots, cuts, Some(file));
+    while !positions.is_empty()
+        && let Some(commits) = pages.read_page().await?
+    {
+        if commits
+            .iter()
+            .any(|it| it.created_relations.contains(&file))
+        {
+            positions.clear();
+        }
+        let changes = commits.iter().flat_map(|it| &it.changes);
+        for (_, position) in changes
+            .flat_map(|it| it.iter_rows())
+            .filter_map(|row| row.new)
+        {
+            positions.remove(&position);
+        }
+    }
+    if pages.omitted_instant_count > 0 {
+        positions.clear();
+    }
+    Ok(())
+}
+
 /// Reads the log of one table forwards.
 pub struct RowTracer<'a> {
     pub snapshots: &'a dyn Snapshots,

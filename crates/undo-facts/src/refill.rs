@@ -22,7 +22,9 @@ impl<S: Snapshots> VersionReader<'_, S> {
             .filter_map(|change| Some(format_tid(change.old?).into()))
             .collect();
         let mut writer = ChangeWriter::new(self.spool, self.columns);
-        let mut stream = self.old.open_stream(&self.old.select_versions()).await?;
+        let is_spooled =
+            |index: usize| self.columns[index].is_complete || self.new.columns[index].is_none();
+        let mut stream = self.old.scan_table(self.spool, is_spooled).await?;
         let mut row_count = 0;
         while let Some(line) = stream.read_line().await? {
             let filled = split_line(&line);

@@ -15,7 +15,7 @@ use crate::tables::list_dependent_tables;
 use crate::trigger_writes::list_written_tables;
 use crate::versions::{Source, VersionReader, select_by_position};
 use outcomes::{ErrorCode, UndoTable};
-use pg_session::Output;
+use pg_session::{Output, Session};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
@@ -28,7 +28,7 @@ use undo_plan::catalog::Column;
 use undo_plan::changes::{
     Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
 };
-use undo_plan::interleaving::Row;
+use undo_plan::interleaving::{Row, RunMerging};
 use undo_plan::ledger::LEDGER;
 use undo_plan::net::{NetChange, Replacements, list_net_changes};
 use undo_plan::positions::{Cut, format_tid};
@@ -44,10 +44,12 @@ use undo_plan::steps::{
 const ID_RANGE_COUNT: u64 = 3;
 const ID_RANGE_SHIFT: u32 = 32;
 
-/// The logged tables that users have created, the ledger, and the catalogs with the OIDs $1.
+/// The logged tables that users have created, the ledger, and the catalogs with the OIDs $1. No statement but
+/// a grant on `ctid` updates that column's row, so it shows the table's creation.
 const LIST_TABLES: &str = "
 SELECT c.oid::int8 AS oid, relfilenode::int8 AS filenode, format('%s.%I', relnamespace::regnamespace, relname) AS name,
        root::oid::int8 AS root_oid, root::text AS root_name,
+       (SELECT xmin::text::int8 FROM pg_attribute WHERE (attrelid, attnum) = (c.oid, -1)) AS creation_xid,
        (SELECT oid::int8 FROM pg_database WHERE datname = current_database()) AS database_oid
 FROM pg_class c, coalesce(CASE WHEN relispartition THEN pg_partition_root(c.oid) END, c.oid::regclass) root
 WHERE relkind = 'r' AND relpersistence = 'p' AND (c.oid >= 16384 OR c.oid = ANY ($1)
@@ -60,6 +62,7 @@ pub struct Table {
     pub name: String,
     root_oid: u32,
     root_name: String,
+    creation_xid: u32,
     database_oid: u32,
 }
 
@@ -81,8 +84,14 @@ pub struct StepReader<'a> {
     pub excluded_oids: HashSet<u32>,
     pub step_count: usize,
     conversions: Conversions,
+    /// By OID: the transaction that created the latest table with that OID.
+    creation_xids: HashMap<u32, u32>,
+    /// By OID: the name of a table whose OID a later table has got, after the OIDs wrapped around.
+    reused_oids: HashMap<u32, String>,
     /// By the OID of a table that is read in part: the IDs of the changes that are not read.
     pub left_out_ids: HashMap<u32, Vec<u64>>,
+    /// The result of `list_unreversed_ids`.
+    pub unreversed_ids: HashMap<u32, Vec<HashSet<u64>>>,
     /// By the OID of a table of which only the cascades are selected.
     pub cascades: HashMap<u32, CascadeSelection>,
     /// The names under which the steps read so far recreate a table or a column.
@@ -152,12 +161,13 @@ impl<S: Snapshots> TableVersions<'_, S> {
     }
 }
 
-async fn list_tables(pool: &SessionPool<'_, impl Snapshots>) -> Result<Vec<Table>> {
+pub(crate) async fn query_tables(session: &Session) -> Result<Vec<Table>> {
     let catalog_oids = CATALOGS.map(|(oid, _)| oid).to_vec();
-    pool.acquire_session()
-        .await?
-        .query_records(LIST_TABLES, &[&catalog_oids])
-        .await
+    session.query_records(LIST_TABLES, &[&catalog_oids]).await
+}
+
+async fn list_tables(pool: &SessionPool<'_, impl Snapshots>) -> Result<Vec<Table>> {
+    query_tables(&*pool.acquire_session().await?).await
 }
 
 /// Returns the replacements of the undos among the commits of `step`, and the partitioned tables in which they
@@ -216,7 +226,10 @@ impl<'a> StepReader<'a> {
             excluded_oids: HashSet::new(),
             step_count,
             conversions: Conversions::default(),
+            creation_xids: HashMap::new(),
+            reused_oids: HashMap::new(),
             left_out_ids: HashMap::new(),
+            unreversed_ids: HashMap::new(),
             cascades: HashMap::new(),
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
@@ -249,6 +262,28 @@ impl<'a> StepReader<'a> {
         Ok(())
     }
 
+    /// Takes the tables of the head, and then those of ever earlier snapshots.
+    pub fn register_tables(&mut self, tables: &[Table]) {
+        for table in tables.iter().filter(|it| it.name != LEDGER) {
+            if *self
+                .creation_xids
+                .entry(table.oid)
+                .or_insert(table.creation_xid)
+                != table.creation_xid
+            {
+                self.reused_oids.insert(table.oid, table.name.clone());
+            }
+        }
+    }
+
+    fn refuse_reused_oid(&self, table_oid: u32) -> Result<()> {
+        self.reused_oids.get(&table_oid).map_or(Ok(()), |name| {
+            Err(refuse_reversal(format!(
+                "the changes of {name}, because that table was dropped, and another has got its OID {table_oid}"
+            )))
+        })
+    }
+
     fn is_selected(&self, table_oid: u32) -> bool {
         self.selection
             .as_ref()
@@ -265,6 +300,8 @@ impl<'a> StepReader<'a> {
     ) -> Result<()> {
         let (before_tables, after_tables) =
             tokio::try_join!(list_tables(&pools[0]), list_tables(&pools[1]))?;
+        self.register_tables(&after_tables);
+        self.register_tables(&before_tables);
         let (replacements, moved_root_oids) =
             classify_undos(&pools[1], &mut step, [&before_tables, &after_tables]).await?;
         let cuts = step.get_cuts();
@@ -290,6 +327,13 @@ impl<'a> StepReader<'a> {
                 reversed_keys,
             )
             .await?;
+            for oid in reversal
+                .changes
+                .iter()
+                .filter_map(|it| it.get_entry().table_oid)
+            {
+                self.refuse_reused_oid(oid)?;
+            }
             self.conversions
                 .add_reversal([&before, &after], &reversal, &step.commits)
                 .await?;
@@ -373,8 +417,18 @@ impl<'a> StepReader<'a> {
             let files = files
                 .into_iter()
                 .filter(|it| selected_files.contains(&it.file_number));
-            interleaving =
-                Some(trace_step(pools[0].snapshots, &step, files.collect(), step_index > 0).await?);
+            let (files, separates_inserts) =
+                (files.collect(), self.facts.options.separates_inserts());
+            interleaving = Some(
+                trace_step(
+                    pools[0].snapshots,
+                    &step,
+                    files,
+                    step_index > 0,
+                    separates_inserts,
+                )
+                .await?,
+            );
         }
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
         let move_sources = list_sources_of_moved_copies(&step.commits);
@@ -669,6 +723,7 @@ impl<'a> StepReader<'a> {
             TableInput::Runs(_) => (&[][..], false),
         };
         let table = versions.get_first();
+        self.refuse_reused_oid(table.oid)?;
         let (old_columns, new_columns) =
             tokio::try_join!(versions.list_columns(0), versions.list_columns(1))?;
         let first_columns = if versions.tables[0].is_some() {
@@ -698,11 +753,17 @@ impl<'a> StepReader<'a> {
                     .masked_columns
                     .contains(&(table.oid, it.definition.number))
             };
-            let compared = Vec::from_iter(columns.iter().map(is_compared));
-            let compared = self.facts.options.merges_columns.then_some(&compared[..]);
+            let merging = self.facts.options.merges_columns.then(|| RunMerging {
+                is_compared: columns.iter().map(is_compared).collect(),
+                separates_inserts: self.facts.options.separates_inserts(),
+                unreversed_ids: self
+                    .unreversed_ids
+                    .get(&table.oid)
+                    .map_or(&[], Vec::as_slice),
+            });
             let details;
             (changes, details) = reader
-                .read_runs(table.oid, rows, id_bases[0], compared)
+                .read_runs(table.oid, rows, id_bases[0], merging)
                 .await?;
             interleaving = Some(details);
         } else if versions.has_other_file() {

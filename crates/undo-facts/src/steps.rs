@@ -3,13 +3,15 @@
 use crate::lineage::CommitPages;
 use crate::sessions::{Snapshots, open_session};
 use pg_session::Session;
+use std::collections::HashMap;
 use types::RelationId;
 use types::changes::Commit;
+use types::history::WriteCounts;
 use undo_plan::Result;
 use undo_plan::ledger::LEDGER;
 use undo_plan::options::Options;
 use undo_plan::rewrites::list_statements;
-use undo_plan::steps::{Groups, Step};
+use undo_plan::steps::{Groups, Step, separate_inserts};
 
 /// Returns the files of the relations `oids`, and of those that satisfy `condition`.
 async fn list_files(session: &Session, condition: &str, oids: &[u32]) -> Result<Vec<RelationId>> {
@@ -25,14 +27,32 @@ async fn list_files(session: &Session, condition: &str, oids: &[u32]) -> Result<
     Ok(files.iter().map(build_file).collect())
 }
 
-/// `commits` are in log order, and `now` is the session of the undo's transaction.
+/// `commits` are in log order, and `now` is the session of the undo's transaction. `omitted_files` are those of `Step`.
 pub async fn list_steps(
     snapshots: &dyn Snapshots,
     now: &Session,
     commits: Vec<Commit>,
+    omitted_files: HashMap<u32, WriteCounts>,
     options: &Options,
 ) -> Result<Vec<Step>> {
     let ledger_file = list_files(now, &format!("c.oid = '{LEDGER}'::regclass"), &[]).await?[0];
+    let steps = if omitted_files.is_empty() {
+        join_groups(snapshots, commits, ledger_file, options).await?
+    } else {
+        Vec::from_iter(Step::from_period(commits, omitted_files))
+    };
+    if options.separates_inserts() {
+        return separate_inserts(steps, ledger_file);
+    }
+    Ok(steps)
+}
+
+async fn join_groups(
+    snapshots: &dyn Snapshots,
+    commits: Vec<Commit>,
+    ledger_file: RelationId,
+    options: &Options,
+) -> Result<Vec<Step>> {
     let mut groups = Groups::new(commits, ledger_file, !options.includes_cascades);
     // An earlier release cannot read the ledger's entries of joined groups.
     if options.packs_ledger {

@@ -1,7 +1,7 @@
 //! Finds the tables that a request selects.
 
 use crate::ledger::list_new_oids;
-use crate::names::find_masked_columns;
+use crate::names::{find_masked_columns, list_table_names};
 use crate::names::{report_ambiguous_table, resolve_name};
 use crate::sessions::{SessionPool, Snapshots};
 use outcomes::ErrorCode;
@@ -122,19 +122,28 @@ async fn find_tables(
 }
 
 /// Returns the columns that `options` leave out of updates. `selected_oids` may be those of an earlier time.
-pub(crate) async fn list_masked_columns(
+/// `pools` are snapshots at the commits, whose names of tables count too.
+pub(crate) async fn list_masked_columns<S: Snapshots>(
     now: &Session,
+    pools: [&SessionPool<'_, S>; 3],
     options: &Options,
     selected_oids: Option<&HashSet<u32>>,
 ) -> Result<BTreeSet<(u32, i16)>> {
-    if options.columns.is_empty() && options.ignored_columns.is_empty() {
+    let names = [&options.columns[..], &options.ignored_columns];
+    if !options.has_column_filter() {
         return Ok(BTreeSet::new());
     }
     let new_oids = list_new_oids(now).await?;
-    let oids = selected_oids.map(|oids| {
-        oids.iter()
-            .map(|oid| *new_oids.get(oid).unwrap_or(oid))
-            .collect()
-    });
-    find_masked_columns(now, [&options.columns, &options.ignored_columns], oids).await
+    let get_new_oid = |oid: &u32| *new_oids.get(oid).unwrap_or(oid);
+    let mut earlier_tables = Vec::new();
+    if names.into_iter().flatten().any(|it| it.contains('.')) {
+        for pool in pools {
+            earlier_tables.extend(list_table_names(&*pool.acquire_session().await?).await?);
+        }
+        earlier_tables
+            .iter_mut()
+            .for_each(|it| it.oid = get_new_oid(&it.oid));
+    }
+    let oids = selected_oids.map(|oids| oids.iter().map(get_new_oid).collect());
+    find_masked_columns(now, names, oids, earlier_tables).await
 }

@@ -16,7 +16,7 @@ use tokio_postgres::error::SqlState;
 use types::changes::Position;
 use undo_plan::Result;
 use undo_plan::catalog::Column;
-use undo_plan::changes::{Changes, SourceColumn};
+use undo_plan::changes::{Changes, HEADER_FIELD_COUNT, SourceColumn};
 use undo_plan::net::NetChange;
 use undo_plan::positions::format_tid;
 use undo_plan::refusals::refuse_reversal;
@@ -26,6 +26,10 @@ use undo_plan::sql::join_with;
 const SESSION_COUNT_MAX: usize = 8;
 const CHUNK_ROW_COUNT_MIN: usize = 1000;
 pub(crate) const CHUNK_ROW_COUNT_MAX: usize = 20_000;
+/// The text of a table with four times as many blocks is estimated from about this many.
+const SAMPLE_BLOCK_COUNT: u64 = 250;
+/// A longer line counts with this length, so that no rare row decides an estimate.
+const SAMPLE_LINE_BYTES_MAX: usize = 16 << 10;
 const PROGRESS_INTERVAL_ROW_COUNT: u64 = 100_000;
 
 /// A table in one snapshot.
@@ -68,7 +72,7 @@ impl<'a, S: Snapshots> Source<'a, S> {
         })
     }
 
-    pub fn select_versions(&self) -> String {
+    fn select_versions(&self) -> String {
         let values = self
             .columns
             .iter()
@@ -77,7 +81,39 @@ impl<'a, S: Snapshots> Source<'a, S> {
         format!("SELECT {fields} FROM ONLY {} t", self.name)
     }
 
-    pub async fn open_stream(&self, query: &str) -> Result<VersionStream<'a>> {
+    /// As `open_stream` for every row. Fails at once if a sample shows that `spool` cannot take the columns for
+    /// whose index `is_spooled` is true.
+    pub async fn scan_table(
+        &self,
+        spool: &Spool,
+        is_spooled: impl Fn(usize) -> bool,
+    ) -> Result<VersionStream<'a>> {
+        let query =
+            "SELECT pg_relation_size($1::text::regclass) / current_setting('block_size')::int";
+        let session = self.pool.acquire_session().await?;
+        let block_count = session.query_values::<i64>(query, &[&self.name]).await?[0] as u64;
+        drop(session);
+        let (versions, factor) = (self.select_versions(), block_count / SAMPLE_BLOCK_COUNT);
+        if factor >= 4 {
+            let sample = format!("{versions} TABLESAMPLE SYSTEM (100.0 / {factor}) REPEATABLE (0)");
+            let (mut stream, mut byte_count) = (self.open_stream(&sample).await?, 0);
+            while let Some(line) = stream.read_line().await? {
+                let fields = split_line(&line).into_iter().enumerate();
+                let fields = fields.filter(|(index, _)| {
+                    index
+                        .checked_sub(HEADER_FIELD_COUNT)
+                        .is_none_or(&is_spooled)
+                });
+                let length: usize = fields.map(|(_, field)| field.len() + 1).sum();
+                byte_count += length.min(SAMPLE_LINE_BYTES_MAX) as u64;
+            }
+            // A third is left for the sample's error.
+            spool.check_capacity(byte_count * factor / 3 * 2)?;
+        }
+        self.open_stream(&versions).await
+    }
+
+    async fn open_stream(&self, query: &str) -> Result<VersionStream<'a>> {
         let session = self.pool.acquire_session().await?;
         let lines = session.copy_lines(query).await?;
         Ok(VersionStream { lines, session })
@@ -231,7 +267,7 @@ impl<S: Snapshots> VersionReader<'_, S> {
         move_ids: &HashMap<Vec<u8>, u64>,
     ) -> Result<Changes> {
         let source = if is_before { &self.old } else { &self.new };
-        let mut stream = source.open_stream(&source.select_versions()).await?;
+        let mut stream = source.scan_table(self.spool, |_| true).await?;
         let mut writer = ChangeWriter::new(self.spool, self.columns);
         let mut row_count = 0;
         while let Some(line) = stream.read_line().await? {

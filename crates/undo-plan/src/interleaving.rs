@@ -51,7 +51,20 @@ pub struct Row {
     pub later_position: Option<Position>,
 }
 
+impl Row {
+    /// The commit after `lsn` moves the row to `position`, and does not continue the last run.
+    fn end_run(&mut self, position: Position, lsn: Lsn) {
+        if self.later_position.replace(position).is_none()
+            && let Some(version) = self.runs.last_mut().and_then(|it| it.new.as_mut())
+        {
+            version.lsns = *version.lsns.start()..=lsn;
+        }
+    }
+}
+
 pub struct Interleaving {
+    /// An update does not continue the run of an insert.
+    pub separates_inserts: bool,
     lsns: Range<Lsn>,
     /// The `after` of each named commit.
     named_lsns: HashSet<Lsn>,
@@ -73,6 +86,7 @@ impl Interleaving {
             .flat_map(|it| &it.changes)
             .flat_map(|it| it.iter_rows());
         Self {
+            separates_inserts: false,
             named_lsns: commits.iter().map(|it| it.after).collect(),
             creation_lsns: rows
                 .filter_map(|row| Some((row.old?, lsns.start)))
@@ -100,7 +114,13 @@ impl Interleaving {
             };
             let (rows, run_count) = self.files.entry(file).or_default();
             let mut index = change.old.and_then(|old| self.row_indexes.remove(&old));
-            let row = index.map(|index| &mut rows[index]);
+            let mut row = index.map(|index| &mut rows[index]);
+            if let Some((row, (_, position))) = row.as_mut().zip(change.new)
+                && self.separates_inserts
+                && row.runs.last().is_some_and(|it| it.old.is_none())
+            {
+                row.end_run(position, commit.before);
+            }
             let origin = self
                 .earlier_positions
                 .as_mut()
@@ -139,11 +159,7 @@ impl Interleaving {
                 }
                 Some(row) => {
                     let position = new.map_or(Absence::Deleted.get_position(), |it| it.position);
-                    if row.later_position.replace(position).is_none()
-                        && let Some(version) = row.runs.last_mut().and_then(|it| it.new.as_mut())
-                    {
-                        version.lsns = *version.lsns.start()..=commit.before;
-                    }
+                    row.end_run(position, commit.before);
                 }
                 None => {
                     if let Some((positions, new)) = self.earlier_positions.as_mut().zip(change.new)
@@ -191,17 +207,37 @@ pub struct RunValues<'a> {
     pub new: Option<Vec<&'a [u8]>>,
 }
 
-/// Joins each run with the next if the columns that it changed still had its values then. `is_compared` is false
-/// for a column whose later value is kept anyway.
+impl RunValues<'_> {
+    /// Makes an update that an earlier undo has reversed one that changes no value.
+    pub fn cancel_update(&mut self) {
+        if let Some((old, new)) = self.old.as_ref().zip(self.new.as_mut()) {
+            new[HEADER_FIELD_COUNT..].copy_from_slice(&old[HEADER_FIELD_COUNT..]);
+        }
+    }
+}
+
+/// How `--merge-columns` joins the runs of one table's rows.
+pub struct RunMerging<'a> {
+    /// By column. False for one whose later value is kept anyway.
+    pub is_compared: Vec<bool>,
+    pub separates_inserts: bool,
+    /// For each earlier undo of the same commits without `--merge-columns`: the IDs of the changes that it has left.
+    pub unreversed_ids: &'a [HashSet<u64>],
+}
+
+/// Joins each run with the next if the columns that it changed still had its values then.
 pub fn merge_runs<'a>(
     runs: Vec<RunValues<'a>>,
     columns: &[SourceColumn],
-    is_compared: &[bool],
+    merging: &RunMerging,
 ) -> Vec<RunValues<'a>> {
     let has_key = columns.iter().any(|it| it.definition.is_in_primary_key);
     let mut merged = Vec::<RunValues>::new();
     for run in runs.into_iter().rev() {
-        let later = merged.last_mut().filter(|_| has_key);
+        let is_separate = merging.separates_inserts && run.old.is_none();
+        let later = merged
+            .last_mut()
+            .filter(|later| has_key && !(is_separate && later.new.is_some()));
         let is_changed = |index: usize| {
             run.old
                 .as_ref()
@@ -214,7 +250,7 @@ pub fn merge_runs<'a>(
                 .zip(later.old.as_ref())
                 .is_some_and(|(new, next)| {
                     (HEADER_FIELD_COUNT..)
-                        .zip(columns.iter().zip(is_compared))
+                        .zip(columns.iter().zip(&merging.is_compared))
                         .all(|(index, (column, is_compared))| {
                             let column = &column.definition;
                             let is_needed = *is_compared

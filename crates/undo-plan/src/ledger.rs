@@ -3,6 +3,7 @@
 //! **Invariant:** an undo writes its entries in its own transaction, and reads the others' under a lock
 //! that it holds until it commits. So no change is reversed twice, whatever was killed when.
 
+use crate::options::Options;
 use crate::positions::Absence;
 use crate::sql::{format_literal, format_nullable, join_list};
 use crate::statements::actions::{ID, KEEPS, TID};
@@ -23,11 +24,22 @@ use types::changes::{Commit, Position};
 
 pub const LEDGER: &str = "information_schema.bunting_undo";
 /// A subquery for the entries of every release, with the columns of `LEDGER` and their `xmin` as `version`.
+/// `full_xids` contains the full ID of the undo that an entry describes, and no other if the ledger has recorded it.
 pub const ENTRIES: &str = include_str!("ledger_entries.sql");
 /// The last statement of an undo while controllers of format version 2 may read the ledger.
 pub const PACK_ENTRIES: &str = include_str!("packed_entries.sql");
 /// Its `table_oid` is the old OID.
-pub const RECREATED_OBJECT: &str = "'recreated object'";
+const RECREATED_OBJECT: &str = "'recreated object'";
+
+/// Returns a `FROM` and a `WHERE` clause for the entries of recreated objects. Once the OIDs have wrapped around,
+/// an old OID may belong to another object. Each but a schema depends on something.
+pub fn select_recreated_objects() -> String {
+    format!(
+        "FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT}
+  AND NOT EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE oid = entry.table_oid)
+  AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE objid = entry.table_oid)"
+    )
+}
 
 #[derive(Default)]
 pub struct Ledger {
@@ -36,7 +48,9 @@ pub struct Ledger {
     /// A step contains commits that are not named.
     pub has_other_commits: bool,
     /// Identifies the named commits and the columns, if `commits` does not.
-    subset_id: Option<u64>,
+    pub subset_id: Option<u64>,
+    /// The same by the names of the request's column filter.
+    filter_id: Option<u64>,
     /// The entries of the undos that are among the named commits.
     pub named_entry_ids: Vec<String>,
     /// The tables that the request selects, or `None` for all.
@@ -48,7 +62,10 @@ pub struct Ledger {
 /// One range of the commits that an undo has reversed.
 #[derive(Clone, Deserialize)]
 pub struct EarlierUndo {
+    /// May be that of a subtransaction.
     xid: u32,
+    first_full_xid: u64,
+    end_full_xid: Option<u64>,
     start_lsn: u64,
     end_lsn: u64,
     /// `None` if this entry does not tell which rows the undo has replaced.
@@ -58,7 +75,9 @@ pub struct EarlierUndo {
 
 impl EarlierUndo {
     pub fn is_commit(&self, commit: &Commit) -> bool {
-        commit.full_xid as u32 == self.xid || commit.subtransactions.contains(&self.xid)
+        (self.first_full_xid..self.end_full_xid.unwrap_or(u64::MAX)).contains(&commit.full_xid)
+            && self.end_lsn <= commit.before.0
+            && (commit.full_xid as u32 == self.xid || commit.subtransactions.contains(&self.xid))
     }
 
     pub fn get_lsns(&self) -> Range<Lsn> {
@@ -74,29 +93,64 @@ impl EarlierUndo {
     }
 }
 
+/// Returns the `subset_id` of the named commits of `steps` and the encoded `columns`.
+fn compute_subset_id(steps: &[Step], has_other_commits: bool, columns: &[u8]) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for commit in steps
+        .iter()
+        .flat_map(|it| &it.commits)
+        .filter(|_| has_other_commits)
+    {
+        hasher.update(&commit.after.0.to_le_bytes());
+    }
+    u64::from_le_bytes(hasher.update(columns).finalize().as_bytes().as_chunks().0[0])
+}
+
 impl Ledger {
     /// `masked_columns` are table OIDs and column numbers.
     pub fn new(steps: &[Step], masked_columns: &BTreeSet<(u32, i16)>) -> Self {
         let has_other_commits = steps
             .iter()
             .any(|it| it.other_commits != OtherCommits::None);
-        let compute_id = || {
-            let mut hasher = blake3::Hasher::new();
-            let lsns = steps.iter().flat_map(|it| &it.commits).map(|it| it.after.0);
-            let columns = masked_columns
-                .iter()
-                .map(|(oid, number)| u64::from(*oid) << 16 | *number as u64);
-            for number in lsns.filter(|_| has_other_commits).chain(columns) {
-                hasher.update(&number.to_le_bytes());
-            }
-            u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
-        };
+        let numbers = masked_columns
+            .iter()
+            .map(|(oid, number)| u64::from(*oid) << 16 | *number as u64);
+        let columns = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
         Self {
             commits: steps.iter().map(|step| step.before..step.after).collect(),
             has_other_commits,
-            subset_id: (has_other_commits || !masked_columns.is_empty()).then(compute_id),
+            subset_id: (has_other_commits || !columns.is_empty())
+                .then(|| compute_subset_id(steps, has_other_commits, &columns)),
             ..Self::default()
         }
+    }
+
+    /// The masked columns change with each new table or column, so an entry maps the names of a column filter to the
+    /// `subset_id` of its first undo. Returns a query for that entry's `change_ids`.
+    pub fn set_filter_names(&mut self, steps: &[Step], options: &Options) -> String {
+        let lists = [&options.columns, &options.ignored_columns];
+        let names = lists.map(|names| {
+            Vec::from_iter(BTreeSet::from_iter(names.iter().map(|it| it.trim()))).join("\0")
+        });
+        self.filter_id = Some(compute_subset_id(
+            steps,
+            self.has_other_commits,
+            names.join("\0\0").as_bytes(),
+        ));
+        format!(
+            "SELECT change_ids FROM {ENTRIES} entry WHERE entry_type = 'column filter' AND commits = {}",
+            self.format_subset(self.filter_id)
+        )
+    }
+
+    /// Writes the entry of `set_filter_names`, unless it exists.
+    pub fn record_filter_names(&self) -> Option<String> {
+        let commits = self.format_subset(Some(self.filter_id?));
+        Some(format!(
+            "INSERT INTO {LEDGER} (entry_type, commits, change_ids) SELECT 'column filter', {commits}, '{{{}}}'
+WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE entry_type = 'column filter' AND commits = {commits})",
+            join_list(self.subset_id.map(u64::cast_signed))
+        ))
     }
 
     /// Whether `undo` has reversed named commits, so that the rows which it has exchanged are those from before them.
@@ -107,12 +161,16 @@ impl Ledger {
     }
 
     pub fn format_commits(&self) -> String {
+        self.format_subset(self.subset_id)
+    }
+
+    fn format_subset(&self, subset_id: Option<u64>) -> String {
         let ranges = self
             .commits
             .iter()
             .map(|range| format!("[{},{})", range.start.0, range.end.0));
         // No log position is negative, so only an undo of the same subset has this range too.
-        let subset = self.subset_id.map(|id| format!("[-{id}.9,-{id}.1)"));
+        let subset = subset_id.map(|id| format!("[-{id}.9,-{id}.1)"));
         format!("'{{{}}}'::nummultirange", join_list(ranges.chain(subset)))
     }
 
@@ -132,6 +190,18 @@ impl Ledger {
   SELECT change_id FROM (
     SELECT entry.id, s.id FROM entries entry, {staging} s WHERE change_kind IS NULL OR change_kind = {kind}
     EXCEPT SELECT id, unnest(change_ids) FROM entries) reversed (entry_id, change_id))"
+        )
+    }
+
+    /// Returns a `FROM` and a `WHERE` clause for the entries of the undos of the same commits that have reversed updates,
+    /// and joined none across another commit's write. Only those list every such update that they have left.
+    pub fn select_unmerged_entries(&self) -> String {
+        format!(
+            "FROM {ENTRIES} entry WHERE commits = {} AND entry_type = 'rows' AND (change_kind IS NULL OR change_kind = {})
+  AND EXISTS (SELECT FROM {ENTRIES} marker WHERE marker.entry_type = 'unmerged'
+    AND (marker.table_oid, marker.commits) = (entry.table_oid, entry.commits) AND marker.version = entry.version)",
+            self.format_commits(),
+            format_kind_literal(RowChangeKind::Update)
         )
     }
 
@@ -220,10 +290,10 @@ FROM {} p WHERE {TID} IS NOT NULL AND CASE WHEN {KEEPS} THEN {} ELSE {has_unpair
             "WITH deleted AS (DELETE FROM {LEDGER} stored USING {ENTRIES} entry
   WHERE stored.id = entry.id AND {is_named} AND entry.table_oid = {table_oid} AND NOT entry.commits && {commits}
     AND ({has_effect} OR NOT entry.has_restored_rows AND NOT EXISTS (SELECT FROM {staging})) RETURNING entry.version::text::int8 AS xid, entry.*
-), lists AS (INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, positions)
-  SELECT entry_type, table_oid, xid, positions FROM deleted WHERE positions IS NOT NULL)
-INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, reversed_lsns, is_adoptable, change_ids)
-SELECT 'reversed undo', table_oid, xid, range,
+), lists AS (INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, undo_full_xids, positions)
+  SELECT entry_type, table_oid, xid, full_xids, positions FROM deleted WHERE positions IS NOT NULL)
+INSERT INTO {LEDGER} (entry_type, table_oid, undo_xid, undo_full_xids, reversed_lsns, is_adoptable, change_ids)
+SELECT 'reversed undo', table_oid, xid, full_xids, range,
   is_whole AND commits <@ range AND NOT {merges_columns} AND xid IN (SELECT xid FROM deleted WHERE entry_type = 'unmerged'),
   CASE WHEN is_whole THEN change_ids END
 FROM deleted, unnest(commits) range, LATERAL (SELECT entry_type = 'rows' AND change_kind IS NULL) whole (is_whole) WHERE lower(range) >= 0;

@@ -2,10 +2,12 @@
   -- A snapshot from before the upgrade of the ledger lacks these columns, whose names then refer to this row.
   SELECT NULL::text AS entry_type, NULL::int8 AS undo_xid, NULL::text AS change_kind, NULL::int8[] AS change_ids,
     NULL::int8[] AS positions, NULL::numrange AS reversed_lsns, NULL::bool AS is_adoptable, NULL::text[] AS schema_change_keys,
-    NULL::oid AS new_oid, NULL::int2 AS old_column_number, NULL::int2 AS new_column_number, NULL::text AS request_id, NULL::json AS result
+    NULL::oid AS new_oid, NULL::int2 AS old_column_number, NULL::int2 AS new_column_number, NULL::text AS request_id, NULL::json AS result,
+    '[0,)'::int8range AS full_xids, NULL::int8range AS undo_full_xids
 ) absent, LATERAL (
   SELECT xmin AS version, id, commits, table_oid, has_restored_rows, entry_type, undo_xid, change_kind, change_ids, positions,
-    reversed_lsns, is_adoptable, schema_change_keys, new_oid, old_column_number, new_column_number, request_id, result
+    reversed_lsns, is_adoptable, schema_change_keys, new_oid, old_column_number, new_column_number, request_id, result,
+    CASE WHEN undo_xid IS NULL THEN full_xids ELSE coalesce(undo_full_xids, int8range(0, upper(full_xids))) END AS full_xids
   FROM information_schema.bunting_undo WHERE entry_type IS NOT NULL
   UNION ALL
   -- Earlier releases packed these values into kind and skipped_ids.
@@ -20,7 +22,7 @@
     CASE WHEN kind = 'recreated object' THEN skipped_ids[1]::oid END,
     CASE WHEN kind = 'recreated column' THEN skipped_ids[1]::int2 END, CASE WHEN kind = 'recreated column' THEN skipped_ids[2]::int2 END,
     CASE WHEN packed_type = 'request' THEN split_part(kind, ' ', 2) END,
-    CASE WHEN packed_type = 'request' THEN substr(kind, strpos(kind, '{'))::json END
+    CASE WHEN packed_type = 'request' THEN substr(kind, strpos(kind, '{'))::json END, int8range(0, upper(full_xids))
   FROM information_schema.bunting_undo l, LATERAL (SELECT CASE
     WHEN kind IS NULL OR kind IN ('delete', 'update', 'insert') THEN 'rows'
     WHEN kind ^@ 'replacing ' THEN 'replacement half' WHEN kind ^@ 'former ' THEN substr(kind, 8)

@@ -22,6 +22,7 @@ pub mod sql;
 pub mod statements;
 pub mod steps;
 pub mod target;
+pub mod transaction_ids;
 
 use outcomes::OperationError;
 

@@ -28,6 +28,15 @@ pub struct Options {
 }
 
 impl Options {
+    pub fn has_column_filter(&self) -> bool {
+        !self.columns.is_empty() || !self.ignored_columns.is_empty()
+    }
+
+    /// Whether an update of a row that an earlier named commit inserted is a change of its own.
+    pub fn separates_inserts(&self) -> bool {
+        !self.columns.is_empty()
+    }
+
     /// Whether the undo may reverse only some of a table's row changes. It then reverses no schema change.
     pub fn is_partial(&self) -> bool {
         self.only.is_some() || self.condition.is_some()

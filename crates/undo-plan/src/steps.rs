@@ -5,6 +5,7 @@
 
 use crate::Result;
 use crate::positions::Cut;
+use crate::references::FIRST_USER_OID;
 use crate::rewrites::list_statements;
 use outcomes::ErrorCode;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -75,6 +76,73 @@ impl Step {
 /// False for a commit that changed only temporary objects.
 pub fn changes_definitions(commit: &Commit) -> bool {
     commit.has_catalog_changes && list_statements(commit).is_none_or(|it| !it.is_empty())
+}
+
+/// Whether each change of `commit` is an insert, update or delete within one table, and the commit is no undo.
+fn has_only_plain_writes(commit: &Commit, ledger_file: RelationId) -> bool {
+    !changes_definitions(commit)
+        && commit.changes.iter().all(|it| {
+            it.operation != Operation::MoveOut
+                && it.relation != ledger_file
+                && !LARGE_OBJECT_FILE_NUMBERS.contains(&it.relation.file_number)
+        })
+}
+
+/// Whether one of `commits` may update a row of a user's table that an earlier one inserted.
+fn may_update_inserted_row(commits: &[Commit]) -> bool {
+    let mut inserted = HashSet::new();
+    let find_table =
+        |file: RelationId| (file.file_number >= FIRST_USER_OID).then_some(file.file_number);
+    commits
+        .iter()
+        .flat_map(|it| it.list_row_changes(find_table))
+        .any(|row| match row.old {
+            Some(old) => row.new.is_some() && inserted.contains(&old),
+            None => {
+                inserted.extend(row.new);
+                false
+            }
+        })
+}
+
+/// Keeps the steps from reducing an insert and a later commit's update of its row to one insert.
+/// [`crate::interleaving`] separates plain writes, and any other commit becomes a step of its own.
+pub fn separate_inserts(steps: Vec<Step>, ledger_file: RelationId) -> Result<Vec<Step>> {
+    let mut parts = Vec::new();
+    for mut step in steps {
+        if !may_update_inserted_row(&step.commits) {
+            parts.push(step);
+            continue;
+        }
+        let is_plain = |commit: &Commit| has_only_plain_writes(commit, ledger_file);
+        for commits in step
+            .commits
+            .chunk_by(|left, right| is_plain(left) && is_plain(right))
+        {
+            let other_commits = if may_update_inserted_row(commits) {
+                OtherCommits::Interleaved
+            } else {
+                step.other_commits
+            };
+            let part = Step::from_period(commits.to_vec(), std::mem::take(&mut step.omitted_files));
+            parts.extend(part.map(|part| Step {
+                other_commits,
+                ..part
+            }));
+        }
+    }
+    check_step_count(parts)
+}
+
+fn check_step_count(steps: Vec<Step>) -> Result<Vec<Step>> {
+    if steps.len() > STEP_COUNT_MAX {
+        return Err(ErrorCode::LimitExceeded.with_message(format!(
+            "schema changes, undos, moves between partitions or large objects divide the commits into {} steps, and \
+             the limit is {STEP_COUNT_MAX}; undo them in several parts, the latest first",
+            steps.len()
+        )));
+    }
+    Ok(steps)
 }
 
 /// The groups of the named commits, and what lies between them.
@@ -182,23 +250,14 @@ impl Groups {
             .any(|it| it.relation == self.ledger_file)
     }
 
-    /// Whether each change of `group` is an insert, update or delete within one table.
-    fn has_only_plain_writes(&self, group: &Step) -> bool {
-        group.commits.iter().all(|commit| {
-            !changes_definitions(commit)
-                && !self.is_undo(commit)
-                && commit.changes.iter().all(|it| {
-                    it.operation != Operation::MoveOut
-                        && !LARGE_OBJECT_FILE_NUMBERS.contains(&it.relation.file_number)
-                })
-        })
-    }
-
     pub fn into_steps(mut self) -> Result<Vec<Step>> {
         // Each has whether it has only plain writes.
         let mut steps = Vec::<(Step, bool)>::new();
         for (group, gap) in std::mem::take(&mut self.groups).into_iter().zip(&self.gaps) {
-            let is_plain = self.has_only_plain_writes(&group);
+            let is_plain = group
+                .commits
+                .iter()
+                .all(|it| has_only_plain_writes(it, self.ledger_file));
             let joined = steps.last_mut().filter(|(step, is_step_plain)| {
                 match step.other_commits.max(*gap) {
                     OtherCommits::None | OtherCommits::Unrelated => true,
@@ -216,14 +275,7 @@ impl Groups {
             step.other_commits = step.other_commits.max(*gap);
             step.commits.extend(group.commits);
         }
-        if steps.len() > STEP_COUNT_MAX {
-            return Err(ErrorCode::LimitExceeded.with_message(format!(
-                "schema changes, undos, moves between partitions or large objects divide the commits into {} steps, and \
-                 the limit is {STEP_COUNT_MAX}; undo them in several parts, the latest first",
-                steps.len()
-            )));
-        }
-        Ok(steps.into_iter().map(|(step, _)| step).collect())
+        check_step_count(steps.into_iter().map(|(step, _)| step).collect())
     }
 }
 

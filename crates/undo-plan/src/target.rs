@@ -48,6 +48,8 @@ pub struct Target<'a> {
     pub history: Option<&'a TableHistory>,
     /// `tracing.rs` finds its rows.
     pub is_traced: bool,
+    /// A later version may have the `xmin` of a new version. Implies `is_traced`.
+    pub may_repeat_xids: bool,
     /// `wide_tables.rs` stages its values.
     pub is_wide: bool,
     /// The temporary table of its changes.
@@ -88,6 +90,7 @@ impl<'a> Target<'a> {
             column_numbers,
             history,
             is_traced: false,
+            may_repeat_xids: false,
             is_wide,
             staging: format!("pg_temp.undo_changes_{index}"),
             plan_table: format!("pg_temp.undo_plan_{index}"),

@@ -5,6 +5,7 @@
 mod branch;
 mod diff;
 pub mod messages;
+mod sessions;
 mod snapshots;
 mod undo;
 
@@ -14,8 +15,10 @@ use branch::Branch;
 use messages::{Job, Task};
 use outcomes::UndoEntry;
 use pg_session::Output;
+use pg_session::spool::DISK_RESERVE_BYTES;
 use rpc::ingress::{read_value, write_value};
 use std::os::fd::AsFd;
+use std::sync::atomic::Ordering;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use undo_plan::Result;
 
@@ -23,7 +26,8 @@ use undo_plan::Result;
 pub const THREAD_COUNT: usize = 4;
 
 /// Serves the job of the socket that is the standard input.
-pub async fn run_process() -> anyhow::Result<()> {
+pub async fn run_process(disk_reserve_bytes: u64) -> anyhow::Result<()> {
+    DISK_RESERVE_BYTES.store(disk_reserve_bytes, Ordering::Relaxed);
     let descriptor = std::io::stdin().as_fd().try_clone_to_owned()?;
     let mut socket = tokio::net::UnixStream::from_std(descriptor.into())?;
     let credentials = rpc::Credentials::from_keys(read_value(&mut socket).await?)?;

@@ -2,9 +2,10 @@
 
 use crate::branch::{Branch, MAINTENANCE_DATABASE};
 use crate::messages::{Cut, ResolveHead, UndoTask};
+use crate::sessions::list_sessions;
 use crate::snapshots::SnapshotComputes;
 use outcomes::{ErrorCode, OperationError, UndoMode, UndoResult};
-use pg_session::{Output, Session};
+use pg_session::{Output, Session, spool::is_overflow};
 use std::collections::HashMap;
 use types::changes::{ChangeQuery, ChangeSet, Commit, CommitSelection, SessionFilter};
 use types::history::WriteCounts;
@@ -12,7 +13,7 @@ use types::{RelationId, Timestamp};
 use undo_executor::{Executor, SCRIPT_HEADER, applied_requests::read_applied_result, build_setup};
 use undo_facts::{read_facts, steps::list_steps, tables::list_unselected_files};
 use undo_plan::Result;
-use undo_plan::steps::{Step, append_changes, format_period_hint, halve_selection};
+use undo_plan::steps::{append_changes, format_period_hint, halve_selection};
 
 /// In a period that exceeds a limit, an unselected table with this many operations is only counted.
 const BUSY_OPERATION_COUNT: u64 = 1000;
@@ -53,7 +54,8 @@ impl Undo {
             if matches!(error.code, ErrorCode::Irreversible | ErrorCode::Conflict) {
                 error.message.extend(period_hint);
             }
-            if let (ErrorCode::Irreversible, Some(time)) = (error.code, first_time) {
+            let needs_restore = error.code == ErrorCode::Irreversible || is_overflow(&error);
+            if let Some(time) = first_time.filter(|_| needs_restore) {
                 error.message +=
                     &format_restore_commands(&self.task.tenant_name, &self.task.branch_name, time);
             }
@@ -149,11 +151,14 @@ impl Undo {
         let mut result = match read_applied_result(&target, &self.task.options).await? {
             Some(result) => result,
             None => {
-                let steps = if omitted_files.is_empty() {
-                    list_steps(&snapshots, &target, commits, &self.task.options).await?
-                } else {
-                    Vec::from_iter(Step::from_period(commits, omitted_files))
-                };
+                let steps = list_steps(
+                    &snapshots,
+                    &target,
+                    commits,
+                    omitted_files,
+                    &self.task.options,
+                )
+                .await?;
                 let facts = read_facts(
                     &snapshots,
                     &target,
@@ -164,7 +169,7 @@ impl Undo {
                 )
                 .await?;
                 snapshots.stop_computes();
-                Executor {
+                let mut result = Executor {
                     facts: &facts,
                     lists_rows: self.task.mode != UndoMode::Apply,
                 }
@@ -175,7 +180,11 @@ impl Undo {
                     SCRIPT_HEADER,
                     output,
                 )
-                .await?
+                .await?;
+                if self.task.mode == UndoMode::Preview && !self.task.options.packs_ledger {
+                    result.sessions = list_sessions(&self.branch, &self.task, &facts).await?;
+                }
+                result
             }
         };
         result.commit_count = commit_count;

@@ -237,6 +237,12 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         let column = it.column.as_deref().unwrap_or("no column");
         format!("SELECT setval('{name}', {}); -- {column}", it.value)
     }));
+    let sessions = result.sessions.iter().filter(|_| result.sessions.len() > 1);
+    let sessions = Vec::from_iter(sessions.map(|it| {
+        let name =
+            super::history::format_session(it.role.as_deref(), it.application_name.as_deref());
+        format!("{name}: {}", it.commit_count)
+    }));
     let conflicts_title = format!(
         "Conflicts ({} of {})",
         conflicts.len(),
@@ -256,6 +262,10 @@ fn format_result(result: &UndoResult, mode: UndoMode) -> String {
         .sum();
     let rows_title = format!("Rows ({} of {row_count})", rows.len());
     for (title, body) in [
+        (
+            "Commits by session, which --role and --application select",
+            format_lines(&sessions),
+        ),
         ("Schema changes", format_lines(&result.schema_changes)),
         ("Row changes", format_counts(&result.tables)),
         (&rows_title, format_lines(&rows)),

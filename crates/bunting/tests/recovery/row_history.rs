@@ -302,3 +302,59 @@ async fn finds_a_row_by_any_key_or_names_the_cause() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_reused_toast_pointer_has_the_value_of_its_version() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.install_counter_functions(&main).await;
+    let client = main.connect_client().await;
+    let schema = "CREATE TABLE documents (id int PRIMARY KEY, body text); ALTER TABLE documents ALTER body SET STORAGE EXTERNAL";
+    query_rows(&client, schema).await;
+    cluster.set_next_oid(&main, 400_000).await;
+    query_rows(
+        &client,
+        "INSERT INTO documents VALUES (1, repeat('a', 9000))",
+    )
+    .await;
+    query_rows(&client, "UPDATE documents SET body = repeat('b', 9000)").await;
+    query_rows(&client, "VACUUM documents").await;
+    cluster.set_next_oid(&main, 400_000).await;
+    query_rows(&client, "UPDATE documents SET body = repeat('c', 9000)").await;
+    let history = cluster
+        .run_command(&["history", "shop", "--table=documents", "--key=id=1"])
+        .await;
+    let versions = history["versions"].as_array().unwrap();
+    let letters = String::from_iter(
+        versions
+            .iter()
+            .map(|it| &it["row"]["body"].as_str().unwrap()[..1]),
+    );
+    assert_eq!(letters, "cba");
+}
+
+#[tokio::test]
+async fn a_backfill_beside_a_rewrite_is_a_version_and_the_condition_has_an_offset() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    for sql in [
+        "CREATE TABLE prices (hour timestamptz PRIMARY KEY, cents int); INSERT INTO prices VALUES ('2027-01-01 12:00Z', 5)",
+        "ALTER TABLE prices ADD tax int; UPDATE prices SET tax = 2; ALTER TABLE prices ALTER cents TYPE bigint",
+        "ALTER TABLE prices ADD fee int, ALTER tax TYPE bigint; UPDATE prices SET fee = 1",
+        "ALTER TABLE prices ADD noise float DEFAULT random()",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    let history = cluster
+        .run_command(&[
+            "history",
+            "shop",
+            "--table=prices",
+            "--key=hour=2027-01-01 12:00",
+        ])
+        .await;
+    let versions = history["versions"].as_array().unwrap();
+    let columns = Value::from_iter(versions.iter().map(|it| it["changed_columns"].clone()));
+    assert_eq!(columns, json!([["fee"], ["tax"], []]));
+    assert_eq!(history["condition"], "hour = '2027-01-01 12:00:00+00'");
+}

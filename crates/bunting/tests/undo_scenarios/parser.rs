@@ -36,6 +36,12 @@ pub enum Action {
     },
     Connect(String),
     CompareTwin,
+    SkipXids(i64),
+    ReuseXid {
+        query: String,
+        sql: String,
+    },
+    SetNextOid(u32),
 }
 
 #[derive(Clone)]
@@ -59,6 +65,47 @@ pub struct ScenarioFile {
     pub environment: Vec<(String, String)>,
     pub schema_file_name: Option<String>,
     pub cases: Vec<Case>,
+}
+
+impl ScenarioFile {
+    pub fn advances_counters(&self) -> bool {
+        let mut steps = self.cases.iter().flat_map(|case| &case.steps);
+        steps.any(|step| {
+            matches!(
+                step.action,
+                Action::SkipXids(_) | Action::ReuseXid { .. } | Action::SetNextOid(_)
+            )
+        })
+    }
+
+    /// Makes the rows from before each case's first target look newer than it, and the later ones older. Also lets
+    /// the later objects have lower OIDs.
+    pub fn insert_wraparound(&mut self) {
+        for steps in self.cases.iter_mut().map(|case| &mut case.steps) {
+            let Some(index) = steps
+                .iter()
+                .position(|it| matches!(it.action, Action::TargetCommit(_)))
+            else {
+                continue;
+            };
+            let target = steps[index].clone();
+            let skip = Action::SkipXids(3_000_000_000);
+            let actions = [
+                skip.clone(),
+                target.action,
+                skip,
+                Action::SetNextOid(30_000),
+            ];
+            let location = target.location;
+            steps.splice(
+                index..=index,
+                actions.map(|action| Step {
+                    location: location.clone(),
+                    action,
+                }),
+            );
+        }
+    }
 }
 
 /// A keyword, and the text after it, which includes the continuation lines.
@@ -198,6 +245,12 @@ fn parse_action(keyword: &str, text: String) -> Result<Action> {
         "conflict" => Action::Conflict(text),
         "connect" => Action::Connect(text),
         "compare-twin" => Action::CompareTwin,
+        "skip-xids" => Action::SkipXids(text.parse()?),
+        "set-next-oid" => Action::SetNextOid(text.parse()?),
+        "reuse-xid" => {
+            let (query, sql) = split_text(&text, "\n")?;
+            Action::ReuseXid { query, sql }
+        }
         "undo-during" => {
             let (arguments, sql) = split_text(&text, "\n")?;
             Action::UndoDuring { arguments, sql }

@@ -163,6 +163,12 @@ impl CaseRunner<'_> {
                 rows.sort();
                 assert_eq!(rows.join(" "), *expected, "{name}: {query}");
             }
+            Action::SkipXids(xid_count) => self.cluster.skip_xids(branch, *xid_count).await,
+            Action::SetNextOid(oid) => self.cluster.set_next_oid(branch, *oid).await,
+            Action::ReuseXid { query, sql } => {
+                let xid = query_i64(&branch.connect_client().await, query).await;
+                self.cluster.commit_with_xid(branch, xid as u32, sql).await;
+            }
             Action::CompareTwin => self.compare_twin().await,
             Action::Connect(database) => self.branch.url = format_database_url(branch, database),
         }
@@ -225,6 +231,16 @@ pub async fn run_file(file: &ScenarioFile) {
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
     cluster.make_unlogged_ephemeral(&main).await;
+    if file.advances_counters() {
+        cluster.install_counter_functions(&main).await;
+        cluster.set_next_oid(&main, u32::MAX - 1_000_000).await;
+        let mut steps = file.cases.iter().flat_map(|case| &case.steps);
+        if !steps.any(|step| format!("{:?}", step.action).contains("CREATE DATABASE")) {
+            cluster.drop_templates(&main).await;
+        }
+        // Each case then freezes only its own rows.
+        cluster.skip_xids(&main, 1).await;
+    }
     if let Some(name) = &file.schema_file_name {
         let sql = std::fs::read_to_string(format!("{}/schemas/{name}", crate::DIRECTORY));
         query_rows(&main.connect_client().await, &sql.expect(name)).await;

@@ -112,3 +112,52 @@ async fn commits_that_are_not_reversed_count_toward_no_limit() {
         [["1", "a"], ["3", "a"]]
     );
 }
+
+#[tokio::test]
+async fn an_undo_that_would_fill_the_disk_is_refused() {
+    if !test_cluster::enter_mount_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start().await;
+    let directory = cluster.get_scratch_directory().join("temporary");
+    test_cluster::mount_tmpfs(&directory);
+    cluster.kill_node("compute-1");
+    cluster
+        .start_node_with_environment("compute-1", &[("TMPDIR", directory.to_str().unwrap())])
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    // The text of these rows is far longer than their compressed form.
+    let schema = "CREATE TABLE notes AS SELECT id, repeat('x', 3000) AS body FROM generate_series(1, 150000) id";
+    run_transactions(&main, schema).await;
+    let delete = run_target_commits(&main, "DELETE FROM notes WHERE id <= 6000").await;
+    let drop = run_target_commits(&main, "DROP TABLE notes").await;
+    // Half of the 24 MiB are reserved. Only the estimate of the dropped table reaches three digits.
+    for (undo, sizes) in [(delete, 4..14), (drop, 100..500)] {
+        let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
+        assert_eq!(failure.get_code(), "limit_exceeded", "{failure:?}");
+        let message = failure.get_message();
+        let size = message.split(' ').find_map(|word| word.parse().ok());
+        assert!(size.is_some_and(|it| sizes.contains(&it)), "{message}");
+        assert!(message.contains("bunting restore shop"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn an_undo_writes_nothing_on_a_read_only_branch() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(&main, SCHEMA).await;
+    let undo = run_target_commits(&main, "DELETE FROM users").await;
+    cluster
+        .run_command(&["branch", "protect", "shop", "main", "--read-only"])
+        .await;
+    let script = run_undo(&cluster, &undo, &["--sql"]).await.unwrap();
+    assert!(script["sql"].is_string(), "{script}");
+    let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
+    assert_eq!(failure.get_code(), "forbidden", "{failure:?}");
+    let query = "SELECT count(*) FROM pg_class WHERE relname = 'bunting_undo'";
+    assert_eq!(
+        query_text(&main.wait_for_connection().await, query).await,
+        "0"
+    );
+}

@@ -231,14 +231,14 @@ fn refuse_unknown_key(history: &api::RowHistory) -> Error {
 
 fn describe_history(path: BranchPath, database: &str, history: History) -> api::RowHistory {
     let mut columns = Vec::new();
-    let mut describe_row = |values: &Option<Vec<Value>>| {
-        let pairs = values.as_ref()?.iter().map(|value| {
+    let mut describe_row = |values: &Vec<Value>| {
+        let pairs = values.iter().map(|value| {
             if !columns.contains(&value.column_name) {
                 columns.push(value.column_name.clone());
             }
             (value.column_name.clone(), value.text.clone())
         });
-        Some(pairs.collect())
+        pairs.collect()
     };
     let versions = Vec::from_iter(history.versions.iter().map(|version| api::RowVersion {
         committed_at: version.commit.time.to_string(),
@@ -251,15 +251,18 @@ fn describe_history(path: BranchPath, database: &str, history: History) -> api::
         },
         role: version.commit.role.clone(),
         application_name: version.commit.application_name.clone(),
-        row: describe_row(&version.new_row),
+        row: version.new_row.as_ref().map(&mut describe_row),
+        old_values: describe_row(match (&version.old_row, &version.new_row) {
+            (Some(deleted), None) => deleted,
+            _ => &version.replaced_values,
+        }),
         changed_columns: version.changed_columns.clone(),
     }));
-    let earlier_row = describe_row(
-        history
-            .versions
-            .last()
-            .map_or(&history.last_row, |it| &it.old_row),
-    );
+    let earlier_row = history
+        .versions
+        .last()
+        .map_or(&history.last_row, |it| &it.old_row);
+    let earlier_row = earlier_row.as_ref().map(describe_row);
     let (next_lsn, note) = history
         .truncation
         .map_or((None, None), |it| (it.next_end_lsn, it.reason));

@@ -86,7 +86,7 @@ pub fn create_router() -> Router {
 
 async fn open_database(
     JobBranch { job, id }: JobBranch,
-    OpenDatabase { lsn, setup }: OpenDatabase,
+    OpenDatabase { lsn, mut setup }: OpenDatabase,
 ) -> Result<(u64, service_session::ServiceRoute)> {
     let (controller, tenant) = (&job.controller, &job.tenant);
     let database = match lsn {
@@ -96,6 +96,10 @@ async fn open_database(
                 .await?
         }
         None => {
+            // The superuser's set-up would commit there too.
+            if tenant.get_live_branch(id)?.protection == catalog::Protection::ReadOnly {
+                setup.statements.clear();
+            }
             controller
                 .open_live_database(tenant, id, job.authority, &setup)
                 .await?

@@ -253,6 +253,18 @@ async fn lists_schema_differences() {
 }
 
 #[tokio::test]
+async fn explicit_default_privileges_are_no_difference() {
+    let objects = "TABLE t, SEQUENCE s, SCHEMA n, FUNCTION f, TYPE e".split(", ");
+    let grants = objects.map(|it| format!("GRANT ALL ON {it} TO CURRENT_USER;"));
+    let databases = Databases::create(
+        "CREATE TABLE t (); CREATE SEQUENCE s; CREATE SCHEMA n; CREATE FUNCTION f() RETURNS int RETURN 1; CREATE TYPE e AS ENUM ()",
+        &String::from_iter(grants),
+    );
+    let entries = databases.compare_tables(&[], false).await.unwrap();
+    assert!(!entries.iter().any(|it| matches!(it, DiffEntry::Schema(_))));
+}
+
+#[tokio::test]
 async fn keeps_names_and_values_as_text_in_a_script() {
     let table = "\"x\"\"; DROP TABLE y; --\n\\q\"";
     let databases = Databases::create(

@@ -220,6 +220,18 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
                   format('ALTER TABLE %s INHERIT %s', identity, inhparent::regclass))
   FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE catalog = 'pg_inherits' AND c.oid = e.oid
   UNION ALL
+  -- The hash of an enum value is that of its OID, so the rows of a recreated enum may belong to other partitions.
+  SELECT v.* FROM pg_class c, pg_partition_root(c.oid) root, concat('pg_temp.undo_routed_', c.oid) copy,
+    LATERAL (SELECT string_agg(quote_ident(attname), ', ') FROM columns
+             WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') stored (names),
+    LATERAL (VALUES
+      (70, 'property', format('CREATE TABLE %s AS SELECT %s FROM %3$s; DELETE FROM %3$s', copy, names, identity)),
+      (72, 'property', format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE TABLE %3$s; DROP TABLE %3$s', root, names, copy))) v
+  WHERE catalog = 'pg_inherits' AND c.oid = e.oid AND relkind = 'r' AND root IN (SELECT oid FROM entries WHERE catalog = 'pg_class')
+    AND EXISTS (SELECT FROM entries JOIN pg_type t USING (oid) WHERE catalog = 'pg_type' AND typtype = 'e')
+    AND EXISTS (SELECT FROM pg_partition_ancestors(c.oid) JOIN pg_partitioned_table ON partrelid = relid
+      JOIN pg_opclass o ON o.oid = ANY (partclass) JOIN pg_type t ON t.oid = opcintype WHERE partstrat = 'h' AND typtype = 'p')
+  UNION ALL
   SELECT v.* FROM pg_trigger t, LATERAL (VALUES
       (80, 'definition', CASE tgparentid WHEN 0 THEN pg_get_triggerdef(t.oid) END),
       (90, 'property', format('ALTER TABLE ONLY %s ', tgrelid::regclass)

@@ -11,7 +11,7 @@ const FIRST_RANK_AFTER_ROWS: i32 = 50;
 const LATE_OWNER_RANK: i32 = 53;
 const ALIGNMENT_RANK: i32 = 70;
 /// Those of domains and generated columns, of defaults, of indexes and checks, and of `REFRESH`.
-const EVALUATING_RANKS: [RangeInclusive<i32>; 4] = [50..=51, 56..=56, 61..=71, 97..=97];
+const EVALUATING_RANKS: [RangeInclusive<i32>; 4] = [50..=51, 56..=56, 61..=72, 97..=97];
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -327,7 +327,7 @@ pub fn select_restored_references(key: &ForeignKey, targets: &[Target]) -> Optio
     let is_reference = format_match(key, "parent", "child", |part| &part.child_operator);
     Some(format!(
         "SELECT child.id, NULL::int8 AS successor_id, step_index, {reason} AS reason, s.old_version AS version,
-  NULL::int8 AS removal_id, NULL::int8 AS restoration_id, NULL::oid AS table_oid, NULL::tid AS tid
+  NULL::int8 AS removal_id, child.id AS restoration_id, NULL::oid AS table_oid, NULL::tid AS tid
 FROM {children} child JOIN {versions} s ON s.id = child.id
 JOIN {parents} parent ON {is_reference} JOIN {steps} steps ON steps.id = parent.id
 WHERE NOT EXISTS (SELECT FROM {current} parent WHERE {is_reference})"
@@ -392,11 +392,11 @@ JOIN (SELECT {fields}{keys} FROM {table} t) parent ON {is_reference}"
 }
 
 /// Selects the `version`, `table_oid` and `tid` that each row with a reference had before the undo. A restored
-/// reference has its old version and no `tid`. The planned actions must have been carried out.
+/// reference has its old version, its change as `restoration_id`, and no `tid`. The planned actions must have been carried out.
 pub fn select_children(key: &ForeignKey, targets: &[Target]) -> String {
     let (child, is_reversed) = (Side::new(&key.child, targets), format_is_reversed("s.id"));
     let mut children = format!(
-        "SELECT * FROM {} kept WHERE NOT version = pg_current_xact_id()::xid",
+        "SELECT NULL::int8 AS restoration_id, * FROM {} kept WHERE NOT version = pg_current_xact_id()::xid",
         child.select_current()
     );
     for target in &child.targets {
@@ -414,7 +414,7 @@ pub fn select_children(key: &ForeignKey, targets: &[Target]) -> String {
             "NULL"
         };
         children += &format!(
-            "\nUNION ALL SELECT {}, CASE WHEN {is_kept} THEN coalesce(p.{TID}, s.new_tid) END,
+            "\nUNION ALL SELECT CASE WHEN {is_kept} THEN NULL ELSE s.id END, {}, CASE WHEN {is_kept} THEN coalesce(p.{TID}, s.new_tid) END,
   CASE WHEN {is_kept} THEN coalesce({traced_version}, s.new_version) ELSE s.old_version END{}
 FROM {staging} s JOIN {plan} p ON p.{ID} = s.id WHERE p.{KEEPS} AND {is_reversed}",
             target.format_oid(),
@@ -422,7 +422,9 @@ FROM {staging} s JOIN {plan} p ON p.{ID} = s.id WHERE p.{KEEPS} AND {is_reversed
         );
     }
     let keys = format_child_keys(key);
-    format!("SELECT version, table_oid, tid FROM ({children}) child WHERE num_nulls({keys}) < 1")
+    format!(
+        "SELECT version, table_oid, tid, restoration_id FROM ({children}) child WHERE num_nulls({keys}) < 1"
+    )
 }
 
 /// Returns a query for the restored children that refer to the key of a parent whose reversal was skipped, which another row

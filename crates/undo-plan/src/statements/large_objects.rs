@@ -1,6 +1,7 @@
 //! Reverses the changes of large objects. Each object is one change, whose ID is its negated OID.
 
-use crate::sql::join_conditions;
+use crate::sql::{format_literal, join_conditions};
+use crate::statements::actions::{CONFLICT, ID, KEEPS, TID};
 use crate::statements::constraints::CONFLICTS;
 use crate::target::Target;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -84,4 +85,31 @@ pub fn check_objects(targets: &[Target]) -> Vec<String> {
         )
     }));
     statements
+}
+
+/// Makes an object that the undo unlinks a conflict if `column` of a row of `table` keeps its reference, and
+/// otherwise dependent on that row's action. `target` has the changes of `table`.
+pub fn check_remaining_rows(table: &str, column: &str, target: Option<&Target>) -> String {
+    let reason = format_literal(&format!("a row of {table} refers to the large object"));
+    let (mut removal_id, mut join, mut condition) =
+        ("NULL::int8".to_owned(), String::new(), String::new());
+    if let Some((Target { plan, staging, .. }, staged)) =
+        target.and_then(|it| Some((it, it.find_column(column)?)))
+    {
+        removal_id = format!("p.{ID}");
+        join = format!(
+            "\nLEFT JOIN {plan} p ON p.{TID} = t.ctid AND (NOT p.{KEEPS} OR p.{column} IS DISTINCT FROM o.object_oid)"
+        );
+        // `check_objects` has made such an object dependent on the conflict.
+        condition = format!(
+            " AND NOT EXISTS (SELECT FROM {staging} c JOIN {plan} other ON other.{ID} = c.id WHERE other.{CONFLICT} IS NOT NULL AND {} = o.object_oid)",
+            staged.new.format_value("c")
+        );
+    }
+    format!(
+        "INSERT INTO {CONFLICTS} SELECT o.id, CASE WHEN {removal_id} IS NULL THEN {reason} END, {removal_id}
+FROM (SELECT id, object_oid FROM {OBJECT_STAGING} WHERE old_version IS NULL) o
+JOIN (SELECT ctid, {column}::oid AS object_oid FROM ONLY {table}) t USING (object_oid){join}
+WHERE true{condition}"
+    )
 }

@@ -1,6 +1,8 @@
 //! The statements that reduce staged changes to one net change per row.
 
 use crate::changes::{REFILL_BIT, STEP_SHIFT};
+use crate::ledger::Ledger;
+use crate::options::Options;
 use crate::sql::{continue_list, join_conditions, join_list};
 use crate::statements::actions::{ID, select_locked_row};
 use crate::statements::wide_tables::format_assignments;
@@ -67,7 +69,7 @@ pub fn join_steps(
     target: &Target,
     step_index: u64,
     passes_writes: bool,
-    merges_columns: bool,
+    options: &Options,
 ) -> String {
     let staging = &target.staging;
     let key_match = target
@@ -80,13 +82,21 @@ pub fn join_steps(
         is_same_row = format!("l.id | {REFILL_BIT} = e.successor_id | {REFILL_BIT}");
         is_joined += " OR NOT e.is_written";
     }
+    if target.may_repeat_xids {
+        is_joined = "e.is_written IS NOT TRUE".to_owned();
+    }
     if passes_writes {
         is_joined = format!("e.id & {REFILL_BIT} <> 0");
-        if let Some(has_same_key) = key_match.filter(|_| merges_columns) {
+        if let Some(has_same_key) = key_match.filter(|_| options.merges_columns) {
             let is_mergeable =
                 target.format_is_mergeable("e", |column| column.old.format_value("l"));
             is_joined += &format!(" OR {has_same_key} AND {is_mergeable}");
         }
+    }
+    let mut steps = target.history.iter().flat_map(|it| &it.steps);
+    if options.separates_inserts() && !steps.any(|it| it.has_moves) {
+        is_joined =
+            format!("({is_joined}) AND (e.old_version IS NOT NULL OR l.new_version IS NULL)");
     }
     if let Some(ids) = target.get_cascade_conflict_ids() {
         // Such a change must keep its ID.
@@ -113,6 +123,24 @@ pub fn join_steps(
   FROM pairs e WHERE l.ctid = later_tid AND is_joined
 ), deleted AS (DELETE FROM {staging} e USING pairs WHERE e.ctid = earlier_tid AND is_joined)
 INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_joined"
+    )
+}
+
+/// Makes each update that an earlier undo has reversed, and that continues another change, one that changes no value.
+/// Joined with it, that change expects the values which the earlier undo has left. `target` must be traced.
+pub fn cancel_reversed_updates(target: &Target, ledger: &Ledger) -> String {
+    let (staging, table_oid) = (&target.staging, target.format_oid());
+    let assignments = target
+        .columns
+        .iter()
+        .map(|it| format!("{} = {}", it.new, it.old.format_value("s")));
+    format!(
+        "UPDATE {staging} s SET {} WHERE num_nulls(old_version, new_version) = 0 AND s.id IN (
+  WITH entries AS (SELECT id, change_ids {} AND table_oid = {table_oid})
+  SELECT change_id FROM (SELECT entry.id, e.successor_id FROM entries entry, {staging} e
+    EXCEPT SELECT id, unnest(change_ids) FROM entries) reversed (entry_id, change_id))",
+        join_list(assignments),
+        ledger.select_unmerged_entries()
     )
 }
 

@@ -35,9 +35,15 @@ pub fn replace_versions(target: &Target, versions: &str) -> String {
             format!("CASE WHEN {is_refill} AND {is_kept} THEN (v.key).{current} ELSE {staged} END")
         })
     }));
+    // No version has the `xmin` 0.
+    let written_version = if target.may_repeat_xids {
+        "'0'"
+    } else {
+        "s.new_version"
+    };
     format!(
         "UPDATE {staging} s SET traced_tid = v.tid, new_tid = v.tid, traced_version = CASE WHEN {has_same_key} THEN v.version END,
-  new_version = CASE WHEN {is_refill} OR NOT v.is_written THEN coalesce(v.version, '0') ELSE s.new_version END{assignments}
+  new_version = CASE WHEN {is_refill} OR NOT v.is_written THEN coalesce(v.version, '0') ELSE {written_version} END{assignments}
 FROM {versions} v WHERE v.id = s.id AND {IS_FOLLOWED};
 DELETE FROM {staging} s WHERE {is_refill} AND traced_tid = '{deleted}'"
     )

@@ -1,0 +1,139 @@
+//! Finds the row versions that had committed at a cut.
+//!
+//! PostgreSQL stores 32 bits of a transaction's ID as `xmin`, and a frozen version keeps them. So an `xmin` proves that
+//! a version is older than a cut only if no transaction with those bits has committed since.
+
+use crate::tracing::Tracing;
+use crate::transaction::Transaction;
+use pg_session::Session;
+use serde::Deserialize;
+use types::Lsn;
+use undo_facts::lineage::remove_written_positions;
+use undo_facts::sessions::{Snapshots, open_session};
+use undo_plan::Result;
+use undo_plan::changes::{STEP_SHIFT, StepHistory};
+use undo_plan::positions::Cut;
+use undo_plan::sql::{format_literal, join_list};
+use undo_plan::target::Target;
+use undo_plan::transaction_ids::{SCRIPT_XID_COUNT_MAX, XIDS_PER_EPOCH};
+
+/// No query shows the IDs of the running subtransactions. An undo has far fewer.
+const SUBTRANSACTION_COUNT_MAX: u64 = 1 << 20;
+
+/// Those of the 32-bit IDs $1 that belong to no transaction below $2 which committed after a snapshot compute started.
+/// That compute assigns the later IDs again. A transaction whose status is no longer stored has ended.
+const LIST_OLDER_XIDS: &str = "
+SELECT xid FROM unnest($1::int8[]) xid, CAST(string_to_array((pg_control_checkpoint()).next_xid, ':') AS int8[]) parts,
+  int8or(parts[1] << 32, parts[2]) next_xid, int8and(xid - next_xid, 4294967295) distance,
+  int8mi(next_xid + distance, 4294967296) earlier_xid
+WHERE CASE WHEN next_xid + distance < $2 OR earlier_xid < 0 THEN false WHEN distance <= 2147483648 THEN true
+  ELSE coalesce(pg_xact_status(earlier_xid::text::xid8) = 'committed', true) END";
+
+/// Returns a full ID above that of every version which `session` has read so far.
+pub(crate) async fn read_xid_bound(session: &Session) -> Result<u64> {
+    let query = "SELECT greatest(pg_snapshot_xmax(pg_current_snapshot()), pg_current_xact_id())::text::int8";
+    Ok(session.query_values::<i64>(query, &[]).await?[0] as u64 + SUBTRANSACTION_COUNT_MAX)
+}
+
+/// Returns the values of `version` in `rows`, a `FROM` and a `WHERE` clause, that prove a commit before `lsn`, or `None`
+/// without any row. Once the IDs have wrapped around, a version with another value may be older too.
+pub(crate) async fn list_older_xids(
+    session: &Session,
+    snapshots: &dyn Snapshots,
+    rows: &str,
+    lsn: Lsn,
+) -> Result<Option<Vec<i64>>> {
+    let query = format!("SELECT DISTINCT version::text::int8 {rows}");
+    let xids: Vec<i64> = session.query_values(&query, &[]).await?;
+    if xids.is_empty() {
+        return Ok(None);
+    }
+    let (bound, snapshot) =
+        tokio::try_join!(read_xid_bound(session), open_session(snapshots, lsn))?;
+    let bound = bound as i64;
+    Ok(Some(
+        snapshot
+            .query_values(LIST_OLDER_XIDS, &[&xids, &bound])
+            .await?,
+    ))
+}
+
+/// Deletes children whose `version` had committed at `cut` from `references`, a `FROM` and a `WHERE` clause. A current
+/// child has a `tid`, and `older_children.rs` decides on those that remain. A restored one has a `restoration_id`.
+pub(crate) async fn remove_committed_children(
+    transaction: &mut Transaction<'_>,
+    tracing: &Tracing<'_>,
+    targets: &[Target<'_>],
+    references: &str,
+    cut: Cut,
+) -> Result<()> {
+    let (session, snapshots) = (transaction.session, tracing.snapshots);
+    let Some(xids) = list_older_xids(session, snapshots, references, cut.lsn).await? else {
+        return Ok(());
+    };
+    let bound = read_xid_bound(session).await?;
+    let mut is_older = format!("version = ANY ('{{{}}}')", join_list(xids));
+    // A child that is written before a script runs may get one of those IDs.
+    if transaction.writes_script && bound + SCRIPT_XID_COUNT_MAX > XIDS_PER_EPOCH {
+        let query = format!("SELECT DISTINCT concat(tid, version) {references} AND {is_older}");
+        let versions: Vec<String> = session.query_values(&query, &[]).await?;
+        let versions = join_list(versions.iter().map(|it| format_literal(it)));
+        is_older = format!("concat(tid, version) = ANY (ARRAY[{versions}]::text[])");
+    }
+    let delete = format!("DELETE {references} AND {is_older}");
+    transaction.run_statement(delete).await?;
+    if bound <= XIDS_PER_EPOCH {
+        return Ok(());
+    }
+    let mut ids = Vec::new();
+    for target in targets {
+        let steps = target.history.iter().flat_map(|it| &it.steps);
+        for (batch, step) in target.batches.iter().zip(steps) {
+            let changes = format!(
+                "FROM {} WHERE old_version IS NOT NULL AND id >> {STEP_SHIFT} = {} AND id IN (SELECT restoration_id {references})",
+                target.staging, batch.step_index
+            );
+            ids.extend(list_older_changes(session, snapshots, &changes, step, cut).await?);
+        }
+    }
+    let ids = join_list(ids);
+    let delete = format!("DELETE {references} AND restoration_id = ANY ('{{{ids}}}')");
+    transaction.run_statement(delete).await
+}
+
+/// Returns the IDs of those staged `changes` of `step` whose old version the log proves to have committed at `cut`,
+/// which is the start or the end of a step.
+async fn list_older_changes(
+    session: &Session,
+    snapshots: &dyn Snapshots,
+    changes: &str,
+    step: &StepHistory,
+    cut: Cut,
+) -> Result<Vec<u64>> {
+    #[derive(Deserialize)]
+    struct Change {
+        id: u64,
+        position: types::changes::Position,
+    }
+    let query =
+        format!("SELECT id, translate(old_tid::text, '()', '{{}}')::int8[] AS position {changes}");
+    let mut changes: Vec<Change> = session.query_records(&query, &[]).await?;
+    if let Some(details) = step
+        .interleaving
+        .as_ref()
+        .filter(|_| cut.lsn < step.cuts.end.lsn)
+    {
+        changes.retain(|change| {
+            details
+                .lifetimes
+                .get(&change.id)
+                .is_some_and(|it| it.start.is_none())
+        });
+    }
+    if let Some(file) = step.files[0].filter(|_| cut.lsn < step.cuts.start.lsn) {
+        let mut positions = changes.iter().map(|it| it.position).collect();
+        remove_written_positions(snapshots, file, cut..step.cuts.start, &mut positions).await?;
+        changes.retain(|it| positions.contains(&it.position));
+    }
+    Ok(changes.iter().map(|it| it.id).collect())
+}
