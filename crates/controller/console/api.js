@@ -12,6 +12,7 @@ import { localizeTimes } from "./time.js";
  * @property {string | null} parent_id
  * @property {string} url
  * @property {number} postgres_major_version
+ * @property {boolean} is_protected
  * @property {string} created_at
  * @property {string | null} expires_at
  * @property {string | null} last_inherited_commit

@@ -27,11 +27,12 @@ export function renderEvents(events, actions) {
 function renderEvent(event, { selectEvent, undoEvent }) {
   const group = event.group && `(${formatGroup(event)})`;
   const session = formatSession(event);
+  const author = event.group === "burst" ? `started by ${session}` : `by ${session}`;
   const canUndo = event.undo || (event.undo_choices && !event.kind.endsWith("_database"));
   const detail = createElement(
     "span",
     { class: "hint" },
-    [event.detail, group, session && `by ${session}`].filter(Boolean).join(" "),
+    [event.detail, group, session && author].filter(Boolean).join(" "),
   );
   /** @param {string} action */
   const buildAttributes = (action) => ({

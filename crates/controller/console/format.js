@@ -3,6 +3,7 @@
 /** @import { HistoryEvent } from "./api.js" */
 
 const TEXT_LENGTH_MAX = 1000;
+const COMMON_START_LENGTH_MAX = 100;
 const countFormat = new Intl.NumberFormat("en");
 const compactCountFormat = new Intl.NumberFormat("en", { notation: "compact" });
 
@@ -36,6 +37,20 @@ export function formatColumns(values) {
 /** @param {string} text */
 export function shortenText(text) {
   return text.length > TEXT_LENGTH_MAX ? `${text.slice(0, TEXT_LENGTH_MAX)}…` : text;
+}
+
+/**
+ * Keeps the first difference between two long texts in the part that `shortenText` leaves.
+ * @param {string | null} text
+ * @param {string | null} other
+ */
+export function omitCommonStart(text, other) {
+  if (text === null || other === null) return text;
+  let length = 0;
+  while (length < text.length && text[length] === other[length]) length++;
+  return length > 3 * COMMON_START_LENGTH_MAX
+    ? `…${text.slice(length - COMMON_START_LENGTH_MAX)}`
+    : text;
 }
 
 /** @param {{role: string | null, application_name: string | null}} commit */

@@ -47,13 +47,14 @@ export function showHeading(context) {
     button.onclick = () => openDialog(context);
   };
   const isLive = selected !== undefined;
+  const isChangeable = isLive && !selected.is_protected;
   bindAction("restore", openRestoreDialog, isLive || hasBranchScope);
   bindAction("find-row", openRowDialog, isLive);
   bindAction("statistics", openStatisticsDialog, isLive && !hasBranchScope);
   bindAction("compare", openCompareDialog, isLive && branches.length > 1);
-  bindAction("promote", openPromoteDialog, isLive && branches.length > 1 && name !== "main");
-  bindAction("set-expiry", openExpiryDialog, isLive);
-  bindAction("delete", openDeleteDialog, isLive);
+  bindAction("promote", openPromoteDialog, isChangeable && branches.length > 1 && name !== "main");
+  bindAction("set-expiry", openExpiryDialog, isChangeable);
+  bindAction("delete", openDeleteDialog, isChangeable);
   actionsElement.hidden = false;
 }
 
@@ -66,5 +67,6 @@ function describeOrigin(branch) {
     parts.push(`, with its commits up to ${formatTime(branch.last_inherited_commit)}`);
   }
   if (branch.expires_at) parts.push(`. Expires ${formatTime(branch.expires_at)}`);
+  if (branch.is_protected) parts.push(". Protected");
   return parts.join("");
 }

@@ -160,9 +160,13 @@ function countUnlistedDeletes(intervals, events) {
  */
 function renderHiddenDeletes(view, activity, { events, next_until }) {
   const rowCount = countUnlistedDeletes(activity.intervals, events);
-  if (view.all_commits || view.table || next_until || rowCount <= 0) return [];
+  if (view.all_commits || next_until || rowCount <= 0) return [];
+  // The timeline counts the rows of all tables.
+  const amount = view.table
+    ? ""
+    : `In this period they removed ${formatQuantity(rowCount, "row")}. `;
   const note = createParagraph(
-    `Deletes that are small, or routine for their table, are no events. In this period they removed ${formatQuantity(rowCount, "row")}. `,
+    `Deletes that are small, or routine for their table, are no events. ${amount}`,
     "hint",
   );
   note.id = "hidden-deletes";

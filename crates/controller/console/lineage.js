@@ -4,7 +4,7 @@
 /** @import { BranchContext } from "./view.js" */
 
 /** A promotion appends this to the name of the branch that it replaces. */
-const REPLACED_SUFFIX = /-before-\d{8}T\d{6}Z(-\d+)?$/;
+const REPLACED_SUFFIX = /-before-(\d{4})(\d\d)(\d\d)T(\d\d)(\d\d)(\d\d)Z(?:-\d+)?$/;
 
 /**
  * @param {BranchContext} context
@@ -41,4 +41,15 @@ export function findOriginName(context) {
 export function isPromoted({ branch, parent }) {
   const name = branch.replace(REPLACED_SUFFIX, "");
   return name === "main" || name === parent?.replace(REPLACED_SUFFIX, "");
+}
+
+/**
+ * Returns the name that a promotion has taken from the branch `name`, and the start of that second.
+ * @param {string} name
+ */
+export function parseReplacement(name) {
+  const match = REPLACED_SUFFIX.exec(name);
+  if (!match) return undefined;
+  const [, year, month, day, ...clock] = match;
+  return { name: name.slice(0, match.index), time: `${year}-${month}-${day}T${clock.join(":")}Z` };
 }

@@ -6,7 +6,7 @@ import { ApiError, buildBranchPath, callApi } from "./api.js";
 import { createField, createSelect, createTextInput, createTimeField, Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, showError, showNotice } from "./dom.js";
 import { formatEvent, formatGroup } from "./format.js";
-import { findBranch, findParent, isPromoted } from "./lineage.js";
+import { findBranch, findParent, isPromoted, parseReplacement } from "./lineage.js";
 import { formatExactTime, formatTime, parseTime } from "./time.js";
 import { changeView, reloadView } from "./view.js";
 
@@ -48,18 +48,19 @@ export function openRestoreDialog(
     const source = findBranch(context, sourceSelect.value);
     const time = timeInput.validity.valid ? parseTime(timeInput.value) : null;
     // A description comes from the source's own history, which its parent may not share.
-    const mayMeanParent = source && descriptionElement.hidden && !isPromoted(source);
-    warning.textContent = mayMeanParent ? describeBranchPoint(source, time) : "";
-    warning.hidden = !warning.textContent;
-    const parent = source?.parent;
-    if (warning.hidden || !parent || isParentDeleted(context, source)) return;
-    const selectParent = () => {
-      sourceIds.set(parent, { tenant_id: source.tenant_id, branch_id: source.parent_id });
-      sourceSelect.value = parent;
-      sourceSelect.focus();
-      updateMessages();
-    };
-    warning.append(createButton(`Restore from ${parent} instead`, selectParent));
+    const hints = source && descriptionElement.hidden ? listSourceHints(context, source, time) : [];
+    const buttons = hints.flatMap(({ name, ids }) => {
+      if (!name) return [];
+      const selectSource = () => {
+        if (ids) sourceIds.set(name, ids);
+        sourceSelect.value = name;
+        sourceSelect.focus();
+        updateMessages();
+      };
+      return createButton(`Restore from ${name} instead`, selectSource);
+    });
+    warning.replaceChildren(hints.map(({ text }) => text).join(" "), ...buttons.reverse());
+    warning.hidden = hints.length === 0;
   };
 
   const createBranch = async () => {
@@ -137,6 +138,32 @@ function listSourceNames({ branch, branches, hasBranchScope }) {
   const names = branches.map(({ branch }) => branch);
   if (!hasBranchScope) return names;
   return ["main", branch, ...branches.flatMap(({ parent }) => parent ?? []), ...names];
+}
+
+/**
+ * Returns why `source` may lack commits from before `time`, each with the `name` of a branch that has them.
+ * @param {BranchContext} context
+ * @param {Branch} source
+ * @param {string | null} time `null` if only the controller can resolve it.
+ */
+function listSourceHints(context, source, time) {
+  /** @type {{text: string, name: string | null, ids?: ExpectedIds}[]} */
+  const hints = [];
+  const text = isPromoted(source) ? "" : describeBranchPoint(source, time);
+  const parent = text && !isParentDeleted(context, source) ? source.parent : null;
+  const replacedName = (text && source.parent) || source.branch;
+  const replacement = parseReplacement(replacedName);
+  const isLater = replacement && time !== null && Date.parse(time) >= Date.parse(replacement.time);
+  const ids = { tenant_id: source.tenant_id, branch_id: source.parent_id };
+  if (text) hints.push({ text, name: isLater ? null : parent, ids });
+  if (replacement && (isLater || time === null)) {
+    const { name } = replacement;
+    hints.push({
+      text: `${replacedName} was replaced at ${formatTime(replacement.time)}, and has no commit made on ${name} since.`,
+      name: listSourceNames(context).includes(name) ? name : null,
+    });
+  }
+  return hints;
 }
 
 /**

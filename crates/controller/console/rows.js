@@ -4,7 +4,7 @@
 import { buildBranchPath, callApi } from "./api.js";
 import { createField, createTextInput, Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, createTable } from "./dom.js";
-import { formatColumns, formatSession, shortenText } from "./format.js";
+import { formatColumns, formatSession, omitCommonStart, shortenText } from "./format.js";
 import { openEventRestoreDialog } from "./restore.js";
 import { formatTime, formatUtcTime, localizeTimes, TIME_ZONE } from "./time.js";
 import { openUndoDialog } from "./undo.js";
@@ -22,6 +22,7 @@ import { readView } from "./view.js";
  * @property {string | null} application_name
  * @property {Columns | null} row
  * @property {string[]} changed_columns
+ * @property {Columns} old_values
  *
  * @typedef {object} RowHistory
  * @property {string} database
@@ -41,12 +42,23 @@ const CHANGE_CLASSES = { insert: "addition", update: "change", delete: "removal"
 const KEY_PART =
   /\s*([^=]+?)\s*=\s*("(?:[^"\\]|\\.)*"|'(?:[^']|'')*'|.*?)\s*(?:$|[\s,](?=\s*[^\s=,]+\s*=))/gy;
 
+/** @param {string} text */
+function parseQuotedValue(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw new Error(
+      `In ${text}, write a backslash as \\\\ and a quote as \\", or use single quotes.`,
+    );
+  }
+}
+
 /** @param {string} text Such as `id=42` or `region="north", id=42`. */
 function parseKey(text) {
   const parts = [...text.trim().matchAll(KEY_PART)];
   if (parts.length === 0) throw new Error("Write the key as column=value, such as id=42.");
   const entries = parts.map(([, column, value = ""]) => {
-    if (/^".*"$/.test(value)) return [column, JSON.parse(value)];
+    if (/^".*"$/.test(value)) return [column, parseQuotedValue(value)];
     return [column, /^'.*'$/.test(value) ? value.slice(1, -1).replaceAll("''", "'") : value];
   });
   return Object.fromEntries(entries);
@@ -131,11 +143,14 @@ export function openRowDialog(context) {
 /**
  * @param {Columns | null} row
  * @param {string[]} names
+ * @param {Columns | null} [otherRow] A long value is shown from just before its first difference from this row's.
  */
-function renderValues(row, names) {
-  const lines = names.flatMap((name) =>
-    row && name in row ? shortenText(formatColumns({ [name]: row[name] ?? null })) : [],
-  );
+function renderValues(row, names, otherRow) {
+  const lines = names.flatMap((name) => {
+    if (!row || !Object.hasOwn(row, name)) return [];
+    const value = omitCommonStart(row[name] ?? null, otherRow?.[name] ?? null);
+    return shortenText(formatColumns({ [name]: value }));
+  });
   return createElement("code", { class: "values" }, lines.join("\n"));
 }
 
@@ -145,16 +160,15 @@ function renderValues(row, names) {
  */
 function renderHistory(context, history) {
   const { versions, earlier_row, columns, note } = history;
-  const rows = versions.map((version, index) => {
-    const { change, committed_at, row } = version;
-    const oldRow = index + 1 < versions.length ? versions[index + 1]?.row : earlier_row;
+  const rows = versions.map((version) => {
+    const { change, committed_at, row, old_values } = version;
     const names = change === "update" ? version.changed_columns : columns;
     return [
       createElement("time", { title: formatUtcTime(committed_at) }, formatTime(committed_at)),
       createElement("span", { class: `badge ${CHANGE_CLASSES[change]}` }, change),
       createElement("span", { class: "session" }, formatSession(version)),
-      renderValues(oldRow ?? null, names),
-      renderValues(row, names),
+      renderValues(old_values, names, row),
+      renderValues(row, names, old_values),
       renderActions(context, history, version),
     ];
   });
@@ -198,7 +212,9 @@ function renderActions(context, { database, table, condition }, version) {
     openDialog();
   };
   const rowSelection = { tables: [table], where: condition };
-  const undo = replaceDialog(() => openUndoDialog(context, event, rowSelection));
+  const undo = replaceDialog(() =>
+    openUndoDialog(context, event, rowSelection, version.changed_columns),
+  );
   const restore = replaceDialog(() => openEventRestoreDialog(context, event));
   return createElement(
     "span",

@@ -11,6 +11,7 @@ import { formatCount, formatSession, shortenText } from "./format.js";
  *
  * @typedef {object} ComputeStatistics
  * @property {number} connection_count
+ * @property {number | null} connection_count_max
  * @property {number} commits_per_second
  * @property {number | null} commit_latency_ms
  * @property {number} cache_misses_per_second
@@ -34,7 +35,10 @@ function renderStatistics({ logical_bytes, compute }) {
   }
   const load = [
     size,
-    formatCount(compute.connection_count),
+    [compute.connection_count, compute.connection_count_max ?? []]
+      .flat()
+      .map(formatCount)
+      .join(" of "),
     formatCount(Math.round(compute.commits_per_second)),
     compute.commit_latency_ms === null ? "No commit" : `${compute.commit_latency_ms.toFixed(2)} ms`,
     formatCount(Math.round(compute.cache_misses_per_second)),
@@ -54,7 +58,8 @@ function renderStatistics({ logical_bytes, compute }) {
     createQueryText(statement),
   ]);
   const loadNames = ["Size", "Connections", "Commits/s", "Commit latency", "Cache misses/s"];
-  const statementHint = "To track them, run CREATE EXTENSION pg_stat_statements in each database.";
+  const statementHint =
+    "Only the connections that start after CREATE EXTENSION pg_stat_statements in their database are tracked, so reconnect the older ones.";
   return [
     createTable("load", loadNames, [load]),
     createElement("h3", {}, "Running queries"),
@@ -62,9 +67,8 @@ function renderStatistics({ logical_bytes, compute }) {
       ? createTable("queries", ["PID", "Session", "Transaction", "State", "Query"], queries)
       : createParagraph("No transaction is open.", "hint"),
     createElement("h3", {}, "Costliest statements"),
-    statements.length > 0
-      ? createTable("statements", ["Total", "Calls", "Mean", "Role", "Statement"], statements)
-      : createParagraph(statementHint, "hint"),
+    createTable("statements", ["Total", "Calls", "Mean", "Role", "Statement"], statements),
+    createParagraph(statementHint, "hint"),
   ];
 }
 

@@ -6,7 +6,14 @@
 import { ApiError, hasErrorCode, isRefusal, listBranches, streamEntries } from "./api.js";
 import { Dialog } from "./dialog.js";
 import { createButton, createElement, createParagraph, createTable, showNotice } from "./dom.js";
-import { formatColumns, formatCount, formatEvent, formatGroup, formatQuantity } from "./format.js";
+import {
+  formatColumns,
+  formatCount,
+  formatEvent,
+  formatGroup,
+  formatQuantity,
+  formatSession,
+} from "./format.js";
 import { findBranch } from "./lineage.js";
 import { openEventRestoreDialog } from "./restore.js";
 import { formatTime } from "./time.js";
@@ -24,6 +31,7 @@ import { reloadView } from "./view.js";
  * @property {{table: string, key: Columns, old: Columns | null, new: Columns | null}[]} [rows]
  * @property {{table: string, column: string, action: string, value: string | null}[]} [columns]
  * @property {{sequence: string, column: string | null, value: number}[]} [lagging_sequences]
+ * @property {{role: string | null, application_name: string | null, commit_count: number}[]} [sessions]
  * @property {number} conflict_count
  * @property {{table: string, key: Record<string, string | null>, reason: string}[]} conflicts
  * @property {number} dependent_row_count
@@ -35,8 +43,9 @@ import { reloadView } from "./view.js";
  * @param {BranchContext} context
  * @param {HistoryEvent} event
  * @param {object} [rowSelection] The part of the request that limits it to one row.
+ * @param {string[]} columnNames The columns of that row which the event has updated.
  */
-export function openUndoDialog(context, event, rowSelection) {
+export function openUndoDialog(context, event, rowSelection, columnNames = []) {
   const report = createElement("div", {
     id: "undo-report",
     class: "report",
@@ -68,9 +77,27 @@ export function openUndoDialog(context, event, rowSelection) {
     "Only this row, and no other change of the transaction",
   );
   rowOption.hidden = !rowSelection;
+  const columnInputs = (columnNames.length > 1 ? columnNames : []).map((value) =>
+    createElement("input", { class: "undo-kept-column", type: "checkbox", value }),
+  );
+  const columnOptions = columnInputs.map((input) =>
+    createElement(
+      "label",
+      { class: "checkbox" },
+      input,
+      `Keep the current value of ${input.value}`,
+    ),
+  );
+  conflictOptions.append(...columnOptions);
   const path = ["tenants", context.tenant, "undo"];
   let undo = event.undo;
-  const getSelection = () => ({ ...undo, ...(rowInput.checked ? rowSelection : {}) });
+  const getSelection = () => ({
+    ...undo,
+    ...(rowInput.checked ? rowSelection : {}),
+    ignore_columns: columnInputs
+      .filter(({ checked }) => checked)
+      .map(({ value }) => `"${value.replaceAll('"', '""')}"`),
+  });
   let canApply = false;
   let shownConflictCount = 0;
 
@@ -110,7 +137,7 @@ export function openUndoDialog(context, event, rowSelection) {
         "More rows conflict than the preview showed, so this attempt changed nothing.";
       throw new ApiError({ code: "conflict", message });
     }
-    for (const element of [conflictOptions, ...choices]) element.hidden = true;
+    for (const element of [conflictOptions, rowOption, ...choices]) element.hidden = true;
     dialog.submitButton.hidden = true;
     dialog.cancelButton.textContent = "Close";
     if (dialog.signal.aborted) showNotice(`Applied the undo of ${formatEvent(event)}.`);
@@ -183,18 +210,15 @@ export function openUndoDialog(context, event, rowSelection) {
     skipInput.checked = false;
     void previewUndo();
   });
+  const scope = `in database ${event.database} on ${context.branch}`;
+  const time = formatTime(event.commit_time);
+  const description =
+    event.group === "burst"
+      ? `Reverses ${commits} from ${time} ${scope}: each ${event.kind} of that table in its period, by any session.`
+      : `Reverses ${undo ? "" : "the chosen commits of "}${commits} at ${time} ${scope}, and keeps every other commit.`;
   const dialog = new Dialog({
     title: `Undo ${formatEvent(event)}`,
-    content: [
-      createParagraph(
-        `Reverses ${undo ? "" : "the chosen commits of "}${commits} at ${formatTime(event.commit_time)} in database ${event.database} on ${context.branch}, and keeps every other commit.`,
-        "hint",
-      ),
-      ...choices,
-      rowOption,
-      conflictOptions,
-      report,
-    ],
+    content: [createParagraph(description, "hint"), ...choices, rowOption, conflictOptions, report],
     submitLabel: "Apply undo",
     handleSubmit: applyUndo,
     isWide: true,
@@ -281,11 +305,47 @@ function renderChanges(schemaChanges, tables, isApplied) {
 }
 
 /** @param {UndoResult} result */
+function renderSessions({ sessions = [] }) {
+  const rows = sessions.map((it) => [formatSession(it) || "Unknown", formatCount(it.commit_count)]);
+  const table = createTable("sessions", ["Session whose commits are reversed", "Commits"], rows);
+  const text =
+    "These commits come from several sessions. To reverse only those of one, use bunting undo with --role or --application.";
+  return sessions.length > 1 ? [createParagraph(text, "warning"), table] : [table];
+}
+
+/** @param {UndoResult} result */
+function renderOmittedRows({ conflicts, conflict_count, ...result }) {
+  const omittedCounts = {
+    "Skipped because they depend on a conflicting row": result.dependent_row_count,
+    "Already reversed by an earlier undo": result.already_reversed_row_count,
+  };
+  /** @type {HTMLElement[]} */
+  const elements = Object.entries(omittedCounts)
+    .filter(([, count]) => count > 0)
+    .map(([reason, count]) => createParagraph(`${reason}: ${formatQuantity(count, "row")}.`));
+  if (conflict_count > 0) {
+    const suffix = conflicts.length < conflict_count ? `: the first ${conflicts.length}` : "";
+    const rows = conflicts.map(({ table, key, reason }) => [
+      table,
+      createElement("code", {}, formatColumns(key)),
+      reason,
+    ]);
+    elements.push(
+      createElement("h3", {}, `Conflicts${suffix}`),
+      createTable("conflicts", ["Table", "Row", "Reason"], rows),
+    );
+  }
+  return elements;
+}
+
+/** @param {UndoResult} result */
 function renderResult(result) {
-  const { conflicts, conflict_count, left_out, left_out_schema_changes } = result;
+  const { left_out, left_out_schema_changes } = result;
   /** @type {HTMLElement[]} */
   const elements = [
     renderStatus(result),
+    ...renderSessions(result),
+    ...renderOmittedRows(result),
     ...renderChanges(result.schema_changes, result.tables, result.is_applied),
     createTable(
       "undone-rows",
@@ -308,28 +368,9 @@ function renderResult(result) {
       (result.lagging_sequences ?? []).map((it) => [it.sequence, String(it.value)]),
     ),
   ];
-  const omittedCounts = {
-    "Skipped because they depend on a conflicting row": result.dependent_row_count,
-    "Already reversed by an earlier undo": result.already_reversed_row_count,
-  };
-  for (const [reason, count] of Object.entries(omittedCounts)) {
-    if (count > 0) elements.push(createParagraph(`${reason}: ${formatQuantity(count, "row")}.`));
-  }
   if (hasLeftOutChanges(result)) {
     const heading = createElement("h3", {}, "Left out: other changes of the same period");
     elements.push(heading, ...renderChanges(left_out_schema_changes, left_out, false));
-  }
-  if (conflict_count > 0) {
-    const suffix = conflicts.length < conflict_count ? `: the first ${conflicts.length}` : "";
-    const rows = conflicts.map(({ table, key, reason }) => [
-      table,
-      createElement("code", {}, formatColumns(key)),
-      reason,
-    ]);
-    elements.push(
-      createElement("h3", {}, `Conflicts${suffix}`),
-      createTable("conflicts", ["Table", "Row", "Reason"], rows),
-    );
   }
   return elements;
 }

@@ -26,4 +26,10 @@ async fn shows_the_running_queries_and_the_costliest_statements() {
     browser
         .wait_for_texts(".load td:first-child", &[" MB"])
         .await;
+    browser
+        .wait_for_texts(".load td:nth-child(2)", &["1 of "])
+        .await;
+    browser
+        .wait_for_texts(".statements + .hint", &["reconnect"])
+        .await;
 }

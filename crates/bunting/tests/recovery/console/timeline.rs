@@ -70,6 +70,9 @@ async fn a_delete_without_an_event_is_counted_and_its_bar_restores_it() {
         .await;
     // The filter removes the markers, which would cover the bar.
     load_view(&browser, &format!("branch=main&table=none&until={until}")).await;
+    browser
+        .wait_for_texts("#hidden-deletes", &["are no events"])
+        .await;
     click_bar(&browser).await;
     assert_eq!(finish_restore(&cluster, &browser, "rescue").await, 5000);
 }
@@ -118,4 +121,64 @@ async fn a_bar_inside_a_burst_restores_the_whole_burst() {
         .wait_for_texts("#restore-context", &["the whole burst"])
         .await;
     assert_eq!(finish_restore(&cluster, &browser, "rescue").await, 5000);
+}
+
+#[tokio::test]
+async fn a_copy_of_a_replaced_branch_offers_its_successor() {
+    let (cluster, main, browser) = start_with_deleted_orders(DESKTOP_WIDTH).await;
+    run_branch_commands(
+        &cluster,
+        &["create first", "create second", "promote second"],
+    )
+    .await;
+    main.wait_for_connection().await;
+    run_sql(&main, "INSERT INTO orders VALUES (1000)").await;
+    open_dialog(&browser, "first", "#restore").await;
+    browser.replace_text("#restore-time", "1 second ago").await;
+    let offers = "#restore-warning button";
+    browser
+        .wait_for_texts(offers, &["from main instead", "from main-before-"])
+        .await;
+    browser
+        .replace_text("#restore-time", &get_current_time().to_string())
+        .await;
+    browser.wait_for_texts(offers, &["from main instead"]).await;
+    browser.click_element(offers).await;
+    assert_eq!(finish_restore(&cluster, &browser, "latest").await, 101);
+
+    let actions = "#promote, #set-expiry, #delete";
+    browser
+        .wait_for_texts(actions, &["Promote", "expiry", "Delete"])
+        .await;
+    run_branch_commands(&cluster, &["protect latest"]).await;
+    browser.wait_for_texts(actions, &[]).await;
+}
+
+#[tokio::test]
+async fn the_undo_of_a_burst_lists_each_session_whose_commits_it_reverses() {
+    let (_cluster, main, browser) = start_with_orders(1000).await;
+    // One statement, because a pause would end the burst.
+    let deletes = "DO $$ BEGIN FOR i IN 1..301 LOOP
+        PERFORM set_config('application_name', CASE WHEN i <= 300 THEN 'loop' ELSE 'web' END, false);
+        DELETE FROM orders WHERE id = i; COMMIT; END LOOP; END $$";
+    run_sql(&main, deletes).await;
+    load_view(&browser, "branch=main").await;
+    browser
+        .wait_for_texts(
+            "#events tr:has(.removal) .hint",
+            &["of 301 commits) started by owner / loop"],
+        )
+        .await;
+    browser
+        .click_element("#events tr:has(.removal) .undo")
+        .await;
+    browser
+        .wait_for_texts(".sessions td", &["owner / loop", "300", "owner / web", "1"])
+        .await;
+    browser
+        .wait_for_texts("#undo-report .warning", &["several sessions"])
+        .await;
+    browser
+        .wait_for_texts("dialog p.hint", &["by any session"])
+        .await;
 }
