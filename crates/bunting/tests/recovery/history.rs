@@ -488,3 +488,25 @@ async fn the_printed_undo_of_a_burst_reverses_the_writes_of_triggers_or_is_refus
         );
     }
 }
+
+#[tokio::test]
+async fn names_are_read_in_the_encoding_of_their_database() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let creation = "CREATE DATABASE legacy TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C' LOCALE_PROVIDER libc";
+    crate::run_sql(&main, creation).await;
+    let client = test_cluster::connect_client(&main.url.replace("/app", "/legacy")).await;
+    for sql in [
+        "CREATE TABLE bücher AS SELECT generate_series(1, 500) AS é",
+        "ALTER TABLE bücher RENAME é TO è",
+        "DELETE FROM bücher",
+    ] {
+        test_cluster::query_rows(&client, sql).await;
+    }
+    let history = cluster
+        .run_command(&["history", "shop", "--table=bücher"])
+        .await;
+    let tables = crate::list_fields(&history["events"], "table");
+    assert_eq!(tables, ["public.\"bücher\""; 3]);
+    assert_eq!(history["events"][1]["detail"], "\"é\" to \"è\"");
+}

@@ -44,7 +44,8 @@ async fn may_rename(catalogs: &HeadCatalogs<'_>, summary: &CommitSummary) -> Res
             return Ok(true);
         };
         let name = (
-            version.get_name(),
+            // This encoding has a character for each byte, so different names stay different.
+            version.decode_name(encoding_rs::WINDOWS_1252),
             version.get_namespace(),
             version.is_partition(),
         );

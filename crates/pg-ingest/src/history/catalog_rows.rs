@@ -1,5 +1,7 @@
 //! The fixed-width columns of the system catalogs that the history reads.
 
+use super::encodings::find_encoding;
+use encoding_rs::{Encoding, UTF_8};
 use pg_abi::{MajorVersion, with_version};
 use serde::{Deserialize, Serialize};
 use std::mem::offset_of;
@@ -107,12 +109,24 @@ impl CatalogRow {
 
     /// The second column, in a catalog of named objects.
     pub fn get_name(&self) -> String {
+        self.decode_name(UTF_8)
+    }
+
+    pub fn decode_name(&self, encoding: &'static Encoding) -> String {
         let bytes = self.read_array::<NAME_BYTES>(locate_column!(self, FormData_pg_class, relname));
         let length = bytes
             .iter()
             .position(|byte| *byte == 0)
             .unwrap_or(NAME_BYTES);
-        String::from_utf8_lossy(&bytes[..length]).into_owned()
+        encoding
+            .decode_without_bom_handling(&bytes[..length])
+            .0
+            .into_owned()
+    }
+
+    /// For a row of `pg_database`.
+    pub fn get_encoding(&self) -> &'static Encoding {
+        find_encoding(self.read_u32(locate_column!(self, FormData_pg_database, encoding)))
     }
 
     /// `relnamespace` or `pronamespace`.

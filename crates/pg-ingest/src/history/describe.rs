@@ -6,6 +6,7 @@ use super::names::{DescribedEvent, describe_row_changes, quote_identifier};
 use super::summary::{ALL_RELATIONS, CommitSummary, LargeChange, RowOperation};
 use super::thresholds::{LARGE_ROW_COUNT_MIN, iter_changes};
 use crate::Result;
+use encoding_rs::{Encoding, UTF_8};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use types::Lsn;
@@ -24,6 +25,7 @@ pub(super) struct Describer<'a> {
     before: Snapshot,
     after: Snapshot,
     database: String,
+    encoding: &'static Encoding,
     /// By catalog, OID and column number.
     changes: BTreeMap<(Catalog, u32, i16), RowChange>,
     creates_or_drops_table: bool,
@@ -58,9 +60,10 @@ impl<'a> Describer<'a> {
     /// commits will find the relations that this one changed or dropped.
     pub async fn load(catalogs: &'a HeadCatalogs<'a>, summary: &'a CommitSummary) -> Result<Self> {
         let before = Snapshot::new(summary.start_lsn);
-        let (versions, database) = tokio::try_join!(
+        let (versions, database, encoding) = tokio::try_join!(
             catalogs.read_versions(summary),
             catalogs.find_database_name(&before, summary.database),
+            catalogs.find_encoding(&before, summary.database),
         )?;
         let mut changes = BTreeMap::<_, RowChange>::new();
         // Half of an update would read as a drop, so one missing version discards them all.
@@ -114,6 +117,7 @@ impl<'a> Describer<'a> {
             before,
             after: Snapshot::new(summary.end_lsn),
             database,
+            encoding,
             changes,
             creates_or_drops_table,
             has_other_changes,
@@ -196,9 +200,9 @@ impl<'a> Describer<'a> {
                     self.describe_column(oid, change).await?
                 }
                 Catalog::Procedure if !self.is_service_function(change).await? => {
-                    describe_object("function", change)
+                    describe_object("function", change, self.encoding)
                 }
-                Catalog::Database => describe_object("database", change),
+                Catalog::Database => describe_object("database", change, UTF_8),
                 Catalog::DatabaseSetting => self.describe_setting(oid).await?,
                 _ => None,
             });
@@ -339,8 +343,8 @@ impl<'a> Describer<'a> {
             (None, _) => (format!("create_{object_type}"), None),
             (_, None) => (format!("drop_{object_type}"), None),
             (Some(old), Some(new))
-                if (old.get_name(), old.get_namespace())
-                    != (new.get_name(), new.get_namespace()) =>
+                if (old.decode_name(self.encoding), old.get_namespace())
+                    != (new.decode_name(self.encoding), new.get_namespace()) =>
             {
                 let name = self
                     .catalogs
@@ -417,18 +421,22 @@ impl<'a> Describer<'a> {
             .await?
             .filter(|table| table.get_relation_type().is_some());
         Ok(table.map(|table| {
-            Finding::new(kind, Some(table), Some(quote_identifier(&index.get_name())))
+            Finding::new(
+                kind,
+                Some(table),
+                Some(quote_identifier(&index.decode_name(self.encoding))),
+            )
         }))
     }
 
     async fn describe_column(&self, oid: u32, change: &RowChange) -> Result<Option<Finding>> {
-        let get_name = |row: &CatalogRow| quote_identifier(&row.get_name());
+        let get_name = |row: &CatalogRow| quote_identifier(&row.decode_name(self.encoding));
         let (kind, detail) = match (&change.old, &change.new) {
             _ if self.is_created_or_dropped(oid) => return Ok(None),
             (None, Some(new)) if !new.is_dropped_column() => ("add_column", get_name(new)),
             (Some(old), Some(new)) if !old.is_dropped_column() => match new.is_dropped_column() {
                 true => ("drop_column", get_name(old)),
-                false if old.get_name() != new.get_name() => (
+                false if get_name(old) != get_name(new) => (
                     "rename_column",
                     format!("{} to {}", get_name(old), get_name(new)),
                 ),
@@ -472,7 +480,11 @@ impl<'a> Describer<'a> {
     }
 }
 
-fn describe_object(object_type: &str, change: &RowChange) -> Option<Finding> {
+fn describe_object(
+    object_type: &str,
+    change: &RowChange,
+    encoding: &'static Encoding,
+) -> Option<Finding> {
     let (action, row) = match (&change.old, &change.new) {
         (None, new) => ("create", new.as_ref()?),
         (Some(old), None) => ("drop", old),
@@ -481,6 +493,6 @@ fn describe_object(object_type: &str, change: &RowChange) -> Option<Finding> {
     Some(Finding::new(
         format!("{action}_{object_type}"),
         None,
-        Some(quote_identifier(&row.get_name())),
+        Some(quote_identifier(&row.decode_name(encoding))),
     ))
 }

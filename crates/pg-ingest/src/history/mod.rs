@@ -14,6 +14,7 @@ mod catalog_rows;
 mod catalogs;
 mod definitions;
 mod describe;
+mod encodings;
 mod list;
 mod names;
 mod recorder;

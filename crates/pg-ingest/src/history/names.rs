@@ -7,6 +7,7 @@ use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
 use super::summary::{LargeChange, RowOperation};
 use crate::Result;
 use crate::databases::GLOBAL_DATABASE;
+use encoding_rs::{Encoding, UTF_8};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
@@ -92,6 +93,16 @@ impl HeadCatalogs<'_> {
         Ok(row.map(|row| row.get_name()).unwrap_or_default())
     }
 
+    pub async fn find_encoding(
+        &self,
+        snapshot: &Snapshot,
+        database: u32,
+    ) -> Result<&'static Encoding> {
+        let id = (GLOBAL_DATABASE, Catalog::Database);
+        let row = self.find_latest_row(snapshot, id, database).await?;
+        Ok(row.map_or(UTF_8, |row| row.get_encoding()))
+    }
+
     /// `relation` is a row of `pg_class` whose schema exists in `snapshot`.
     pub async fn find_name(
         &self,
@@ -101,9 +112,12 @@ impl HeadCatalogs<'_> {
     ) -> Result<TableName> {
         let id = (database, Catalog::Namespace);
         let schema = self.find_latest_row(snapshot, id, relation.get_namespace());
+        let (schema, encoding) = tokio::try_join!(schema, self.find_encoding(snapshot, database))?;
         Ok(TableName {
-            schema: schema.await?.map(|row| row.get_name()).unwrap_or_default(),
-            name: relation.get_name(),
+            schema: schema
+                .map(|row| row.decode_name(encoding))
+                .unwrap_or_default(),
+            name: relation.decode_name(encoding),
         })
     }
 
