@@ -6,7 +6,7 @@
 |---|---|---|
 | A row's undo stayed blocked by a later `updated_at` | The dialog offers to keep each updated column | `rows::undoes_a_version_and_keeps_a_column_that_was_written_again` |
 | The conflicts followed 100 sample rows | They come first | The same |
-| A row's undo left "create function" in the history | The condition's function is dropped in its transaction, and takes a temporary table's row | The same |
+| A row's undo left "create function" in the history | The history omits the condition's temporary function. Dropping it in its transaction was tried first, and left "alter schema" | The same |
 | "Only this row" stayed after Apply | It is hidden | The same |
 | Values at 390 px had one character on a line | The columns' widths apply only to a table layout | `rows::shows_the_values_that_a_commit_has_replaced` |
 | Long values looked equal | They start near their first difference | The same |

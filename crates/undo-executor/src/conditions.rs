@@ -43,7 +43,7 @@ impl Condition {
              SELECT FROM (SELECT ($1).* WHERE num_nulls($1) = 0 OFFSET 0) {alias} WHERE (\n{text}\n)); END"
         );
         let statements = format!(
-            "CREATE TABLE {name}_row ({fields}); SET LOCAL ROLE owner; SET LOCAL check_function_bodies = off;
+            "CREATE TYPE {name}_row AS ({fields}); SET LOCAL ROLE owner; SET LOCAL check_function_bodies = off;
              CREATE FUNCTION {name}({name}_row) RETURNS bool LANGUAGE plpgsql STABLE
              SET TimeZone FROM CURRENT SET default_text_search_config FROM CURRENT AS {};
              SET LOCAL ROLE NONE",
@@ -73,12 +73,6 @@ impl Condition {
                 .map(|(value, name)| format!("{value}::{name}")),
         );
         format!("{0}(ROW({values})::{0}_row)", self.name)
-    }
-
-    /// The history lists a temporary function that outlasts its transaction, and any composite type but a table's.
-    pub async fn drop_function(self, session: &Session) -> Result<()> {
-        let statements = format!("DROP FUNCTION {0}; DROP TABLE {0}_row", self.name);
-        session.run_statements(&statements).await
     }
 
     /// `error` is that of a statement which called the function.

@@ -119,9 +119,6 @@ impl RowFilter {
             self.add_matches(session, target, "new_version", |it| &it.new)
                 .await?;
         }
-        for condition in self.conditions {
-            condition.drop_function(session).await?;
-        }
         transaction
             .replace_with_rows(transaction.get_script_length(), MATCHES)
             .await?;

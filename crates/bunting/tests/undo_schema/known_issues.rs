@@ -47,3 +47,19 @@ async fn a_row_that_moved_before_a_rewrite_is_one_conflict() {
     let message = failure.get_message();
     assert!(message.contains("(rows: 1)"), "known issue: {message}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the undo has another client's commit")]
+async fn two_clients_of_an_external_pooler_are_two_actions() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    // A transaction pooler sends nothing between two clients' transactions. One message has no idle time either.
+    let sql = "BEGIN; CREATE TABLE first (); COMMIT; BEGIN; CREATE TABLE second (); COMMIT";
+    run_transactions(&main, sql).await;
+    let history = cluster.run_command(&["history", "shop"]).await;
+    let commits = history["events"][0]["undo"]["commits"].as_array();
+    assert!(
+        commits.is_none_or(|it| it.len() == 1),
+        "known issue: the undo has another client's commit"
+    );
+}

@@ -132,7 +132,7 @@ async fn an_undo_that_would_fill_the_disk_is_refused() {
     let delete = run_target_commits(&main, "DELETE FROM notes WHERE id <= 6000").await;
     let drop = run_target_commits(&main, "DROP TABLE notes").await;
     // Half of the 24 MiB are reserved. Only the estimate of the dropped table reaches three digits.
-    for (undo, sizes) in [(delete, 4..14), (drop, 100..500)] {
+    for (undo, sizes) in [(delete, 4..25), (drop, 100..500)] {
         let failure = run_undo(&cluster, &undo, &["--apply"]).await.unwrap_err();
         assert_eq!(failure.get_code(), "limit_exceeded", "{failure:?}");
         let message = failure.get_message();

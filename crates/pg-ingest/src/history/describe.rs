@@ -287,16 +287,17 @@ impl<'a> Describer<'a> {
         self.changes.range(columns).next().is_some()
     }
 
-    /// Each undo creates or replaces such a function.
+    /// Each undo creates or replaces such a function, and a condition is a temporary one.
     async fn is_service_function(&self, change: &RowChange) -> Result<bool> {
-        let row = change.new.as_ref();
+        let row = change.new.as_ref().or(change.old.as_ref());
         let Some(row) = row.filter(|row| row.get_name().starts_with("bunting_")) else {
             return Ok(false);
         };
         let name = self
             .catalogs
             .find_name(&self.after, self.summary.database, row);
-        Ok(name.await?.is_internal())
+        let name = name.await?;
+        Ok(name.is_internal() || name.is_temporary())
     }
 
     fn is_created_or_dropped(&self, oid: u32) -> bool {

@@ -70,6 +70,10 @@ impl TableName {
         self.schema == "information_schema"
     }
 
+    pub fn is_temporary(&self) -> bool {
+        self.schema.starts_with("pg_temp_")
+    }
+
     /// Ignores quotes and letter case.
     fn contains_text(&self, text: &str) -> bool {
         let normalize = |text: &str| text.trim().replace('"', "").to_lowercase();
