@@ -33,6 +33,10 @@ const TENANTS_PER_ROUND_MAX: usize = 128;
 /// A shard that leaves a node again, while this controller sees that node up, stays away this long.
 /// Two controllers that disagree about a node would otherwise move its shards back and forth.
 const DISPUTE_DELAY: Duration = Duration::from_secs(600);
+/// After this many returns, each within `DISPUTE_DELAY` of the previous one, a node must be up for
+/// `STABLE_UP_TIME` first. Each failure of a node that fails repeatedly would otherwise stall reads.
+const IMMEDIATE_RETURN_COUNT_MAX: u32 = 2;
+const STABLE_UP_TIME: Duration = Duration::from_secs(60);
 
 /// Holds only timers, so a controller that starts with a new one loses no return.
 #[derive(Default)]
@@ -40,24 +44,27 @@ pub struct ShardReturner {
     listed_at: Option<Duration>,
     /// When each tenant was last examined, so that others come first if there are too many.
     examined_at: BTreeMap<TenantId, Duration>,
-    /// By tenant and shard index.
-    returned_at: BTreeMap<(TenantId, usize), Duration>,
+    /// The time of the last return and the number of returns, by tenant and shard index.
+    returns: BTreeMap<(TenantId, usize), (Duration, u32)>,
 }
 
 fn can_take_shards(node: &NodeView) -> bool {
     node.accepts_work() && !node.has_missed_ping
 }
 
-/// `time_since_return` is that of the shard's last return, if it is below `DISPUTE_DELAY`.
+/// `returns` has the time since the shard's last return, if it is below `DISPUTE_DELAY`, and their number.
 fn find_return_target<'a>(
     topology: &'a Topology,
     shard: &PageShard,
-    time_since_return: Option<Duration>,
+    returns: Option<(Duration, u32)>,
 ) -> Option<&'a NodeView> {
     let address = shard.displaced_owner.as_ref()?;
     let node = topology.find_node(&address.name)?;
-    let is_disputed = time_since_return.is_some_and(|time| node.up_time >= time);
-    (node.record.node == *address && can_take_shards(node) && !is_disputed).then_some(node)
+    let must_wait = returns.is_some_and(|(elapsed, count)| {
+        let is_disputed = node.up_time >= elapsed;
+        is_disputed || count >= IMMEDIATE_RETURN_COUNT_MAX && node.up_time < STABLE_UP_TIME
+    });
+    (node.record.node == *address && can_take_shards(node) && !must_wait).then_some(node)
 }
 
 impl ShardReturner {
@@ -66,8 +73,8 @@ impl ShardReturner {
         let now = environment.get_monotonic_time();
         self.examined_at
             .retain(|_, time| now - *time < DISPUTE_DELAY);
-        self.returned_at
-            .retain(|_, time| now - *time < DISPUTE_DELAY);
+        self.returns
+            .retain(|_, (time, _)| now - *time < DISPUTE_DELAY);
         let mut tenants = Vec::from_iter(self.list_computes(environment, now).await);
         tenants.sort_by_key(|(id, _)| self.examined_at.get(id).copied());
         tenants.truncate(TENANTS_PER_ROUND_MAX);
@@ -82,7 +89,10 @@ impl ShardReturner {
         for ((id, _), result) in tenants.iter().zip(results) {
             match result {
                 Ok(indexes) => {
-                    (self.returned_at).extend(indexes.iter().map(|index| ((*id, *index), now)))
+                    for index in indexes {
+                        let (time, count) = self.returns.entry((*id, index)).or_default();
+                        (*time, *count) = (now, *count + 1);
+                    }
                 }
                 Err(error) => tracing::warn!(tenant = %id, %error, "cannot return shards yet"),
             }
@@ -136,8 +146,9 @@ impl ShardReturner {
         let (topology, now) = (environment.get_topology(), environment.get_monotonic_time());
         let (mut draft, mut changes) = (TenantRecord::clone(&tenant), Vec::new());
         for (index, shard) in tenant.page_shards.iter().enumerate() {
-            let elapsed = (self.returned_at.get(&(tenant.id, index))).map(|time| now - *time);
-            if let Some(target) = find_return_target(&topology, shard, elapsed) {
+            let returns = self.returns.get(&(tenant.id, index));
+            let returns = returns.map(|(time, count)| (now - *time, *count));
+            if let Some(target) = find_return_target(&topology, shard, returns) {
                 let target = &target.record.node;
                 draft.page_shards[index].standby = Some(target.clone());
                 changes.push(ShardChange::replace_owner(
@@ -190,9 +201,14 @@ mod tests {
         };
         topology.nodes[1].up_time = Duration::from_secs(10);
         for (seconds, expected) in [(None, true), (Some(20), true), (Some(5), false)] {
-            let target = find_return_target(&topology, &shard, seconds.map(Duration::from_secs));
+            let returns = seconds.map(|seconds| (Duration::from_secs(seconds), 1));
+            let target = find_return_target(&topology, &shard, returns);
             assert_eq!(target.is_some(), expected, "{seconds:?}");
         }
+        let repeated_returns = Some((Duration::from_secs(100), IMMEDIATE_RETURN_COUNT_MAX));
+        assert!(find_return_target(&topology, &shard, repeated_returns).is_none());
+        topology.nodes[1].up_time = STABLE_UP_TIME;
+        assert!(find_return_target(&topology, &shard, repeated_returns).is_some());
         topology.nodes[1].is_draining = true;
         assert!(find_return_target(&topology, &shard, None).is_none());
     }
