@@ -4,7 +4,10 @@ use crate::{
     partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node},
     workload::configure_cluster,
 };
+use catalog::{Catalog, CutBound, FoundCut};
+use std::time::Duration;
 use test_cluster::{connect_client, get_current_time, query_i64, wait_until};
+use types::{ClusterFormat, FormatVersion};
 
 const COUNT_SQL: &str = "SELECT count(*) FROM orders";
 
@@ -26,13 +29,16 @@ async fn sessions_and_restores_of_an_instant_agree_about_a_late_commit() {
     let writer = main.connect_client().await;
     let commit = tokio::spawn(async move { writer.batch_execute(late_insert).await });
     let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    wait_until("the sleep", async || query_i64(&client, query).await == 1).await;
+    wait_until("the sleep", async || {
+        commit.is_finished() || query_i64(&client, query).await == 1
+    })
+    .await;
     std::fs::remove_file(&connectivity_file).unwrap();
     // The restarts end the writer's established connections.
     for name in log_nodes {
         cluster.restart_node(name).await;
     }
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     let (earlier_time, time) = (get_current_time(), get_current_time());
     let get_url = async |time: jiff::Timestamp| {
         let arguments = ["branch", "url", "shop", "main", "--at", &time.to_string()];
@@ -53,4 +59,45 @@ async fn sessions_and_restores_of_an_instant_agree_about_a_late_commit() {
         let count = query_i64(&connect_client(&url).await, COUNT_SQL).await;
         assert_eq!(count, first_count);
     }
+}
+
+/// A known issue: the bound of an instant that wrong clocks took for past outlasts their correction.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy lacks an acknowledged commit")]
+async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
+    let cluster = configure_cluster("--compute-hosts 1").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.wait_for_connection().await;
+    let create_table = "CREATE TABLE orders AS SELECT 1 AS id";
+    client.batch_execute(create_table).await.unwrap();
+    cluster.restore_branch(&main, get_current_time()).await;
+    let suspend = ["compute", "suspend", "shop", "main"];
+    cluster.run_command(&suspend).await;
+
+    // The write of a controller whose clock, like those of the log nodes, is an hour ahead.
+    let format = ClusterFormat::new(FormatVersion::V4);
+    let catalog = Catalog::with_format(&cluster.connect_object_store(), format);
+    let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
+    let branch = tenant.find_live_branch("main").unwrap();
+    let bound = branch.cut_bounds[0];
+    let found = FoundCut {
+        branch: branch.id,
+        cut: CutBound {
+            time: bound.time + Duration::from_secs(3600),
+            ..bound
+        },
+        used_bound: None,
+        used_last_bound: Some(bound),
+        searched_lsn: bound.lsn,
+        redundant_bound: None,
+    };
+    let update = catalog.update_tenant(&tenant, move |record| record.record_cut(&found));
+    update.await.unwrap();
+
+    let client = main.wait_for_connection().await;
+    let insert = "INSERT INTO orders VALUES (2)";
+    client.batch_execute(insert).await.unwrap();
+    let copy = cluster.restore_branch(&main, get_current_time()).await;
+    let count = query_i64(&copy.wait_for_connection().await, COUNT_SQL).await;
+    assert_eq!(count, 2, "the copy lacks an acknowledged commit");
 }
