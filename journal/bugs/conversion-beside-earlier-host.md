@@ -8,7 +8,8 @@ The new host takes the interrupted conversion for a crash, and empties the table
 **Cause.** A conversion began once no earlier host was *registered*, or no controller was an earlier one. Either can change during the conversion.
 
 **Fix.** A conversion begins or resumes only from format version 3 on. That version rises once every node runs a later release, and c1fd502 then exits at its start.
-This made three mechanisms unnecessary, and they are gone: the pings before a conversion, the controller's check of markers before a move or a fence, and the clean stop of a converting compute for another host.
+This made two mechanisms unnecessary, and they are gone: the pings before a conversion, and the clean stop of a converting compute for another host.
+The controller's check of markers [is still needed](failover-during-conversion-by-earlier-host.md).
 
 | Option | Verdict |
 |---|---|

@@ -5,7 +5,7 @@ use crate::{
     calls::{call_across_pause, call_while_up, get_topology_with, wait_until_any_is_up},
     clock::run_until_timeout,
     computes::{self, START_TIMEOUT, STOP_TIMEOUT},
-    earlier_hosts::wait_for_stalled_host,
+    earlier_hosts::{check_move_target, wait_for_stalled_host},
     error::{Error, Result},
     fences,
     placement::Topology,
@@ -184,6 +184,13 @@ async fn attempt_failover(
     if let Some(branch) = branch.filter(|branch| topology.is_down(&branch.compute_host)) {
         if wait_for_stalled_host(environment, &topology, &branch.compute_host).await {
             return Ok(None);
+        }
+        if let Some(Move { target, .. }) = plan_compute_move(&topology, tenant.id, branch)
+            && check_move_target(environment, tenant.get_key(branch), &target)
+                .await
+                .is_err()
+        {
+            topology.avoid_hosts(|host| host.runs_earlier_release);
         }
         let now = environment.get_monotonic_time();
         let reversed = environment
@@ -550,6 +557,10 @@ async fn apply_moves(
 ) -> Result<Arc<TenantRecord>> {
     if shards.is_empty() && computes.is_empty() {
         return Ok(tenant);
+    }
+    for planned in &computes {
+        let key = tenant.get_key(tenant.get_branch(planned.subject)?);
+        check_move_target(environment, key, &planned.target).await?;
     }
     let (shard_count, compute_count) = (shards.len(), computes.len());
     let move_count = ShardChange::count_moves(&shards);

@@ -93,6 +93,8 @@ pub trait Storage {
     /// Returns the end of the archive that is contiguous from `start_lsn`. Its timeout bounds only
     /// the time without progress.
     async fn find_archive_end(&self, key: BranchKey, start_lsn: Lsn) -> Result<Lsn>;
+    /// Returns whether a conversion of the branch's unlogged tables has begun, and may be unfinished.
+    async fn has_conversion_marker(&self, key: BranchKey) -> Result<bool>;
     async fn get_archived_head(&self, key: BranchKey) -> Option<ArchivedHead>;
     /// Keeps a stored head whose time is between that of `head` and `time_max`.
     async fn store_archived_head(

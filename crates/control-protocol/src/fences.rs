@@ -9,7 +9,7 @@ use crate::{
     calls::call_while_up,
     closed_branches::{find_closed_branch, wait_for_exchange},
     computes::{self, STOP_TIMEOUT},
-    earlier_hosts::wait_for_stalled_host,
+    earlier_hosts::{wait_for_conversion, wait_for_stalled_host},
     error::{Error, Result},
     logs,
     records::{is_purging, map_branches},
@@ -159,6 +159,9 @@ pub async fn fence_if_needed(
             }
         }
     };
+    if !is_erased {
+        wait_for_conversion(environment, &branch.compute_host, &request).await?;
+    }
     let mut has_stop_failed = false;
     if !is_erased
         && !logs::is_quorum_destroyed(environment, branch)

@@ -165,6 +165,14 @@ impl Storage for Controller {
             .await
     }
 
+    async fn has_conversion_marker(&self, key: BranchKey) -> Result<bool> {
+        let prefix = types::names::format_compute_prefix(key);
+        let listing = self.node.objects.list_objects(&prefix).await?;
+        Ok(listing
+            .iter()
+            .any(|it| it.key.contains(types::names::CONVERSION_MARKER_STEM)))
+    }
+
     async fn get_archived_head(&self, key: BranchKey) -> Option<ArchivedHead> {
         self.catalog.get_archived_head(key).await
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use test_cluster::{get_binary_path, get_earlier_binary_path, wait_until};
 use tokio::time::sleep;
+use types::names::CONVERSION_MARKER_STEM;
 
 use crate::conversion::*;
 use crate::*;
@@ -31,6 +32,30 @@ async fn wait_for_hosts(cluster: &TestCluster) {
 
 async fn check_rows(branch: &Branch) {
     check_table(&branch.wait_for_connection().await, "items", ROW_COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_with_a_conversion_marker_does_not_fail_over_to_an_earlier_host() {
+    let (mut cluster, main) = start_earlier_cluster().await;
+    cluster.run_command(&SUSPEND).await;
+    cluster.add_node("compute-host").await;
+    upgrade_node(&mut cluster, "controller-1").await;
+    wait_for_hosts(&cluster).await;
+    // A host of release 0.2.0 stores this object before it converts, also below format version 3.
+    let objects = cluster.connect_object_store();
+    let listing = objects.list_objects("compute/").await.unwrap();
+    let (prefix, _) = listing[0].key.rsplit_once('/').unwrap();
+    let marker_key = format!("{prefix}/{:016x}-{CONVERSION_MARKER_STEM}{:016x}", 0, 0);
+    let marker = objects.put_object(&marker_key, Default::default());
+    marker.await.unwrap();
+    cluster.kill_node("compute-1");
+    wait_until("the failover is refused", async || {
+        let failure = cluster.expect_failure(&RESTART).await;
+        failure.get_message().contains("compute-2 would empty")
+    })
+    .await;
+    objects.delete_batch(&[marker_key]).await.unwrap();
+    check_rows(&main).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

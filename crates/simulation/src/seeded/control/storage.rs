@@ -129,6 +129,11 @@ impl Storage for Controller {
             .await?)
     }
 
+    /// No simulated branch has unlogged tables.
+    async fn has_conversion_marker(&self, _: BranchKey) -> Result<bool> {
+        Ok(false)
+    }
+
     async fn get_archived_head(&self, key: BranchKey) -> Option<ArchivedHead> {
         self.store
             .run_operation(self.catalog.get_archived_head(key))
