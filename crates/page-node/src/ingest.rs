@@ -165,7 +165,7 @@ fn open_filtered_log(branch: &Branch, start_lsn: Lsn, filter: Option<ShardId>) -
     let configuration = branch.demand.borrow().configuration.clone();
     let key = branch.identity.key;
     LogReader::open(
-        node.client.clone(),
+        branch.registry.log_client.clone(),
         node.objects.clone(),
         branch.registry.log_budget.clone(),
         key,

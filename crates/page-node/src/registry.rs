@@ -38,6 +38,8 @@ pub(crate) struct BranchRegistry {
     pub admission: Admission,
     pub listing_queue: ListingQueue,
     pub log_budget: ReadBudget,
+    /// Shares no connection with `node.client`, whose pings would wait behind megabytes of log.
+    pub log_client: rpc::Client,
     pub status_cache: StatusCache,
     pub cache_usage: watch::Sender<CacheUsage>,
     pub restore_prefetch_permits: Arc<Semaphore>,
@@ -92,6 +94,7 @@ impl BranchRegistry {
             admission: Admission::new(plan.pages_in_flight_max),
             listing_queue: ListingQueue::new(plan.budget.as_u64()),
             log_budget: ReadBudget::new(plan.log_bytes),
+            log_client: node.client.create_separate_pool(None),
             status_cache: StatusCache::new(plan.status_cache_bytes),
             cache_usage: watch::Sender::default(),
             restore_prefetch_permits: Arc::new(Semaphore::new(RESTORE_PREFETCHES_MAX)),

@@ -15,6 +15,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -67,19 +68,70 @@ ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
     return syscall(SYS_writev, descriptor, buffers, count);
 }
 
-/* A byte takes 250 ns. Up to 200 ms that the link was idle, or that a sleep overshot, are made up. */
-static void delay_input(const char *path, ssize_t byte_count) {
-    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-    static long total_bytes, free_at_ns;
+/* The slow link. Sockets take turns with slots of up to SLOT_BYTES, as TCP flows share a link.
+   A read before its slot fails with EAGAIN: a sleep would also stop the thread's other sockets. */
+enum { SOCKET_COUNT_MAX = 4096, SLOT_BYTES = 65536, UNCOUNTED_BYTES_MAX = 4096, BYTE_NS = 250 };
+/* Up to this much time that the link was idle, or that a reader was late, is made up. */
+static const long CREDIT_NS = 200000000;
+
+static struct link_socket {
+    int is_registered, epoll_descriptor, needs_event;
+    struct epoll_event event;
+    long slot_bytes, slot_end_ns;
+} link_sockets[SOCKET_COUNT_MAX];
+static pthread_mutex_t link_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+static long get_time_ns(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
-    long now_ns = now.tv_sec * 1000000000 + now.tv_nsec;
-    pthread_mutex_lock(&mutex);
-    if (free_at_ns < now_ns - 200000000) free_at_ns = now_ns - 200000000;
-    long delay_ns = (free_at_ns += byte_count * 250) - now_ns;
-    int is_counted = truncate(path, total_bytes += byte_count) == 0;
-    pthread_mutex_unlock(&mutex);
-    if (is_counted && delay_ns > 0) usleep(delay_ns / 1000);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+int epoll_ctl(int epoll_descriptor, int operation, int descriptor, struct epoll_event *event) {
+    if (getenv("SLOW_LINK_FILE") && descriptor >= 0 && descriptor < SOCKET_COUNT_MAX) {
+        struct link_socket socket = {0};
+        if (operation != EPOLL_CTL_DEL) socket = (struct link_socket){1, epoll_descriptor, 0, *event};
+        pthread_mutex_lock(&link_mutex);
+        link_sockets[descriptor] = socket;
+        pthread_mutex_unlock(&link_mutex);
+    }
+    return syscall(SYS_epoll_ctl, epoll_descriptor, operation, descriptor, event);
+}
+
+/* After EAGAIN or a short read, Tokio waits for an edge. EPOLL_CTL_MOD causes one if input is pending. */
+static void *repeat_events(void *unused) {
+    for (;; usleep(5000)) {
+        long now_ns = get_time_ns();
+        pthread_mutex_lock(&link_mutex);
+        for (int descriptor = 0; descriptor < SOCKET_COUNT_MAX; descriptor++) {
+            struct link_socket *socket = &link_sockets[descriptor];
+            if (!socket->needs_event || socket->slot_end_ns > now_ns) continue;
+            socket->needs_event = 0;
+            syscall(SYS_epoll_ctl, socket->epoll_descriptor, EPOLL_CTL_MOD, descriptor, &socket->event);
+        }
+        pthread_mutex_unlock(&link_mutex);
+    }
+    return unused;
+}
+
+/* Returns how many of `pending_bytes` the caller may read now. Requires `link_mutex`. */
+static long take_link_bytes(const char *path, struct link_socket *socket, long pending_bytes, long length) {
+    static long total_bytes, free_at_ns;
+    static pthread_t event_thread;
+    if (!event_thread && pthread_create(&event_thread, NULL, repeat_events, NULL) != 0) abort();
+    long now_ns = get_time_ns();
+    socket->needs_event = 1;
+    if (socket->slot_bytes == 0) {
+        if (pending_bytes <= UNCOUNTED_BYTES_MAX) return length < UNCOUNTED_BYTES_MAX ? length : UNCOUNTED_BYTES_MAX;
+        socket->slot_bytes = pending_bytes < SLOT_BYTES ? pending_bytes : SLOT_BYTES;
+        if (free_at_ns < now_ns - CREDIT_NS) free_at_ns = now_ns - CREDIT_NS;
+        socket->slot_end_ns = free_at_ns += socket->slot_bytes * BYTE_NS;
+        if (truncate(path, total_bytes += socket->slot_bytes) != 0) socket->slot_end_ns = now_ns;
+    }
+    if (socket->slot_end_ns > now_ns) return 0;
+    if (length > socket->slot_bytes) length = socket->slot_bytes;
+    socket->slot_bytes -= length;
+    return length;
 }
 
 ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
@@ -89,8 +141,18 @@ ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
         errno = EAGAIN;
         return -1;
     }
-    int is_slow = (path = getenv("SLOW_LINK_FILE")) && access(path, F_OK) == 0;
-    ssize_t result = syscall(SYS_recvfrom, descriptor, buffer, length, flags, NULL, NULL);
-    if (is_slow && result > 4096) delay_input(path, result);
-    return result;
+    path = getenv("SLOW_LINK_FILE");
+    if (path && access(path, F_OK) == 0 && length > 0 && ioctl(descriptor, FIONREAD, &byte_count) == 0) {
+        if (descriptor >= SOCKET_COUNT_MAX) abort();
+        struct link_socket *socket = &link_sockets[descriptor];
+        pthread_mutex_lock(&link_mutex);
+        /* The blocking sockets carry only the small requests of page channels. */
+        if (socket->is_registered) length = take_link_bytes(path, socket, byte_count, length);
+        pthread_mutex_unlock(&link_mutex);
+        if (length == 0) {
+            errno = EAGAIN;
+            return -1;
+        }
+    }
+    return syscall(SYS_recvfrom, descriptor, buffer, length, flags, NULL, NULL);
 }

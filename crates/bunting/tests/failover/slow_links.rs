@@ -1,11 +1,12 @@
 //! A page node whose link is slower than a tenant's log.
 
-use std::{path::PathBuf, time::Duration};
+use std::{cell::RefCell, path::PathBuf, time::Duration};
 
 use test_cluster::{
     Branch, Builder, Client, TestCluster, get_current_time, query_i64, wait_for_value, wait_until,
 };
 
+use crate::internal_api::create_client;
 use crate::partial_failures::restart_with_io_faults;
 use crate::workload::configure_cluster;
 
@@ -79,10 +80,9 @@ impl SlowTenant {
         })
         .await;
         let link_file = std::fs::metadata(get_link_path(&self.cluster, "page-1"));
-        let ingested_bytes = self.read_ingested_bytes().await - previous_bytes;
-        let ratio = link_file.unwrap().len() as f64 / ingested_bytes;
+        let ratio = link_file.unwrap().len() as f64 / byte_count;
         println!("downloaded {ratio:.2} bytes for each byte of log");
-        assert!(ratio < 2.0, "the log was downloaded {ratio:.2} times");
+        assert!(ratio < 1.6, "the log was downloaded {ratio:.2} times");
     }
 }
 
@@ -159,4 +159,42 @@ async fn page_node_on_a_slow_link_downloads_the_archive_once() {
     tenant.check_download_size(previous_bytes, 80e6).await;
     let metrics = tenant.cluster.read_metrics("page-1").await;
     assert!(metrics.contains("source=\"archive\""), "{metrics}");
+}
+
+/// The readers outnumber the connections of one pool, and each receives responses of 2 MiB.
+#[tokio::test(flavor = "multi_thread")]
+async fn page_node_reaches_the_log_nodes_while_many_readers_fill_its_link() {
+    let tenant = SlowTenant::start(configure_cluster(""), &["page-1"]).await;
+    let cluster = &tenant.cluster;
+    let mut clients = Vec::new();
+    for index in 0..16 {
+        let branch = cluster.create_tenant(&format!("shop-{index}")).await;
+        clients.push(branch.connect_client().await);
+    }
+    let previous_bytes = tenant.read_ingested_bytes().await;
+    tenant.slow_link("page-1");
+    let sql = format!("CREATE TABLE items (value bytea); {REWRITE_SQL}");
+    let writes = clients.iter().map(|client| client.batch_execute(&sql));
+    let writes = futures::future::try_join_all(writes);
+    let rpc_client = create_client(cluster);
+    let nodes = cluster.open_local_cluster();
+    let node = nodes.get_node("page-1").unwrap();
+    let address = node.get_internal_address().to_string();
+    let reports = RefCell::new(Vec::new());
+    let ingest = wait_for_value("the log is ingested", INGEST_TIMEOUT, async || {
+        let status = rpc_client
+            .send_request(&address, &node::Ping)
+            .await
+            .unwrap();
+        let is_partitioned = !status.condition.unreachable_nodes.is_empty();
+        reports.borrow_mut().push(is_partitioned);
+        (tenant.read_ingested_bytes().await >= previous_bytes + 64e6).then_some(())
+    });
+    tokio::join!(writes, ingest).0.unwrap();
+    let reports = reports.into_inner();
+    let partition_count = reports.iter().filter(|it| **it).count();
+    let summary = format!("{partition_count} of {} reports", reports.len());
+    println!("{summary} name an unreachable log node");
+    // A stall of the whole machine can cause a few.
+    assert!(partition_count * 20 <= reports.len(), "{summary}");
 }
