@@ -79,6 +79,8 @@ pub struct ObjectClient {
 #[derive(Debug)]
 struct Shared {
     partitions: Vec<Arc<dyn ObjectStore>>,
+    /// Names the store in log messages.
+    endpoints: String,
     spreads_layers: bool,
     hedge_delay: Option<Duration>,
     retry_jitter: f64,
@@ -98,6 +100,7 @@ impl ObjectClient {
         let hedge_delay = Some(options.hedge_delay).filter(|delay| !delay.is_zero());
         Ok(Self::from_partitions(
             options.build_stores()?,
+            options.endpoints.join(","),
             options.spreads_layers,
             hedge_delay,
             RETRY_JITTER,
@@ -111,17 +114,19 @@ impl ObjectClient {
 
     /// Wraps `store`, without hedging or random delays. It must not retry conditional writes itself.
     pub fn from_store(store: Arc<dyn ObjectStore>) -> Self {
-        Self::from_partitions(vec![store], false, None, 0.0)
+        Self::from_partitions(vec![store], String::new(), false, None, 0.0)
     }
 
     fn from_partitions(
         partitions: Vec<Arc<dyn ObjectStore>>,
+        endpoints: String,
         spreads_layers: bool,
         hedge_delay: Option<Duration>,
         retry_jitter: f64,
     ) -> Self {
         let shared = Shared {
             partitions,
+            endpoints,
             spreads_layers,
             hedge_delay,
             retry_jitter,

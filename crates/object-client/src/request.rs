@@ -75,6 +75,12 @@ impl Request<'_> {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        tracing::trace!(
+            method = %self.method.get_name(),
+            key = %self.path,
+            endpoints = %self.client.shared.endpoints,
+            "object store request"
+        );
         let started_at = Instant::now();
         let mut last_error = "no response".to_owned();
         let result = tokio::select! {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use serde_json::{Value, json};
-use test_cluster::{TestCluster, get_binary_path, query_i64, wait_for_value, wait_until};
+use test_cluster::{Builder, TestCluster, get_binary_path, query_i64, wait_for_value, wait_until};
 use tokio::process::Command;
 
 fn get_project_path(path: &str) -> PathBuf {
@@ -17,13 +17,10 @@ fn read_json(path: &str) -> Value {
     serde_json::from_slice(&std::fs::read(get_project_path(path)).unwrap()).unwrap()
 }
 
-async fn start_cluster() -> TestCluster {
+fn configure_cluster() -> Builder {
     let builder = TestCluster::builder().with_arguments(["--backup"]);
     let builder = builder.with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms");
-    builder
-        .with_environment("BUNTING_MEMTABLE_SIZE", "256KiB")
-        .start()
-        .await
+    builder.with_environment("BUNTING_MEMTABLE_SIZE", "256KiB")
 }
 
 /// Commits, restores, reads from a page node, verifies and purges.
@@ -54,7 +51,7 @@ async fn run_workload(cluster: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn prometheus_loads_the_alerts_and_answers_every_query_of_the_dashboard() {
-    let cluster = start_cluster().await;
+    let cluster = configure_cluster().start().await;
     let (directory, local) = (
         cluster.get_scratch_directory(),
         cluster.open_local_cluster(),
@@ -137,39 +134,50 @@ async fn prometheus_loads_the_alerts_and_answers_every_query_of_the_dashboard() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn policy_of_each_role_denies_none_of_its_requests() {
-    let cluster = start_cluster().await;
+    let filter = "info,object_client::request=trace";
+    let builder = configure_cluster().with_environment("BUNTING_LOG", filter);
+    let cluster = builder.start().await;
     run_workload(&cluster).await;
-    // A backup node's counters include its own bucket.
-    for name in ["log-1", "page-1", "compute-1", "controller-1", "proxy-1"] {
+    let options = cluster.open_local_cluster().get_object_store_options();
+    let own_bucket = format!(" endpoints={}", options.endpoints.join(","));
+    for name in "log-1 log-2 log-3 page-1 compute-1 controller-1 proxy-1 backup-1".split(' ') {
         let role = cluster.get_node(name).role.get_name();
-        let (policy, metrics) = (
-            read_json(&format!("deploy/policies/{role}.json")),
-            cluster.read_metrics(name).await,
-        );
-        let requests = metrics
-            .lines()
-            .filter(|line| line.starts_with("bunting_object_store_requests_total{"));
-        let requests = Vec::from_iter(requests.map(|line| Vec::from_iter(line.split('"'))));
+        let policy = read_json(&format!("deploy/policies/{role}.json"));
+        let log = cluster.read_log(name);
+        let requests = Vec::from_iter(log.lines().filter_map(|line| {
+            let (_, fields) = line.split_once("object store request method=")?;
+            fields.strip_suffix(&own_bucket)?.split_once(" key=")
+        }));
         assert!(!requests.is_empty(), "{name}");
-        for fields in requests {
-            let action = match fields[1] {
-                "GET" => "s3:GetObject",
-                "PUT" => "s3:PutObject",
-                "DELETE" => "s3:DeleteObject",
-                "LIST" => continue,
-                method => panic!("unknown method {method}"),
-            };
-            let resource = format!("arn:aws:s3:::BUCKET/{}/*", fields[3]);
-            let contains =
-                |list: &Value, item: &str| list.as_array().unwrap().iter().any(|it| it == item);
-            let is_denied = policy["Statement"].as_array().unwrap().iter().any(|it| {
-                it["Effect"] == "Deny"
-                    && contains(&it["Action"], action)
-                    && contains(&it["Resource"], &resource)
-            });
-            assert!(!is_denied, "{role} needs {action} on {resource}");
+        for (method, key) in requests {
+            assert!(!is_denied(&policy, method, key), "{role}: {method} {key}");
         }
     }
+    let policy = read_json("deploy/policies/proxy.json");
+    assert!(is_denied(&policy, "GET", "catalog/tenants/shop"));
+}
+
+fn is_denied(policy: &Value, method: &str, key: &str) -> bool {
+    let action = match method {
+        "GET" => "s3:GetObject",
+        "PUT" => "s3:PutObject",
+        "DELETE" => "s3:DeleteObject",
+        "LIST" => return false,
+        _ => panic!("unknown method {method}"),
+    };
+    let resource = format!("arn:aws:s3:::BUCKET/{key}");
+    let has_match = |patterns: &Value, text: &str| {
+        patterns.as_array().unwrap().iter().any(|pattern| {
+            let pattern = pattern.as_str().unwrap();
+            let prefix = pattern.strip_suffix('*');
+            prefix.map_or(pattern == text, |prefix| text.starts_with(prefix))
+        })
+    };
+    policy["Statement"].as_array().unwrap().iter().any(|it| {
+        it["Effect"] == "Deny"
+            && has_match(&it["Action"], action)
+            && has_match(&it["Resource"], &resource)
+    })
 }
 
 #[tokio::test]
