@@ -13,7 +13,7 @@ VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz
 REPEATED_TESTS := ($(VERSION_SPECIFIC_TESTS)) - (binary(undo_scenarios) & test(/^wraparound::/) - test(version_18))
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.
 HAS_HISTORY = $(shell scripts/build-earlier-release --check && echo true)
-RUNNABLE_TESTS = $(if $(or $(BUNTING_TEST_EARLIER_BINARY),$(HAS_HISTORY)),all(),not test(/earlier_release::|earlier_hosts::|^conversion::|the_earlier_release|rolling_upgrade/))
+RUNNABLE_TESTS = $(if $(or $(and $(BUNTING_TEST_EARLIER_BINARY),$(BUNTING_TEST_PREVIOUS_BINARY)),$(HAS_HISTORY)),all(),not test(/earlier_release::|earlier_hosts::|^conversion::|the_earlier_release|the_previous_release|rolling_upgrade/))
 # The integration tests that start no cluster. Naming them spares `check` the build of the others.
 CHECK_TARGETS := $(foreach path,$(filter-out crates/bunting/%,$(wildcard crates/*/tests/*.rs crates/*/tests/*/main.rs)), \
 	--test $(basename $(notdir $(path:/main.rs=))))
@@ -61,10 +61,14 @@ test-binaries:
 	cargo test --workspace --locked --no-run
 
 earlier-release:
-	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_EARLIER_BINARY" || scripts/build-earlier-release,true)
+	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_EARLIER_BINARY" || scripts/build-earlier-release earliest,true)
+
+.PHONY: previous-release
+previous-release:
+	$(if $(HAS_HISTORY),test -n "$$BUNTING_TEST_PREVIOUS_BINARY" || scripts/build-earlier-release previous,true)
 
 # The writeback of the builds' gigabytes would stall the first tests' disk writes.
-test-setup: test-tools test-binaries earlier-release
+test-setup: test-tools test-binaries earlier-release previous-release
 	sync
 
 test-on-15: test-setup

@@ -1,4 +1,4 @@
-//! Clusters of the previous release. A shallow clone cannot build it, so the Makefile's
+//! Clusters of earlier releases. A shallow clone cannot build those, so the Makefile's
 //! `RUNNABLE_TESTS` must match the name of each test that uses one.
 
 use std::path::PathBuf;
@@ -6,9 +6,19 @@ use std::process::{Command, Stdio};
 
 use crate::{Builder, TestCluster, get_binary_path};
 
-/// Returns `BUNTING_TEST_EARLIER_BINARY`, or else the previous release, which the first call builds.
+/// Returns the binary of release c1fd502, the oldest that can be upgraded one node at a time.
 pub fn get_earlier_binary_path() -> PathBuf {
-    if let Some(path) = std::env::var_os("BUNTING_TEST_EARLIER_BINARY") {
+    get_release_binary_path("BUNTING_TEST_EARLIER_BINARY", "earliest")
+}
+
+/// Returns the binary of the release before the current one.
+pub fn get_previous_binary_path() -> PathBuf {
+    get_release_binary_path("BUNTING_TEST_PREVIOUS_BINARY", "previous")
+}
+
+/// Returns the value of `variable`, or else the binary of `release`, which the first call builds.
+fn get_release_binary_path(variable: &str, release: &str) -> PathBuf {
+    if let Some(path) = std::env::var_os(variable) {
         return path.into();
     }
     let script = concat!(
@@ -16,6 +26,7 @@ pub fn get_earlier_binary_path() -> PathBuf {
         "/../../scripts/build-earlier-release"
     );
     let output = Command::new(script)
+        .arg(release)
         .stderr(Stdio::inherit())
         .output()
         .unwrap();
@@ -25,8 +36,12 @@ pub fn get_earlier_binary_path() -> PathBuf {
 
 impl Builder {
     pub async fn start_earlier_release(self) -> TestCluster {
+        self.start_with_binary(get_earlier_binary_path()).await
+    }
+
+    pub async fn start_with_binary(self, binary: PathBuf) -> TestCluster {
         let mut cluster = self.prepare();
-        cluster.set_binary(get_earlier_binary_path());
+        cluster.set_binary(binary);
         cluster.start_all_nodes().await;
         cluster
     }

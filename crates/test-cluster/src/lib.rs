@@ -38,7 +38,7 @@ use pg_installation::{PG_CONFIG_VARIABLE, find_installation, format_path_list};
 
 pub use clock::TestClock;
 pub use commands::{Branch, CommandFailure};
-pub use earlier_release::get_earlier_binary_path;
+pub use earlier_release::{get_earlier_binary_path, get_previous_binary_path};
 pub use local_cluster::{NodeState, NodeStatus, ProcessId, Signal};
 pub use local_s3::{FaultRule, Method, Statistics};
 pub use mounts::{
