@@ -372,6 +372,26 @@ async fn an_action_of_ddl_and_bookkeeping_writes_needs_no_choice() {
     assert_eq!(count_commits(&action["undo"]), count_commits(&action));
 }
 
+/// An expected failure, which `docs/known-issues.md` describes.
+#[tokio::test]
+#[should_panic(expected = "undo cannot reverse: alter index")]
+async fn the_undo_of_a_concurrent_index_build_succeeds_beside_traffic() {
+    let fixture = Fixture::start().await;
+    let statements = ["BEGIN; INSERT INTO carts VALUES (0); CREATE INDEX ON clicks (id)"];
+    let application = fixture.run_session("shop", &statements).await;
+    let build = fixture.run_session("migrate", &["CREATE INDEX CONCURRENTLY ON carts (id)"]);
+    tokio::join!(build, async {
+        let query = "SELECT count(*) FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted";
+        test_cluster::wait_until("the build waits", async || {
+            test_cluster::query_i64(&application, query).await > 0
+        })
+        .await;
+        query_rows(&application, "COMMIT").await;
+    });
+    let action = fixture.find_action("migrate").await;
+    fixture.apply_undo(&action["undo"]).await;
+}
+
 #[tokio::test]
 async fn a_refusal_of_steps_beside_traffic_names_their_period() {
     let fixture = Fixture::start().await;

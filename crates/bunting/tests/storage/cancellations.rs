@@ -93,6 +93,25 @@ async fn wait_of_a_parallel_worker_for_a_page_split_can_be_cancelled() {
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a cancelled index change keeps its locks")]
+async fn cancelled_page_split_releases_its_locks() {
+    let count_locks = "SELECT count(*) FROM pg_locks WHERE mode = 'RowExclusiveLock'
+        AND relation = 'items'::regclass AND pid <> pg_backend_pid()";
+    let warm_up = format!("{}; {count_locks}", format_insertion(50_000_001));
+    let (_cluster, _, [writer, reader]) = start_without_page_node(SPLIT_SCHEMA, &warm_up).await;
+    let insertion = format_insertion(50_000_999);
+    assert!(is_cancelled_within(&writer, &insertion, Duration::from_secs(40)).await);
+    let release = test_cluster::wait_until("the lock is released", async || {
+        test_cluster::query_i64(&reader, count_locks).await == 0
+    });
+    let result = tokio::time::timeout(Duration::from_secs(5), release).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a cancelled index change keeps its locks"
+    );
+}
+
 /// The split reads the right sibling after it has filled the new page, and an error would leave that page behind.
 #[tokio::test]
 async fn page_split_can_be_cancelled() {
