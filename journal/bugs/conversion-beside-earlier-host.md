@@ -19,3 +19,4 @@ The controller's check of markers [is still needed](failover-during-conversion-b
 **Cost.** In a rolling upgrade from c1fd502, a branch with unlogged rows does not start on an upgraded host until the last node follows. Its rows stay intact, and it can move to an earlier host.
 
 **Tests.** `conversion_waits_until_no_host_of_the_earlier_release_can_start` runs the sequence above, in which 0.2.0 begins the conversion. It replaces four tests of conversions beside an earlier host, which cannot occur.
+Those also covered a failover, a restart and a suspension during a conversion, which can. `interrupted_conversion_fails_over_to_another_host` and `restart_and_suspension_during_a_conversion_keep_the_rows` do so between upgraded nodes.

@@ -74,6 +74,15 @@ impl Workload {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn standby_serves_without_the_object_store_and_then_takes_over() {
+    check_takeovers(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_takes_over_from_an_owner_with_open_channels() {
+    check_takeovers(true).await;
+}
+
+async fn check_takeovers(waits_for_channels: bool) {
     let workload = start_workload("--page-nodes 4 --zones 2", &[]).await;
     let cluster = &workload.cluster;
     let small = cluster.create_tenant("small").await;
@@ -87,7 +96,9 @@ async fn standby_serves_without_the_object_store_and_then_takes_over() {
             nodes.get_node(&owner).unwrap().zone,
             nodes.get_node(&standby).unwrap().zone
         );
-        workload.wait_for_channel_reads().await;
+        if waits_for_channels {
+            workload.wait_for_channel_reads().await;
+        }
         cluster.inject_faults(&["--outage"]).await;
         if is_paused {
             cluster.pause_node(&owner)

@@ -193,6 +193,42 @@ async fn conversion_survives_repeated_losses_of_its_host() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_conversion_fails_over_to_another_host() {
+    let (mut cluster, main) = start_earlier_cluster().await;
+    cluster.upgrade_all_nodes().await;
+    block_page_objects(&cluster).await;
+    interrupt_conversion(&cluster, &main, Duration::from_secs(2)).await;
+    cluster.clear_faults().await;
+    cluster.add_node("compute-host").await;
+    check_converted(&cluster, &main).await;
+
+    cluster.add_node("compute-host").await;
+    cluster.kill_node("compute-2");
+    check_table(&main.wait_for_connection().await, "items", ROW_COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_and_suspension_during_a_conversion_keep_the_rows() {
+    for command in [RESTART, SUSPEND] {
+        let (mut cluster, main) = start_earlier_cluster().await;
+        cluster.upgrade_all_nodes().await;
+        block_page_objects(&cluster).await;
+        let client = connect_repeatedly(&main);
+        wait_until("the conversion starts", async || {
+            count_log_lines(&cluster, "converting the unlogged") > 0
+        })
+        .await;
+        drop(client);
+        let (result, ()) = tokio::join!(cluster.try_run(&command), async {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            cluster.clear_faults().await;
+        });
+        result.unwrap();
+        check_converted(&cluster, &main).await;
+    }
+}
+
 /// Each failed start has appended its checkpoint to the log before PostgreSQL rejects the setting.
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_survive_the_failed_starts_of_both_releases() {
@@ -335,6 +371,7 @@ async fn branch_keeps_its_rows_while_it_moves_between_hosts_of_both_releases() {
         let client = main.wait_for_connection().await;
         check_table(&client, "items", ROW_COUNT).await;
         load_table(&client, "UNLOGGED", "later", ROW_COUNT).await;
+        assert_eq!(query_rows(&client, LIST_UNLOGGED).await.len(), 8);
         for name in "compute-1 controller-1 log-1 log-2 log-3 page-1 proxy-1".split(' ') {
             upgrade_node(&mut cluster, name).await;
         }

@@ -77,10 +77,15 @@ async fn check_suite(suite: Suite) {
         .await
         .connect_client()
         .await;
+    // Few of the isolation suite's short sessions miss often enough to get a channel.
+    let channel_page_count_min = match suite {
+        Suite::Regression => 1000.0,
+        Suite::Isolation => 200.0,
+    };
     let mut counts_min = vec![
         ("pages_evicted_total", 1000.0),
         ("pages_fetched_total", 1000.0),
-        ("channel_pages_total", 200.0),
+        ("channel_pages_total", channel_page_count_min),
     ];
     // The isolation suite has one large transaction, which may commit before its ingest.
     if suite == Suite::Regression {

@@ -106,7 +106,10 @@ async fn restart_and_promotion_load_the_working_set_on_use() {
         let command = ["branch", "promote", "shop", "copy"];
         cluster.run_command(&command).await;
         wait_until_loaded(&cluster, loaded_count).await;
-        count_other_pages().await - page_count
+        let other_page_count = count_other_pages().await - page_count;
+        // Those are about 2,100 pages on PostgreSQL 15, and 2,300 on 18.
+        assert!(other_page_count < 2800.0, "{other_page_count} pages");
+        other_page_count
     };
     check_load(&cluster, &main, promote_copy).await;
 }

@@ -123,6 +123,12 @@ async fn interrupted_apply_is_atomic_and_repeatable() {
     cluster.start_node("controller-1").await;
     let listing = cluster.run_command(&["branch", "list", "shop"]).await;
     assert_eq!(listing["branches"].as_array().unwrap().len(), 1);
+    // A host without a compute ends its spare postmasters, so only a leaked directory would remain.
+    cluster.suspend_compute(&main).await;
+    wait_until("no data directory remains", async || {
+        directory.read_dir().unwrap().count() == 0
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -222,6 +222,18 @@ impl Case<'_> {
         }
         undo.as_mut().await;
         let mut result = undo.as_mut().take_output().unwrap();
+        let range = self.statement_ranges[index].clone();
+        let circumstances = Circumstances {
+            later: &self.statements[range.end..],
+            named: &self.statements[range],
+            selects_table: name.is_some(),
+            selects_unknown_table: name.is_some()
+                && period.before == period.after
+                && self.copy_current().values().all(|table| table.name != name),
+            selects_operation: operation.is_some(),
+            cascades,
+            merges_columns: options.iter().any(|it| it == "--merge-columns"),
+        };
         // The model accepts a column's default in a row that never had that column.
         let mut assignments = Vec::new();
         while let Err(failure) = &result
@@ -229,6 +241,11 @@ impl Case<'_> {
         {
             let flag = format!("--set={}=DEFAULT", rest.split('=').next().unwrap());
             assert!(!assignments.contains(&flag), "{failure:?}");
+            assert!(
+                circumstances.needs_assignment(failure.get_message()),
+                "{}: no documented cause: {failure:?}",
+                self.main.tenant
+            );
             assert_eq!(read_tables(&self.client).await, self.copy_current());
             *self.transcript.borrow_mut() += &format!("-- repeated with {flag}\n");
             assignments.push(flag);
@@ -240,18 +257,6 @@ impl Case<'_> {
         if let Err(failure) = result {
             *self.transcript.borrow_mut() += &format!("-- refused: {:?}\n", failure.get_message());
             assert_eq!(actual, self.copy_current(), "{failure:?}");
-            let range = self.statement_ranges[index].clone();
-            let circumstances = Circumstances {
-                later: &self.statements[range.end..],
-                named: &self.statements[range],
-                selects_table: name.is_some(),
-                selects_unknown_table: name.is_some()
-                    && period.before == period.after
-                    && actual.values().all(|table| table.name != name),
-                selects_operation: operation.is_some(),
-                cascades,
-                merges_columns: options.iter().any(|it| it == "--merge-columns"),
-            };
             let cause = circumstances.find_cause(failure.get_code(), failure.get_message());
             return cause.unwrap_or_else(|| {
                 panic!("{}: no documented cause: {failure:?}", self.main.tenant)

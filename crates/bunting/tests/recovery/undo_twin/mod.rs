@@ -127,7 +127,7 @@ async fn check_seeds(
         "{refusal_count} of {case_count} undos were refused"
     );
     assert!(
-        case_count < DEFAULT_CASE_COUNT || coverage.values().all(|count| *count > 0),
+        case_count < default_case_count || coverage.values().all(|count| *count > 0),
         "the generator no longer covers every kind of case: {coverage:?}"
     );
     coverage

@@ -116,6 +116,26 @@ impl Circumstances<'_> {
         })
     }
 
+    /// Whether each cause that `message` gives for asking for `--set` is documented, and applies.
+    pub fn needs_assignment(&self, message: &str) -> bool {
+        const ADDITIONS: &[&str] = &[" ADD "];
+        // A partial undo leaves named statements in effect, like later ones.
+        let is_partial = self.selects_table || self.selects_operation;
+        let has_remaining =
+            |keywords| self.has_later(ANY, keywords) || is_partial && self.has_named(keywords);
+        let has_any = |keywords| self.has_later(ANY, keywords) || self.has_named(keywords);
+        let causes = [
+            ("may have been a backfill", has_any(&["UPDATE"])),
+            ("had no row", has_any(&["DELETE", "TRUNCATE"])),
+            ("may have replaced the dropped", has_remaining(DROPS)),
+        ];
+        let valid_causes = causes.iter().filter(|(_, applies)| *applies);
+        let valid_count: usize = valid_causes
+            .map(|(text, _)| message.matches(text).count())
+            .sum();
+        has_remaining(ADDITIONS) && valid_count == message.matches("--set '").count()
+    }
+
     /// Returns the name of the documented cause of an error, or `None` if none applies.
     pub fn find_cause(&self, code: &str, message: &str) -> Option<&'static str> {
         let is_partial = self.selects_table || self.selects_operation;
