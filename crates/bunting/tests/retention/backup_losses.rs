@@ -134,30 +134,27 @@ async fn backup_without_an_inventory_gets_one_and_then_copies_again_what_it_lose
     assert_eq!(read_rows(&main).await, "first,second,third,last");
 }
 
-/// Returns a tenant with two shards, whose cleanup has deleted a layer from before the split.
+/// Returns a tenant with two shards, whose horizon has passed the manifest from before the split.
 pub async fn split_and_expire(cluster: &TestCluster) -> Database {
     let database = Database::create(cluster, 2000, 4).await;
-    database.write_log(0.6 * MEGABYTE).await;
+    database.write_log(0.3 * MEGABYTE).await;
+    // Cleanup makes each shard store a manifest.
+    database.wait_for_expiry(cluster).await;
     (cluster.run_command(&["tenant", "split", "ledger", "--shards=2"])).await;
-    let load = database.start_load(0.2 * MEGABYTE).await;
+    database.write_log(0.3 * MEGABYTE).await;
     let (objects, key) = (
         cluster.connect_object_store(),
         format!("manifests/{}/0of1", database.infix),
     );
-    wait_for_value("an early layer is deleted", LONG_TIMEOUT, async || {
+    wait_for_value("the horizon passes the split", LONG_TIMEOUT, async || {
+        database.wait_for_expiry(cluster).await;
         let root =
             layers::ShardRoot::decode(&objects.get_object(&key).await.unwrap()?.bytes).unwrap();
-        let stored = database.list_objects(cluster, "layers").await;
-        let stored = Vec::from_iter(
-            stored
-                .iter()
-                .filter_map(|it| layers::RunId::parse_object_key(&it.key)),
-        );
-        let is_deleted = root.iter_runs().any(|run| !stored.contains(&run.get_id()));
-        (root.get_summary().assignment.is_none() && is_deleted).then_some(())
+        let (_, first_end) = database.list_log_ranges(cluster).await[0];
+        (root.get_summary().assignment.is_none() && root.get_durable_lsn().0 < first_end)
+            .then_some(())
     })
     .await;
-    load.stop_writers().await.unwrap();
     database.wait_for_expiry(cluster).await;
     database
 }
@@ -165,7 +162,23 @@ pub async fn split_and_expire(cluster: &TestCluster) -> Database {
 #[tokio::test(flavor = "multi_thread")]
 async fn first_copy_follows_a_split_and_a_recovery_needs_each_manifest() {
     let cluster = configure_cleanup(Duration::from_secs(5)).start().await;
+    let other = crate::disasters::create_tenant(&cluster, "other").await;
     let database = split_and_expire(&cluster).await;
+    // The time at which cleanup deletes the split shard's runs depends on compaction. The manifest of
+    // another tenant names runs that this one lacks, too.
+    let prefix = format!("manifests/{}", other.json["tenant_id"].as_str().unwrap());
+    let root = wait_for_value(
+        "the other tenant has a manifest",
+        LONG_TIMEOUT,
+        async || {
+            let mut listing = list_objects(&cluster, &prefix).await.into_iter();
+            listing.find(|info| info.key.ends_with("/0of1"))
+        },
+    );
+    let objects = cluster.connect_object_store();
+    let root = objects.get_object(&root.await.key).await.unwrap().unwrap();
+    let key = format!("manifests/{}/0of1", database.infix);
+    objects.put_object(&key, root.bytes).await.unwrap();
     cluster.run_command(&["up", "--detach", "--backup"]).await;
     wait_for_backup(&cluster).await;
     lose_region(&cluster).await;
