@@ -8,7 +8,7 @@ CONDA_POSTGRESQL ?= $(if $(filter 0,$(shell id -u)),/var/cache/bunting,$(TOOLS))
 POSTGRESQL_18 := $(if $(filter 0,$(shell id -u)),/var/cache,$(HOME)/.cache)/bunting/postgresql-18
 # The tests whose subject differs between major versions, and the main faults. `test` repeats them on 18.
 VERSION_SPECIFIC_TESTS := package(/^pg-/) | package(compute-host) | package(fuzz) | binary_id(/^bunting::(compute|exactness|storage|undo_scenarios|undo_schema)$$/) \
-	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade) | test(/^pooled_/)
+	| test(/^promises_hold_while_(computes|log_disks|many_nodes)_fail$$/) | test(/^dense_rows_are_exact/) | test(rolling_upgrade) | test(replica_consistency::) | test(/^pooled_/)
 # The wraparound of the other undo scenarios runs only on 15.
 REPEATED_TESTS := ($(VERSION_SPECIFIC_TESTS)) - (binary(undo_scenarios) & test(/^wraparound::/) - test(version_18))
 # The upgrade tests build the previous release from the history, which a shallow clone lacks.

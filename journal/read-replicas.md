@@ -16,7 +16,7 @@ A tenant had one compute for all its reads. A stock standby lags, so an applicat
 | A term above the grant | Ask a controller | Trusting the generations that successors have reserved: a fence can reuse one |
 | The writer's `max_connections` and similar limits | Redo clears them in the record | Restarting the replica with the writer's values. A real overflow is a loud error |
 | Feedback | Sampled every 20 ms, and sent to the writer's host | The walreceiver's, which comes at most once a second, and would keep a second of each hot row's versions |
-| A durable commit that the writer does not show yet | Stated in the guarantees | Closing the gap needs a call to the writer in each round |
+| A durable commit that the writer does not show yet | At first stated in the guarantees, and [later fixed](bugs/writer-lacks-commit-of-replica.md) | Closing the gap needs a call to the writer in each round |
 
 The rejected options were not built, so they have no numbers.
 

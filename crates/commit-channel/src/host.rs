@@ -1,6 +1,8 @@
 //! The compute host's end of the channel.
 
-use crate::layout::{Mapping, RING_BYTES, Shared, WAITER_COUNT_MAX, get_boot_time_nanoseconds};
+use crate::layout::{
+    Mapping, RING_BYTES, Shared, WAITER_COUNT_MAX, Waiter, get_boot_time_nanoseconds,
+};
 use rustix::{
     event::EventfdFlags,
     fs::{MemfdFlags, SealFlags},
@@ -77,6 +79,20 @@ impl HostEnd {
         self.shared.durable_lsn.load(SeqCst)
     }
 
+    /// Returns a durable position up to which every commit is visible to each later snapshot.
+    pub fn get_visible_lsn(&self) -> u64 {
+        // A backend holds its position before its record can be durable, so this load comes first.
+        let durable_lsn = self.get_durable_lsn();
+        let waiters = self.list_waiters().iter();
+        let held = waiters.map(|waiter| waiter.invisible_after_lsn.load(SeqCst));
+        held.filter(|lsn| *lsn != 0).fold(durable_lsn, u64::min)
+    }
+
+    fn list_waiters(&self) -> &[Waiter] {
+        let waiter_count = self.shared.control.waiter_count.load(SeqCst) as usize;
+        &self.shared.waiters[..waiter_count.min(WAITER_COUNT_MAX)]
+    }
+
     pub fn get_memory_descriptor(&self) -> BorrowedFd<'_> {
         self.memory.as_fd()
     }
@@ -120,8 +136,7 @@ impl HostEnd {
     /// Publishes the quorum's commit position, and wakes the backends that it satisfies.
     pub fn set_durable_lsn(&self, durable_lsn: u64) {
         self.shared.durable_lsn.fetch_max(durable_lsn, SeqCst);
-        let waiter_count = self.shared.control.waiter_count.load(SeqCst) as usize;
-        for waiter in &self.shared.waiters[..waiter_count.min(WAITER_COUNT_MAX)] {
+        for waiter in self.list_waiters() {
             let lsn = waiter.lsn.load(SeqCst);
             if (1..=durable_lsn).contains(&lsn)
                 && waiter.lsn.compare_exchange(lsn, 0, SeqCst, SeqCst).is_ok()

@@ -114,6 +114,8 @@ pub(crate) struct Pacing {
 pub(crate) struct Waiter {
     /// The position that the backend waits for, or zero.
     pub lsn: AtomicU64,
+    /// A position before the end of the backend's commit record while other sessions cannot see that commit, or zero.
+    pub invisible_after_lsn: AtomicU64,
     pub event: Event,
 }
 

@@ -1,7 +1,7 @@
 //! PostgreSQL's end of the channel. Nothing here allocates or calls an interposed libc function.
 
 use crate::DrainPhase;
-use crate::layout::{Mapping, RING_BYTES, RequestCounts, get_boot_time_nanoseconds};
+use crate::layout::{Mapping, RING_BYTES, RequestCounts, Waiter, get_boot_time_nanoseconds};
 use std::{
     io,
     os::fd::{AsFd, OwnedFd},
@@ -166,11 +166,7 @@ impl PostgresEnd {
         if is_ready() {
             return true;
         }
-        let waiter = &self.shared.waiters[waiter_index];
-        let waiter_count = &self.shared.control.waiter_count;
-        if waiter_count.load(SeqCst) as usize <= waiter_index {
-            waiter_count.fetch_max(waiter_index as u32 + 1, SeqCst);
-        }
+        let waiter = self.register_waiter(waiter_index);
         // The host may clear the position at once, so it is stored after the event's count is read.
         let was_ready = waiter.event.wait_once(timeout, || {
             waiter.lsn.store(lsn, SeqCst);
@@ -178,6 +174,21 @@ impl PostgresEnd {
         });
         waiter.lsn.store(0, SeqCst);
         was_ready
+    }
+
+    fn register_waiter(&self, waiter_index: usize) -> &Waiter {
+        let waiter_count = &self.shared.control.waiter_count;
+        if waiter_count.load(SeqCst) as usize <= waiter_index {
+            waiter_count.fetch_max(waiter_index as u32 + 1, SeqCst);
+        }
+        &self.shared.waiters[waiter_index]
+    }
+
+    /// Holds the host's visible position at `lsn`, which is below the end of this backend's commit record, or
+    /// releases it. The first call for a commit must precede that record.
+    pub fn hold_visible_lsn(&self, waiter_index: usize, lsn: Option<u64>) {
+        let waiter = self.register_waiter(waiter_index);
+        waiter.invisible_after_lsn.store(lsn.unwrap_or(0), SeqCst);
     }
 
     pub fn wake_waiter(&self, waiter_index: usize) {

@@ -25,7 +25,7 @@ use std::{
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use types::{ComputeSpec, ReadVerification, UnloggedTables};
+use types::{ComputeSpec, Lsn, ReadVerification, UnloggedTables};
 
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -168,6 +168,15 @@ impl HostedCompute {
     /// Unlike a guard, this does not defer a suspension.
     pub fn get_storage(&self) -> Option<Arc<ComputeStorage>> {
         self.get_endpoint()?.storage.upgrade()
+    }
+
+    /// Returns a position up to which the sessions see every commit, or `None` if there can be no session.
+    pub fn get_visible_lsn(&self) -> Option<Lsn> {
+        match &*self.phase.borrow() {
+            Phase::Running(endpoint) => Some(Lsn(endpoint.lease.get_channel().get_visible_lsn())),
+            Phase::Stopping => Some(Lsn::ZERO),
+            Phase::Starting | Phase::Released(_) => None,
+        }
     }
 
     /// Notes that a successor on `host_name` watches this run, and returns the state to report.

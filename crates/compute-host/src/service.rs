@@ -28,6 +28,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         .add_route(host.clone(), crate::upgrade::write_upgrade)
         .add_route(host.clone(), crate::replicas::list_replicas)
         .add_route(host.clone(), crate::replicas::hold_horizon)
+        .add_route(host.clone(), crate::replicas::await_visibility)
         .add_route(host.clone(), |host, _: GetSessionSocket| async move {
             Ok(host.session_socket_path.clone())
         })

@@ -3,7 +3,7 @@
 //! A branch loses its name only after a fence in a higher writer generation, and its password only after a
 //! configuration with a higher credentials version. Every quorum shows both.
 
-use types::{ComputeSpec, LogConfiguration, Term};
+use types::{ComputeSpec, LogConfiguration, LogSpec, Lsn, Term};
 
 #[derive(Debug, Default)]
 pub struct ReplicaAuthority {
@@ -15,6 +15,12 @@ pub struct ReplicaAuthority {
 }
 
 impl ReplicaAuthority {
+    /// Whether every writer has started after the commits up to `lsn`, which are then in the log's origin.
+    pub fn precedes_all_writers(log: &LogSpec, lsn: Lsn) -> bool {
+        let base_lsn = log.configuration.base.as_ref().map(|base| base.lsn);
+        lsn <= base_lsn.unwrap_or(log.start.lsn)
+    }
+
     pub fn get_configuration(&self) -> Option<&LogConfiguration> {
         self.configuration.as_ref()
     }

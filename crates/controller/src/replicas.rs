@@ -98,7 +98,11 @@ async fn build_grant(
         .get_topology()
         .require_version(spec.postgres_version)?;
     let count = get_replica_count(&tenant).max(1);
+    let draining = topology
+        .iter_role(node::Role::ComputeHost)
+        .filter(|host| host.is_draining);
     Ok(ReplicaGrant {
+        draining_hosts: draining.map(|host| host.record.node.name.clone()).collect(),
         hosts: topology.choose_replica_hosts(branch.id, &spec.host, count)?,
         spec,
         branch_name,

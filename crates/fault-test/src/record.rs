@@ -75,6 +75,13 @@ pub enum Event {
         counts: Vec<i64>,
         expected: Vec<i64>,
     },
+    /// A replica's snapshot has counted rows some time after its start.
+    LongSnapshot {
+        branch: String,
+        time: Time,
+        counts: Vec<i64>,
+        expected: Vec<i64>,
+    },
     /// From the first injected fault of a scenario until the cluster has recovered.
     Scenario {
         name: String,
@@ -190,7 +197,7 @@ pub enum ReadKind {
     /// Of a copy, before any write to it.
     First,
     Ordinary,
-    /// On a read replica, which can show a durable commit before the writer does.
+    /// On a read replica.
     Replica,
     /// After the last write to the branch and the last copy of it.
     Last,

@@ -51,6 +51,8 @@ pub struct ReadIndex {
     pub is_committed: bool,
     /// The highest that the quorum has reported.
     pub term: Term,
+    /// No writer of a lower generation can answer a request, and no higher one was elected.
+    pub sole_writer_generation: Option<u32>,
     pub configuration: types::LogConfiguration,
 }
 
@@ -135,6 +137,7 @@ impl LogClient {
             lsn: completion.read_index,
             is_committed: completion.commit.lsn >= completion.read_index,
             term: completion.term,
+            sole_writer_generation: completion.sole_writer_generation,
             configuration: spec.configuration,
         })
     }

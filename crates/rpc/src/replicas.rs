@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
-use types::{BranchKey, ComputeSpec, NodeAddress};
+use types::{BranchKey, ComputeSpec, Lsn, NodeAddress};
 
 crate::define_requests! {
     ResolveReplicas => ReplicaGrant,
     ListReplicas => Vec<BranchKey>,
     HoldHorizon => (),
+    AwaitVisibility => Option<Lsn>,
 }
 
 /// Sent to a controller. Wakes a parked log. Fails with `InvalidRequest` if the tenant has no replicas.
@@ -31,6 +32,9 @@ pub struct ReplicaGrant {
     pub reingest_count: u32,
     /// The host of each replica. Never empty.
     pub hosts: Vec<NodeAddress>,
+    /// The names of the hosts that are being drained. Any other host keeps a running replica that `hosts` has moved.
+    #[serde(default)]
+    pub draining_hosts: Vec<String>,
 }
 
 impl ReplicaGrant {
@@ -66,4 +70,12 @@ pub struct HoldHorizon {
     pub key: BranchKey,
     pub replica_id: u64,
     pub oldest_xid: u32,
+}
+
+/// Sent to the writer's host. Returns a committed position up to which the writer's sessions see every commit,
+/// once that has reached `lsn` or after a short timeout. Returns `None` if no server there can have a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitVisibility {
+    pub key: BranchKey,
+    pub lsn: Lsn,
 }

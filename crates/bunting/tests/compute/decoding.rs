@@ -13,6 +13,7 @@ use tokio::{
 use tokio_postgres::{Client, error::SqlState};
 
 const CREATE_SLOT: &str = "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')";
+const IS_ACTIVE: &str = "SELECT active FROM pg_replication_slots";
 const SLOT_STATUS: &str = "SELECT coalesce(string_agg(slot_name || ' ' || (wal_status = 'lost'), ', ' \
     ORDER BY slot_name), '') FROM pg_replication_slots";
 
@@ -207,7 +208,7 @@ async fn a_slot_neither_fills_the_disk_nor_blocks_freezing() {
     let builder = TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", settings);
     let builder = builder.with_environment("BUNTING_TEMPORARY_FILE_BUDGET", "4MiB");
     let cluster = builder.start().await;
-    let (_, client) = create_publisher(&cluster).await;
+    let (main, client) = create_publisher(&cluster).await;
     let load = "INSERT INTO items SELECT generate_series(1, 100000)";
     run_statements(&client, &[CREATE_SLOT, load]).await;
     let read = "SET LOCAL logical_decoding_work_mem = '64kB'; \
@@ -220,11 +221,106 @@ async fn a_slot_neither_fills_the_disk_nor_blocks_freezing() {
     assert_eq!(query_text(&client, SLOT_STATUS).await, "feed false");
     let commits = "DO $$ BEGIN FOR i IN 1..1000 LOOP \
         BEGIN INSERT INTO items VALUES (-i); EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$";
-    run_statements(&client, &[commits]).await;
-    wait_until("the slot is invalid", async || {
-        query_text(&client, SLOT_STATUS).await == "feed true"
-    })
-    .await;
+    // This consumer confirms nothing, and reconnects as soon as it is terminated.
+    let hold_slot = async {
+        loop {
+            let mut consumer = Command::new(get_postgres_program("pg_recvlogical"));
+            consumer.args([
+                "--dbname",
+                &main.url,
+                "--slot=feed",
+                "--start",
+                "--no-loop",
+                "--file=-",
+            ]);
+            consumer.args(["--status-interval=0", "--fsync-interval=0"]);
+            // The decoder's files would exceed their budget.
+            consumer.env("PGOPTIONS", "-c logical_decoding_work_mem=1GB");
+            // It blocks once the pipe is full.
+            let mut child = consumer
+                .stdout(Stdio::piped())
+                .kill_on_drop(true)
+                .spawn()
+                .unwrap();
+            let _output = child.stdout.take();
+            wait_until("the consumer starts or fails", async || {
+                query_text(&client, IS_ACTIVE).await == "t" || child.try_wait().unwrap().is_some()
+            })
+            .await;
+            while query_text(&client, IS_ACTIVE).await == "t" {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+    };
+    let exceed_age = async {
+        wait_until("the slot is active", async || {
+            query_text(&client, IS_ACTIVE).await == "t"
+        })
+        .await;
+        run_statements(&client, &[commits]).await;
+        wait_until("the slot is invalid", async || {
+            query_text(&client, SLOT_STATUS).await == "feed true"
+        })
+        .await;
+    };
+    tokio::select! {
+        () = hold_slot => {}
+        () = exceed_age => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_statement_reads_slots_in_any_order() {
+    let cluster = TestCluster::start().await;
+    let (_, client) = create_publisher(&cluster).await;
+    let creation = "SELECT pg_create_logical_replication_slot('feed' || n, 'test_decoding') FROM generate_series(1, 4) n";
+    run_statements(&client, &[creation, "INSERT INTO items VALUES (1)"]).await;
+    let read = "SELECT count(*) FROM generate_series(4, 1, -1) n, \
+        pg_logical_slot_peek_changes('feed' || n, NULL, NULL) WHERE data LIKE 'table%'";
+    assert_eq!(query_text(&client, read).await, "4");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_confirmation_moves_the_restart_position_past_its_batch() {
+    let cluster = TestCluster::start().await;
+    let (main, client) = create_publisher(&cluster).await;
+    run_statements(&client, &[CREATE_SLOT]).await;
+    for (first_id, is_streamed) in [(0, false), (10, true)] {
+        let mut positions = Vec::new();
+        for id in first_id..first_id + 5 {
+            // A checkpoint logs the running transactions.
+            run_statements(&client, &[&format!("INSERT INTO items VALUES ({id})")]).await;
+            run_statements(&cluster.connect_as_operator(&main).await, &["CHECKPOINT"]).await;
+            positions.push(query_text(&client, "SELECT pg_current_wal_lsn()").await);
+        }
+        if is_streamed {
+            let mut consumer = Command::new(get_postgres_program("pg_recvlogical"));
+            consumer.args([
+                "--dbname",
+                &main.url,
+                "--slot=feed",
+                "--start",
+                "--no-loop",
+                "--file=-",
+            ]);
+            let output = consumer
+                .args(["--endpos", &positions[4]])
+                .output()
+                .await
+                .unwrap();
+            assert!(output.status.success(), "{output:?}");
+        } else {
+            assert_eq!(list_changes(&client, "get").await.len(), 5);
+        }
+        let has_passed = format!(
+            "SELECT restart_lsn >= '{}' FROM pg_replication_slots",
+            positions[1]
+        );
+        wait_until("the slot restarts in its batch", async || {
+            query_text(&client, &has_passed).await == "t"
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -50,6 +50,7 @@ fn promises_hold_while_computes_fail() {
     assert!(get_count(&report, "compute_restart") >= 10, "{report}");
     assert_ne!(get_count(&report, "stale_writer_probe"), 0, "{report}");
     assert_ne!(get_count(&report, "replica_read"), 0, "{report}");
+    assert_ne!(get_count(&report, "long_snapshot"), 0, "{report}");
 }
 
 #[test]

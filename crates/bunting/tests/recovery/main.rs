@@ -15,6 +15,7 @@ mod import_values;
 mod instants;
 mod moving_out;
 mod promotion_limits;
+mod replica_consistency;
 mod replicas;
 mod row_history;
 mod sequences;

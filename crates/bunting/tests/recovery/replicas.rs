@@ -11,13 +11,13 @@ use test_cluster::{
 };
 use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
 
-async fn get_replica_url(cluster: &TestCluster, branch: &str) -> String {
+pub async fn get_replica_url(cluster: &TestCluster, branch: &str) -> String {
     let arguments = ["branch", "url", "shop", branch, "--replica"];
     let result = cluster.run_command(&arguments).await;
     result["url"].as_str().unwrap().to_owned()
 }
 
-async fn try_query_text(client: &Client, sql: &str) -> Result<String, tokio_postgres::Error> {
+pub async fn try_query_text(client: &Client, sql: &str) -> Result<String, tokio_postgres::Error> {
     let messages = client.simple_query(sql).await?;
     let values = messages.iter().filter_map(|message| match message {
         SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or_default()),

@@ -1,7 +1,7 @@
-//! Acts as the walsender of a replica's stock walreceiver, and sends it the committed log.
+//! Acts as the walsender of a replica's stock walreceiver, and sends it the log whose commits the writer shows.
 
 use super::Replica;
-use crate::postgres::DataDirectory;
+use crate::{host::Host, postgres::DataDirectory};
 use anyhow::{Context, bail};
 use bytes::BufMut;
 use compute_storage::Follower;
@@ -97,6 +97,7 @@ impl Feed {
     pub async fn send_log(
         &self,
         replica: &Replica,
+        host: &Host,
         follower: &Follower,
         mut reader: LogReader,
     ) -> anyhow::Result<()> {
@@ -104,7 +105,7 @@ impl Feed {
         let (mut input, mut output) = socket.split();
         let byte_counter = metrics::counter!("bunting_replica_log_bytes_total");
         let send_chunks = async {
-            let mut message = Vec::new();
+            let (mut message, mut visible_lsn) = (Vec::new(), Lsn::ZERO);
             loop {
                 let chunk = match reader.read_chunk().await {
                     Err(log_reader::Error::Store(error)) => {
@@ -113,7 +114,11 @@ impl Feed {
                     }
                     chunk => chunk?,
                 };
-                let mut lsn = chunk.start_lsn;
+                let (mut lsn, chunk_end) =
+                    (chunk.start_lsn, chunk.start_lsn + chunk.wal.len() as u64);
+                if visible_lsn < chunk_end {
+                    visible_lsn = replica.wait_until_visible(host, chunk_end).await?;
+                }
                 while lsn.bytes_since(follower.get_replayed_lsn()) > UNREPLAYED_BYTES_MAX {
                     tokio::time::sleep(REPLAY_POLL_INTERVAL).await;
                 }

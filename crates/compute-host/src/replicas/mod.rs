@@ -6,8 +6,10 @@
 mod feed;
 mod rounds;
 mod server;
+mod visibility;
 
 pub use feed::Feed;
+pub use visibility::await_visibility;
 
 use crate::{host::Host, snapshot::SnapshotServer};
 use commit_channel::get_boot_time_nanoseconds;

@@ -18,7 +18,7 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use types::{LogSpec, Lsn};
+use types::{LogSpec, Lsn, NodeAddress};
 
 /// After this time, a round starts again with the latest known members.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,7 +54,12 @@ impl Replica {
         };
         loop {
             let grant = host.node.directory.call_controller(&request).await?;
-            if grant.has_same_replicas(&previous) && self.index < grant.hosts.len() {
+            let name = &host.node.address.name;
+            let may_stay =
+                |it: &NodeAddress| it.name == *name || !grant.draining_hosts.contains(name);
+            if grant.has_same_replicas(&previous)
+                && grant.hosts.get(self.index).is_some_and(may_stay)
+            {
                 self.update_grant(grant);
                 return Ok(());
             } else if std::mem::replace(&mut request.needs_current_record, true) {

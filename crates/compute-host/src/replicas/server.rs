@@ -51,7 +51,11 @@ impl Replica {
                     let _ = self.renew_grant(host, false).await;
                     sleep(START_RETRY_DELAY).await;
                 }
-                result => return Ok((result?, lsn)),
+                result => {
+                    let server = result?;
+                    self.wait_until_visible(host, lsn).await?;
+                    return Ok((server, lsn));
+                }
             }
         }
     }
@@ -100,7 +104,7 @@ impl Replica {
         self.server.send_replace(Some(Ok(server.clone())));
         tokio::select! {
             result = self.run_rounds(host, &server.channel, follower, &control) => result,
-            result = feed.send_log(self, follower, reader) => result,
+            result = feed.send_log(self, host, follower, reader) => result,
             result = apply_grants => result,
             result = self.monitor_replay(host, follower) => result,
             error = self.renew_periodically(host) => Err(error.into()),

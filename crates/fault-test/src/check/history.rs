@@ -61,7 +61,7 @@ impl<'a> Forest<'a> {
 struct Observation {
     head: TransactionId,
     time: Time,
-    /// Seen in a copy or on a replica. The log can be ahead of what the source's compute has made visible.
+    /// Seen in a copy. The log can be ahead of what the source's compute has made visible.
     is_from_copy: bool,
 }
 
@@ -70,7 +70,7 @@ pub(super) struct ChainHistory<'a> {
     pub path: Vec<&'a Transaction>,
     /// For each transaction of `path`, when a client first knew that it was committed. Ascending.
     confirmation_times: Vec<Time>,
-    /// Like `confirmation_times`, but counts what copies and replicas have shown too.
+    /// Like `confirmation_times`, but counts what copies have shown too.
     durability_times: Vec<Time>,
     /// How many transactions the branch started with.
     pub inherited_depth: usize,
@@ -92,7 +92,7 @@ impl<'a> ChainHistory<'a> {
     pub fn describe_transaction(&self, index: usize) -> String {
         let transaction = self.path[index];
         let confirmation = match self.confirmation_times[index] {
-            Time::MAX => "seen in a copy or on a replica".to_owned(),
+            Time::MAX => "seen in a copy".to_owned(),
             time => format!("confirmed at {}", format_time(time)),
         };
         format!(
@@ -185,7 +185,7 @@ impl<'a> ChainHistory<'a> {
                 report.add_violation(Promise::Atomicity, seen.time, message);
             } else if !self.contains_transaction(forest, id) {
                 let (promise, evidence) = if seen.is_from_copy {
-                    (Promise::ExactCopies, "is in a copy or on a replica")
+                    (Promise::ExactCopies, "is in a copy")
                 } else {
                     (Promise::Durability, "was acknowledged or read")
                 };
@@ -264,13 +264,7 @@ fn collect_observations<'a>(index: &EventIndex<'a>) -> HashMap<&'a str, Vec<Vec<
     }
     for read in index.reads_by_branch.values().flatten() {
         for (chain_index, &head) in read.heads.iter().enumerate() {
-            add_observation(
-                &read.branch,
-                chain_index,
-                head,
-                read.interval.end,
-                read.kind == ReadKind::Replica,
-            );
+            add_observation(&read.branch, chain_index, head, read.interval.end, false);
         }
     }
     for request in &index.copy_requests {

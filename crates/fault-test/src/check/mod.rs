@@ -172,6 +172,19 @@ fn index_events<'a>(events: &'a [Event], report: &mut Report) -> EventIndex<'a> 
                     report.add_violation(Promise::DenseRows, *time, message);
                 }
             }
+            Event::LongSnapshot {
+                branch,
+                time,
+                counts,
+                expected,
+            } => {
+                if counts != expected {
+                    let message = format!(
+                        "{branch}: a replica's snapshot has {counts:?} rows, expected {expected:?}"
+                    );
+                    report.add_violation(Promise::Atomicity, *time, message);
+                }
+            }
             Event::StaleWriterProbe { .. } => {}
             Event::SqlError {
                 branch,

@@ -20,6 +20,7 @@ pub struct Report {
     /// Reads that compared a digest of all rows.
     pub full_read_count: usize,
     pub replica_read_count: usize,
+    pub long_snapshot_count: usize,
     pub branch_count: usize,
     pub restore_count: usize,
     pub refusal_count: usize,
@@ -103,6 +104,7 @@ impl Report {
                 Event::HistoryListing(_) => report.history_listing_count += 1,
                 Event::StreamedCommit(_) => report.streamed_commit_count += 1,
                 Event::LedgerRead { .. } => report.dense_read_count += 1,
+                Event::LongSnapshot { .. } => report.long_snapshot_count += 1,
                 Event::Undo(undo) => {
                     report.undo_count += usize::from(undo.outcome == UndoOutcome::Applied)
                 }
@@ -158,6 +160,7 @@ impl Report {
             ("reads", self.read_count),
             ("reads of all rows", self.full_read_count),
             ("reads on replicas", self.replica_read_count),
+            ("long snapshots on replicas", self.long_snapshot_count),
             ("branches", self.branch_count),
             ("restores", self.restore_count),
             ("refusals", self.refusal_count),

@@ -231,11 +231,12 @@ fn detects_a_stale_read_on_a_replica() {
 }
 
 #[test]
-fn requires_a_commit_that_a_replica_has_shown_only_on_replicas() {
+fn requires_a_commit_that_a_replica_has_shown() {
     for (kind, time, expected) in [
         (Replica, 51, &[][..]),
         (Replica, 53, &[FreshReads]),
-        (Ordinary, 53, &[]),
+        (Ordinary, 51, &[]),
+        (Ordinary, 53, &[FreshReads]),
     ] {
         build_record()
             .send_commit(MAIN, 5, 3)

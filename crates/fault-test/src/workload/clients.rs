@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::session::Session;
-use super::{Branch, LastCommit, Ledger, PROBE_CHAIN_INDEXES, WRITER_COUNT};
+use super::{Branch, LastCommit, Ledger, PROBE_CHAIN_INDEXES, WRITER_COUNT, long_snapshots};
 use crate::record::{Event, convert_to_microseconds, get_time};
 
 /// A client opens a new connection when a request takes this long. Doubles while requests stall.
@@ -37,6 +37,8 @@ enum ClientKind {
     HeadReader,
     RowReader,
     Maintainer,
+    VersionRebuilder,
+    VersionReader,
 }
 
 impl ClientKind {
@@ -47,6 +49,8 @@ impl ClientKind {
             Self::DenseReader(ledger) => session.read_ledger(ledger.build_sample_query()).await,
             Self::HeadReader => session.read_heads().await,
             Self::RowReader => session.read_all_rows(session.read_kind).await.map(drop),
+            Self::VersionRebuilder => long_snapshots::rebuild_versions(session).await,
+            Self::VersionReader => long_snapshots::read_versions(session).await,
             Self::Maintainer => {
                 let statement = MAINTENANCE_STATEMENTS.choose(&mut rand::rng());
                 session.execute_sql(statement.unwrap_or(&"")).await
@@ -105,6 +109,15 @@ pub(super) fn start_clients(branch: &Arc<Branch>, commit_rate: f64, stop: &Cance
             .into_iter()
             .chain(has_replica_client.then_some(true))
         {
+            let client = run_client(branch.clone(), kind, uses_replica, interval);
+            tokio::spawn(stop.clone().run_until_cancelled_owned(client));
+        }
+    }
+    if branch.context.settings.has_replica_reads {
+        for (kind, uses_replica, interval) in [
+            (ClientKind::VersionRebuilder, false, Duration::from_secs(1)),
+            (ClientKind::VersionReader, true, Duration::from_millis(20)),
+        ] {
             let client = run_client(branch.clone(), kind, uses_replica, interval);
             tokio::spawn(stop.clone().run_until_cancelled_owned(client));
         }

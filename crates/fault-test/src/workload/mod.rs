@@ -7,6 +7,7 @@ mod copier;
 mod intermittent;
 mod ledger;
 mod listing;
+mod long_snapshots;
 mod lost_log;
 mod passwords;
 mod session;

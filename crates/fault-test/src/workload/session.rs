@@ -159,6 +159,10 @@ impl Session {
             .ledger
             .map(Ledger::format_creation)
             .unwrap_or_default();
+        let has_replica_reads = self.branch.context.settings.has_replica_reads;
+        let versions = has_replica_reads
+            .then(super::long_snapshots::format_creation)
+            .unwrap_or_default();
         let sql = format!(
             "CREATE TABLE heads (chain int PRIMARY KEY, sequence bigint NOT NULL DEFAULT 0,
                  transaction_id bigint NOT NULL DEFAULT 0, previous_id bigint NOT NULL DEFAULT 0);
@@ -169,7 +173,7 @@ impl Session {
              CREATE TABLE steps (name text PRIMARY KEY);
              INSERT INTO heads SELECT generate_series(0, {chain_count} - 1);
              INSERT INTO accounts SELECT generate_series(1, {ACCOUNT_COUNT});
-             {ledger}"
+             {versions} {ledger}"
         );
         self.execute_sql(&sql).await
     }
@@ -307,6 +311,18 @@ impl Session {
             .context
             .recorder
             .record_event(Event::LedgerRead {
+                branch: self.branch_id.clone(),
+                time: get_time(),
+                counts,
+                expected,
+            });
+    }
+
+    pub(super) fn record_long_snapshot(&self, counts: Vec<i64>, expected: Vec<i64>) {
+        self.branch
+            .context
+            .recorder
+            .record_event(Event::LongSnapshot {
                 branch: self.branch_id.clone(),
                 time: get_time(),
                 counts,

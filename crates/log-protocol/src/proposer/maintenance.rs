@@ -79,6 +79,7 @@ impl Proposer {
             term,
             commit: position,
             read_index: position.lsn,
+            sole_writer_generation: None,
             archived: position,
             holders: Vec::new(),
         }));
@@ -175,6 +176,7 @@ fn summarize_poll(poll: &Poll) -> Completion {
             .max()
             .expect("a quorum must have answered"),
         read_index: commit.lsn,
+        sole_writer_generation: None,
         commit,
         archived,
         holders: holders.map(|(disk, _)| disk).collect(),
@@ -188,6 +190,7 @@ fn summarize_replicator(replicator: &Replicator) -> Completion {
         term: replicator.term,
         commit: replicator.commit,
         read_index: replicator.commit.lsn,
+        sole_writer_generation: None,
         archived: replicator.get_archived(),
         holders: holders.map(|peer| peer.disk).collect(),
     }

@@ -78,6 +78,8 @@ pub struct Completion {
     pub commit: LogPosition,
     /// That of `FindReadIndex`. For the other goals, the LSN of `commit`.
     pub read_index: types::Lsn,
+    /// Only from `FindReadIndex`: no writer of a lower generation can answer a request, and no higher one was elected.
+    pub sole_writer_generation: Option<u32>,
     pub archived: LogPosition,
     /// The members that know `commit` to be committed, and so can archive it.
     pub holders: Vec<DiskId>,

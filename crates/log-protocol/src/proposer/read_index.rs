@@ -32,6 +32,13 @@ pub(super) fn complete_read_index(
             outbox.send_command(disk, announcement);
         }
     }
+    let generation = completion.term.get_writer_generation();
+    let excludes_others = |status: &Status| {
+        status.term.get_writer_generation() == generation && status.prior_term_lease.is_zero()
+    };
+    completion.sole_writer_generation = poll
+        .has_trusted_quorum(outbox, excludes_others)
+        .then_some(generation);
     completion.read_index = best.end.lsn.max(completion.commit.lsn);
     completion
 }

@@ -802,6 +802,8 @@ pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const TTS_FLAG_SHOULDFREE: u32 = 4;
 pub const RelationRelationId: u32 = 1259;
+pub const ClassOidIndexId: u32 = 2662;
+pub const Anum_pg_class_oid: u32 = 1;
 pub const Natts_pg_class: u32 = 34;
 pub const RELKIND_RELATION: u8 = 114u8;
 pub const RELKIND_INDEX: u8 = 105u8;
@@ -817,6 +819,10 @@ pub const RELPERSISTENCE_PERMANENT: u8 = 112u8;
 pub const RELPERSISTENCE_UNLOGGED: u8 = 117u8;
 pub const RELPERSISTENCE_TEMP: u8 = 116u8;
 pub const IndexRelationId: u32 = 2610;
+pub const IndexIndrelidIndexId: u32 = 2678;
+pub const IndexRelidIndexId: u32 = 2679;
+pub const Anum_pg_index_indexrelid: u32 = 1;
+pub const Anum_pg_index_indrelid: u32 = 2;
 pub const INDOPTION_DESC: u32 = 1;
 pub const INDOPTION_NULLS_FIRST: u32 = 2;
 pub const ACL_SELECT: u32 = 2;
@@ -951,6 +957,10 @@ pub const Anum_pg_extension_oid: u32 = 1;
 pub const Anum_pg_extension_extname: u32 = 2;
 pub const Anum_pg_extension_extversion: u32 = 6;
 pub const InheritsRelationId: u32 = 2611;
+pub const InheritsRelidSeqnoIndexId: u32 = 2680;
+pub const InheritsParentIndexId: u32 = 2187;
+pub const Anum_pg_inherits_inhrelid: u32 = 1;
+pub const Anum_pg_inherits_inhparent: u32 = 2;
 pub const ClanguageId: u32 = 13;
 pub const LargeObjectMetadataRelationId: u32 = 2995;
 pub const NamespaceRelationId: u32 = 2615;
@@ -2180,6 +2190,13 @@ pub struct BufferAccessStrategyData {
 pub type BufferAccessStrategy = *mut BufferAccessStrategyData;
 pub type LOCKMASK = ffi::c_int;
 pub type LOCKMODE = ffi::c_int;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_standby_lock {
+    pub xid: TransactionId,
+    pub dbOid: Oid,
+    pub relOid: Oid,
+}
 pub type RelFileNumber = Oid;
 pub const InvalidForkNumber: ForkNumber = -1;
 pub const MAIN_FORKNUM: ForkNumber = 0;
@@ -5516,6 +5533,14 @@ pub const GUC_ACTION_LOCAL: GucAction = 1;
 pub const GUC_ACTION_SAVE: GucAction = 2;
 pub type GucAction = ffi::c_uint;
 #[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_inherits {
+    pub inhrelid: Oid,
+    pub inhparent: Oid,
+    pub inhseqno: int32,
+    pub inhdetachpending: bool,
+}
+#[repr(C)]
 #[derive(Debug)]
 pub struct QueryEnvironment {
     _unused: [u8; 0],
@@ -5910,6 +5935,15 @@ pub struct IndexOnlyScan {
     pub indexorderby: *mut List,
     pub indextlist: *mut List,
     pub indexorderdir: ScanDirection,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct BitmapIndexScan {
+    pub scan: Scan,
+    pub indexid: Oid,
+    pub isshared: bool,
+    pub indexqual: *mut List,
+    pub indexqualorig: *mut List,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -7914,6 +7948,11 @@ pub union BufferDescPadded {
     pub pad: [ffi::c_char; 64usize],
 }
 pub type shmem_startup_hook_type = ::std::option::Option<unsafe extern "C" fn()>;
+#[repr(C)]
+pub struct xl_standby_locks {
+    pub nlocks: ffi::c_int,
+    pub locks: __IncompleteArrayField<xl_standby_lock>,
+}
 pub const SUBXIDS_IN_ARRAY: subxids_array_status = 0;
 pub const SUBXIDS_MISSING: subxids_array_status = 1;
 pub const SUBXIDS_IN_SUBTRANS: subxids_array_status = 2;
@@ -8434,8 +8473,10 @@ unsafe extern "C" {
     pub fn PushActiveSnapshot(snapshot: Snapshot);
     pub fn PopActiveSnapshot();
     pub fn GetActiveSnapshot() -> Snapshot;
+    pub fn ActiveSnapshotSet() -> bool;
     pub fn RegisterSnapshot(snapshot: Snapshot) -> Snapshot;
     pub fn UnregisterSnapshot(snapshot: Snapshot);
+    pub fn XidInMVCCSnapshot(xid: TransactionId, snapshot: Snapshot) -> bool;
     pub static mut NBuffers: ffi::c_int;
     pub static mut BufferBlocks: *mut ffi::c_char;
     pub static mut NLocBuffer: ffi::c_int;
@@ -8467,7 +8508,9 @@ unsafe extern "C" {
     pub fn FlushOneBuffer(buffer: Buffer);
     pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ffi::c_int);
+    pub fn HoldingBufferPinThatDelaysRecovery() -> bool;
     pub static mut SharedInvalidMessageCounter: uint64;
+    pub static mut catchupInterruptPending: sig_atomic_t;
     pub fn xactGetCommittedInvalidationMessages(
         msgs: *mut *mut SharedInvalidationMessage,
         RelcacheInitFileInval: *mut bool,
@@ -8683,6 +8726,7 @@ unsafe extern "C" {
         throwError: bool,
     ) -> *mut PreparedStatement;
     pub fn DropAllPreparedStatements();
+    pub fn AcceptInvalidationMessages();
     pub fn InvalidateSystemCaches();
     pub fn AlterPublicationOwner(name: *const ffi::c_char, newOwnerId: Oid) -> ObjectAddress;
     pub fn ResetSequenceCaches();
@@ -8860,6 +8904,11 @@ unsafe extern "C" {
     pub static mut shmem_startup_hook: shmem_startup_hook_type;
     pub fn GetLockNameFromTagType(locktag_type: uint16) -> *const ffi::c_char;
     pub fn ForgetDatabaseSyncRequests(dbid: Oid);
+    pub fn ResolveRecoveryConflictWithSnapshot(
+        snapshotConflictHorizon: TransactionId,
+        isCatalogRel: bool,
+        locator: RelFileLocator,
+    );
     pub fn LogStandbySnapshot() -> XLogRecPtr;
     pub fn GetRunningTransactionData() -> RunningTransactions;
     pub fn GetOldestActiveTransactionId() -> TransactionId;
@@ -8919,6 +8968,7 @@ unsafe extern "C" {
     pub fn get_rel_relkind(relid: Oid) -> ffi::c_char;
     pub fn get_typtype(typid: Oid) -> ffi::c_char;
     pub fn getTypeOutputInfo(type_: Oid, typOutput: *mut Oid, typIsVarlena: *mut bool);
+    pub fn get_index_isvalid(index_oid: Oid) -> bool;
     pub fn check_enable_rls(relid: Oid, checkAsUser: Oid, noError: bool) -> ffi::c_int;
     pub static mut get_relation_stats_hook: get_relation_stats_hook_type;
     pub fn SearchSysCache1(cacheId: ffi::c_int, key1: Datum) -> HeapTuple;

@@ -75,6 +75,7 @@ fn record_input(input: &[u8], origin: InputOrigin) {
 pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<(), SessionEnd> {
     crate::invalidations::record_current_caches();
     record_input(input, origin);
+    crate::decoding::select_candidate(input);
     // SAFETY: only this process and its signal handlers use the variable.
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
     // A cancel request from before the input does not apply to it.
@@ -114,6 +115,7 @@ pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
         return wait_for_lease(socket);
     }
     crate::decoding::hold_output(socket)?;
+    crate::replica::end_blocked_conflict(socket);
     early_release::wait_for_pending_commits(socket, output.len())?;
     let awaited_time = SESSION.with_borrow(|session| session.get_awaited_time(output));
     if let (Some(channel), Some(time)) = (get_channel(), awaited_time) {

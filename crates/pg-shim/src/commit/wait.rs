@@ -62,6 +62,9 @@ fn get_awaited_lsn() -> Option<u64> {
 
 fn wait_for_quorum(lsn: u64) {
     let channel = get_channel().expect("a server that waits for a quorum must have a channel");
+    if MUST_BE_DURABLE.load(Relaxed) {
+        channel.hold_visible_lsn(get_waiter_index(), Some(lsn - 1));
+    }
     wal::publish_flushed();
     WAIT_START.set(Some(Instant::now()));
     // SAFETY: the process is inside `SyncRepWaitForLSN` and holds no lightweight lock.
@@ -161,6 +164,8 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
                         waited = lag;
                     }
                     channel.record_clock_lead();
+                    // No replica may show the commit before the other sessions see it.
+                    channel.hold_visible_lsn(get_waiter_index(), Some(channel.get_published_lsn()));
                 }
                 // PostgreSQL commits asynchronously if this is zero. The commit record overwrites it.
                 if has_xid && XactLastRecEnd == 0 {
@@ -183,6 +188,10 @@ extern "C" fn handle_transaction_event(event: XactEvent, _argument: *mut c_void)
                     event == XACT_EVENT_COMMIT && GetTopTransactionIdIfAny() != 0;
                 if has_commit_record {
                     COMMIT_LSN.store(XactLastCommitEnd, Relaxed);
+                } else if MUST_BE_DURABLE.swap(false, Relaxed)
+                    && let Some(channel) = get_channel()
+                {
+                    channel.hold_visible_lsn(get_waiter_index(), None);
                 }
                 early_release::end_transaction(has_commit_record);
                 pacing::end_transaction(has_commit_record);
@@ -207,7 +216,9 @@ extern "C" fn handle_resource_release(
         && let lsn @ 1.. = COMMIT_LSN.swap(0, Relaxed)
         && let Some(channel) = get_channel()
     {
-        if !MUST_BE_DURABLE.load(Relaxed) {
+        // PostgreSQL has sent the commit's invalidation messages by now.
+        channel.hold_visible_lsn(get_waiter_index(), None);
+        if !MUST_BE_DURABLE.swap(false, Relaxed) {
             // SAFETY: `lsn` is the end of a record, and the process holds no lightweight lock.
             unsafe { XLogFlush(lsn) };
             wal::publish_flushed();

@@ -36,6 +36,8 @@ struct LogStream {
     /// The start of a page.
     start_lsn: Lsn,
     bytes: Vec<u8>,
+    /// The bytes before this position are made up.
+    opened_lsn: Lsn,
     /// The highest position that the host has been asked for.
     requested_lsn: Lsn,
 }
@@ -64,6 +66,7 @@ impl LogStream {
             socket,
             start_lsn,
             bytes,
+            opened_lsn: boundary,
             requested_lsn: boundary,
         })
     }
@@ -116,7 +119,10 @@ fn try_read_log(lsn: Lsn, end_lsn: Lsn, restart_lsn: Lsn, output: &mut [u8]) -> 
     let Some(mut stream) = STREAM
         .take()
         .filter(|stream| stream.start_lsn <= lsn)
-        .filter(|stream| layout::get_boundary_before(restart_lsn) <= stream.get_end_lsn())
+        .filter(|stream| {
+            (stream.opened_lsn..=stream.get_end_lsn())
+                .contains(&layout::get_boundary_before(restart_lsn))
+        })
     else {
         STREAM.set(Some(LogStream::open(restart_lsn)?));
         return Ok(false);

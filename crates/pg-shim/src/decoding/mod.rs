@@ -9,6 +9,7 @@ mod log_stream;
 mod owner_commands;
 mod records;
 mod replies;
+mod restart_candidates;
 mod restart_positions;
 mod shared_slots;
 mod worker;
@@ -19,6 +20,7 @@ use types::BranchId;
 pub use batching::{batch_output, push_output};
 pub use log_stream::{is_decoding, read_log};
 pub use replies::{hold_output, is_streaming};
+pub use restart_candidates::select_candidate;
 
 static BRANCH: OnceLock<BranchId> = OnceLock::new();
 
@@ -29,6 +31,7 @@ pub fn install_hooks() {
         BRANCH.get_or_init(|| text.parse().expect("the host must pass a branch ID"));
         access::install_hooks();
         owner_commands::install_hooks();
+        restart_candidates::install_hooks();
         worker::register_worker();
     }
 }

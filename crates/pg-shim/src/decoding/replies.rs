@@ -33,6 +33,7 @@ pub fn hold_output(socket: c_int) -> Result<(), SessionEnd> {
     };
     if !super::is_decoding() {
         super::log_stream::close_stream();
+        super::restart_candidates::clear_proposals();
     }
     // SAFETY: a process that can be interrupted holds no lightweight lock. Other output is an error.
     unsafe {

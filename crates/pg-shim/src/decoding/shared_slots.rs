@@ -24,16 +24,29 @@ fn decode_name(name: &NameData) -> &CStr {
     unsafe { CStr::from_ptr(name.data.as_ptr()) }
 }
 
+/// Calls `access` under the spinlock of the slot's fields.
+///
+/// # Safety
+///
+/// `slot` must be in shared memory.
+pub unsafe fn lock_fields<T>(slot: *mut ReplicationSlot, access: impl FnOnce() -> T) -> T {
+    // SAFETY: `mutex` is zero while it is free.
+    let mutex = unsafe { AtomicU8::from_ptr((&raw mut (*slot).mutex).cast()) };
+    while mutex.swap(1, Ordering::Acquire) != 0 {
+        std::thread::yield_now();
+    }
+    let result = access();
+    mutex.store(0, Ordering::Release);
+    result
+}
+
 impl SlotCopy {
     fn read(slot: *mut ReplicationSlot) -> Self {
-        // SAFETY: `mutex` is the spinlock of these fields, and zero while it is free.
+        // SAFETY: the slot is in shared memory.
         unsafe {
-            let mutex = AtomicU8::from_ptr((&raw mut (*slot).mutex).cast());
-            while mutex.swap(1, Ordering::Acquire) != 0 {
-                std::thread::yield_now();
-            }
-            let (data, active_pid) = ((&raw const (*slot).data).read(), (*slot).active_pid);
-            mutex.store(0, Ordering::Release);
+            let (data, active_pid) = lock_fields(slot, || {
+                ((&raw const (*slot).data).read(), (*slot).active_pid)
+            });
             Self {
                 slot,
                 data,

@@ -69,10 +69,18 @@ impl ProgressLogger {
     }
 }
 
-/// Returns whether a process held the slot.
-fn terminate_holder(copy: &SlotCopy) -> bool {
+/// Terminates each process that holds a selected slot. Returns whether all of those slots are free.
+fn terminate_holders(is_selected: impl Fn(&SlotCopy) -> bool) -> bool {
     // SAFETY: the function has no preconditions.
-    copy.active_pid != 0 && unsafe { libc::kill(copy.active_pid, libc::SIGTERM) } == 0
+    let terminate = |copy: &SlotCopy| unsafe { libc::kill(copy.active_pid, libc::SIGTERM) } == 0;
+    (0..RELEASE_POLL_COUNT_MAX).any(|_| {
+        let held = iter_slots().filter(|copy| copy.active_pid != 0 && is_selected(copy));
+        let is_free = held.filter(terminate).count() == 0;
+        if !is_free {
+            std::thread::sleep(RELEASE_POLL_INTERVAL);
+        }
+        is_free
+    })
 }
 
 /// Below the horizon, a connected consumer continues: it needs the log from its own position only.
@@ -85,10 +93,15 @@ unsafe fn invalidate_outdated_slots(xid_age_max: i32) {
             let next_xid = ReadNextFullTransactionId().value as u32;
             let xmin = copy.data.catalog_xmin;
             let is_too_old = xmin != 0 && next_xid.wrapping_sub(xmin) as i32 > xid_age_max;
-            if is_too_old && terminate_holder(&copy) || copy.active_pid != 0 {
-                continue;
-            }
-            if is_too_old || copy.data.restart_lsn < horizon_lsn {
+            let is_expired = copy.active_pid == 0 && copy.data.restart_lsn < horizon_lsn;
+            // A consumer may reconnect at once, so the slot must be acquired as soon as it is free.
+            let is_same_slot =
+                |it: &SlotCopy| it.get_name() == copy.get_name() && it.data.catalog_xmin == xmin;
+            if is_expired
+                || is_too_old
+                    && terminate_holders(is_same_slot)
+                    && iter_slots().any(|it| is_same_slot(&it))
+            {
                 shared_slots::acquire_slot(copy.get_name());
                 shared_slots::invalidate_own_slot();
                 let name = copy.get_name();
@@ -122,12 +135,7 @@ unsafe extern "C" fn run_slot_worker(_argument: usize) {
             ResetLatch(MyLatch);
         }
         // PostgreSQL would wait until each consumer has confirmed the whole log.
-        for _ in 0..RELEASE_POLL_COUNT_MAX {
-            if iter_slots().filter(terminate_holder).count() == 0 {
-                break;
-            }
-            std::thread::sleep(RELEASE_POLL_INTERVAL);
-        }
+        terminate_holders(|_| true);
         logger.log_progress();
         // After status 0, the postmaster would not replace a worker that only got a stray SIGTERM.
         abi::proc_exit(1);

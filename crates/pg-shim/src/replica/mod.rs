@@ -1,20 +1,31 @@
 //! A read replica: a hot standby whose redo skips the blocks that it has not cached, and whose sessions
 //! wait for a read index.
 
+mod catalog_changes;
 mod filter;
 mod horizons;
 mod reads;
 mod redo;
+mod snapshots;
 mod worker;
 
 pub use horizons::HeldHorizons;
-pub use reads::{define_settings, wait_for_read_index};
-pub use redo::install_hooks;
+pub use reads::{define_settings, end_blocked_conflict, wait_for_read_index};
 pub use worker::run_worker;
 
 use crate::abi::{B_STARTUP, MyBackendType};
 use block_cache::{FileName, Follower};
 use types::{FileId, Fork};
+
+/// Must run in the postmaster, once the block cache is attached and all libraries are loaded.
+pub fn install_hooks() {
+    if get_follower().is_some() {
+        catalog_changes::create_shared_state();
+        redo::install_hooks();
+        reads::install_hooks();
+        snapshots::install_hooks();
+    }
+}
 
 /// Returns `None` unless this server is a replica.
 #[inline]

@@ -1,12 +1,21 @@
-//! Holds each request until the replica has every commit that was acknowledged before it arrived.
+//! Holds each statement until the replica has every commit that was acknowledged before it arrived.
 
+use super::catalog_changes::get_invalidation_count;
 use crate::abi::*;
 use crate::commit::{SessionEnd, get_channel, wait_while_connected};
-use std::{cell::Cell, ffi::c_int, ptr, sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    cell::Cell,
+    ffi::{c_char, c_int},
+    ptr,
+    sync::atomic::Ordering::SeqCst,
+    time::Duration,
+};
 use types::Lsn;
 
 /// Bounds the delay of a signal that arrives just before a sleep.
 const SLEEP_DURATION_MAX: Duration = Duration::from_millis(20);
+/// How long a session with a recovery conflict may wait for its client to read, so as to fail with an error.
+const BLOCKED_SEND_DURATION_MAX: Duration = Duration::from_millis(50);
 /// These messages take no snapshot. Replay may be waiting for the end of this session's transaction.
 const EXEMPT_INPUTS: [&[u8]; 6] = [
     b"Q\0\0\0\x0aBEGIN\0",
@@ -16,8 +25,33 @@ const EXEMPT_INPUTS: [&[u8]; 6] = [
     b"Q\0\0\0\x0eROLLBACK;\0",
     b"X\0\0\0\x04",
 ];
+/// `CommandComplete`, `PortalSuspended` and `ReadyForQuery`. One of them precedes each later statement.
+const STATEMENT_END_TYPES: &[u8] = b"CsZ";
 
 static mut MAX_STALENESS_MILLISECONDS: c_int = 0;
+
+thread_local! {
+    /// When the latest input arrived, and the staleness that is awaited for it.
+    static LATEST_INPUT: Cell<(Duration, Duration)> = const { Cell::new((Duration::ZERO, Duration::ZERO)) };
+    static ACCEPTED_INVALIDATION_COUNT: Cell<u64> = const { Cell::new(0) };
+    static NEXT_METHODS: Cell<*const PQcommMethods> = const { Cell::new(ptr::null()) };
+}
+
+pub fn install_hooks() {
+    // SAFETY: the postmaster has one thread.
+    unsafe {
+        NEXT_METHODS.set(PqCommMethods);
+        PqCommMethods = Box::leak(Box::new(PQcommMethods {
+            putmessage: Some(put_message),
+            ..*PqCommMethods
+        }));
+    }
+}
+
+fn get_staleness() -> Duration {
+    // SAFETY: the process has one thread.
+    Duration::from_millis(unsafe { MAX_STALENESS_MILLISECONDS } as u64)
+}
 
 pub fn define_settings() {
     // SAFETY: the strings and the variable are static.
@@ -42,17 +76,95 @@ pub fn define_settings() {
 
 /// `input` has just arrived. A recovery conflict ends the session here, as it ends an idle one.
 pub fn wait_for_read_index(socket: c_int, input: &[u8]) -> Result<(), SessionEnd> {
-    let (Some(follower), Some(channel)) = (super::get_follower(), get_channel()) else {
-        return Ok(());
-    };
     // Before the first read index, only the host's own checks connect.
-    if follower.read_index.load(SeqCst) == 0 || EXEMPT_INPUTS.contains(&input) {
+    let has_clients = super::get_follower().is_some_and(|it| it.read_index.load(SeqCst) != 0);
+    if !has_clients || EXEMPT_INPUTS.contains(&input) {
+        LATEST_INPUT.take();
         return Ok(());
     }
     let now = Duration::from_nanos(commit_channel::get_boot_time_nanoseconds());
-    // SAFETY: the process has one thread.
-    let staleness = Duration::from_millis(unsafe { MAX_STALENESS_MILLISECONDS } as u64);
-    let oldest_time = now.saturating_sub(staleness);
+    wait_for_replay(socket, now)?;
+    LATEST_INPUT.set((now, get_staleness()));
+    // A transaction accepts invalidations only at its start and with each new lock. `secure_read` checks
+    // this flag when `recv` has returned.
+    let count = get_invalidation_count();
+    // SAFETY: only this process and its signal handlers use these variables.
+    unsafe {
+        if IsTransactionOrTransactionBlock() && ACCEPTED_INVALIDATION_COUNT.replace(count) != count
+        {
+            (&raw mut catchupInterruptPending).write_volatile(1);
+        }
+    }
+    Ok(())
+}
+
+/// One input can hold many statements. If one of them lowers the staleness, the next needs another wait.
+unsafe extern "C" fn put_message(
+    message_type: c_char,
+    body: *const c_char,
+    length: usize,
+) -> c_int {
+    let (arrival_time, awaited_staleness) = LATEST_INPUT.get();
+    // SAFETY: the arguments are PostgreSQL's, and no value with a destructor is live.
+    unsafe {
+        if get_staleness() < awaited_staleness
+            && STATEMENT_END_TYPES.contains(&(message_type as u8))
+            && let Some(socket) = get_client_socket()
+        {
+            // Outside a transaction, the session delays no redo, and its statement can no longer fail.
+            let is_in_transaction = IsTransactionState();
+            QueryCancelHoldoffCount += u32::from(!is_in_transaction);
+            if wait_for_replay(socket, arrival_time).is_err() {
+                crate::client::end_cancelled_session();
+            }
+            QueryCancelHoldoffCount -= u32::from(!is_in_transaction);
+            LATEST_INPUT.set((arrival_time, get_staleness()));
+            if is_in_transaction {
+                AcceptInvalidationMessages();
+            }
+        }
+        let put_next = (*NEXT_METHODS.get()).putmessage;
+        put_next.expect("putmessage must be set")(message_type, body, length)
+    }
+}
+
+/// Must precede each `send`. PostgreSQL cancels no statement that waits for its client to read, so
+/// redo would wait for that client.
+pub fn end_blocked_conflict(socket: c_int) {
+    // SAFETY: reads this process's state. `request` is one valid entry.
+    unsafe {
+        if super::get_follower().is_none() || (&raw const InterruptPending).read_volatile() == 0 {
+            return;
+        }
+        let has_conflict = MyProc.as_ref().is_some_and(|entry| {
+            entry.recoveryConflictPending || HoldingBufferPinThatDelaysRecovery()
+        });
+        let mut request = libc::pollfd {
+            fd: socket,
+            events: libc::POLLOUT,
+            revents: 0,
+        };
+        // Redo repeats its signal every 5 ms, which interrupts each poll.
+        let start = std::time::Instant::now();
+        while has_conflict && libc::poll(&mut request, 1, 1) <= 0 {
+            if start.elapsed() < BLOCKED_SEND_DURATION_MAX {
+                continue;
+            }
+            libc::raise(libc::SIGTERM);
+            return;
+        }
+    }
+}
+
+/// Waits for the commits that the current staleness requires for input that arrived at `arrival_time`.
+///
+/// Raises an error for a cancellation, unless PostgreSQL holds those off, as it does while it reads a command.
+fn wait_for_replay(socket: c_int, arrival_time: Duration) -> Result<(), SessionEnd> {
+    let (Some(follower), Some(channel)) = (super::get_follower(), get_channel()) else {
+        return Ok(());
+    };
+    let staleness = get_staleness();
+    let oldest_time = arrival_time.saturating_sub(staleness);
     // The host stores a read index before its time, so the index covers that time.
     let load_round = || {
         let time = channel.get_verified_time();
@@ -60,7 +172,7 @@ pub fn wait_for_read_index(socket: c_int, input: &[u8]) -> Result<(), SessionEnd
     };
     if !staleness.is_zero() {
         // A round that starts early keeps a busy session from ever waiting.
-        channel.request_verification(now.saturating_sub(staleness / 2));
+        channel.request_verification(arrival_time.saturating_sub(staleness / 2));
         let (time, index) = load_round();
         if follower.get_replayed_lsn() >= index {
             follower.replayed_time.fetch_max(time, SeqCst);
@@ -72,7 +184,7 @@ pub fn wait_for_read_index(socket: c_int, input: &[u8]) -> Result<(), SessionEnd
     let round = Cell::new(None);
     wait_while_connected(socket, |timeout| {
         let timeout = timeout.min(SLEEP_DURATION_MAX);
-        // SAFETY: PostgreSQL holds off cancellations while it reads a command, so this returns or exits.
+        // SAFETY: no value with a destructor is live.
         unsafe {
             if (&raw const InterruptPending).read_volatile() != 0 {
                 ProcessInterrupts();

@@ -1,6 +1,6 @@
 //! Wraps the redo of every resource manager in a replica's startup process.
 
-use super::filter;
+use super::{catalog_changes, filter};
 use crate::abi::*;
 use crate::files::terminate_process;
 use pg_wal::layout::{self, SEGMENT_BYTES};
@@ -26,18 +26,15 @@ thread_local! {
     static DEFERRED_XIDS: RefCell<Vec<u32>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Must run in the postmaster, once the block cache is attached.
 pub fn install_hooks() {
-    if super::get_follower().is_some() {
-        // SAFETY: the table has an entry for each built-in manager, and the postmaster has no child yet.
-        STOCK_REDO.get_or_init(|| {
-            std::array::from_fn(|index| unsafe {
-                let entry = &mut *(&raw mut RmgrTable).cast::<RmgrData>().add(index);
-                let stock_redo = entry.rm_redo.replace(redo_record);
-                stock_redo.expect("a built-in resource manager has a redo function")
-            })
-        });
-    }
+    // SAFETY: the table has an entry for each built-in manager, and the postmaster has no child yet.
+    STOCK_REDO.get_or_init(|| {
+        std::array::from_fn(|index| unsafe {
+            let entry = &mut *(&raw mut RmgrTable).cast::<RmgrData>().add(index);
+            let stock_redo = entry.rm_redo.replace(redo_record);
+            stock_redo.expect("a built-in resource manager has a redo function")
+        })
+    });
 }
 
 unsafe extern "C" fn redo_record(reader: *mut XLogReaderState) {
@@ -49,11 +46,8 @@ unsafe extern "C" fn redo_record(reader: *mut XLogReaderState) {
         remove_replayed_segments(Lsn((*reader).ReadRecPtr));
         inspect_record(record, follower);
         follower.begin_record(end_lsn);
-        filter::redo_record(
-            reader,
-            stock_redo[usize::from((*record).header.xl_rmid)],
-            follower,
-        );
+        let stock_redo = stock_redo[usize::from((*record).header.xl_rmid)];
+        catalog_changes::track_record(record, || filter::redo_record(reader, stock_redo, follower));
         follower.finish_record(end_lsn);
     }
 }

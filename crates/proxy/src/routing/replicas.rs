@@ -78,13 +78,23 @@ impl Router {
         if let Some(cached) = cached.as_ref().filter(is_usable) {
             return Ok(cached.clone());
         }
-        let request = ResolveReplicas {
+        let mut request = ResolveReplicas {
             tenant_name: route.tenant.clone(),
             branch_name: route.branch.clone(),
             client_address: Some(peer),
             needs_current_record: has_failed,
         };
-        let grant = match (self.node.directory.call_controller(&request).await, &cached) {
+        let mut result = self.node.directory.call_controller(&request).await;
+        // Without the object store, a controller still replaces a failed host in a grant from its cached record.
+        if has_failed
+            && result
+                .as_ref()
+                .is_err_and(|it| it.kind == ErrorKind::Unavailable)
+        {
+            request.needs_current_record = false;
+            result = self.node.directory.call_controller(&request).await;
+        }
+        let grant = match (result, &cached) {
             (Ok(grant), _) => Arc::new(grant),
             (Err(error), Some(cached)) if error.kind == ErrorKind::Unavailable => {
                 cached.grant.clone()
