@@ -348,7 +348,6 @@ impl Drop for Handover<'_> {
     }
 }
 
-/// No server outlives its host, so whatever an earlier process left here is garbage.
 /// The seals keep one compute from changing the code that the others run.
 fn create_shim_file(version: MajorVersion) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;

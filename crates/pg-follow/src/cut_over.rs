@@ -227,6 +227,7 @@ fn switch_writes(import: &Import, applier: &mut Applier, plan: &SwitchPlan) -> R
         let resumption = write_guard::resume_writes(import, &applier.source).or_else(|_| {
             write_guard::acquire_guard(import, &import.source.connect()?, &applier.progress.target)
         });
+        let resumption = resumption.or_else(|_| write_guard::wait_for_resumption(import));
         return Err(error.context(match resumption {
             Ok(()) => "nothing was switched, and the source admits writes again",
             Err(_) => "nothing was switched, but the source may refuse writes; repeat --cut-over, or use --abandon",

@@ -50,12 +50,17 @@ pub fn stop_sequences(import: &Import, source: &Connection) -> Result<()> {
     Ok(())
 }
 
+pub fn has_stopped_sequences(import: &Import, source: &Connection) -> Result<bool> {
+    let saved = format_saved_query(&import.name);
+    source.query_flag(&format!("SELECT EXISTS ({saved})"))
+}
+
 pub fn resume_sequences(import: &Import, source: &Connection) -> Result<()> {
     let saved = format_saved_query(&import.name);
     let script = include_str!("resume_sequences.sql")
         .replace("{saved}", &saved)
         .replace("{batch_size}", &SEQUENCES_PER_STATEMENT.to_string());
-    while source.query_flag(&format!("SELECT EXISTS ({saved})"))? {
+    while has_stopped_sequences(import, source)? {
         let resumption = format!("{} {script}", format_exemption(import));
         run_without_blocking(import, source, "the sequences", &resumption)?;
     }

@@ -14,11 +14,19 @@ DECLARE
     ORDER BY seqrelid LIMIT CASE WHEN NOT has_event_triggers THEN {batch_size} END);
   item pg_sequence;
   bound int8;
+  readers text;
 BEGIN
   FOREACH item IN ARRAY batch LOOP
     EXECUTE format('ALTER SEQUENCE %s NO CYCLE; CREATE SEQUENCE {schema}.saved_%s INCREMENT %s MINVALUE %s MAXVALUE %s START %s %s',
       item.seqrelid::regclass, item.seqrelid, item.seqincrement, item.seqmin, item.seqmax, item.seqstart,
       CASE WHEN item.seqcycle THEN 'CYCLE' END);
+    -- pg_dump reads every sequence, so the role of a backup needs the copy too.
+    SELECT string_agg(DISTINCT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, ', ') INTO readers
+    FROM pg_class, aclexplode(nullif(coalesce(relacl, acldefault('s', relowner)), '{}'))
+    WHERE oid = item.seqrelid AND privilege_type = 'SELECT' AND pg_get_userbyid(grantee) <> current_user;
+    IF readers IS NOT NULL THEN
+      EXECUTE format('GRANT SELECT ON {schema}.saved_%s TO %s', item.seqrelid, readers);
+    END IF;
   END LOOP;
   FOREACH item IN ARRAY batch LOOP
     EXECUTE format('SELECT setval(%L, last_value, is_called) FROM %s', '{schema}.saved_' || item.seqrelid, item.seqrelid::regclass)

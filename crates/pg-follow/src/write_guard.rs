@@ -7,7 +7,7 @@ use crate::{
     Import,
     connection::{Connection, has_sqlstate},
     progress::{LOCK_KEY, format_database_change},
-    sequences::resume_sequences,
+    sequences::{has_stopped_sequences, resume_sequences},
     source::format_items,
     tables::Table,
 };
@@ -21,6 +21,9 @@ use types::Lsn;
 const LOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 /// The longest wait for another transaction while writes are stopped.
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest wait for another process to resume the writes.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(8);
+const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The errors of a stopped table and of a stopped sequence.
 pub const REFUSAL_SQLSTATES: [&str; 2] = ["25006", "2200H"];
 
@@ -100,6 +103,24 @@ pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
         resume_sequences(import, source)?;
         create_functions(import, source)?;
         reset_read_only_default(import, source)?;
+    }
+    Ok(())
+}
+
+/// Returns once the process that has taken over has resumed the writes. A cancellation does not end this wait.
+pub fn wait_for_resumption(import: &Import) -> Result<()> {
+    let source = &import.source.connect()?;
+    let deadline = Instant::now() + RESUMPTION_TIMEOUT;
+    let is_stopped = format!(
+        "SELECT EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('{}') AND prosrc ~ 'RAISE')",
+        import.name
+    );
+    while source.query_flag(&is_stopped)? || has_stopped_sequences(import, source)? {
+        ensure!(
+            Instant::now() < deadline,
+            "no process has resumed the writes within {RESUMPTION_TIMEOUT:?}"
+        );
+        std::thread::sleep(RESUMPTION_POLL_INTERVAL);
     }
     Ok(())
 }

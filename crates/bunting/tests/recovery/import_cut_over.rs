@@ -99,6 +99,46 @@ async fn source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned()
     assert_eq!(query_i64(&client, insertion).await, 2);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn role_of_a_backup_reads_every_sequence_of_a_stopped_source() {
+    let schema = "CREATE SEQUENCE ids; \\c shop postgres\nCREATE ROLE backup LOGIN; GRANT SELECT ON ids TO backup";
+    let source = FollowedSource::start("", schema).await;
+    source.run_import("--cut-over").await;
+    let backup = connect_client(&source.url.replace("shop@", "backup@")).await;
+    let query =
+        "SELECT (count(*), bool_and(has_sequence_privilege(seqrelid, 'SELECT'))) FROM pg_sequence";
+    assert_eq!(query_text(&backup, query).await, "(3,t)");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_cut_over_reports_that_the_follower_has_resumed_the_source() {
+    let schema = "CREATE TABLE orders (id serial PRIMARY KEY)";
+    let source = FollowedSource::start("", schema).await;
+    let tenant = source.connect_to_tenant().await;
+    let lock = "BEGIN READ WRITE; ALTER SEQUENCE orders_id_seq CACHE 1";
+    query_rows(&tenant, lock).await;
+    let end_sessions = async {
+        let waiters = "FROM pg_locks WHERE relation = 'orders_id_seq'::regclass AND NOT granted";
+        wait_until("the cut-over copies the sequences", async || {
+            query_i64(&tenant, &format!("SELECT count(*) {waiters}")).await > 0
+        })
+        .await;
+        // The cut-over loses its session of the source first, as when the follower takes over quickly.
+        let holder = "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2";
+        assert_eq!(query_text(&source.client, holder).await, "t");
+        query_rows(
+            &tenant,
+            &format!("SELECT pg_terminate_backend(pid) {waiters}"),
+        )
+        .await;
+    };
+    tokio::join!(
+        source.expect_refusal(&["the source admits writes again"]),
+        end_sessions
+    );
+    query_rows(&source.client, "INSERT INTO orders DEFAULT VALUES").await;
+}
+
 /// No constraint covers a deletion, and the session's default dates from before the cut-over.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the source has admitted the deletion")]

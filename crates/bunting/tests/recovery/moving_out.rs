@@ -68,7 +68,7 @@ async fn refuses_what_owner_cannot_read_and_then_moves_every_row_and_sequence() 
         ALTER TABLE "In'voices" ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
         CREATE TABLE events AS SELECT 1 AS kind;
         CREATE ROLE web; GRANT web TO owner; GRANT CREATE ON SCHEMA public TO web;
-        SET ROLE web; CREATE SEQUENCE tickets; SELECT setval('tickets', 70); RESET ROLE; REVOKE web FROM owner"#;
+        SET ROLE web; CREATE SEQUENCE tickets; SELECT setval('tickets', 70), lo_create(4243); RESET ROLE; REVOKE web FROM owner"#;
     query_rows(&client, schema).await;
     // An undo leaves a table in information_schema, which no subscriber has.
     let target = run_target_commits(&main, "DELETE FROM events").await;
@@ -81,6 +81,7 @@ async fn refuses_what_owner_cannot_read_and_then_moves_every_row_and_sequence() 
         "voices\": ALTER TABLE ... NO FORCE",
         "events: add a primary key",
         "tickets: GRANT web TO owner",
+        "large objects: GRANT web TO owner",
     ] {
         assert!(refusal.contains(expected), "{refusal}");
     }

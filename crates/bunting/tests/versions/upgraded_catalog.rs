@@ -52,7 +52,8 @@ async fn upgrade_keeps_grantors_and_the_owners_of_extensions() {
 async fn upgrade_refuses_changed_indexes_and_changed_privileges() {
     let (cluster, main) = start_with_items(TestCluster::builder()).await;
     let client = main.connect_client().await;
-    let schema = r#"CREATE EXTENSION unaccent; CREATE TABLE notes (body text, terms tsvector);
+    let schema = r#"CREATE EXTENSION unaccent; CREATE EXTENSION ltree; CREATE TABLE notes (body text, terms tsvector, path ltree);
+        CREATE INDEX paths ON notes USING gist (path); CREATE INDEX ON notes (path);
         CREATE FUNCTION "Fold (1)"(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.unaccent($1)';
         CREATE FUNCTION to_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public."Fold (1)"($1); END';
         CREATE INDEX stemmed ON notes USING gin (to_tsvector('english', body)); CREATE INDEX folded ON notes (to_key(body));
@@ -66,10 +67,10 @@ async fn upgrade_refuses_changed_indexes_and_changed_privileges() {
         .unwrap();
     assert_eq!(
         definitions.matches("CREATE INDEX").count(),
-        2,
+        3,
         "{failure:?}"
     );
-    execute_sql(&client, "DROP INDEX stemmed, folded").await;
+    execute_sql(&client, "DROP INDEX stemmed, folded, paths").await;
 
     // pg_dump omits the privileges on a table's row type.
     execute_sql(&client, "REVOKE USAGE ON TYPE notes FROM PUBLIC").await;
@@ -110,10 +111,7 @@ async fn start_repairs_a_branch_that_the_previous_release_has_upgraded() {
         let search =
             "SET enable_seqscan = off; SELECT count(*) FROM notes WHERE stem(body) @@ 'add'";
         assert_eq!(query_i64(&client, search).await, 1);
-        wait_until("the repair has ended", async || {
-            query_text(&client, "SELECT shobj_description(10, 'pg_authid')").await == "{}"
-        })
-        .await;
+        wait_for_repair(&client).await;
         let query = "SELECT string_agg(indexrelid::regclass || ' ' || indisvalid, ', ' ORDER BY indisvalid) FROM pg_index WHERE indrelid = 'notes'::regclass";
         assert_eq!(
             query_text(&client, query).await,
@@ -122,6 +120,50 @@ async fn start_repairs_a_branch_that_the_previous_release_has_upgraded() {
         assert_eq!(query_i64(&client, search).await, 1);
         expect_administration(&client).await;
     }
+}
+
+#[tokio::test]
+async fn repair_ends_within_a_start_if_many_schemas_repeat_a_function() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    cluster.run_command(&UPGRADE).await;
+    let schemas = "DO $$BEGIN FOR n IN 1..400 LOOP EXECUTE format('CREATE SCHEMA %1$s; CREATE TABLE %1$s.users (id int);
+        CREATE FUNCTION %1$s.fold(int) RETURNS int IMMUTABLE RETURN abs($1); CREATE INDEX ON %1$s.users (%1$s.fold(id))', 'c' || n);
+        END LOOP; END$$";
+    execute_sql(&main.connect_client().await, schemas).await;
+    restart_unrepaired(&cluster, &main).await;
+}
+
+/// Returns a session of `branch`, once a repair from its first step has ended.
+async fn restart_unrepaired(cluster: &TestCluster, branch: &Branch) -> Client {
+    let operator = connect_client(&cluster.get_operator_url(branch, "app").await).await;
+    execute_sql(&operator, "COMMENT ON ROLE bunting_admin IS NULL").await;
+    cluster.suspend_compute(branch).await;
+    let client = branch.connect_client().await;
+    wait_for_repair(&client).await;
+    client
+}
+
+async fn wait_for_repair(client: &Client) {
+    wait_until("the repair has ended", async || {
+        query_text(client, "SELECT shobj_description(10, 'pg_authid')").await == "{}"
+    })
+    .await;
+}
+
+/// `REINDEX` of version 18 ignores `search_path`, so the index stays invalid.
+#[tokio::test]
+#[should_panic(expected = "the upsert has no arbiter index")]
+async fn repair_keeps_a_unique_index_whose_function_omits_a_schema() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    cluster.run_command(&UPGRADE).await;
+    let schema = "CREATE EXTENSION unaccent; CREATE TABLE people (name text);
+        CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN unaccent($1); END';
+        CREATE UNIQUE INDEX ON people (fold(name)); INSERT INTO people VALUES ('José')";
+    execute_sql(&main.connect_client().await, schema).await;
+    let client = restart_unrepaired(&cluster, &main).await;
+    let upsert = "INSERT INTO people VALUES ('Jose') ON CONFLICT (fold(name)) DO NOTHING";
+    let result = client.batch_execute(upsert).await;
+    assert!(result.is_ok(), "the upsert has no arbiter index");
 }
 
 #[tokio::test]

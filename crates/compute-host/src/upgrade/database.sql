@@ -17,7 +17,7 @@ DECLARE
         FROM ({changed_indexes}) changed JOIN pg_index ON indexrelid = index_id WHERE indisvalid);
 BEGIN
     IF definitions IS NOT NULL THEN
-        RAISE 'these indexes of database % depend on text search, unaccent or the letter case of ICU, whose results differ on the new version, so they would miss rows. Drop them, repeat the upgrade, and create them again: %',
+        RAISE 'these indexes of database % depend on text search, unaccent, ltree or the letter case of ICU, whose results differ on the new version, so they would miss rows. Drop them, repeat the upgrade, and create them again: %',
             quote_ident(current_database()), definitions;
     END IF;
 END $$;
