@@ -72,7 +72,7 @@ impl Server {
         } else {
             &host.wakes
         };
-        let _permit = limit.acquire_permit().await;
+        let _permit = limit.acquire_permit(spec.branch.log.key.tenant).await;
         let owner = directory.get_owner_id().map(|id| (id, id));
         let terms = Terms {
             previous: start.end.term,

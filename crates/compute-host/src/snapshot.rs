@@ -152,7 +152,10 @@ impl SnapshotServer {
         let pending = PendingServer::reserve(host, spec, build)?;
         let directory = pending.directory.clone();
         let owner = directory.get_owner_id().map(|id| (id, id));
-        let _permit = host.copy_starts.acquire_permit().await;
+        let _permit = host
+            .copy_starts
+            .acquire_permit(spec.branch.log.key.tenant)
+            .await;
         let prepared = host.storage.prepare_compute(
             spec,
             if is_replica {

@@ -4,8 +4,10 @@
 //! that are committing, and the wakes after another host's failure would keep this one from answering pings.
 
 use std::{num::NonZeroUsize, time::Duration};
+use tasks::KeyedSemaphore;
 use tokio::sync::{Mutex, watch};
 use tokio_util::task::AbortOnDropHandle;
+use types::TenantId;
 
 const CORES_PER_COPY_START: usize = 8;
 const START_COUNT_MIN: usize = 2;
@@ -15,6 +17,8 @@ const PERMIT_DURATION: Duration = Duration::from_millis(250);
 pub struct StartLimit {
     fixed_count: Option<NonZeroUsize>,
     cores_per_start: usize,
+    /// One start of each tenant is in `queue`, so tenants take turns.
+    tenant_turns: KeyedSemaphore<TenantId>,
     /// Held by the next start in line.
     queue: Mutex<()>,
     permit_count: watch::Sender<usize>,
@@ -33,6 +37,7 @@ impl StartLimit {
         Self {
             fixed_count,
             cores_per_start: CORES_PER_COPY_START,
+            tenant_turns: KeyedSemaphore::new(1),
             queue: Mutex::default(),
             permit_count: watch::Sender::default(),
         }
@@ -54,7 +59,8 @@ impl StartLimit {
     }
 
     /// The permit lasts until the result is dropped, or for `PERMIT_DURATION`.
-    pub async fn acquire_permit(&self) -> AbortOnDropHandle<()> {
+    pub async fn acquire_permit(&self, tenant: TenantId) -> AbortOnDropHandle<()> {
+        let _tenant_turn = self.tenant_turns.acquire_permit(tenant).await;
         let (_turn, limit) = (self.queue.lock().await, self.compute_limit());
         let mut counts = self.permit_count.subscribe();
         // `self` holds the sender, so the channel stays open.
@@ -77,11 +83,29 @@ mod tests {
     #[tokio::test]
     async fn start_waits_until_another_ends_or_is_overdue() {
         let (limit, start) = (StartLimit::for_copies(NonZeroUsize::new(2)), Instant::now());
-        let (first, _second) = (limit.acquire_permit().await, limit.acquire_permit().await);
+        let (first, _second) = (
+            limit.acquire_permit(TenantId(1)).await,
+            limit.acquire_permit(TenantId(1)).await,
+        );
         drop(first);
         tokio::task::yield_now().await;
-        let _third = limit.acquire_permit().now_or_never().unwrap();
-        let _fourth = limit.acquire_permit().await;
+        let _third = limit.acquire_permit(TenantId(1)).now_or_never().unwrap();
+        let _fourth = limit.acquire_permit(TenantId(1)).await;
         assert!(start.elapsed() >= PERMIT_DURATION);
+    }
+
+    #[tokio::test]
+    async fn tenant_waits_for_one_start_of_another_tenants_backlog() {
+        let limit = StartLimit::for_copies(NonZeroUsize::new(1));
+        let (first, order) = (
+            limit.acquire_permit(TenantId(1)).await,
+            Mutex::new(Vec::new()),
+        );
+        let starts = [1, 1, 1, 2].map(async |id| {
+            let _permit = limit.acquire_permit(TenantId(id)).await;
+            order.lock().await.push(id);
+        });
+        futures::join!(futures::future::join_all(starts), async { drop(first) });
+        assert_eq!(order.into_inner(), [1, 2, 1, 1]);
     }
 }

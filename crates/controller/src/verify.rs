@@ -12,12 +12,19 @@ use control_protocol::{
 };
 use log_archive::Archive;
 use rpc::page::{VerifyBranch, VerifyReport};
+use std::sync::LazyLock;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tasks::KeyedSemaphore;
 use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
 use types::{
     BranchId, ShardId,
     template::{TEMPLATE_FORMAT, Template},
 };
+
+/// Each verification decodes a template, which takes about 25 MiB.
+static PERMITS: Semaphore = Semaphore::const_new(16);
+static TENANT_PERMITS: LazyLock<KeyedSemaphore<String>> = LazyLock::new(|| KeyedSemaphore::new(1));
 
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -26,6 +33,8 @@ pub async fn verify_by_name(
     name: &str,
     branch_name: Option<&str>,
 ) -> Result<api::Verification> {
+    let _tenant_permit = TENANT_PERMITS.acquire_permit(name.to_owned()).await;
+    let _permit = PERMITS.acquire().await;
     let tenant = controller.get_current_tenant(name).await?;
     let branches: Vec<&BranchRecord> = match branch_name {
         Some(name) => tenant

@@ -1,10 +1,9 @@
 //! Bounds the history listings that run at once, and so their memory.
 
-use parking_lot::Mutex;
 use rpc::ErrorKind;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tasks::{KeyedPermit, KeyedSemaphore};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use types::TenantId;
 
@@ -15,9 +14,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct ListingQueue {
     node_permits: Arc<Semaphore>,
-    tenant_permits: Mutex<HashMap<TenantId, Arc<Semaphore>>>,
     /// Half of the node's, so one tenant's slow listings do not stop another's.
-    permits_per_tenant: usize,
+    tenant_permits: KeyedSemaphore<TenantId>,
 }
 
 impl ListingQueue {
@@ -25,25 +23,18 @@ impl ListingQueue {
         let permit_count = (budget_bytes / BUDGET_BYTES_PER_LISTING) as usize;
         Self {
             node_permits: Arc::new(Semaphore::new(permit_count)),
-            tenant_permits: Mutex::default(),
-            permits_per_tenant: permit_count / 2,
+            tenant_permits: KeyedSemaphore::new(permit_count / 2),
         }
     }
 
     pub async fn acquire_permits(
         &self,
         tenant: TenantId,
-    ) -> rpc::Result<[OwnedSemaphorePermit; 2]> {
-        let tenant_permits = {
-            let mut tenants = self.tenant_permits.lock();
-            tenants.retain(|_, permits| Arc::strong_count(permits) > 1);
-            let create_permits = || Arc::new(Semaphore::new(self.permits_per_tenant));
-            tenants.entry(tenant).or_insert_with(create_permits).clone()
-        };
+    ) -> rpc::Result<(KeyedPermit<TenantId>, OwnedSemaphorePermit)> {
         let acquire = async {
-            let tenant_permit = tenant_permits.acquire_owned().await.ok()?;
+            let tenant_permit = self.tenant_permits.acquire_permit(tenant).await;
             let node_permit = self.node_permits.clone().acquire_owned().await.ok()?;
-            Some([tenant_permit, node_permit])
+            Some((tenant_permit, node_permit))
         };
         let permits = tokio::time::timeout(QUEUE_TIMEOUT, acquire).await;
         permits.ok().flatten().ok_or_else(|| {

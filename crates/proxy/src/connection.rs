@@ -10,6 +10,7 @@ use crate::{
 use client_handoff::{Connection, TlsConnection};
 use rpc::ingress::CancelQuery;
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use tasks::KeyedSemaphore;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -20,6 +21,8 @@ use tokio_rustls::rustls::ServerConfig;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 const PENDING_CONNECTIONS_MAX: usize = 8192;
+/// The rest stays for other tenants while one tenant's clients wait, as for an upgrade of its branch.
+const TENANT_PENDING_CONNECTIONS_MAX: usize = 6144;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 
 pub struct Proxy {
@@ -28,6 +31,8 @@ pub struct Proxy {
     always_relay: bool,
     /// One permit per connection that has no data path yet.
     pending_permits: Semaphore,
+    /// The same, by the tenant's name.
+    tenant_permits: KeyedSemaphore<String>,
 }
 
 impl Proxy {
@@ -42,6 +47,7 @@ impl Proxy {
             tls,
             always_relay,
             pending_permits: Semaphore::new(PENDING_CONNECTIONS_MAX),
+            tenant_permits: KeyedSemaphore::new(TENANT_PENDING_CONNECTIONS_MAX),
         }
     }
 
@@ -150,6 +156,12 @@ impl Proxy {
             .router
             .resolve_route(&startup, server_name.unwrap_or_default(), peer)
             .await?;
+        let tenant_permit = self.tenant_permits.try_acquire_permit(route.tenant.clone());
+        let _tenant_permit = tenant_permit.ok_or_else(|| {
+            Refusal::over_limit(format!(
+                "{TENANT_PENDING_CONNECTIONS_MAX} connections of this tenant are already waiting; retry later"
+            ))
+        })?;
         let admitted = self.router.admit_client(&route, peer).await?;
         Ok(Some(Session {
             startup,

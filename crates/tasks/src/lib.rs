@@ -10,8 +10,10 @@
 //! | Serves one request or tenant, and its caller cleans up | [`catch_panic`] | The caller gets an error |
 
 mod alignment;
+mod keyed_semaphore;
 
 pub use alignment::{DEADLINE_ALIGNMENT, align_deadline, sleep_aligned};
+pub use keyed_semaphore::{KeyedPermit, KeyedSemaphore};
 
 use futures::FutureExt;
 use std::{any::Any, fmt::Display, io, panic::AssertUnwindSafe, thread};

@@ -27,6 +27,7 @@ mod rest_api;
 mod revoked_tokens;
 mod rotation;
 mod shedding;
+mod tenant_shares;
 mod two_controllers;
 mod undelete;
 mod unknown_outcomes;

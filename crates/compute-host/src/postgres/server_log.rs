@@ -3,6 +3,8 @@
 use super::redaction::Redactor;
 use crate::log_capture::LogCapture;
 use futures::StreamExt;
+use governor::{Quota, RateLimiter};
+use std::num::NonZeroU32;
 use tokio::{net::unix::pipe, sync::watch};
 use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
 use tracing::Instrument;
@@ -17,6 +19,11 @@ const LINE_BYTES_MAX: usize = 16 << 10;
 /// The SQLSTATE classes that concern the operator: resources, system, configuration and internal
 /// errors. Other messages quote tenants' data, and appear only at the trace level.
 const OPERATOR_CLASSES: [&str; 4] = ["53", "58", "F0", "XX"];
+
+/// A tenant can raise a message with any SQLSTATE, so each server has a share of the host's log.
+const WARNING_QUOTA: Quota =
+    Quota::per_second(NonZeroU32::MIN).allow_burst(NonZeroU32::new(100).unwrap());
+const WARNING_BYTES_MAX: usize = 2048;
 
 #[derive(Default)]
 struct State {
@@ -62,6 +69,7 @@ async fn forward_lines(
     let codec = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LINE_BYTES_MAX);
     let mut lines = FramedRead::new(output, codec);
     let (mut redactor, mut session) = (Redactor::default(), String::new());
+    let (warning_limiter, mut omitted_count) = (RateLimiter::direct(WARNING_QUOTA), 0_u64);
     while let Some(line) = lines.next().await {
         let Ok(line) = line else {
             // After an overlong line, the stream yields `None` once and then resumes.
@@ -92,10 +100,14 @@ async fn forward_lines(
         if let Some(capture) = &mut capture {
             capture.capture_line(&add_session(&line, &session));
         }
-        if is_operator_warning(&line) {
-            tracing::warn!(%line, "postgres");
-        } else {
+        if !is_operator_warning(&line) {
             tracing::trace!(%line, "postgres");
+        } else if warning_limiter.check().is_ok() {
+            let line = &line[..line.floor_char_boundary(WARNING_BYTES_MAX)];
+            let omitted_count = Some(std::mem::take(&mut omitted_count)).filter(|it| *it > 0);
+            tracing::warn!(%line, omitted_count, "postgres");
+        } else {
+            omitted_count += 1;
         }
     }
 }
