@@ -257,6 +257,23 @@ async fn a_replica_passes_the_last_commit_of_a_lost_writer() {
     .await;
 }
 
+#[tokio::test]
+async fn a_client_that_stops_reading_loses_only_its_own_session() {
+    let (_cluster, main, url) =
+        start_cluster("CREATE TABLE items AS SELECT generate_series(1, 20) id").await;
+    let (slow, other) = (connect_client(&url).await, connect_client(&url).await);
+    // The driver stops reading while nothing polls the rows. One row exceeds the sockets' buffers.
+    let sql = "SELECT repeat('x', 20000000) FROM items";
+    let _rows = slow.query_raw(sql, Vec::<i32>::new()).await.unwrap();
+    let is_blocked = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'";
+    wait_until("the session is blocked", async || {
+        query_i64(&other, is_blocked).await == 1
+    })
+    .await;
+    run_sql(&main, "ALTER TABLE items ADD note text").await;
+    assert_eq!(query_i64(&other, "SELECT count(note) FROM items").await, 0);
+}
+
 async fn get_replica_host(cluster: &TestCluster, main: &Branch) -> &'static str {
     match cluster.show_branch(main).await["compute"]["host"].as_str() {
         Some("compute-1") => "compute-2",

@@ -115,7 +115,7 @@ pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
         return wait_for_lease(socket);
     }
     crate::decoding::hold_output(socket)?;
-    crate::replica::end_blocked_conflict(socket);
+    crate::replica::end_blocked_conflict(socket)?;
     early_release::wait_for_pending_commits(socket, output.len())?;
     let awaited_time = SESSION.with_borrow(|session| session.get_awaited_time(output));
     if let (Some(channel), Some(time)) = (get_channel(), awaited_time) {

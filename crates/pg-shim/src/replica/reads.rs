@@ -128,32 +128,34 @@ unsafe extern "C" fn put_message(
     }
 }
 
-/// Must precede each `send`. PostgreSQL cancels no statement that waits for its client to read, so
-/// redo would wait for that client.
-pub fn end_blocked_conflict(socket: c_int) {
-    // SAFETY: reads this process's state. `request` is one valid entry.
-    unsafe {
-        if super::get_follower().is_none() || (&raw const InterruptPending).read_volatile() == 0 {
-            return;
-        }
-        let has_conflict = MyProc.as_ref().is_some_and(|entry| {
-            entry.recoveryConflictPending || HoldingBufferPinThatDelaysRecovery()
-        });
-        let mut request = libc::pollfd {
-            fd: socket,
-            events: libc::POLLOUT,
-            revents: 0,
+/// Must precede each `send`. PostgreSQL cancels no statement that waits for its client to read, and sends a
+/// cancellation's error before it releases the locks. So redo would wait for that client.
+pub fn end_blocked_conflict(socket: c_int) -> Result<(), SessionEnd> {
+    // SAFETY: reads this process's state.
+    let has_conflict = super::get_follower().is_some()
+        && unsafe {
+            (&raw const InterruptPending).read_volatile() != 0
+                && MyProc.as_ref().is_some_and(|entry| {
+                    entry.recoveryConflictPending || HoldingBufferPinThatDelaysRecovery()
+                })
         };
-        // Redo repeats its signal every 5 ms, which interrupts each poll.
-        let start = std::time::Instant::now();
-        while has_conflict && libc::poll(&mut request, 1, 1) <= 0 {
-            if start.elapsed() < BLOCKED_SEND_DURATION_MAX {
-                continue;
-            }
-            libc::raise(libc::SIGTERM);
-            return;
+    if !has_conflict {
+        return Ok(());
+    }
+    let mut request = libc::pollfd {
+        fd: socket,
+        events: libc::POLLOUT,
+        revents: 0,
+    };
+    // Redo repeats its signal every 5 ms, which interrupts each poll.
+    let start = std::time::Instant::now();
+    // SAFETY: `request` is one valid entry.
+    while unsafe { libc::poll(&mut request, 1, 1) } <= 0 {
+        if start.elapsed() >= BLOCKED_SEND_DURATION_MAX {
+            return Err(SessionEnd::Closed);
         }
     }
+    Ok(())
 }
 
 /// Waits for the commits that the current staleness requires for input that arrived at `arrival_time`.
