@@ -23,5 +23,7 @@ so that ordinary commits in progress do not each leave an entry. Like the start 
 
 **The simulation** required every commit that was stamped by T and acknowledged before the *request*, unless the same T was restored before. Seed 110237 then failed: a copy as of a later time had already left such a commit out.
 The promise is about commits acknowledged by T. The check accepts that case, and also requires each copy to be a prefix of the copies as of later times, which 0.2.0 does not ensure.
+An independent model found that a later copy whose request had failed was never checked itself, and could excuse any cut. Each request therefore records its required LSN before it is sent,
+and a cut must reach the lowest of those for its own or a later time, and the cuts of the copies as of earlier times.
 
 **Tests.** `sessions_and_restores_of_an_instant_agree_about_a_late_commit`, which fails on 0.2.0 with 2 rows against 1, and `restores::` in the catalog's tests.

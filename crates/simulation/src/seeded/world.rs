@@ -100,6 +100,8 @@ pub struct BranchOracle {
     /// The catalog version of the password that a rotation has stored on each host.
     pub host_credentials_versions: [u64; HOST_COUNT],
     pub sessions: Vec<Weak<Session>>,
+    /// For each past instant that a restore has requested, the LSN that its first request required.
+    pub restore_lsns: BTreeMap<Timestamp, Lsn>,
 }
 
 pub struct World {
@@ -310,6 +312,7 @@ impl World {
                 credentials_version_min: 0,
                 host_credentials_versions: [0; _],
                 sessions: Vec::new(),
+                restore_lsns: BTreeMap::new(),
             });
         if spec.configuration.generation > oracle.configuration.generation {
             oracle.configuration = spec.configuration.clone();

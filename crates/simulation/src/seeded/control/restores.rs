@@ -9,7 +9,7 @@ use control_protocol::{
     fork::{ForkRequest, Target, fork_branch},
 };
 use log_archive::Archive;
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 use types::{BranchId, Lsn, Timestamp};
 
 const CLOCK_ERROR: Duration = Duration::from_secs(3600);
@@ -50,8 +50,18 @@ impl Controller {
             authority: Authority::Tenant,
         };
         // A promotion can give the name of `source` to any other branch.
-        let find_entry =
-            |branch: &BranchRecord| (branch.id, self.find_required_lsn(record, branch, time));
+        let find_entry = |branch: &BranchRecord| {
+            let required_lsn = self.find_required_lsn(record, branch, time);
+            // An earlier request for this or a later time may have fixed the cut, even one that failed.
+            let lsn_min = world.update_oracle(&record.build_log_spec(branch), |oracle| {
+                if time <= true_time {
+                    oracle.restore_lsns.entry(time).or_insert(required_lsn);
+                }
+                let earlier_lsns = oracle.restore_lsns.range(time..).map(|(_, lsn)| *lsn);
+                earlier_lsns.fold(required_lsn, Lsn::min)
+            });
+            (branch.id, (required_lsn, lsn_min))
+        };
         let required_lsns = BTreeMap::from_iter(record.iter_branches().map(find_entry));
         let published = match fork_branch(self, TENANT_NAME, &request).await {
             Ok(published) => published,
@@ -69,7 +79,7 @@ impl Controller {
             copy.id
         );
         world.record_event("branch", (source.id, time, copy.id, copy.start));
-        let required_lsn = copy
+        let (required_lsn, lsn_min) = copy
             .source
             .and_then(|id| required_lsns.get(&id).copied())
             .unwrap_or_default();
@@ -81,16 +91,20 @@ impl Controller {
         });
         // A copy as of a later time may precede a commit that was in progress at both times. That
         // copy has every commit that was acknowledged by its time, and this one must be its prefix.
-        let later_cuts = published.branches.values().filter_map(|other| {
-            let (own, others) = copy.restored_instant.zip(other.restored_instant)?;
-            (others.0 == own.0 && others.1 > own.1).then_some(other.start.lsn)
-        });
-        let lsn_max = later_cuts.min().unwrap_or(Lsn::MAX);
+        let iter_cuts = |order: Ordering| {
+            published.branches.values().filter_map(move |other| {
+                let (own, others) = copy.restored_instant.zip(other.restored_instant)?;
+                (others.0 == own.0 && others.1.cmp(&own.1) == order).then_some(other.start.lsn)
+            })
+        };
+        let lsn_max = iter_cuts(Ordering::Greater).min().unwrap_or(Lsn::MAX);
+        let lsn_min = iter_cuts(Ordering::Less).fold(lsn_min, Lsn::max);
         let is_in_range = (required_lsn.min(lsn_max)..=lsn_max).contains(&copy.start.lsn);
         require!(
             repeated.map_or(is_in_range, |other| other.start == copy.start)
+                && copy.start.lsn >= lsn_min
                 && copy.start.max_commit_time <= time,
-            "wrong cut: a copy of {} as of {time} needs {required_lsn}, and starts at {:?}",
+            "wrong cut: a copy of {} as of {time} needs {required_lsn} and at least {lsn_min}, and starts at {:?}",
             source.id,
             copy.start
         );
