@@ -257,6 +257,61 @@ async fn session_keeps_its_backend_only_while_it_has_state_that_cannot_move() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn function_has_the_variable_types_of_the_current_session() {
+    let cluster = TestCluster::start().await;
+    let (main, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let (owner, first) = (main.connect_client().await, pooled.connect_client().await);
+    let schema = "
+        CREATE TABLE payments (amount numeric(10, 0));
+        CREATE SCHEMA other;
+        CREATE TABLE other.payments (amount numeric(10, 3));
+        CREATE FUNCTION round_amount(numeric) RETURNS text LANGUAGE plpgsql
+            AS 'DECLARE amount payments.amount%TYPE := $1; BEGIN RETURN amount; END'";
+    query_rows(&first, schema).await;
+    let sql = "SELECT public.round_amount(1.2345)";
+    // The first migration follows the compilation by `CREATE FUNCTION`, and the second follows a call.
+    for (scale, expected) in [(1, "1.2"), (2, "1.23")] {
+        let migration = format!("ALTER TABLE payments ALTER amount TYPE numeric(10, {scale})");
+        query_rows(&owner, &migration).await;
+        let client = pooled.connect_client().await;
+        assert_eq!(query_text(&client, sql).await, expected);
+    }
+    let second = pooled.connect_client().await;
+    query_rows(&second, "SET search_path = other").await;
+    for _ in 0..2 {
+        query_rows(&first, "DO 'BEGIN END'").await;
+        assert_eq!(query_text(&second, sql).await, "1.235");
+        assert_eq!(query_text(&first, sql).await, "1.23");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_outside_the_settings_stays_with_its_session() {
+    let cluster = TestCluster::start().await;
+    let (main, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let owner = main.connect_client().await;
+    query_rows(&owner, "CREATE EXTENSION isn").await;
+    let cases = [
+        ("SELECT isn_weak(true)", "SELECT isn_weak()"),
+        ("SELECT set_config('seed', '0.5', true)", "SELECT random()"),
+        (
+            r"SET standard_conforming_strings = off; PREPARE path AS SELECT 'a\tb'",
+            "EXECUTE path",
+        ),
+    ];
+    for (create_state, sql) in cases {
+        let other = pooled.connect_client().await;
+        query_rows(&other, "PREPARE path AS SELECT 'other'").await;
+        let client = pooled.connect_client().await;
+        query_rows(&client, create_state).await;
+        query_rows(&owner, create_state).await;
+        let expected = query_text(&owner, sql).await;
+        assert_ne!(query_text(&other, sql).await, expected, "{create_state}");
+        assert_eq!(query_text(&client, sql).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn busy_pool_serves_another_database_and_cancels_a_waiting_request() {
     let cluster = TestCluster::start().await;
     let (main, pooled) = create_pooled_tenant(&cluster, 1).await;

@@ -11,6 +11,7 @@ use rpc::Stream;
 /// The length precedes it, and the parameters follow it.
 const VERSION_RANGE: std::ops::Range<usize> = 4..8;
 const PROTOCOL_OPTION_PREFIX: &[u8] = b"_pq_.";
+const FALSE_VALUES: [&[u8]; 4] = [b"false", b"off", b"no", b"0"];
 
 /// What a startup message asks for.
 #[derive(Debug, PartialEq, Eq)]
@@ -42,7 +43,8 @@ impl Login {
         Some(Self {
             role: decode(role)?,
             database: decode(take_value("database").unwrap_or(role))?,
-            is_replication: take_value("replication").is_some(),
+            is_replication: take_value("replication")
+                .is_some_and(|value| !FALSE_VALUES.iter().any(|it| it.eq_ignore_ascii_case(value))),
             parameters: Vec::from_iter(
                 pairs.iter().map(|it| it.map(Bytes::copy_from_slice).into()),
             ),
@@ -116,6 +118,10 @@ mod tests {
         let login = parse(b"user\0a\0_pq_.x\0y\0").unwrap();
         assert_eq!(login.parameters, []);
         assert_eq!(login.negotiation.unwrap(), b"\0\x03\0\0\0\0\0\x01_pq_.x\0");
+        for (value, expected) in [("False", false), ("0", false), ("database", true)] {
+            let login = parse(format!("user\0a\0replication\0{value}\0").as_bytes()).unwrap();
+            assert_eq!(login.is_replication, expected, "{value}");
+        }
         assert_eq!(parse(b"database\0app\0"), None);
     }
 }

@@ -1,7 +1,8 @@
 //! The hooks that tell which parts of a pooled session a request may change or use.
 
 use super::{
-    HANDOFF_SOCKET, NEXT_METHODS, is_active, pins, plan_sources, put_message, settings, statements,
+    HANDOFF_SOCKET, NEXT_METHODS, functions, is_active, pins, plan_sources, put_message, settings,
+    statements,
 };
 use crate::abi::*;
 use std::{
@@ -36,6 +37,8 @@ unsafe extern "C" fn log_in(port: *mut Port, status: c_int) {
         crate::provenance::record_discard();
         settings::record_server_settings();
         plan_sources::save_first_source();
+        functions::install_plugin();
+        pins::install_seed_hook();
         NEXT_METHODS.set(PqCommMethods);
         PqCommMethods = Box::leak(Box::new(PQcommMethods {
             putmessage: Some(put_message),
@@ -122,7 +125,7 @@ unsafe extern "C" fn check_object_access(
 }
 
 /// An extension's function can change a setting, as `set_limit` of pg_trgm does. PL/Perl and PL/Tcl keep
-/// global variables in their interpreters.
+/// global variables in their interpreters, and `isn_weak` of PostgreSQL 15 sets one in its library.
 ///
 /// # Safety
 ///
@@ -142,11 +145,12 @@ pub unsafe fn record_function_lookup(oid: Oid) {
         let language = get_column(Anum_pg_proc_prolang) as Oid;
         let name = CStr::from_ptr(get_column(Anum_pg_proc_proname) as *const _).to_bytes();
         let runs_block = name.ends_with(b"_inline_handler") && !name.starts_with(b"plpgsql");
+        let sets_variable = name == b"isn_weak" && PG_MAJORVERSION_NUM < 18;
         ReleaseSysCache(tuple);
         if language == ClanguageId {
             settings::record_possible_change();
         }
-        if language == ClanguageId && runs_block
+        if language == ClanguageId && (runs_block || sets_variable)
             || language >= FirstNormalObjectId
                 && CStr::from_ptr(get_language_name(language, false)) != c"plpgsql"
         {

@@ -5,6 +5,7 @@
 //!
 //! No borrow of this module's state spans a call into PostgreSQL.
 
+mod functions;
 mod hooks;
 mod input;
 mod pins;
@@ -113,6 +114,7 @@ unsafe fn apply_command(command: Command) {
         PortalHashTableDeleteAll();
         // Functions' plans hold constants that were parsed with the previous session's settings and time.
         ResetPlanCache();
+        functions::invalidate_called_functions();
         ResetSequenceCaches();
         crate::client::set_client_address(command.client_address);
         match command.session {
@@ -157,7 +159,7 @@ unsafe fn report_session() {
         } else {
             // The timer belongs to this session, and would end the next one.
             disable_timeout(IDLE_SESSION_TIMEOUT, false);
-            if placeholders::has_too_many_hidden() {
+            if placeholders::has_too_many_hidden() || pins::has_created_function() {
                 Disposition::Retired
             } else {
                 Disposition::Reusable

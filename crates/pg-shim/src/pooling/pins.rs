@@ -2,11 +2,17 @@
 
 use super::run_transaction;
 use crate::abi::*;
-use std::{cell::Cell, ffi::CStr, mem, ptr, slice};
+use std::{
+    cell::Cell,
+    ffi::{CStr, c_void},
+    mem, ptr, slice,
+};
 
 thread_local! {
     static IS_PINNED_PERMANENTLY: Cell<bool> = const { Cell::new(false) };
     static MAY_LISTEN: Cell<bool> = const { Cell::new(false) };
+    static HAS_CREATED_FUNCTION: Cell<bool> = const { Cell::new(false) };
+    static NEXT_SEED_HOOK: Cell<GucRealAssignHook> = const { Cell::new(None) };
     /// `None` after a write, which may have created or dropped one.
     static HAS_TEMPORARY_OBJECTS: Cell<Option<bool>> = const { Cell::new(Some(false)) };
 }
@@ -14,6 +20,36 @@ thread_local! {
 /// For state that the shim can neither read nor remove.
 pub fn pin_permanently() {
     IS_PINNED_PERMANENTLY.set(true);
+}
+
+/// The generator keeps its seed when `SET LOCAL` or a function's `SET` clause ends.
+///
+/// # Safety
+///
+/// Must run once in a backend.
+pub unsafe fn install_seed_hook() {
+    // SAFETY: `seed` is a setting of type real.
+    unsafe {
+        for &setting in list_settings() {
+            if CStr::from_ptr((*setting).name) == c"seed" {
+                let hook = &mut (*setting.cast::<config_real>()).assign_hook;
+                NEXT_SEED_HOOK.set(hook.replace(assign_seed));
+            }
+        }
+    }
+}
+
+unsafe extern "C" fn assign_seed(value: f64, extra: *mut c_void) {
+    pin_permanently();
+    if let Some(hook) = NEXT_SEED_HOOK.get() {
+        // SAFETY: the arguments are PostgreSQL's.
+        unsafe { hook(value, extra) }
+    }
+}
+
+/// `CREATE FUNCTION` compiles without a call, so `functions` cannot invalidate the result.
+pub fn has_created_function() -> bool {
+    HAS_CREATED_FUNCTION.get()
 }
 
 pub fn record_write() {
@@ -24,16 +60,11 @@ pub fn record_write() {
 ///
 /// `tree` must be the parse tree of a utility command.
 pub unsafe fn record_command(tree: *const Node) {
-    // SAFETY: a node starts with its tag. Only `RESET ALL` has no name.
+    // SAFETY: a node starts with its tag.
     unsafe {
         match (*tree).type_ {
             T_ListenStmt => MAY_LISTEN.set(true),
-            T_VariableSetStmt => {
-                let name = (*tree.cast::<VariableSetStmt>()).name;
-                if !name.is_null() && CStr::from_ptr(name) == c"seed" {
-                    pin_permanently();
-                }
-            }
+            T_CreateFunctionStmt => HAS_CREATED_FUNCTION.set(true),
             _ => {}
         }
     }

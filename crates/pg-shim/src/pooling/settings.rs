@@ -1,7 +1,7 @@
 //! Reads and replaces a session's settings, each with its source, so that `RESET` and privilege checks
 //! have the results of the session's own backend. PostgreSQL copies settings to a parallel worker in this way.
 
-use super::{end_lost_session, pins, placeholders, run_transaction, send_report};
+use super::{end_lost_session, placeholders, run_transaction, send_report};
 use crate::abi::*;
 use crate::provenance::ProcessLocal;
 use bytes::Bytes;
@@ -91,11 +91,6 @@ unsafe fn read_settings(
             }
         };
         let selected = (settings.iter().copied()).filter(|it| sources.contains(&(**it).source));
-        let selected = selected.inspect(|it| {
-            if get_name(*it) == c"seed" {
-                pins::pin_permanently();
-            }
-        });
         Vec::from_iter(
             selected
                 .filter(|it| is_session_setting(*it))

@@ -1,7 +1,7 @@
 //! Gives a session its own prepared statements, under its own names. Each is restored at its first use in a backend.
 
 use super::{
-    HANDOFF_SOCKET, end_lost_session,
+    HANDOFF_SOCKET, end_lost_session, pins,
     plan_sources::{create_empty_source, describe_source, find_last_saved_source, restore_source},
     run_guarded, send_report,
 };
@@ -47,6 +47,8 @@ struct State {
     changed: BTreeSet<Bytes>,
     /// The statements that were parsed without `standard_conforming_strings`.
     nonconforming: BTreeSet<Bytes>,
+    /// `standard_conforming_strings` at the start of the request.
+    was_conforming: bool,
     has_dropped_all: bool,
     completion: Completion,
 }
@@ -194,7 +196,13 @@ pub unsafe fn prepare_command(tree: *const Node) -> bool {
                 load_statement(&copy_name(name));
                 if FetchPreparedStatement(name, false).is_null() {
                     let (name, is_conforming) = (copy_name(name), standard_conforming_strings);
-                    STATE.with_borrow_mut(|state| state.record_creation(name, is_conforming));
+                    STATE.with_borrow_mut(|state| {
+                        // The command was parsed either with the request, or later inside a function.
+                        if state.was_conforming != is_conforming {
+                            pins::pin_permanently();
+                        }
+                        state.record_creation(name, is_conforming);
+                    });
                 }
             }
             T_DeallocateStmt => match (*tree.cast::<DeallocateStmt>()).name {
@@ -238,6 +246,8 @@ pub unsafe fn prepare_request(message_type: u8, name: Option<Bytes>) -> &'static
         (_, None) => {}
     }
     STATE.with_borrow_mut(|state| {
+        // SAFETY: reads a variable of this process.
+        state.was_conforming = unsafe { standard_conforming_strings };
         // If PostgreSQL skips the request after an error, it keeps a statement that the session loses.
         if (message_type == b'Q' || is_unnamed && b"PC".contains(&message_type))
             && (state.unnamed_source.take().is_some() || state.unloaded.remove(&UNNAMED).is_some())
