@@ -201,6 +201,14 @@ pub async fn find_instant<'a>(
     })
 }
 
+/// A bound outlasts the clocks that have confirmed its time. One in the future would hide every commit
+/// until then, so the object store's clock and the monotonic one must agree too.
+fn may_record_cut(environment: &impl Environment, time: Timestamp) -> bool {
+    let trusted_time = environment.get_trusted_time();
+    environment.get_format_version() >= FormatVersion::V4
+        && trusted_time.is_none_or(|trusted_time| time <= trusted_time + CLOCK_SKEW_MAX)
+}
+
 /// Makes `cut`, which was found with the current record `tenant`, that of every later session and
 /// restore. Returns false if another request has decided the instant meanwhile.
 pub async fn record_instant(
@@ -210,7 +218,7 @@ pub async fn record_instant(
         mut found, head, ..
     }: InstantCut,
 ) -> Result<bool> {
-    if found.used_bound.is_some() || environment.get_format_version() < FormatVersion::V4 {
+    if found.used_bound.is_some() || !may_record_cut(environment, found.cut.time) {
         return Ok(true);
     }
     let branch = tenant.get_branch(found.branch)?;
@@ -312,7 +320,7 @@ async fn try_fork(
     let outcome = match futures::try_join!(prepare, archive) {
         Ok((new, ())) => {
             let cut = (new.restored_time)
-                .filter(|_| environment.get_format_version() >= FormatVersion::V4)
+                .filter(|time| may_record_cut(environment, *time))
                 .map(|time| range.describe_cut(time, new.start));
             publish_branch(environment, &tenant, source, request, new, cut).await
         }

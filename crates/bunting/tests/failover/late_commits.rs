@@ -6,7 +6,7 @@ use crate::{
 };
 use catalog::{Catalog, CutBound, FoundCut};
 use std::time::Duration;
-use test_cluster::{connect_client, get_current_time, query_i64, wait_until};
+use test_cluster::{TestClock, connect_client, get_current_time, query_i64, wait_until};
 use types::{ClusterFormat, FormatVersion};
 
 const COUNT_SQL: &str = "SELECT count(*) FROM orders";
@@ -61,7 +61,49 @@ async fn sessions_and_restores_of_an_instant_agree_about_a_late_commit() {
     }
 }
 
-/// A known issue: the bound of an instant that wrong clocks took for past outlasts their correction.
+#[tokio::test(flavor = "multi_thread")]
+async fn instant_that_wrong_clocks_took_for_past_limits_no_later_restore() {
+    let (cluster, clock) = (configure_cluster("").start().await, TestClock::create());
+    let main = cluster.create_tenant("shop").await;
+    let create_table = "CREATE TABLE orders AS SELECT 1 AS id";
+    let client = main.connect_client().await;
+    client.batch_execute(create_table).await.unwrap();
+    cluster.suspend_compute(&main).await;
+    let names = ["log-1", "log-2", "log-3", "controller-1"];
+    clock.set_offset(jiff::SignedDuration::from_mins(10));
+    for name in names {
+        cluster.stop_node(name).await;
+    }
+    for name in names {
+        let environment = clock.get_environment();
+        cluster
+            .start_node_with_environment(name, &environment)
+            .await;
+    }
+    let future_time = get_current_time() + jiff::SignedDuration::from_mins(9);
+    let arguments = [
+        "branch",
+        "url",
+        "shop",
+        "main",
+        "--at",
+        &future_time.to_string(),
+    ];
+    wait_until("the instant is opened", async || {
+        cluster.try_run(&arguments).await.is_ok()
+    })
+    .await;
+    cluster.run_command(&["down"]).await;
+    cluster.start_all_nodes().await;
+
+    let client = main.wait_for_connection().await;
+    let insert = "INSERT INTO orders VALUES (2)";
+    client.batch_execute(insert).await.unwrap();
+    let copy = cluster.restore_branch(&main, get_current_time()).await;
+    assert_eq!(query_i64(&copy.connect_client().await, COUNT_SQL).await, 2);
+}
+
+/// A known issue: if the object store's clock is ahead too, the bound outlasts the clocks' correction.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the copy lacks an acknowledged commit")]
 async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
@@ -74,7 +116,7 @@ async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
     let suspend = ["compute", "suspend", "shop", "main"];
     cluster.run_command(&suspend).await;
 
-    // The write of a controller whose clock, like those of the log nodes, is an hour ahead.
+    // The write of a controller whose clock, like those of the log nodes and the store, is an hour ahead.
     let format = ClusterFormat::new(FormatVersion::V4);
     let catalog = Catalog::with_format(&cluster.connect_object_store(), format);
     let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
