@@ -119,6 +119,8 @@ impl TenantRecord {
     }
 }
 
+/// Users' names have the infix too, but not the time that follows it, such as `20270106T142355Z`.
 fn is_replaced_name(name: &str) -> bool {
-    name.contains(REPLACED_NAME_INFIX)
+    let suffix = name.rsplit_once(REPLACED_NAME_INFIX).unwrap_or_default().1;
+    (suffix.replace(|it: char| it.is_ascii_digit(), "0")).starts_with("00000000T000000Z")
 }

@@ -118,7 +118,8 @@ fn promotion_stays_only_with_its_branch_point_and_its_log() {
         (2400, 3200, (Some(BranchId(1)), Lsn(2000))),
     ] {
         let (tenant, dropped) = recover_lineage(&[(800, 2000), (start, 3200)], None, |tenant| {
-            let (name, [replaced, promoted]) = ("branch-1-before-today", [1, 2].map(BranchId));
+            let (name, [replaced, promoted]) =
+                ("branch-1-before-20270106T142355Z", [1, 2].map(BranchId));
             let promotion =
                 tenant.promote_branch(OperationId(9), promoted, replaced, name, PasswordSeed(9));
             promotion.unwrap();
@@ -138,4 +139,21 @@ fn promotion_stays_only_with_its_branch_point_and_its_log() {
         assert_eq!(Vec::from_iter(password_holders), [holder]);
         assert!(tenant.iter_branches().all(|it| it.promotion_lsn.is_none()));
     }
+}
+
+#[test]
+fn dropped_promotion_returns_a_name_that_has_the_infix_of_replaced_names() {
+    let name = "staging-before-release";
+    let (tenant, dropped) = recover_lineage(&[(800, 2000), (1600, 3200)], None, |tenant| {
+        let [replaced, promoted] = [1, 2].map(BranchId);
+        Arc::make_mut(tenant.branches.get_mut(&replaced).unwrap()).name = name.to_owned();
+        let replaced_name = format!("{name}-before-20270106T142355Z-2");
+        let seed = PasswordSeed(9);
+        (tenant.promote_branch(OperationId(9), promoted, replaced, &replaced_name, seed)).unwrap();
+        (tenant.raise_promotion_lsn(promoted, Some(Lsn(3208)))).unwrap();
+    });
+    assert_eq!(get_origin(&tenant, name), (Some(BranchId(1)), Lsn(2000)));
+    let holder = tenant.find_live_branch(name).unwrap();
+    assert_eq!(holder.password_seed, Some(PasswordSeed(1)));
+    assert_eq!(dropped.len(), 2, "{dropped:?}");
 }
