@@ -146,6 +146,19 @@ impl Backup {
         }))
     }
 
+    /// Returns `None` unless the primary's record of tenant `name` has the branch `key`.
+    async fn read_primary_horizon(
+        &self,
+        name: &str,
+        key: BranchKey,
+    ) -> anyhow::Result<Option<Lsn>> {
+        let record_key = format!("{TENANT_PREFIX}{name}");
+        let object = self.primary.get_object(&record_key).await?;
+        let record = object.and_then(|it| self.catalog.decode_tenant(&record_key, &it.bytes));
+        let record = record.filter(|it| it.id == key.tenant);
+        Ok(record.and_then(|it| Some(it.get_branch(key.branch).ok()?.horizon.cut.lsn)))
+    }
+
     async fn copy_tenant_data(
         self: &Arc<Self>,
         record: Arc<TenantRecord>,
@@ -157,15 +170,22 @@ impl Backup {
                 .await?;
         }
         let copies = Vec::from_iter(order::iter_needed_branches(&record).map(|branch| {
-            let key = record.get_key(branch);
+            let (key, name) = (record.get_key(branch), &record.name);
             async move {
                 let log = self.open_log(key, branch).await?;
                 if let Some(stored) = stored.and_then(|it| it.get_branch(branch.id).ok()) {
                     log.state.lock().stored_horizon = Some(stored.horizon.cut.lsn);
                 }
                 let configuration = Some(branch.log_configuration.clone());
-                self.copy_log_past_horizon(&log, branch.horizon.cut.lsn)
-                    .await?;
+                let horizon = branch.horizon.cut.lsn;
+                self.copy_log_past_horizon(&log, horizon).await?;
+                // Cleanup stores a later horizon before it deletes the object that ends at this one. Otherwise
+                // that object is lost, and the record's horizon stands in for it.
+                if log.get_backed_up_lsn() < horizon
+                    && self.read_primary_horizon(name, key).await? == Some(horizon)
+                {
+                    log.advance_backed_up(horizon);
+                }
                 // No log node reports the archived log that earlier members have held.
                 if log.state.lock().configuration != configuration {
                     self.copy_log(&log, Lsn::MAX).await?;

@@ -29,7 +29,7 @@ pub struct Options {
         conflicts_with = "drill"
     )]
     lost_log_nodes: Vec<String>,
-    /// Finish without what is damaged in the backup: the log after a gap, or else the whole tenant
+    /// Finish without what is damaged in the backup: a layer, the log after a gap, or else the whole tenant
     #[arg(long)]
     skip_damaged: bool,
     #[command(flatten)]

@@ -65,13 +65,15 @@ impl Findings {
         });
     }
 
-    /// Returns whether each branch still has an exact prefix of its log.
+    /// Returns whether each branch still has an exact prefix of its log. A page node rebuilds a missing run, or
+    /// fails the reads that need it.
     pub(crate) fn has_prefixes(&self) -> bool {
         self.problems.iter().all(|problem| match &problem.subject {
             Subject::LogGap(key, _) => (self.tenant.iter()).any(|it| {
                 it.get_branch(key.branch)
                     .is_ok_and(BranchRecord::needs_continuation)
             }),
+            Subject::Run(..) => true,
             _ => false,
         })
     }

@@ -75,7 +75,8 @@ pub struct Report {
     pub unreachable_log_nodes: Vec<String>,
     /// The damaged tenants that were left out, each with its problem.
     pub skipped_tenants: Vec<String>,
-    /// The branches, promotions, tokens and parts of logs that are dropped, because log that they rely on is lost.
+    /// The branches, promotions, tokens and parts of logs that are dropped, because log that they rely on is lost,
+    /// and the missing layers.
     #[serde(default)]
     pub dropped_changes: Vec<String>,
 }

@@ -45,7 +45,7 @@ pub struct Context {
     pub node_records: Vec<node::NodeRecord>,
     pub damage: Damage,
     pub checker: Checker,
-    /// Whether the operator accepts the part of a log before a gap.
+    /// Whether the operator accepts the part of a log before a gap, and missing layers.
     pub skips_damaged: bool,
     pub drained_bytes: AtomicU64,
 }
@@ -153,7 +153,7 @@ impl Context {
         Ok(record)
     }
 
-    /// The log nodes may have replaced what the backup had lost. Returns the gaps that remain.
+    /// The log nodes may have replaced what the backup had lost. Returns the gaps and missing layers that remain.
     async fn check_drained_tenant(&self, name: &str) -> anyhow::Result<Vec<String>> {
         if !self.damage.tenant_names.contains(name) {
             return Ok(Vec::new());

@@ -90,6 +90,109 @@ async fn drill_and_recovery_name_each_lost_object_and_change_nothing() {
     assert_eq!(refusal.exit_code, Some(3), "{refusal:?}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn tenant_whose_layers_are_missing_is_kept_and_rebuilt_from_its_log() {
+    let (cluster, main) = start_idle_tenant().await;
+    lose_region(&cluster).await;
+    for path in list_files(&cluster, "layers") {
+        std::fs::remove_file(path).unwrap();
+    }
+    let report = (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
+    assert_eq!(report["tenant_count"], 1, "{report}");
+    let dropped = report["dropped_changes"].to_string();
+    assert!(dropped.contains("object layers/"), "{report}");
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first,second,third,last");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_copy_completes_without_the_log_object_that_ends_at_the_horizon() {
+    let cluster = configure_cleanup(Duration::from_secs(5))
+        .with_environment("BUNTING_PARK_AFTER", "300ms")
+        .start()
+        .await;
+    let database = Database::create(&cluster, 100, 1).await;
+    // The last commit then ends an object.
+    let client = database.branch.connect_client().await;
+    client.batch_execute("SELECT txid_current()").await.unwrap();
+    let commit_lsn = read_flushed_lsn(&client).await;
+    drop(client);
+    wait_until("the commit is archived", async || {
+        let ranges = database.list_log_ranges(&cluster).await;
+        ranges.iter().any(|(_, end)| *end >= commit_lsn)
+    })
+    .await;
+    park_branch(&cluster, &database.branch).await;
+    let objects = cluster.connect_object_store();
+    let catalog = catalog::Catalog::new(&objects);
+    let horizon = wait_for_value(
+        "the horizon passes the last commit",
+        LONG_TIMEOUT,
+        async || {
+            let record = catalog.read_stored_tenant("ledger").await.unwrap();
+            let branch = record.find_live_branch("main").unwrap();
+            let cut = branch.horizon.cut;
+            (cut.max_commit_time >= branch.log_configuration.base?.max_commit_time)
+                .then_some(cut.lsn)
+        },
+    )
+    .await;
+    // A recovery from a backup that has lost such an object leaves this state.
+    for (start, end) in database.list_log_ranges(&cluster).await {
+        if end <= horizon.0 {
+            let object_key = format!("log/{}/{end:016x}-{start:016x}", database.infix);
+            objects.delete_object(&object_key).await.unwrap();
+        }
+    }
+
+    cluster.run_command(&["up", "--detach", "--backup"]).await;
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a gap in one log keeps the first copy incomplete")]
+async fn first_copy_completes_after_a_recovery_has_accepted_a_gap() {
+    let (cluster, main) = start_idle_tenant().await;
+    let objects = connect_backup(&cluster);
+    let [tenant_id, branch_id] = ["tenant_id", "branch_id"].map(|it| main.json[it].as_str());
+    let key = format!(
+        "manifests/{}/{}/0of1",
+        tenant_id.unwrap(),
+        branch_id.unwrap()
+    );
+    let record = catalog::Catalog::new(&objects);
+    let record = record.read_stored_tenant("shop").await.unwrap();
+    let branch_point = record.find_live_branch("third").unwrap().start.lsn;
+    wait_for_value("the layers cover the gap", LONG_TIMEOUT, async || {
+        let root = layers::ShardRoot::decode(&objects.get_object(&key).await.unwrap()?.bytes);
+        (root.unwrap().get_durable_lsn() >= branch_point).then_some(())
+    })
+    .await;
+    lose_region(&cluster).await;
+    // An object that was copied from the log nodes can have the same start.
+    let paths = list_files(&cluster, "log");
+    let (_, suffix) = paths[0].to_str().unwrap().rsplit_once('-').unwrap();
+    for path in (paths.iter()).filter(|it| it.to_str().unwrap().ends_with(suffix)) {
+        std::fs::remove_file(path).unwrap();
+    }
+    (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
+    cluster.start_all_nodes().await;
+
+    wait_for_value("the first copy ends", LONG_TIMEOUT, async || {
+        assert!(
+            !cluster.read_log("backup-1").contains("is not archived"),
+            "known issue: a gap in one log keeps the first copy incomplete"
+        );
+        let status = cluster.run_command(&["backup", "status"]).await;
+        status["complete_until"].as_str().map(drop)
+    })
+    .await;
+}
+
 /// The first log object may end before the table's creation.
 async fn read_prefix(branch: &Branch) -> String {
     let sql = "CREATE TABLE IF NOT EXISTS items (id serial, name text)";
