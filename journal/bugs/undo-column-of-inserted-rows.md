@@ -7,7 +7,7 @@
 **Cause.** An insert and a later update have the net effect of an insert, and `--column` selects updates.
 
 **Fix.** With `--column`, neither the steps nor a row's runs join an insert with an update. A step that has such a pair is read as
-runs, which takes the inserted version from its page. Its commits with DDL, moves or large objects become steps of their own.
+runs, which takes the inserted version from its page. Commits with DDL, moves or large objects divide it.
 
 **Rejected.** Listing the rows as conflicts names them, but leaves them wrong. A step for each commit needs two snapshot computes each.
 

@@ -5,7 +5,7 @@
 **Cause.** An object depended only on the staged changes that referred to it. Rows that were left out, or were newer, were not read.
 
 **Fix.** Before the undo unlinks an object, it scans every column of type `oid` or of a domain over it, as `vacuumlo` does. A row that keeps its
-reference makes the object a conflict. `--exclude-table` and `--column` select objects as `--table` does. That alone would have left the later rows.
+reference makes the object a conflict. `--column` selects objects as `--table` does. That alone would have left the later rows.
 
 **Remaining.** An OID in a column of another type is not seen.
 

@@ -2,6 +2,7 @@
 
 use crate::transaction::Transaction;
 use pg_session::Session;
+use std::collections::HashSet;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use undo_facts::large_objects::LargeObjects;
 use undo_plan::Result;
@@ -62,6 +63,25 @@ pub(crate) async fn list_referring_columns(session: &Session) -> Result<Vec<OidC
         return Ok(Vec::new());
     }
     session.query_records(LIST_OID_COLUMNS, &[]).await
+}
+
+/// Returns the OIDs of the staged objects that a row of one of the tables `table_oids` refers to.
+pub(crate) async fn list_referenced_objects(
+    session: &Session,
+    table_oids: &HashSet<u32>,
+) -> Result<Vec<u32>> {
+    let mut object_oids = Vec::new();
+    let columns: Vec<OidColumn> = session.query_records(LIST_OID_COLUMNS, &[]).await?;
+    for OidColumn { table, column, .. } in columns
+        .iter()
+        .filter(|it| table_oids.contains(&it.table_oid))
+    {
+        let query = format!(
+            "SELECT object_oid::oid FROM {OBJECT_STAGING} WHERE object_oid IN (SELECT t.{column}::oid FROM ONLY {table} t)"
+        );
+        object_oids.extend(session.query_values::<u32>(&query, &[]).await?);
+    }
+    Ok(object_oids)
 }
 
 /// Records a conflict for each object that the undo would unlink although a row of any table still refers to it.

@@ -43,7 +43,8 @@ use crate::definitions::attachments::check_attachments;
 use crate::evaluation::{EVALUATION_SETTINGS, check_generated_values, check_recreated_columns};
 use crate::invalid_checks::drop_violated_checks;
 use crate::large_objects::{
-    apply_object_actions, check_object_references, list_referring_columns, stage_objects,
+    apply_object_actions, check_object_references, list_referenced_objects, list_referring_columns,
+    stage_objects,
 };
 use crate::later_columns::LaterColumns;
 use crate::later_parents::{check_parents, check_written_children};
@@ -303,10 +304,13 @@ impl Executor<'_> {
         report_progress("loading changes", change_count);
         let merges_columns = self.facts.options.merges_columns;
         stage_changes(transaction, &targets, tracing.as_mut(), self.facts).await?;
+        let mut excluded_object_oids = Vec::new();
         if let Some(objects) = &self.facts.large_objects {
             stage_objects(objects, transaction).await?;
+            excluded_object_oids =
+                list_referenced_objects(session, &self.facts.excluded_oids).await?;
         }
-        let sets = self.list_staged_sets(&targets);
+        let sets = self.list_staged_sets(&targets, &excluded_object_oids);
         let is_refilled = |target: &Target| has_refills(reversals, target.history);
         for (index, set) in sets.iter().enumerate() {
             let target = targets.get(index);

@@ -17,6 +17,7 @@ use undo_plan::statements::counts::{
 use undo_plan::statements::large_objects::{
     OBJECT_STAGING, OBJECT_TABLE_NAME, format_is_unreferenced, format_left_out_ids,
 };
+use undo_plan::statements::stage::EMPTY_UPDATES;
 use undo_plan::target::Target;
 
 /// Returns the actions that the removed changes would have had.
@@ -39,8 +40,13 @@ async fn remove_changes(
 }
 
 impl Executor<'_> {
-    /// The large objects come last, because their selection follows that of the rows.
-    pub fn list_staged_sets<'a>(&self, targets: &'a [Target]) -> Vec<StagedSet<'a>> {
+    /// The large objects come last, because their selection follows that of the rows. The rows of excluded tables refer to
+    /// `excluded_object_oids`.
+    pub fn list_staged_sets<'a>(
+        &self,
+        targets: &'a [Target],
+        excluded_object_oids: &[u32],
+    ) -> Vec<StagedSet<'a>> {
         let only = self.facts.options.only.map(format_kind_literal);
         let is_other_kind = only.map(|kind| format!("{} <> {kind}", format_kind()));
         let mut sets = Vec::new();
@@ -57,6 +63,15 @@ impl Executor<'_> {
                 "'{{{}}}'::int8[]",
                 join_list(target.history.iter().flat_map(|it| &it.left_out_ids))
             );
+            if target.may_change_rows_twice() {
+                let steps = target.history.iter().flat_map(|it| &it.steps);
+                let ids = join_list(
+                    steps
+                        .flat_map(|it| &it.interleaving)
+                        .flat_map(|it| &it.empty_ids),
+                );
+                left_out_ids += &format!(" || '{{{ids}}}'::int8[] || ARRAY(TABLE {EMPTY_UPDATES})");
+            }
             if only.is_some() && selects_kind && target.has_replacements() {
                 let ids = format_id_table(target);
                 left_out_ids += &format!(" || ARRAY(TABLE {ids})");
@@ -82,9 +97,15 @@ impl Executor<'_> {
         }
         if self.facts.large_objects.is_some() {
             let options = &self.facts.options;
-            let names = [&options.tables, &options.excluded_tables, &options.columns];
+            let names = [&options.tables, &options.columns];
             let selects_rows = names.iter().any(|it| !it.is_empty()) || options.condition.is_some();
             let is_unnamed = selects_rows.then(|| "true".to_owned());
+            let is_excluded = (!excluded_object_oids.is_empty()).then(|| {
+                format!(
+                    "s.object_oid = ANY ('{{{}}}')",
+                    join_list(excluded_object_oids)
+                )
+            });
             let is_unreferenced = format_is_unreferenced(targets);
             sets.push(StagedSet {
                 reported_name: OBJECT_TABLE_NAME,
@@ -97,6 +118,8 @@ impl Executor<'_> {
                 left_out_conditions: Vec::from_iter(
                     is_unnamed
                         .or(is_other_kind)
+                        .into_iter()
+                        .chain(is_excluded)
                         .map(|condition| format!("{condition} AND {is_unreferenced}")),
                 ),
             });

@@ -17,8 +17,8 @@ use undo_plan::refusals::refuse_reversal;
 use undo_plan::sql::{continue_list, encode_field, join_list, join_with};
 use undo_plan::statements::stage::mask_updates;
 use undo_plan::statements::stage::{
-    LINKS, MOVES, REPLACEMENTS, cancel_reversed_updates, delete_empty_changes, join_steps,
-    pair_deletes_with_inserts,
+    EMPTY_UPDATES, LINKS, MOVES, REPLACEMENTS, REVERSED_DELETES, cancel_reversed_updates,
+    delete_empty_changes, join_steps, pair_deletes_with_inserts,
 };
 use undo_plan::statements::tracing::TRACED_COLUMNS;
 use undo_plan::statements::wide_tables::format_record;
@@ -64,6 +64,12 @@ pub(crate) async fn stage_changes(
         transaction
             .create_table(LINKS, "earlier_id int8, later_id int8")
             .await?;
+        transaction
+            .create_table(REVERSED_DELETES, "id int8 PRIMARY KEY")
+            .await?;
+    }
+    if targets.iter().any(Target::may_change_rows_twice) {
+        transaction.create_table(EMPTY_UPDATES, "id int8").await?;
     }
     // A change is compared with another commit's write only once it includes all changes since the previous such write.
     let may_pass_writes = |target: &Target| {

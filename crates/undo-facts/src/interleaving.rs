@@ -5,6 +5,7 @@ use crate::lineage::{CommitPages, write_successor};
 use crate::sessions::{Snapshots, VersionQuery, VersionTexts};
 use crate::versions::{CHUNK_ROW_COUNT_MAX, Source, VersionReader, read_version, split_line};
 use bytes::Bytes;
+use outcomes::RowChangeKind;
 use pg_session::spool::LineWriter;
 use types::RelationId;
 use undo_plan::Result;
@@ -140,13 +141,26 @@ impl<S: Snapshots> VersionReader<'_, S> {
                     RunValues { index, old, new }
                 }));
                 if let Some(merging) = &merging {
-                    for (values, run) in runs.iter_mut().zip(&row.runs).skip(1) {
-                        let id = id_base + run.number;
-                        if merging.unreversed_ids.iter().any(|it| !it.contains(&id)) {
-                            values.cancel_update();
+                    let is_reversed = |run: &RunValues, kind| {
+                        let id = id_base + row.runs[run.index].number;
+                        let mut entries = merging.unmerged_entries.iter();
+                        run.index > 0
+                            && entries.any(|it| it.has_reversed_change(table_oid, id, kind))
+                    };
+                    // Joined with an earlier run, it would be reversed a second time.
+                    let reversed_delete = runs
+                        .pop_if(|it| it.new.is_none() && is_reversed(it, RowChangeKind::Delete));
+                    for run in &mut runs {
+                        if is_reversed(run, RowChangeKind::Update) {
+                            run.cancel_update();
                         }
                     }
                     runs = merge_runs(runs, self.columns, merging);
+                    runs.extend(reversed_delete);
+                }
+                let preceding_runs = runs.iter().rev().skip(1);
+                for run in preceding_runs.filter(|it| it.is_empty_update()) {
+                    details.empty_ids.push(id_base + row.runs[run.index].number);
                 }
                 let end_indexes = Vec::from_iter(
                     runs.iter()

@@ -7,7 +7,7 @@ use std::ops::Range;
 use types::Lsn;
 use undo_plan::Result;
 use undo_plan::ledger::{
-    ENTRIES, EarlierUndo, Ledger, format_object_entries, select_recreated_objects,
+    ENTRIES, EarlierUndo, Ledger, UnmergedEntry, format_object_entries, select_recreated_objects,
 };
 use undo_plan::statements::counts::format_kind_literal;
 
@@ -61,27 +61,16 @@ pub async fn list_reversed_keys(ledger: &Ledger, session: &Session) -> Result<Ha
     Ok(HashSet::from_iter(session.query_values(&query, &[]).await?))
 }
 
-/// Returns, by table OID, the IDs of the changes that each entry of `Ledger::select_unmerged_entries` has left.
-pub(crate) async fn list_unreversed_ids(
+/// Returns the entries of `Ledger::select_unmerged_entries`.
+pub(crate) async fn list_unmerged_entries(
     ledger: &Ledger,
     session: &Session,
-) -> Result<HashMap<u32, Vec<HashSet<u64>>>> {
-    #[derive(serde::Deserialize)]
-    struct Entry {
-        table_oid: u32,
-        change_ids: HashSet<u64>,
-    }
+) -> Result<Vec<UnmergedEntry>> {
     let query = format!(
-        "SELECT table_oid::int8, change_ids {}",
+        "SELECT table_oid::int8, change_kind, change_ids {}",
         ledger.select_unmerged_entries()
     );
-    let mut ids = HashMap::<_, Vec<_>>::new();
-    for entry in session.query_records::<Entry>(&query, &[]).await? {
-        ids.entry(entry.table_oid)
-            .or_default()
-            .push(entry.change_ids);
-    }
-    Ok(ids)
+    session.query_records(&query, &[]).await
 }
 
 /// Whether an undo of the same commits has reversed all changes of the table.

@@ -28,23 +28,24 @@ mod versions;
 use crate::catalog::RoleName;
 use crate::definitions::SchemaReversal;
 use crate::large_objects::LargeObjects;
-use crate::ledger::{list_reversed_keys, list_unreversed_ids};
+use crate::ledger::{list_reversed_keys, list_unmerged_entries};
 use crate::sessions::{SessionPool, Snapshots};
 use crate::step::{StepReader, query_tables};
 use crate::tables::{list_masked_columns, select_tables};
 use outcomes::UndoResult;
 use pg_session::spool::Spool;
 use pg_session::{Output, Session};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use types::Lsn;
 use undo_plan::Result;
 use undo_plan::catalog::Sequence;
 use undo_plan::changes::{Identity, TableChanges, TableHistory};
-use undo_plan::ledger::Ledger;
+use undo_plan::ledger::{Ledger, select_joining_undo};
 use undo_plan::options::Options;
 use undo_plan::positions::Cut;
+use undo_plan::refusals::refuse_reversal;
 use undo_plan::steps::Step;
 
 /// `steps` are in log order. A table that they do not know by its name is looked up at `head`.
@@ -76,6 +77,16 @@ pub async fn read_facts(
     )
     .await?;
     drop(other_pools);
+    if options.separates_inserts()
+        && let Some(query) = select_joining_undo(&steps, &reader.facts.masked_columns)
+        && now.query_values::<bool>(&query, &[]).await?[0]
+    {
+        return Err(refuse_reversal(
+            "these commits again, because an earlier release has applied this --column undo, and its record omits the rows \
+             that they inserted and updated. Undo the remaining updates with --commit"
+                .to_owned(),
+        ));
+    }
     let mut ledger = Ledger::new(&steps, &reader.facts.masked_columns);
     if options.has_column_filter() {
         let query = ledger.set_filter_names(&steps, options);
@@ -85,7 +96,7 @@ pub async fn read_facts(
     }
     ledger.reversed_keys = list_reversed_keys(&ledger, now).await?;
     if options.merges_columns {
-        reader.unreversed_ids = list_unreversed_ids(&ledger, now).await?;
+        reader.unmerged_entries = list_unmerged_entries(&ledger, now).await?;
     }
     (reader.facts.ledger, reader.facts.reports_progress) = (Some(ledger), true);
     reader.register_tables(&query_tables(now).await?);
@@ -101,6 +112,7 @@ pub async fn read_facts(
     }
     let ledger = reader.facts.ledger.get_or_insert_default();
     ledger.selected_oids = reader.selection;
+    reader.facts.excluded_oids = reader.excluded_oids;
     Ok(reader.facts)
 }
 
@@ -125,6 +137,8 @@ pub struct Facts {
     pub step_cuts: Option<Range<Cut>>,
     /// The current table OID and `attnum` of each column that keeps its value in an updated row.
     pub masked_columns: BTreeSet<(u32, i16)>,
+    /// The tables of `--exclude-table`.
+    pub excluded_oids: HashSet<u32>,
     pub reports_progress: bool,
     /// The parts of the result that are known before the transaction.
     pub initial_result: UndoResult,
@@ -145,6 +159,7 @@ impl Facts {
             ledger: None,
             step_cuts: None,
             masked_columns: BTreeSet::new(),
+            excluded_oids: HashSet::new(),
             reports_progress: false,
             initial_result: UndoResult::default(),
         })

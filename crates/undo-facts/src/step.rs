@@ -29,7 +29,7 @@ use undo_plan::changes::{
     Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
 };
 use undo_plan::interleaving::{Row, RunMerging};
-use undo_plan::ledger::LEDGER;
+use undo_plan::ledger::{LEDGER, UnmergedEntry};
 use undo_plan::net::{NetChange, Replacements, list_net_changes};
 use undo_plan::positions::{Cut, format_tid};
 use undo_plan::refusals::{refuse_moves, refuse_reversal};
@@ -90,8 +90,7 @@ pub struct StepReader<'a> {
     reused_oids: HashMap<u32, String>,
     /// By the OID of a table that is read in part: the IDs of the changes that are not read.
     pub left_out_ids: HashMap<u32, Vec<u64>>,
-    /// The result of `list_unreversed_ids`.
-    pub unreversed_ids: HashMap<u32, Vec<HashSet<u64>>>,
+    pub unmerged_entries: Vec<UnmergedEntry>,
     /// By the OID of a table of which only the cascades are selected.
     pub cascades: HashMap<u32, CascadeSelection>,
     /// The names under which the steps read so far recreate a table or a column.
@@ -229,7 +228,7 @@ impl<'a> StepReader<'a> {
             creation_xids: HashMap::new(),
             reused_oids: HashMap::new(),
             left_out_ids: HashMap::new(),
-            unreversed_ids: HashMap::new(),
+            unmerged_entries: Vec::new(),
             cascades: HashMap::new(),
             recreated_tables: HashMap::new(),
             recreated_columns: HashMap::new(),
@@ -756,10 +755,7 @@ impl<'a> StepReader<'a> {
             let merging = self.facts.options.merges_columns.then(|| RunMerging {
                 is_compared: columns.iter().map(is_compared).collect(),
                 separates_inserts: self.facts.options.separates_inserts(),
-                unreversed_ids: self
-                    .unreversed_ids
-                    .get(&table.oid)
-                    .map_or(&[], Vec::as_slice),
+                unmerged_entries: &self.unmerged_entries,
             });
             let details;
             (changes, details) = reader

@@ -81,6 +81,8 @@ pub struct InterleavedChanges {
     pub preceded: Vec<Range<u64>>,
     /// By the ID of a change with an old version.
     pub lifetimes: BTreeMap<u64, Lifetime>,
+    /// The IDs of the updates that change no value, and precede another change of their row.
+    pub empty_ids: Vec<u64>,
 }
 
 /// When a row had the old version of its change, or one that the change removed after it.

@@ -4,6 +4,7 @@
 //! has the part of the log in which it is visible.
 
 use crate::changes::{HEADER_FIELD_COUNT, SourceColumn};
+use crate::ledger::UnmergedEntry;
 use crate::positions::{Absence, Cut};
 use std::collections::{HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
@@ -208,6 +209,11 @@ pub struct RunValues<'a> {
 }
 
 impl RunValues<'_> {
+    pub fn is_empty_update(&self) -> bool {
+        let versions = self.old.as_ref().zip(self.new.as_ref());
+        versions.is_some_and(|(old, new)| old[HEADER_FIELD_COUNT..] == new[HEADER_FIELD_COUNT..])
+    }
+
     /// Makes an update that an earlier undo has reversed one that changes no value.
     pub fn cancel_update(&mut self) {
         if let Some((old, new)) = self.old.as_ref().zip(self.new.as_mut()) {
@@ -221,8 +227,7 @@ pub struct RunMerging<'a> {
     /// By column. False for one whose later value is kept anyway.
     pub is_compared: Vec<bool>,
     pub separates_inserts: bool,
-    /// For each earlier undo of the same commits without `--merge-columns`: the IDs of the changes that it has left.
-    pub unreversed_ids: &'a [HashSet<u64>],
+    pub unmerged_entries: &'a [UnmergedEntry],
 }
 
 /// Joins each run with the next if the columns that it changed still had its values then.

@@ -12,7 +12,7 @@ use crate::statements::constraints::{CONFLICTS, SKIPPED, format_is_reversed};
 use crate::statements::counts::{format_kind, format_kind_literal};
 use crate::statements::foreign_keys::ORPHAN_REASON;
 use crate::statements::stage::{MOVES, format_is_replacement};
-use crate::steps::{OtherCommits, Step};
+use crate::steps::{InsertedRows, OtherCommits, Step};
 use crate::target::Target;
 use outcomes::RowChangeKind;
 use serde::Deserialize;
@@ -57,6 +57,22 @@ pub struct Ledger {
     pub selected_oids: Option<HashSet<u32>>,
     /// The result of `list_reversed_keys` when the schema changes were planned.
     pub reversed_keys: HashSet<String>,
+}
+
+/// A row of `Ledger::select_unmerged_entries`.
+#[derive(Deserialize)]
+pub struct UnmergedEntry {
+    table_oid: u32,
+    change_kind: Option<RowChangeKind>,
+    change_ids: HashSet<u64>,
+}
+
+impl UnmergedEntry {
+    pub fn has_reversed_change(&self, table_oid: u32, id: u64, kind: RowChangeKind) -> bool {
+        self.table_oid == table_oid
+            && self.change_kind.is_none_or(|it| it == kind)
+            && !self.change_ids.contains(&id)
+    }
 }
 
 /// One range of the commits that an undo has reversed.
@@ -106,16 +122,47 @@ fn compute_subset_id(steps: &[Step], has_other_commits: bool, columns: &[u8]) ->
     u64::from_le_bytes(hasher.update(columns).finalize().as_bytes().as_chunks().0[0])
 }
 
+fn encode_columns(columns: &BTreeSet<(u32, i16)>) -> Vec<u8> {
+    let numbers = columns
+        .iter()
+        .map(|(oid, number)| u64::from(*oid) << 16 | *number as u64);
+    numbers.flat_map(u64::to_le_bytes).collect()
+}
+
+/// Releases without the entry `column filter` joined an insert with its updates, so their steps and change IDs differ if
+/// `steps` have such a pair. Then returns a query that tells whether one has reversed these commits with `masked_columns`.
+pub fn select_joining_undo(
+    steps: &[Step],
+    masked_columns: &BTreeSet<(u32, i16)>,
+) -> Option<String> {
+    let mut rows = InsertedRows::default();
+    if !steps.iter().any(|it| rows.add_commits(&it.commits)) {
+        return None;
+    }
+    let columns = encode_columns(masked_columns);
+    let subsets = [false, true].map(|has_other_commits| {
+        let id = compute_subset_id(steps, has_other_commits, &columns);
+        format!("('-{id}.5'::numeric, '{}'::int8)", id.cast_signed())
+    });
+    Some(format!(
+        "WITH entries AS (SELECT * FROM {ENTRIES} entry WHERE commits @> {}::numeric AND upper(commits) = {})
+SELECT EXISTS (SELECT FROM entries, (VALUES {}) subsets (point, subset_id)
+  WHERE entry_type = 'rows' AND change_kind = {} AND commits @> point
+    AND NOT EXISTS (SELECT FROM entries WHERE entry_type = 'column filter' AND change_ids[1] = subset_id))",
+        steps.first()?.before.0,
+        steps.last()?.after.0,
+        join_list(subsets),
+        format_kind_literal(RowChangeKind::Update)
+    ))
+}
+
 impl Ledger {
     /// `masked_columns` are table OIDs and column numbers.
     pub fn new(steps: &[Step], masked_columns: &BTreeSet<(u32, i16)>) -> Self {
         let has_other_commits = steps
             .iter()
             .any(|it| it.other_commits != OtherCommits::None);
-        let numbers = masked_columns
-            .iter()
-            .map(|(oid, number)| u64::from(*oid) << 16 | *number as u64);
-        let columns = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
+        let columns = encode_columns(masked_columns);
         Self {
             commits: steps.iter().map(|step| step.before..step.after).collect(),
             has_other_commits,
@@ -193,15 +240,14 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE entry_type = 'column filter' AND co
         )
     }
 
-    /// Returns a `FROM` and a `WHERE` clause for the entries of the undos of the same commits that have reversed updates,
-    /// and joined none across another commit's write. Only those list every such update that they have left.
+    /// Returns a `FROM` and a `WHERE` clause for the entries of the undos of the same commits that have joined no change
+    /// across another commit's write. Only those list every such change of their `change_kind` that they have left.
     pub fn select_unmerged_entries(&self) -> String {
         format!(
-            "FROM {ENTRIES} entry WHERE commits = {} AND entry_type = 'rows' AND (change_kind IS NULL OR change_kind = {})
+            "FROM {ENTRIES} entry WHERE commits = {} AND entry_type = 'rows'
   AND EXISTS (SELECT FROM {ENTRIES} marker WHERE marker.entry_type = 'unmerged'
     AND (marker.table_oid, marker.commits) = (entry.table_oid, entry.commits) AND marker.version = entry.version)",
-            self.format_commits(),
-            format_kind_literal(RowChangeKind::Update)
+            self.format_commits()
         )
     }
 

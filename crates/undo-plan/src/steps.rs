@@ -10,7 +10,7 @@ use crate::rewrites::list_statements;
 use outcomes::ErrorCode;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
-use types::changes::{ChangeSet, Commit, CommitSelection, Operation};
+use types::changes::{ChangeSet, Commit, CommitSelection, Operation, Position};
 use types::history::WriteCounts;
 use types::{Lsn, RelationId, Timestamp};
 
@@ -88,43 +88,74 @@ fn has_only_plain_writes(commit: &Commit, ledger_file: RelationId) -> bool {
         })
 }
 
-/// Whether one of `commits` may update a row of a user's table that an earlier one inserted.
-fn may_update_inserted_row(commits: &[Commit]) -> bool {
-    let mut inserted = HashSet::new();
-    let find_table =
-        |file: RelationId| (file.file_number >= FIRST_USER_OID).then_some(file.file_number);
-    commits
-        .iter()
-        .flat_map(|it| it.list_row_changes(find_table))
-        .any(|row| match row.old {
-            Some(old) => row.new.is_some() && inserted.contains(&old),
-            None => {
-                inserted.extend(row.new);
-                false
+/// The rows of users' tables that some commits have inserted.
+#[derive(Default)]
+pub(crate) struct InsertedRows {
+    positions: HashMap<RelationId, HashSet<Position>>,
+    /// The log has no positions for the rows that `VACUUM FULL` or `CLUSTER` copies.
+    has_unknown_positions: bool,
+}
+
+impl InsertedRows {
+    /// Returns true at the first of `commits` that may update a row which an earlier commit has inserted.
+    pub(crate) fn add_commits(&mut self, commits: &[Commit]) -> bool {
+        let find_table =
+            |file: RelationId| (file.file_number >= FIRST_USER_OID).then_some(file.file_number);
+        for commit in commits {
+            for row in commit.list_row_changes(find_table) {
+                match (row.old, row.new) {
+                    (Some((file, position)), Some(_)) => {
+                        let positions = self.positions.get(&file);
+                        if self.has_unknown_positions
+                            || positions.is_some_and(|it| it.contains(&position))
+                        {
+                            return true;
+                        }
+                    }
+                    (None, Some((file, position))) => {
+                        self.positions.entry(file).or_default().insert(position);
+                    }
+                    (_, None) => {}
+                }
             }
-        })
+            let mut dropped_files = commit.dropped_relations.iter();
+            self.has_unknown_positions |= dropped_files.any(|it| self.positions.contains_key(it));
+        }
+        false
+    }
 }
 
 /// Keeps the steps from reducing an insert and a later commit's update of its row to one insert.
-/// [`crate::interleaving`] separates plain writes, and any other commit becomes a step of its own.
+/// [`crate::interleaving`] separates plain writes, and any other such pair divides its step.
 pub fn separate_inserts(steps: Vec<Step>, ledger_file: RelationId) -> Result<Vec<Step>> {
+    let is_plain = |commit: &Commit| {
+        has_only_plain_writes(commit, ledger_file) && commit.dropped_relations.is_empty()
+    };
     let mut parts = Vec::new();
     for mut step in steps {
-        if !may_update_inserted_row(&step.commits) {
-            parts.push(step);
-            continue;
-        }
-        let is_plain = |commit: &Commit| has_only_plain_writes(commit, ledger_file);
+        let mut groups = Vec::<(Vec<Commit>, OtherCommits)>::new();
+        // Those of the last group, if further commits can join it.
+        let mut open_rows = None::<InsertedRows>;
         for commits in step
             .commits
             .chunk_by(|left, right| is_plain(left) && is_plain(right))
         {
-            let other_commits = if may_update_inserted_row(commits) {
-                OtherCommits::Interleaved
+            if let Some((rows, (group, _))) = open_rows.as_mut().zip(groups.last_mut())
+                && !rows.add_commits(commits)
+            {
+                group.extend_from_slice(commits);
+                continue;
+            }
+            let (mut rows, mut other_commits) = (InsertedRows::default(), step.other_commits);
+            if rows.add_commits(commits) {
+                (open_rows, other_commits) = (None, OtherCommits::Interleaved);
             } else {
-                step.other_commits
-            };
-            let part = Step::from_period(commits.to_vec(), std::mem::take(&mut step.omitted_files));
+                open_rows = Some(rows);
+            }
+            groups.push((commits.to_vec(), other_commits));
+        }
+        for (commits, other_commits) in groups {
+            let part = Step::from_period(commits, std::mem::take(&mut step.omitted_files));
             parts.extend(part.map(|part| Step {
                 other_commits,
                 ..part

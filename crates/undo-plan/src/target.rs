@@ -186,6 +186,12 @@ impl<'a> Target<'a> {
         self.history.filter(|_| self.is_traced)
     }
 
+    /// Whether another commit's write may lie between two staged changes of one row.
+    pub fn may_change_rows_twice(&self) -> bool {
+        let steps = self.history.map_or(&[][..], |it| &it.steps);
+        steps.len() > 1 || steps.iter().any(|it| it.interleaving.is_some())
+    }
+
     /// Returns the index of `column` among those of a batch.
     pub fn find_source(&self, batch_index: usize, column: &Column) -> Option<usize> {
         let mut numbers = self.column_numbers[batch_index].iter();

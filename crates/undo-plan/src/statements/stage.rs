@@ -14,6 +14,11 @@ pub const REPLACEMENTS: &str = "pg_temp.undo_replacements";
 pub const MOVES: &str = "pg_temp.undo_moves";
 /// The IDs that `join_steps` has replaced.
 pub const LINKS: &str = "pg_temp.undo_links";
+/// The IDs of the deletes that continue another change, and that an earlier undo has reversed.
+pub const REVERSED_DELETES: &str = "pg_temp.undo_reversed_deletes";
+/// The IDs of the updates that change no value, and precede another change of their row. A merge gives such an ID to
+/// both, so the ledger must not count it as reversed.
+pub const EMPTY_UPDATES: &str = "pg_temp.undo_empty_updates";
 
 /// The condition that the planned action `p` reverses a replacement.
 pub(crate) fn format_is_replacement(target: &Target) -> String {
@@ -90,11 +95,15 @@ pub fn join_steps(
         if let Some(has_same_key) = key_match.filter(|_| options.merges_columns) {
             let is_mergeable =
                 target.format_is_mergeable("e", |column| column.old.format_value("l"));
-            is_joined += &format!(" OR {has_same_key} AND {is_mergeable}");
+            is_joined += &format!(
+                " OR {has_same_key} AND {is_mergeable} AND NOT EXISTS (SELECT FROM {REVERSED_DELETES} r WHERE r.id = l.id)"
+            );
         }
     }
     let mut steps = target.history.iter().flat_map(|it| &it.steps);
-    if options.separates_inserts() && !steps.any(|it| it.has_moves) {
+    // The insert of a move must get its row's later updates, unless masked columns make that move a refusal.
+    if options.separates_inserts() && (target.has_masked_columns() || !steps.any(|it| it.has_moves))
+    {
         is_joined =
             format!("({is_joined}) AND (e.old_version IS NOT NULL OR l.new_version IS NULL)");
     }
@@ -127,7 +136,8 @@ INSERT INTO {LINKS} SELECT id & ~{REFILL_BIT}, later_id FROM pairs WHERE is_join
 }
 
 /// Makes each update that an earlier undo has reversed, and that continues another change, one that changes no value.
-/// Joined with it, that change expects the values which the earlier undo has left. `target` must be traced.
+/// Joined with it, that change expects the values which the earlier undo has left. Also fills `REVERSED_DELETES`.
+/// `target` must be traced.
 pub fn cancel_reversed_updates(target: &Target, ledger: &Ledger) -> String {
     let (staging, table_oid) = (&target.staging, target.format_oid());
     let assignments = target
@@ -135,12 +145,15 @@ pub fn cancel_reversed_updates(target: &Target, ledger: &Ledger) -> String {
         .iter()
         .map(|it| format!("{} = {}", it.new, it.old.format_value("s")));
     format!(
-        "UPDATE {staging} s SET {} WHERE num_nulls(old_version, new_version) = 0 AND s.id IN (
-  WITH entries AS (SELECT id, change_ids {} AND table_oid = {table_oid})
-  SELECT change_id FROM (SELECT entry.id, e.successor_id FROM entries entry, {staging} e
-    EXCEPT SELECT id, unnest(change_ids) FROM entries) reversed (entry_id, change_id))",
-        join_list(assignments),
-        ledger.select_unmerged_entries()
+        "WITH entries AS (SELECT id, change_kind, change_ids {} AND table_oid = {table_oid}), reversed (entry_id, change_id) AS (
+  SELECT entry.id, s.id FROM entries entry, {staging} s WHERE s.id IN (SELECT successor_id FROM {staging}) AND old_version IS NOT NULL
+    AND (change_kind IS NULL OR change_kind = CASE WHEN new_version IS NULL THEN 'delete' ELSE 'update' END)
+  EXCEPT SELECT id, unnest(change_ids) FROM entries
+), deletes AS (INSERT INTO {REVERSED_DELETES} SELECT id FROM {staging} WHERE new_version IS NULL AND id IN (SELECT change_id FROM reversed)
+  ON CONFLICT DO NOTHING)
+UPDATE {staging} s SET {} WHERE num_nulls(old_version, new_version) = 0 AND s.id IN (SELECT change_id FROM reversed)",
+        ledger.select_unmerged_entries(),
+        join_list(assignments)
     )
 }
 
@@ -177,10 +190,20 @@ pub fn delete_empty_changes(target: &Target) -> String {
             .iter()
             .map(|column| column.format_is_kept("s")),
     );
-    format!(
-        "DELETE FROM {} s WHERE CASE num_nulls(old_version, new_version) WHEN 2 THEN true WHEN 0 THEN {is_kept} END",
-        target.staging
-    )
+    let staging = &target.staging;
+    let delete = format!(
+        "DELETE FROM {staging} s WHERE CASE num_nulls(old_version, new_version) WHEN 2 THEN true WHEN 0 THEN {is_kept} END"
+    );
+    let key_match = target
+        .format_key_match(|column| [column.old.format_value("l"), column.new.format_value("s")]);
+    match key_match.filter(|_| target.may_change_rows_twice()) {
+        Some(has_same_key) => format!(
+            "WITH deleted AS ({delete} RETURNING *)
+INSERT INTO {EMPTY_UPDATES} SELECT id FROM deleted s WHERE new_version IS NOT NULL
+  AND EXISTS (SELECT FROM {staging} l WHERE l.id > s.id AND l.old_version IS NOT NULL AND {has_same_key})"
+        ),
+        None => delete,
+    }
 }
 
 /// Gives each update the same old and new value in the masked columns, so that its reversal leaves them alone.
