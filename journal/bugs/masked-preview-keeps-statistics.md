@@ -13,7 +13,7 @@ A token without `is_checked` gets the check at its next copy. The mark is stored
 **Rejected.** Deleting all statistics first leaves the source without any for a while. Hiding old statistics in the shim would cover existing previews, but leaves every preview without plans' estimates.
 Clearing `attmissingval` in the catalog would show NULL to an older snapshot, and an unrequested `VACUUM FULL` locks the table. Refusing every vanished default would stop most Django schemas, so empty and fixed-length ones pass.
 
-**What remains.** Previews that exist keep their statistics until they are reset. Without a write, a missing `ANALYZE` cannot be detected. Materialized views and large objects are data that the masking must cover. BRIN summaries and inner index pages keep bounds until `REINDEX`.
+**What remains.** Previews that exist keep their statistics until they are reset. Inner index pages keep bounds until `REINDEX`. The other `masked-preview-*` entries cover the other stores.
 
 **Cost.** `create-token --from` takes as long as a `VACUUM (ANALYZE)` of the branch. An unchecked token's copy starts a snapshot compute: once, or each time before format version 4.
 

@@ -10,7 +10,7 @@
 
 **Rejected.** Canonical JSON is shorter to write, but a controller of 0.2.0 would not recognize its IDs, and the old texts would still have to be kept.
 
-**What remains.** An undo that c1fd502 ran with `Bunting-Branch-Id`, as the command line does, has its ID only in the database's ledger, where the earlier ID is not looked up. The command line pins its times, so the repetition selects the same commits.
+**What remains.** An undo that c1fd502 ran with `Bunting-Branch-Id`, as the command line does, has its ID only in the database's ledger, where the earlier ID is not looked up. The command line pins its times, so the repetition selects the same commits. Another client's repetition with relative times reverses later commits, as the expected failure `key_of_an_undo_with_a_branch_id_is_recognized_after_the_upgrade` shows.
 
 **Cost.** One more read of the record for a keyed undo, token creation or change of settings.
 

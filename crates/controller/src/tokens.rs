@@ -47,14 +47,15 @@ async fn find_restricted_scope(
     require_format(controller, FormatVersion::V3, "a token with --from")?;
     let source = tenant.find_live_branch(source_name)?;
     let id = source.id;
-    if after.is_none() && source.protection != Protection::ReadOnly {
+    let may_write = after.is_none() && source.protection != Protection::ReadOnly;
+    if may_write {
         former_values::remove_former_values(controller, tenant, id).await?;
     }
     let clock = controller.start_clock_for(after.as_slice()).await?;
     let tenant = controller.get_current_tenant(&tenant.name).await?;
     let source = tenant.find_expected_branch(source_name, Some(id), Authority::Tenant)?;
     let start = find_history_start(controller, &tenant, source, after, clock).await?;
-    match former_values::find_former_value(controller, &tenant, id, start.lsn).await? {
+    match former_values::find_former_value(controller, &tenant, id, start.lsn, may_write).await? {
         Some(description) => Err(Error::new_invalid_value(description)),
         None => Ok(TokenScope::CopiesOf {
             source: id,
@@ -88,7 +89,7 @@ pub async fn check_tied_source(
         return Ok(());
     };
     if let Some(description) =
-        former_values::find_former_value(controller, &tenant, id, lsn).await?
+        former_values::find_former_value(controller, &tenant, id, lsn, false).await?
     {
         let message = format!("this API token must be replaced, because {description}");
         return Err(Error::new(api::ErrorCode::Forbidden, message));

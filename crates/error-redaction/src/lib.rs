@@ -87,13 +87,10 @@ pub fn redact_message(message: &ErrorMessage) -> Option<String> {
 fn may_hold_secret(message: &ErrorMessage) -> bool {
     let statement = message.statement.to_ascii_lowercase();
     let words = statement.split(|it: char| !it.is_alphanumeric() && it != '_');
-    let words = words.filter(|word| !word.is_empty());
-    let mut pairs = words.clone().zip(words.skip(1));
-    let is_credential_command = |(verb, object): (&str, &str)| {
-        matches!(verb, "create" | "alter") && CREDENTIAL_OBJECTS.contains(&object)
-    };
+    // A comment can separate the verb from its object.
+    let mut words = words.skip_while(|word| !matches!(*word, "create" | "alter"));
     SECRET_MARKERS.iter().any(|it| statement.contains(it))
-        || (message.sqlstate == "42601" && pairs.any(is_credential_command))
+        || (message.sqlstate == "42601" && words.any(|it| CREDENTIAL_OBJECTS.contains(&it)))
 }
 
 /// Returns the start of `sql`, up to where a string literal or a parameter may begin.
@@ -194,6 +191,7 @@ mod tests {
             ("42601", "at \"%s\"", "ALTER ROLE a PASSWORD 'it'^KEY'"),
             ("42601", "at \"%s\"", "DO $$ALTER ROLE a PASSWORD ^KEY$$"),
             ("42601", "option \"%s\"", "ALTER\nUSER a WITH ^KEY"),
+            ("42601", "option \"%s\"", "ALTER /* c */ USER a ^KEY"),
             ("42703", "column \"%s\"", "UPDATE t SET password = ^\"KEY\""),
             ("42703", "column \"%s\"", "SELECT ^KEY = t.password FROM t"),
         ] {

@@ -3,7 +3,7 @@
 use crate::{create_tenant_of_each_version, execute_sql, expect_error};
 use catalog::{Catalog, TokenScope};
 use serde_json::json;
-use test_cluster::{Branch, Client, TestCluster, query_i64, query_rows, query_text};
+use test_cluster::{Branch, Client, MajorVersion, TestCluster, query_i64, query_rows, query_text};
 
 /// Every value to be masked starts with `secret`.
 const SETUP: &str = "
@@ -96,10 +96,8 @@ async fn preview_shows_no_value_from_before_the_masking() {
             assert!(failure.get_message().contains(expected), "{failure:?}");
         }
         execute_sql(&owner, "VACUUM FULL \"clés\"").await;
-        let token = cluster.run_command(&command).await;
-        let copy = request_copy(&cluster, &main.tenant, token["token"].as_str().unwrap()).await;
 
-        let owner = Branch::from(copy).connect_client().await;
+        let owner = connect_to_preview(&cluster, &main.tenant, "").await;
         assert_eq!(list_exposing_relations(&owner).await, [""; 0]);
         let sql = "SELECT reltoastrelid::regclass::text FROM pg_class WHERE relname = 'customers'";
         let sql = format!("COPY {} TO STDOUT", query_text(&owner, sql).await);
@@ -119,6 +117,169 @@ async fn preview_shows_no_value_from_before_the_masking() {
             "{plan}"
         );
     }
+}
+
+async fn expect_token_refusal(cluster: &TestCluster, command: &str, expected: &str) {
+    let arguments = Vec::from_iter(command.split(' '));
+    let failure = cluster.expect_failure(&arguments).await;
+    assert!(failure.get_message().contains(expected), "{failure:?}");
+}
+
+fn format_token_command(tenant: &str) -> String {
+    format!("tenant create-token {tenant} --scope branches --from masked")
+}
+
+async fn connect_to_preview(cluster: &TestCluster, tenant: &str, options: &str) -> Client {
+    let command = format_token_command(tenant) + options;
+    let token = cluster
+        .run_command(&Vec::from_iter(command.split(' ')))
+        .await;
+    let copy = request_copy(cluster, tenant, token["token"].as_str().unwrap()).await;
+    Branch::from(copy).connect_client().await
+}
+
+#[tokio::test]
+async fn token_is_refused_until_samples_large_objects_and_views_are_masked() {
+    const SETUP: &str = "
+CREATE TABLE customers (id int PRIMARY KEY, email text, scan oid, tags char(4)[], born date) WITH (autovacuum_enabled = off);
+INSERT INTO customers SELECT n, 'secret' || n, lo_from_bytea(0, 'secret'), '{a,\"b c\"}', '2000-01-01' FROM generate_series(1, 5) n;
+CREATE TABLE logos AS SELECT lo_from_bytea(0, 'public') AS image;
+CREATE MATERIALIZED VIEW \"reçus\" AS SELECT email FROM customers;
+CREATE MATERIALIZED VIEW timed AS SELECT now(), count(*) FROM customers;
+CREATE MATERIALIZED VIEW unchanged AS SELECT id, born FROM customers;
+ANALYZE";
+    let (cluster, branches) = create_tenant_of_each_version().await;
+    for main in branches {
+        execute_sql(&main.connect_client().await, SETUP).await;
+        let masked = cluster.create_branch(&main, "masked").await;
+        let owner = masked.connect_client().await;
+        execute_sql(&owner, "GRANT pg_read_all_data TO owner").await;
+        let command = format_token_command(&main.tenant);
+        let past_command = format!("{command} --after now");
+        let masking = "UPDATE customers SET email = 'mask', scan = NULL";
+        let unlinking =
+            "SELECT lo_unlink(oid) FROM pg_largeobject_metadata WHERE oid <> (TABLE logos)";
+        for (sql, command, expected) in [
+            (
+                masking,
+                &past_command,
+                "statistics of table public.customers",
+            ),
+            ("ANALYZE", &past_command, "`lo_unlink`"),
+            (
+                unlinking,
+                &command,
+                "of public.\"reçus\", public.timed cannot",
+            ),
+            (
+                "REFRESH MATERIALIZED VIEW \"reçus\"; REFRESH MATERIALIZED VIEW timed",
+                &command,
+                "of public.timed cannot",
+            ),
+        ] {
+            execute_sql(&owner, sql).await;
+            expect_token_refusal(&cluster, command, expected).await;
+        }
+        execute_sql(&owner, "REFRESH MATERIALIZED VIEW timed WITH NO DATA").await;
+        let preview = connect_to_preview(&cluster, &main.tenant, "").await;
+        execute_sql(&preview, "REFRESH MATERIALIZED VIEW timed").await;
+        assert_eq!(list_exposing_relations(&preview).await, [""; 0]);
+
+        execute_sql(
+            &owner,
+            "SELECT lo_unlink(image) FROM logos; ANALYZE pg_largeobject",
+        )
+        .await;
+        expect_token_refusal(
+            &cluster,
+            &past_command,
+            "statistics of table pg_largeobject",
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn token_is_not_refused_for_an_undo_ledger_or_the_settings_of_a_database() {
+    const SETUP: &str = "
+CREATE SCHEMA shop;
+ALTER DATABASE app SET search_path = shop;
+ALTER DATABASE app SET TimeZone = 'Asia/Tokyo';
+SET search_path = shop;
+SET TimeZone = 'Asia/Tokyo';
+CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+CREATE FUNCTION get_key(value text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN fold(value); END';
+CREATE TABLE customers (email text PRIMARY KEY, created_at timestamptz DEFAULT now());
+CREATE INDEX ON customers (get_key(email));
+INSERT INTO customers VALUES ('mask');
+CREATE MATERIALIZED VIEW days AS SELECT get_key(email), date_trunc('day', created_at) FROM customers;
+CREATE TABLE logs (id int PRIMARY KEY);
+ALTER TABLE logs ADD note text DEFAULT 'it''s'";
+    let builder = TestCluster::builder().with_postgres_versions(&MajorVersion::ALL);
+    let cluster = builder.start().await;
+    // Later versions require such a function to set its own `search_path`.
+    let arguments = ["tenant", "create", "shop", "--postgres-version", "15"];
+    let main = Branch::from(cluster.run_command(&arguments).await);
+    let owner = main.connect_client().await;
+    execute_sql(&owner, SETUP).await;
+    let since = test_cluster::get_current_time().to_string();
+    execute_sql(&owner, "INSERT INTO logs VALUES (1)").await;
+    cluster
+        .run_command(&[
+            "undo", "shop", "--since", &since, "--until", "now", "--apply",
+        ])
+        .await;
+    cluster.create_branch(&main, "masked").await;
+    connect_to_preview(&cluster, "shop", "").await;
+}
+
+/// Masks a column with an index of `method`. `token_options` are added to `create-token`.
+async fn check_index_hides_former_key(method: &str, token_options: &str) {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let setup = format!(
+        "CREATE TABLE staff WITH (autovacuum_enabled = off) AS SELECT 77000 AS salary FROM generate_series(1, 1000);
+        CREATE INDEX salaries ON staff USING {method} (salary) WITH ({})",
+        if method == "brin" { "pages_per_range = 1" } else { "fillfactor = 90" }
+    );
+    let owner = main.connect_client().await;
+    for sql in [&setup, "UPDATE staff SET salary = 0", "ANALYZE"] {
+        execute_sql(&owner, sql).await;
+    }
+    // Its compute has no snapshot from before the masking, not even that of an autovacuum worker.
+    cluster.create_branch(&main, "masked").await;
+    let preview = connect_to_preview(&cluster, "shop", token_options).await;
+    execute_sql(
+        &preview,
+        "SET enable_seqscan = off; SET enable_indexscan = off",
+    )
+    .await;
+    let mut plans = Vec::new();
+    for salary in [77000, 77001] {
+        let sql = format!(
+            "EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) SELECT * FROM staff WHERE salary = {salary}"
+        );
+        let rows = preview.query(&sql, &[]).await.unwrap();
+        let mut lines = rows.iter().map(|row| row.get::<_, String>(0));
+        plans.push(
+            lines
+                .find(|line| line.contains("Bitmap Index Scan"))
+                .unwrap(),
+        );
+    }
+    assert_eq!(plans[0], plans[1], "the plan reveals a former key");
+}
+
+#[tokio::test]
+async fn brin_index_hides_its_former_bounds() {
+    check_index_hides_former_key("brin", "").await;
+}
+
+/// With `--after`, the token's creation writes nothing, and no catalog shows whether the indexes are clean.
+#[tokio::test]
+#[should_panic(expected = "the plan reveals a former key")]
+async fn token_with_a_start_hides_dead_index_entries() {
+    check_index_hides_former_key("btree", " --after now").await;
 }
 
 #[tokio::test]
