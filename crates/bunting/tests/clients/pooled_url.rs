@@ -10,6 +10,8 @@ use test_cluster::{
 use tokio_postgres::{Client, NoTls, error::SqlState};
 
 const SETUP: &str = "CREATE TABLE clicks (id int); CREATE ROLE web LOGIN PASSWORD 'first'";
+/// Of the password `first`.
+const FIRST_VERIFIER: &str = "SCRAM-SHA-256$4096:MDEyMzQ1Njc4OWFiY2RlZg==$R3GWyjh8l8ErHf1JbhDUZeh2+T+8kIC8gHkA3HxxbIY=:6m1fH7Q1u96ecRJYwTmW6CdOQicSAHf86OxBJObB+iM=";
 
 async fn get_pooled_branch(cluster: &TestCluster) -> Branch {
     let command = ["branch", "url", "shop", "main", "--pooled"];
@@ -174,6 +176,33 @@ async fn passwords_addresses_and_promotions_hold_through_the_pool() {
     query_rows(&client, "SELECT 1").await;
     run_command("compute restart shop main").await;
     assert!(client.batch_execute("SELECT 1").await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn login_has_the_current_role_of_its_name_and_obeys_a_connection_limit_of_zero() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let owner = main.connect_client().await;
+    let create_role = format!("CREATE ROLE web LOGIN PASSWORD '{FIRST_VERIFIER}'");
+    let url = get_pooled_branch(&cluster).await.url;
+    let url = (url.replace(&main.get_password(), "first")).replace("//owner.", "//web.");
+    query_rows(&owner, &create_role).await;
+    // Leaves a backend in the pool.
+    drop(connect_client(&url).await);
+    query_rows(
+        &owner,
+        &format!("ALTER ROLE web RENAME TO old; {create_role}"),
+    )
+    .await;
+    let client = connect_client(&url).await;
+    assert_eq!(query_text(&client, "SELECT session_user").await, "web");
+
+    for object in ["ROLE web", "DATABASE app"] {
+        query_rows(&owner, &format!("ALTER {object} CONNECTION LIMIT 0")).await;
+        assert_eq!(get_refusal(&url).await, SqlState::TOO_MANY_CONNECTIONS);
+        query_rows(&owner, &format!("ALTER {object} CONNECTION LIMIT -1")).await;
+        query_rows(&client, "SELECT 1").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

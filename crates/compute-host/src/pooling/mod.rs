@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use pool::Pool;
 use pool_protocol::MessageReader;
 use relay::{CancelTarget, Relay};
-use roles::RoleReader;
+use roles::{RoleReader, RoleVerifier};
 use rpc::{Stream, ingress::CancelQuery};
 use rustix::process::{Resource, getrlimit};
 use session::{Session, ValueStore};
@@ -57,7 +57,7 @@ struct PoolKey {
     /// The name in the clients' URL, which a promotion gives to another branch.
     branch_name: String,
     role: String,
-    verifier: String,
+    verifier: RoleVerifier,
 }
 
 #[derive(Default)]
@@ -271,7 +271,7 @@ async fn serve_candidate(
         roles,
     } = candidate;
     let mut reader = MessageReader::default();
-    let authenticate = login.authenticate_client(stream, &mut reader, &key.verifier);
+    let authenticate = login.authenticate_client(stream, &mut reader, &key.verifier.text);
     let Ok(client_key) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, authenticate).await else {
         return Ok(());
     };

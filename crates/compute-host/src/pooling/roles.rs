@@ -13,11 +13,19 @@ use types::{Term, names::OWNER_ROLE};
 const SESSION_DURATION: Duration = Duration::from_secs(2);
 
 const VERIFIER_QUERY: &str = "
-    SELECT rolpassword FROM pg_authid role
+    SELECT rolpassword, role.oid FROM pg_authid role
     WHERE rolname = $1 AND rolcanlogin AND NOT rolsuper AND (rolvaliduntil > now()) IS NOT FALSE
         AND ($2 IS NULL OR EXISTS (
             SELECT FROM pg_database database
-            WHERE datname = $2 AND datallowconn AND has_database_privilege(role.oid, database.oid, 'CONNECT')))";
+            WHERE datname = $2 AND datallowconn AND has_database_privilege(role.oid, database.oid, 'CONNECT')
+                AND rolconnlimit <> 0 AND datconnlimit <> 0))";
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct RoleVerifier {
+    /// A new role can have the name and the verifier of one that was dropped or renamed.
+    role_oid: u32,
+    pub text: String,
+}
 
 #[derive(Default)]
 pub struct RoleReader(Mutex<Option<(Term, Weak<Client>)>>);
@@ -29,18 +37,20 @@ impl RoleReader {
         guard: &ComputeGuard,
         role: &str,
         database: Option<&str>,
-    ) -> Result<Option<String>, tokio_postgres::Error> {
+    ) -> Result<Option<RoleVerifier>, tokio_postgres::Error> {
         let client = self.get_session(guard).await?;
         let parameters = [(&role as _, Type::NAME), (&database as _, Type::NAME)];
         let rows = client.query_typed(VERIFIER_QUERY, &parameters).await?;
         let Some(row) = rows.first() else {
             return Ok(None);
         };
-        if role == OWNER_ROLE {
-            return Ok(Some(guard.get_compute().get_owner_verifier().await));
-        }
-        let verifier: Option<String> = row.get(0);
-        Ok(verifier.filter(|text| text.starts_with("SCRAM-SHA-256$")))
+        let text = if role == OWNER_ROLE {
+            Some(guard.get_compute().get_owner_verifier().await)
+        } else {
+            (row.get::<_, Option<String>>(0)).filter(|text| text.starts_with("SCRAM-SHA-256$"))
+        };
+        let role_oid = row.get(1);
+        Ok(text.map(|text| RoleVerifier { role_oid, text }))
     }
 
     async fn get_session(
