@@ -112,6 +112,14 @@ fn branches_are_exact_prefixes_after_a_recovery_from_the_backup() {
 }
 
 #[test]
+fn branches_are_exact_prefixes_after_faults_of_the_backup_and_a_recovery() {
+    run_fault_test(&[
+        "lose-region-after-backup-faults",
+        "lose-bucket-after-backup-faults",
+    ]);
+}
+
+#[test]
 fn promises_hold_across_an_interrupted_upgrade() {
     if test_cluster::get_test_version() == test_cluster::MajorVersion::V15 {
         run_fault_test(&["upgrade-branch"]);
