@@ -76,7 +76,7 @@ test-on-15: test-setup
 
 # Its output is printed at its end, so that it does not mix with that of the pass on 15.
 test-on-18: test-setup
-	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked --test-threads $(THREAD_COUNT_18) \
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked --profile beside-15 --test-threads $(THREAD_COUNT_18) \
 		-E '($(REPEATED_TESTS)) & $(RUNNABLE_TESTS)' >$(TARGET)/test-on-18.log 2>&1; \
 		status=$$?; cat $(TARGET)/test-on-18.log; exit $$status
 
