@@ -60,3 +60,13 @@ A run of 1,995 tests on a clean clone failed three, each of which passes when re
 | A shard leaves a slow page node | Unknown. 0 of 40 repetitions failed, also on two thirds of a core and beside three writers that saturate the disk | None |
 
 The guess that load causes such failures was wrong for these. Cluster tests kept passing at a load average of 200.
+
+## The longest tests of both passes
+
+A run beside the lint and four other clusters reached a load average of 550. Of the first tests of both passes, 19 exceeded the runner's 480 s, and three fault tests failed:
+two had no commit for 76 s after `kill-all-nodes`, and one consumer fell out of the retention window. That last record also had a deleted tenant whose URL worked.
+Its undeletion was probably under way when the failure ended the workload, and so was not recorded; that is not proven.
+`relay_answers_a_burst_and_delivers_a_last_result` lost one result in the same run. It then passed 15 of 15 times, and the cause is unknown.
+
+The pass on 18 therefore runs its longest tests last. The fault tests on 15 then took up to 266 s, and the cuts up to 368 s. The runner ends the cuts and PostgreSQL's suites after 900 s.
+Fault tests keep the 480 s.
