@@ -84,6 +84,25 @@ pub async fn restore_state(
     Ok(())
 }
 
+async fn is_logged_relation(compute: &ComputeFiles, name: FileName) -> bool {
+    matches!((name.file, name.transient_id), (FileId::Relation(..), None))
+        && !retry_on_timeout(|| compute.cache.is_unlogged(name)).await
+}
+
+/// Of a logged relation's pages, selects sequences, and free-space maps that are not yet logged. Of a
+/// visibility map, WAL omits only the empty pages, so its size suffices.
+fn is_omitted_by_log(name: FileName, pin: Pin) -> bool {
+    pin == Pin::Permanent && !matches!(name.file, FileId::Relation(_, Fork::VisibilityMap))
+}
+
+/// Whether a clean stop would save this version of the page.
+pub async fn would_save_page(compute: &ComputeFiles, key: BlockKey, pin: Pin) -> bool {
+    match compute.cache.get_file_name(key.get_file()) {
+        Some(name) => is_omitted_by_log(name, pin) && is_logged_relation(compute, name).await,
+        None => false,
+    }
+}
+
 /// A page whose only copy ends with the compute.
 enum LocalPage {
     Cached(SlotSnapshot),
@@ -101,9 +120,7 @@ impl<'a> StateBuilder<'a> {
     async fn new(compute: &'a ComputeFiles) -> Self {
         let mut files = HashMap::new();
         for (file, name) in compute.cache.iter_files() {
-            if matches!((name.file, name.transient_id), (FileId::Relation(..), None))
-                && !retry_on_timeout(|| compute.cache.is_unlogged(name)).await
-            {
+            if is_logged_relation(compute, name).await {
                 files.insert(file, name);
             }
         }
@@ -115,12 +132,9 @@ impl<'a> StateBuilder<'a> {
         }
     }
 
-    /// Saves sequences, and free-space maps that are not yet logged. Of a visibility map, WAL omits
-    /// only the empty pages, so its size suffices.
     fn is_page_saved(&self, key: BlockKey, pin: Pin) -> bool {
         let name = self.files.get(&key.get_file());
-        name.is_some_and(|name| !matches!(name.file, FileId::Relation(_, Fork::VisibilityMap)))
-            && pin == Pin::Permanent
+        name.is_some_and(|name| is_omitted_by_log(*name, pin))
             && !self.compute.cache.is_block_removed(key)
     }
 

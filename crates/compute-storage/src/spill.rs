@@ -5,6 +5,7 @@ use crate::{
     barrier::PinStatus,
     compute::{ComputeFiles, retry_on_timeout},
     pins::PinChecker,
+    saving::would_save_page,
 };
 use block_cache::{BlockKey, PagePatch, Pin, SlotSnapshot};
 use bytes::Bytes;
@@ -97,9 +98,15 @@ impl Spiller {
         let mut has_failed = guard.expect("no upload may be running");
         self.upload_wait_deadline = Instant::now() + UPLOAD_WAIT_TIMEOUT * u32::from(!*has_failed);
         self.compute.spawn_task(|compute| async move {
-            let batches = slots.chunks(BATCH_PAGE_COUNT);
-            let uploads =
-                batches.map(|batch| spill_batch(&compute, batch, SpillTarget::ObjectStore));
+            // A saved state retains the whole object of each of its pages, so those share none with others.
+            let mut groups = [Vec::new(), Vec::new()];
+            for (slot, pin) in slots {
+                let is_saved = would_save_page(&compute, slot.key, pin).await;
+                groups[usize::from(is_saved)].push((slot, pin));
+            }
+            let batches = groups.iter().flat_map(|it| it.chunks(BATCH_PAGE_COUNT));
+            let upload = |batch| spill_batch(&compute, batch, SpillTarget::ObjectStore);
+            let uploads = Vec::from_iter(batches.map(upload));
             *has_failed = join_all(uploads).await.contains(&None);
             if *has_failed {
                 sleep(RETRY_DELAY).await;

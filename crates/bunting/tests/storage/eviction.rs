@@ -139,12 +139,39 @@ async fn temporary_and_unlogged_tables_exceed_the_budget() {
     })
     .await;
     // The log has those pages, so a saved state needs none of the objects.
-    cluster.suspend_compute(&main).await;
-    main.connect_client().await;
+    check_objects_after_suspension(&cluster, &main).await;
+}
+
+async fn check_objects_after_suspension(cluster: &TestCluster, branch: &Branch) {
+    cluster.suspend_compute(branch).await;
+    branch.connect_client().await;
     wait_until("only the saved state remains", async || {
-        count_spilled_bytes(&cluster).await < 1 << 20
+        count_spilled_bytes(cluster).await < 1 << 20
     })
     .await;
+}
+
+/// Each sequence is spilled together with the pages of a temporary table.
+#[tokio::test]
+async fn spilled_sequence_retains_no_other_pages_after_a_suspension() {
+    let builder = configure_small_computes().with_environment("BUNTING_SPILL_BUDGET", "0");
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let operator = cluster.connect_as_operator(&main).await;
+    execute_sql(&client, "SET temp_buffers = 100").await;
+    let names = ["first", "second", "third"];
+    for name in names {
+        let sql = format!("CREATE SEQUENCE {name}_ids; SELECT nextval('{name}_ids')");
+        execute_sql(&client, &sql).await;
+        execute_sql(&operator, "CHECKPOINT").await;
+        load_table(&client, "TEMPORARY", name, get_tenfold_row_count() / 5).await;
+    }
+    check_objects_after_suspension(&cluster, &main).await;
+    let client = main.connect_client().await;
+    for name in names {
+        let sql = format!("SELECT nextval('{name}_ids')");
+        assert_eq!(query_i64(&client, &sql).await, 2);
+    }
 }
 
 /// GIN, GiST and SP-GiST builds log their pages last, and concurrent builds have no transaction ID.
