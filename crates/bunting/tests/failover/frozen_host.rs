@@ -15,6 +15,13 @@ use std::{
 use test_cluster::{Signal, TestCluster, query_i64, wait_until};
 use tokio::time::sleep;
 
+/// PostgreSQL may run as another user.
+pub fn create_public_directory() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+    directory
+}
+
 /// The wall clock and `CLOCK_BOOTTIME` of a compute host and its computes.
 pub struct FrozenClock {
     duration_file: File,
@@ -23,9 +30,7 @@ pub struct FrozenClock {
 
 impl FrozenClock {
     pub async fn restart_host(cluster: &TestCluster, name: &str) -> Self {
-        // PostgreSQL may run as another user.
-        let directory = tempfile::tempdir().unwrap();
-        std::fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+        let directory = create_public_directory();
         let library = compile_library("frozen_clock", directory.path());
         let duration_path = directory.path().join("frozen_duration");
         let duration_file = File::create(&duration_path).unwrap();

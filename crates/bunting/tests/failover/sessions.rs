@@ -1,6 +1,9 @@
 //! What an open session sees of moves, fences, cancel requests and a paused controller.
 
-use crate::{internal_api::get_spec, workload::configure_cluster};
+use crate::{
+    frozen_host::create_public_directory, internal_api::get_spec,
+    partial_failures::compile_library, workload::configure_cluster,
+};
 use futures::future::join_all;
 use rpc::controller::BranchSelector;
 use std::time::Duration;
@@ -158,6 +161,30 @@ async fn cancel_request_needs_neither_a_log_quorum_nor_the_object_store() {
     let (cancelled_at, resumed_at) = tokio::join!(query_i64(&client, sql), cancel);
     assert!(cancelled_at < resumed_at);
     cluster.clear_faults().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_request_interrupts_its_statement_once() {
+    let cluster = TestCluster::start().await;
+    let directory = create_public_directory();
+    let library = compile_library("slow_interrupts", directory.path());
+    let environment = [
+        ("LD_PRELOAD", library.as_str()),
+        ("BUNTING_POSTGRES_VARIABLES", "LD_PRELOAD"),
+    ];
+    cluster.stop_node("compute-1").await;
+    cluster
+        .start_node_with_environment("compute-1", &environment)
+        .await;
+    let main = cluster.create_tenant("shop").await;
+    let (client, observer) = (main.connect_client().await, main.connect_client().await);
+    let sql = "DO $$ BEGIN PERFORM pg_sleep(600);
+        EXCEPTION WHEN query_canceled THEN PERFORM pg_sleep(2); END $$";
+    let cancel = async {
+        wait_for_row(&observer, "pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    tokio::join!(client.batch_execute(sql), cancel).0.unwrap();
 }
 
 /// The runtime has one thread, so no socket is read while that thread sleeps.

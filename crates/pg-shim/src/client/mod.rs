@@ -149,6 +149,18 @@ fn is_cancel_connection(received: &[u8]) -> bool {
     *IS_CANCEL.get_or_init(|| received.get(4..8) == Some(&CANCEL_REQUEST_CODE))
 }
 
+/// For a cancel request, PostgreSQL 15 signals the backend and then its process group, of which the
+/// backend is the leader. A backend that runs between the two would be cancelled twice.
+#[cfg(not(feature = "v18"))]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn kill(process_id: libc::pid_t, signal: c_int) -> c_int {
+    if signal == libc::SIGINT && process_id > 0 && IS_CANCEL.get() == Some(&true) {
+        return 0;
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { call_next!(kill(process_id: libc::pid_t, signal: c_int) -> c_int) }
+}
+
 /// Returns false if `wait` or an earlier one failed. PostgreSQL discards the bytes of
 /// a failed transfer, so a later one would leave a gap in the stream.
 fn admit_transfer(
