@@ -66,7 +66,7 @@ The guess that load causes such failures was wrong for these. Cluster tests kept
 A run beside the lint and four other clusters reached a load average of 550. Of the first tests of both passes, 19 exceeded the runner's 480 s, and three fault tests failed:
 two had no commit for 76 s after `kill-all-nodes`, and one consumer fell out of the retention window. That last record also had a deleted tenant whose URL worked.
 Its undeletion was probably under way when the failure ended the workload, and so was not recorded; that is not proven.
-`relay_answers_a_burst_and_delivers_a_last_result` lost one result in the same run. It then passed 15 of 15 times, and the cause is unknown.
+`relay_answers_a_burst_and_delivers_a_last_result` lost one result in the same run. It then passed 15 of 15 times. [The probable cause](bugs/last-result-lost-after-long-stall.md) was found later.
 
 The pass on 18 therefore runs its longest tests last. The fault tests on 15 then took up to 266 s, and the cuts up to 368 s. The runner ends the cuts and PostgreSQL's suites after 900 s.
 Fault tests keep the 480 s.

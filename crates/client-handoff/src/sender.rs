@@ -96,6 +96,10 @@ pub struct PassedSession {
 }
 
 impl PassedSession {
+    pub fn into_socket(self) -> std::net::TcpStream {
+        self.socket
+    }
+
     /// Returns once the backend has the socket. Must precede `wait_for_exit`.
     pub async fn wait_for_acknowledgement(&mut self) -> io::Result<()> {
         self.backend.read(&mut [0]).await.map(drop)

@@ -133,7 +133,10 @@ async fn pass_relayed_client(
     let mut session = connection
         .pass_socket(startup, relay.client_address, timestamps, postmaster)
         .await?;
-    Ok(session.wait_for_acknowledgement().await?)
+    session.wait_for_acknowledgement().await?;
+    // The caller's guard must not outlive the handoff.
+    tokio::spawn(crate::passed_sessions::keep_relayed_session(session));
+    Ok(())
 }
 
 /// A refused client neither starts a compute nor keeps one running.

@@ -1,6 +1,6 @@
 //! Keeps a copy of each session that a proxy has passed to a backend. With it, the host disconnects
 //! the client of a backend that crashes while the proxy is paused, and a restarted proxy can again
-//! end the sessions of a paused host.
+//! end the sessions of a paused host. A relayed session's copy delivers its backend's last output.
 
 use client_handoff::PassedSession;
 use parking_lot::Mutex;
@@ -11,14 +11,24 @@ use std::{
     io,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
-use tokio::net::{UnixListener, UnixStream};
+use tokio::{
+    net::{UnixListener, UnixStream},
+    sync::Semaphore,
+};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A copy has two descriptors, so copies use at most a quarter of the limit.
 const DESCRIPTOR_LIMIT_PER_COPY: u64 = 8;
+
+/// One permit for each copy.
+static COPY_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let descriptor_limit = getrlimit(Resource::Nofile).current;
+    let copy_count = descriptor_limit.unwrap_or(u32::MAX.into()) / DESCRIPTOR_LIMIT_PER_COPY;
+    Semaphore::new(copy_count as usize)
+});
 
 /// A session and the proxy's description of it.
 type SessionCopy = (PassedSession, Vec<u8>);
@@ -70,13 +80,22 @@ impl PassedSessions {
             return Ok(());
         };
         drop(proxy);
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        if self.copies.lock().len() as u64 >= descriptor_limit / DESCRIPTOR_LIMIT_PER_COPY {
+        let Ok(_permit) = COPY_PERMITS.try_acquire() else {
             return Ok(());
-        }
+        };
         self.copies.lock().insert(connection_id, copy.clone());
         copy.0.wait_for_exit().await;
         self.copies.lock().remove(&connection_id);
         copy.0.end_output()
     }
+}
+
+/// Keeps the stream of a relayed session open until the proxy has all of the backend's output.
+pub async fn keep_relayed_session(session: PassedSession) -> io::Result<()> {
+    let Ok(_permit) = COPY_PERMITS.try_acquire() else {
+        return Ok(());
+    };
+    session.wait_for_exit().await;
+    session.end_output()?;
+    rpc::ingress::wait_for_delivery(&session.into_socket()).await
 }

@@ -5,10 +5,10 @@
 //! [`start_relay`] and relays the client's bytes, in which case the host passes the stream to the
 //! postmaster. The compute does not suspend while the host holds the stream.
 
-use crate::{ErrorKind, Result, Stream, encoding, handshake::PEER_TIMEOUT, wire};
+use crate::{ErrorKind, Result, Stream, encoding, handshake::PEER_TIMEOUT, tcp_options, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsRawFd, path::PathBuf, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -155,6 +155,24 @@ pub fn allow_backpressure(stream: &Stream) -> io::Result<()> {
         .with_retries(PEER_TIMEOUT.as_secs() as u32 + 1);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(None)
+}
+
+/// Returns once a stream whose output is shut down may be closed.
+///
+/// Linux discards a closed socket's output after ten probes of a full receive window, including those
+/// before the close. That takes minutes by default, and 9 s with a stream's retransmission timeout.
+pub async fn wait_for_delivery(socket: &impl AsRawFd) -> io::Result<()> {
+    const POLL_INTERVAL: Duration = Duration::from_millis(250);
+    const DELIVERY_TIMEOUT: Duration = Duration::from_secs(300);
+    let start = tokio::time::Instant::now();
+    // A peer that is blocked in a write needs the reset that a close with unread input sends.
+    while tcp_options::is_output_end_pending(socket)?
+        && !tcp_options::has_unread_input(socket)?
+        && start.elapsed() < DELIVERY_TIMEOUT
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 pub async fn write_value(

@@ -29,6 +29,28 @@ pub(crate) fn clamp_receive_window(socket: &impl AsRawFd, byte_count: usize) -> 
 }
 
 pub(crate) fn read_lowest_round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
+    let microseconds = read_tcp_info(socket)?.tcpi_min_rtt;
+    Ok(Duration::from_micros(microseconds.into()))
+}
+
+/// Whether the socket's output is shut down, and the peer has not acknowledged its end.
+pub(crate) fn is_output_end_pending(socket: &impl AsRawFd) -> io::Result<bool> {
+    // From `netinet/tcp.h`.
+    const TCP_FIN_WAIT1: u8 = 4;
+    const TCP_LAST_ACK: u8 = 9;
+    const TCP_CLOSING: u8 = 11;
+    let state = read_tcp_info(socket)?.tcpi_state;
+    Ok(matches!(state, TCP_FIN_WAIT1 | TCP_LAST_ACK | TCP_CLOSING))
+}
+
+pub(crate) fn has_unread_input(socket: &impl AsRawFd) -> io::Result<bool> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the request writes one integer, and `byte_count` outlives the call.
+    check_result(unsafe { libc::ioctl(socket.as_raw_fd(), libc::FIONREAD, &raw mut byte_count) })?;
+    Ok(byte_count > 0)
+}
+
+fn read_tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     // SAFETY: all fields are integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -42,7 +64,7 @@ pub(crate) fn read_lowest_round_trip(socket: &impl AsRawFd) -> io::Result<Durati
             &mut length,
         )
     })?;
-    Ok(Duration::from_micros(info.tcpi_min_rtt.into()))
+    Ok(info)
 }
 
 fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {

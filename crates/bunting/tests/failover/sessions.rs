@@ -8,7 +8,8 @@ use futures::future::join_all;
 use rpc::controller::BranchSelector;
 use std::time::Duration;
 use test_cluster::{
-    Branch, Client, TestCluster, get_current_time, query_i64, try_connect, wait_until,
+    Branch, Client, TestCluster, connect_client, get_current_time, query_i64, try_connect,
+    wait_until,
 };
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, SimpleQueryMessage, error::SqlState};
@@ -187,34 +188,52 @@ async fn cancel_request_interrupts_its_statement_once() {
     tokio::join!(client.batch_execute(sql), cancel).0.unwrap();
 }
 
-/// The runtime has one thread, so no socket is read while that thread sleeps.
+/// Checks that each result arrives whole, although no socket is read for `stall_duration`, and
+/// `timeout_statement` ends its session meanwhile. Needs a runtime with one thread.
+async fn check_last_results(urls: &[&str], timeout_statement: &str, stall_duration: Duration) {
+    // Some of these results fill the buffers of the client and the proxy, but not the backend's.
+    let row_counts = Vec::from_iter((2000..14_000).step_by(1000));
+    let sessions = urls
+        .iter()
+        .flat_map(|url| row_counts.iter().map(move |count| (url, count)));
+    let clients = sessions.map(async |(url, row_count)| (connect_client(url).await, row_count));
+    let clients = join_all(clients).await;
+    let queries = clients.iter().map(async |(client, row_count)| {
+        let sql = format!(
+            "{timeout_statement}; DO $$ BEGIN PERFORM pg_sleep(1); END $$;
+            SELECT repeat('x', 999) FROM generate_series(1, {row_count})"
+        );
+        let messages = client.simple_query(&sql).await;
+        let is_row = |message: &&_| matches!(message, SimpleQueryMessage::Row(_));
+        let row_count = messages.map(|messages| messages.iter().filter(is_row).count());
+        row_count.map_err(|error| format!("{error:?}"))
+    });
+    let (actual_counts, ()) = tokio::join!(join_all(queries), async {
+        sleep(Duration::from_millis(200)).await;
+        std::thread::sleep(stall_duration);
+    });
+    let expected_counts = row_counts.repeat(urls.len()).into_iter().map(Ok);
+    assert_eq!(actual_counts, Vec::from_iter(expected_counts));
+}
+
+/// The sessions end after their sockets have probed a full receive window more than ten times.
+#[tokio::test]
+async fn relay_and_pool_deliver_a_last_result_after_a_long_stall() {
+    let builder = TestCluster::builder().with_environment("BUNTING_ALWAYS_RELAY", true);
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let urls = [&main.url, main.json["pooled_url"].as_str().unwrap()];
+    let sql = "BEGIN; SET idle_in_transaction_session_timeout = '12s'";
+    check_last_results(&urls, sql, Duration::from_secs(20)).await;
+}
+
 #[tokio::test]
 async fn relay_answers_a_burst_and_delivers_a_last_result() {
     let builder = TestCluster::builder().with_environment("BUNTING_ALWAYS_RELAY", true);
     let cluster = builder.start().await;
     let main = cluster.create_tenant("shop").await;
-    // Some of these results fill the buffers of the client and the proxy, but not the backend's.
-    let row_counts = Vec::from_iter((2000..14_000).step_by(1000));
-    let clients = join_all(row_counts.iter().map(|_| main.connect_client())).await;
-    let queries = clients
-        .iter()
-        .zip(&row_counts)
-        .map(async |(client, row_count)| {
-            let sql = format!(
-                "SET idle_session_timeout = '1s'; DO $$ BEGIN PERFORM pg_sleep(1); END $$;
-            SELECT repeat('x', 999) FROM generate_series(1, {row_count})"
-            );
-            let messages = client.simple_query(&sql).await.unwrap_or_default();
-            messages
-                .iter()
-                .filter(|it| matches!(it, SimpleQueryMessage::Row(_)))
-                .count()
-        });
-    let (actual_counts, ()) = tokio::join!(join_all(queries), async {
-        sleep(Duration::from_millis(200)).await;
-        std::thread::sleep(Duration::from_secs(12));
-    });
-    drop(clients);
+    let sql = "SET idle_session_timeout = '1s'";
+    check_last_results(&[&main.url], sql, Duration::from_secs(12)).await;
 
     cluster
         .run_command(&["tenant", "set", "shop", "--max-connections=20"])
@@ -228,12 +247,7 @@ async fn relay_answers_a_burst_and_delivers_a_last_result() {
     };
     let mut errors = Vec::from_iter(join_all((0..300).map(connect)).await.into_iter().flatten());
     errors.retain(|error| error.code() != Some(&SqlState::TOO_MANY_CONNECTIONS));
-    assert_eq!(
-        (actual_counts, errors.len()),
-        (row_counts, 0),
-        "{:?}",
-        errors.first()
-    );
+    assert_eq!(errors.len(), 0, "{:?}", errors.first());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -255,5 +255,6 @@ pub async fn close_client(client: &mut Stream, error: Option<ErrorBody>) -> io::
     if let Some(error) = error {
         write_message(client, b'E', &[&error.0]).await?;
     }
-    client.shutdown().await
+    client.shutdown().await?;
+    rpc::ingress::wait_for_delivery(rpc::ingress::get_socket(client)).await
 }
