@@ -7,6 +7,7 @@ mod fleet;
 mod generator;
 mod hosts;
 pub mod ledger;
+mod node_metrics;
 mod page_path;
 mod report;
 mod scenarios;

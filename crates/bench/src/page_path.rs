@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio_postgres::Client;
 
+use crate::node_metrics::{find_label, read_node_metrics};
 use crate::report::Figures;
 use crate::systems::System;
 
@@ -13,7 +14,7 @@ const WAIT_SAMPLE_INTERVAL: Duration = Duration::from_millis(23);
 const BACKLOG_BUSY_PERCENT_MIN: i64 = 90;
 const REPORTED_WAIT_PERCENT_MIN: f64 = 0.5;
 
-/// A prefix of node names, a metric, and a text that the labels of the summed series contain.
+/// A prefix of node roles, a metric, and a text that the labels of the summed series contain.
 type Counter = (&'static str, &'static str, &'static str);
 
 const MISSES: Counter = ("compute", "compute_page_misses_total", "");
@@ -32,6 +33,14 @@ const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
     ("per_txn.page_wait_us", WAIT_TIME, None, 1.0),
     ("per_txn.miss_requests", MISS_REQUESTS, None, 1.0),
     ("per_txn.fetched_pages", ("compute", "compute_pages_fetched_total", ""), None, 1.0),
+    ("per_txn.channel_pages", ("compute", "compute_channel_pages_total", ""), None, 1.0),
+    ("per_txn.channel_fallbacks", ("compute", "compute_channel_fallbacks_total", ""), None, 1.0),
+    ("per_txn.hedged_requests", ("compute", "compute_hedged_requests_total", ""), None, 1.0),
+    ("per_txn.retried_requests", ("compute", "compute_page_request_retries_total", ""), None, 1.0),
+    ("per_txn.preloaded_pages", ("compute", "compute_preloaded_pages_total", ""), None, 1.0),
+    ("per_txn.served_pages", PAGE_READS, None, 1.0),
+    ("per_txn.page_node_sent_bytes", ("page", "sent_bytes_total", ""), None, 1.0),
+    ("per_txn.evicted_pages", ("compute", "compute_pages_evicted_total", ""), None, 1.0),
     ("per_txn.spilled_pages", ("compute", "compute_pages_spilled_total", ""), None, 1.0),
     ("per_txn.slot_wait_us", ("compute", "compute_slot_wait_microseconds_total", ""), None, 1.0),
     ("per_1000_txn.page_node_gets", ("page", "object_store_requests_total", "\"get\""), None, 1e3),
@@ -44,54 +53,115 @@ const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
     ("per_txn.copied_layer_bytes", ("page", "page_layer_copied_bytes_total", ""), None, 1.0),
     ("per_page.blocks", ("page", "page_read_blocks_total", ""), Some(PAGE_READS), 1.0),
     ("per_page.index_nodes", ("page", "page_read_index_nodes_total", ""), Some(PAGE_READS), 1.0),
+    ("per_txn.cpu_us.compute_hosts", ("compute", "cpu_microseconds_total", ""), None, 1.0),
+    ("per_txn.cpu_us.page_nodes", ("page", "cpu_microseconds_total", ""), None, 1.0),
     ("miss_us.backend", WAIT_TIME, Some(WAITS), 1.0),
     ("miss_us.host", ("compute", "compute_page_miss_seconds_sum", ""), Some(MISS_REQUESTS), 1e6),
     ("miss_us.page_node", ("page", "rpc_duration_seconds_sum", "getpages"),
         Some(("page", "rpc_duration_seconds_count", "getpages")), 1e6),
 ];
 
-/// The metrics of each local compute host and page node at one instant, in lower case.
-pub(crate) struct PagePath(Vec<(String, String)>);
+/// Metrics of compute hosts that give a figure for each value of a label: its prefix, the metric and
+/// the label.
+#[rustfmt::skip]
+const LABELLED_FIGURES: [(&str, &str, &str); 4] = [
+    ("per_txn.requested_pages", REQUESTED_PAGES, "cause"),
+    ("per_txn.prefetched_read", "compute_prefetched_pages_read_total", "cause"),
+    ("per_txn.evicted_unread", "compute_prefetched_pages_evicted_unread_total", "cause"),
+    ("per_txn.uncached_reads", "compute_uncached_reads_total", "kind"),
+];
+const REQUESTED_PAGES: &str = "compute_pages_requested_total";
+
+/// The role and the metrics of some nodes at one instant, in lower case, by the node's name.
+pub(crate) struct PagePath(BTreeMap<String, (String, String)>);
+
+/// Yields the labels and the value of each series of `metric` in `text`.
+fn iter_series<'a>(text: &'a str, metric: &str) -> impl Iterator<Item = (&'a str, f64)> {
+    text.lines().filter_map(move |line| {
+        let rest = line.strip_prefix("bunting_")?.strip_prefix(metric)?;
+        let (labels, value) = rest.rsplit_once(' ')?;
+        Some((labels, value.parse().ok()?))
+    })
+}
 
 impl PagePath {
-    pub async fn sample(system: &System) -> Self {
-        let mut metrics = Vec::new();
-        for (name, _) in system.list_processes() {
-            // A scenario may have killed the node.
-            if (name.starts_with("compute") || name.starts_with("page"))
-                && let Ok(bunting) = system.get_bunting()
-                && let Ok(text) = bunting.get_cluster().read_metrics(&name).await
-            {
-                metrics.push((name, text.to_lowercase()));
-            }
-        }
-        Self(metrics)
+    pub async fn sample(system: &System) -> anyhow::Result<Self> {
+        Self::sample_roles(system, &["compute", "page"]).await
     }
 
-    fn sum_counter(&self, (node_prefix, metric, label): Counter) -> f64 {
-        let parse_line = |line: &str| {
-            let rest = line.strip_prefix("bunting_")?.strip_prefix(metric)?;
-            let (labels, value) = rest.rsplit_once(' ')?;
-            value.parse::<f64>().ok().filter(|_| labels.contains(label))
-        };
-        let nodes = self
-            .0
-            .iter()
-            .filter(|(name, _)| name.starts_with(node_prefix));
-        nodes
-            .flat_map(|(_, text)| text.lines())
-            .filter_map(parse_line)
-            .sum()
+    pub async fn sample_roles(system: &System, role_prefixes: &[&str]) -> anyhow::Result<Self> {
+        if system.is_peer() {
+            return Ok(Self(BTreeMap::new()));
+        }
+        let is_selected =
+            |node: &api::Node| role_prefixes.iter().any(|it| node.role.starts_with(it));
+        let nodes = read_node_metrics(system.get_service()?, is_selected).await?;
+        let convert_node =
+            |(node, text): (api::Node, String)| (node.name, (node.role, text.to_lowercase()));
+        Ok(Self(nodes.into_iter().map(convert_node).collect()))
+    }
+
+    /// Yields the labels and the increase of each series of `metric`, on the nodes of both samples.
+    fn iter_increases<'a>(
+        &'a self,
+        earlier: &'a Self,
+        role_prefix: &'a str,
+        metric: &'a str,
+    ) -> impl Iterator<Item = (&'a str, f64)> {
+        let texts = self.0.iter().filter_map(move |(name, (role, text))| {
+            let (_, earlier_text) = earlier.0.get(name)?;
+            role.starts_with(role_prefix)
+                .then_some((text, earlier_text))
+        });
+        texts.flat_map(move |(text, earlier_text)| {
+            let earlier_values = BTreeMap::from_iter(iter_series(earlier_text, metric));
+            iter_series(text, metric).map(move |(labels, value)| {
+                (labels, value - earlier_values.get(labels).unwrap_or(&0.0))
+            })
+        })
+    }
+
+    fn sum_increases(&self, earlier: &Self, (role_prefix, metric, label): Counter) -> f64 {
+        let increases = self.iter_increases(earlier, role_prefix, metric);
+        let selected = increases.filter(|(labels, _)| labels.contains(label));
+        selected.map(|(_, increase)| increase).sum()
+    }
+
+    /// Returns the nonzero increases of the compute hosts' `metric`, by the value of `label`.
+    fn group_increases(&self, earlier: &Self, metric: &str, label: &str) -> BTreeMap<String, f64> {
+        let mut sums = BTreeMap::<String, f64>::new();
+        for (labels, increase) in self.iter_increases(earlier, "compute", metric) {
+            if let Some(value) = find_label(labels, label).filter(|_| increase > 0.0) {
+                *sums.entry(value.to_owned()).or_default() += increase;
+            }
+        }
+        sums
     }
 
     pub fn add_figures(&self, earlier: &Self, transaction_count: f64, figures: &mut Figures) {
-        let get_increase = |counter| self.sum_counter(counter) - earlier.sum_counter(counter);
+        let get_increase = |counter| self.sum_increases(earlier, counter);
         for (name, counter, divisor, factor) in FIGURES.iter().copied() {
             let value = get_increase(counter) / divisor.map_or(transaction_count, get_increase);
             if value.is_finite() && value > 0.0 {
                 figures.add_figure(name, value * factor);
             }
         }
+        for (prefix, metric, label) in LABELLED_FIGURES {
+            for (value, increase) in self.group_increases(earlier, metric, label) {
+                figures.add_figure(format!("{prefix}.{value}"), increase / transaction_count);
+            }
+        }
+    }
+
+    /// Returns the waits and the requested pages for each transaction, as the end of a line.
+    pub fn format_summary(&self, earlier: &Self, transaction_count: f64) -> String {
+        let waits = ("waits".to_owned(), self.sum_increases(earlier, WAITS));
+        let counts = [waits]
+            .into_iter()
+            .chain(self.group_increases(earlier, REQUESTED_PAGES, "cause"))
+            .map(|(name, count)| (name, count / transaction_count));
+        let counts = counts.filter(|(_, count)| *count >= 0.01);
+        String::from_iter(counts.map(|(name, count)| format!(", {name} {count:.2}")))
     }
 }
 

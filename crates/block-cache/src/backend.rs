@@ -1,8 +1,9 @@
 //! The file operations of a PostgreSQL process.
 
 use crate::{
-    Barrier, BlockCache, BlockKey, Channels, FileDirectory, FileHandle, FileName, LockTimeout,
-    MESSAGE_BYTES_MAX, Page, Pin, Priority, Readahead, ToHost, Wait, WriteKind, encode_message,
+    Barrier, BlockCache, BlockKey, Channels, FetchCause, FileDirectory, FileHandle, FileName,
+    LockTimeout, MESSAGE_BYTES_MAX, Page, Pin, Priority, Readahead, ToHost, Wait, WriteKind,
+    encode_message,
     lock::wait_for_change,
     memory::Slot,
     page::{can_hold_sequence, get_logged_version, get_lsn},
@@ -158,9 +159,14 @@ impl Backend {
 
     /// Starts fetching those of `blocks` that are absent, while slots are free. Never waits. Returns
     /// the first block for which no slot was free.
-    pub fn prefetch_blocks(&self, file: FileHandle, blocks: Range<u32>) -> Option<u32> {
+    pub fn prefetch_blocks(
+        &self,
+        file: FileHandle,
+        blocks: Range<u32>,
+        cause: FetchCause,
+    ) -> Option<u32> {
         let blocks = blocks.start..blocks.end.min(self.cache.get_block_count(file));
-        let (has_request, refused_block) = self.request_absent_blocks(file, blocks.clone());
+        let (has_request, refused_block) = self.request_absent_blocks(file, blocks.clone(), cause);
         if has_request {
             let end = refused_block.unwrap_or(blocks.end);
             self.send_fetch(file, blocks.start..end, Priority::Prefetch);
@@ -174,13 +180,14 @@ impl Backend {
         &self,
         file: FileHandle,
         mut blocks: Range<u32>,
+        cause: FetchCause,
     ) -> (bool, Option<u32>) {
         let reserve = self.cache.get_reserve_slot_count() / 4;
         let mut has_request = false;
         let refused_block = blocks.find(|block| {
             let block = self.lock_block(BlockKey::new(file, *block));
             let is_absent = block.get_slot().is_none();
-            let is_requested = is_absent && block.insert_slot(reserve).is_some();
+            let is_requested = is_absent && block.request_slot(reserve, cause).is_some();
             has_request |= is_requested;
             is_absent && !is_requested
         });
@@ -209,7 +216,8 @@ impl Backend {
         let window_max = self.cache.get_full_reserve_slot_count() / 2;
         let window = readahead.record_read(key.get_block(), window_max, is_hinted);
         if !window.is_empty()
-            && let Some(refused_block) = self.prefetch_blocks(key.get_file(), window)
+            && let Some(refused_block) =
+                self.prefetch_blocks(key.get_file(), window, FetchCause::Readahead)
         {
             readahead.window_end = refused_block;
         }
@@ -230,6 +238,11 @@ impl Backend {
         loop {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
             is_absent |= is_new;
+            let counters = self.cache.get_fetch_counters();
+            if is_new {
+                counters.count_request(slot, FetchCause::Demand);
+            }
+            counters.count_read(slot);
             if slot.has_flag(VALID) {
                 slot.record_reads(1);
                 self.load_page(&block, slot, page);
@@ -272,7 +285,7 @@ impl Backend {
                     .get_block_count(file)
                     .min(u32::from(number == 0) * FIRST_FETCH_BLOCK_COUNT)
                     .max(number + 1);
-                self.request_absent_blocks(file, number + 1..end);
+                self.request_absent_blocks(file, number + 1..end, FetchCause::FileStart);
                 self.send_fetch(file, number..end, Priority::Demand);
             }
             if !std::mem::replace(&mut has_waited, true) {

@@ -1,7 +1,7 @@
 //! Requests for scattered blocks that a query is expected to read.
 
 use crate::{
-    Backend, BlockCache, BlockKey, Page, Priority, ToHost,
+    Backend, BlockCache, BlockKey, FetchCause, Page, Priority, ToHost,
     slots::{EXPECTED, FAILED, REFERENCED, VALID},
 };
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -27,12 +27,14 @@ pub struct HintBatch<'a> {
     unsent: Vec<BlockKey>,
     /// The free slots that the batch leaves to misses.
     reserve: u32,
+    cause: FetchCause,
 }
 
 impl<'a> HintBatch<'a> {
     pub fn new(backend: &'a Backend) -> Self {
         let mut batch = Self::for_misses(backend);
         batch.reserve = backend.cache.get_reserve_slot_count() / 4;
+        batch.cause = FetchCause::Plan;
         batch
     }
 
@@ -42,6 +44,7 @@ impl<'a> HintBatch<'a> {
             backend,
             unsent: Vec::new(),
             reserve: 0,
+            cause: FetchCause::KnownKey,
         }
     }
 
@@ -66,7 +69,7 @@ impl<'a> HintBatch<'a> {
             Some(_) => return BlockStatus::Requested,
             None => {}
         }
-        if block.insert_slot(self.reserve).is_none() {
+        if block.request_slot(self.reserve, self.cause).is_none() {
             drop(block);
             backend.request_reclaim_if_low();
             return BlockStatus::NoFreeSlot;
@@ -86,6 +89,7 @@ impl<'a> HintBatch<'a> {
     /// Sends the batch as misses, with one for `key`, which this process must read next. Blocks on a
     /// page channel stay `Requested` until it waits there, so no stream may wait for them.
     pub fn send_with_miss(mut self, key: BlockKey) {
+        self.cause = FetchCause::Demand;
         self.request_block(key, None);
         self.backend.prefetch_on_channels(&mut self.unsent, key);
         for key in self.unsent.drain(..) {

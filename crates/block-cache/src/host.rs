@@ -1,7 +1,7 @@
 //! The host's operations on slots: filling and eviction.
 
 use crate::{
-    BlockCache, BlockKey, LockTimeout, Page, Pin,
+    BlockCache, BlockKey, FetchCause, LockTimeout, Page, Pin,
     lock::wake_waiters,
     memory::Slot,
     slots::{
@@ -79,6 +79,13 @@ impl BlockCache {
             slot.flags.fetch_xor(REQUESTED | FETCHING, Relaxed);
             block.take_snapshot(key, slot)
         }))
+    }
+
+    /// Counts a speculative claim.
+    pub fn record_cause(&self, claim: SlotSnapshot, cause: FetchCause) {
+        if let Ok(Some((_block, slot))) = self.lock_unchanged(claim) {
+            self.get_fetch_counters().count_request(slot, cause);
+        }
     }
 
     /// Credits a claimed block with the reads that an earlier compute counted.

@@ -10,6 +10,7 @@
 //! The host does not trust the shared memory: it checks every index, bounds every list traversal
 //! and never waits for a lock without a timeout.
 
+mod accounting;
 mod backend;
 mod bypass;
 mod channel_state;
@@ -24,6 +25,7 @@ mod message;
 mod misses;
 mod name;
 mod page;
+mod page_kind;
 mod patch;
 mod preload;
 mod readahead;
@@ -32,6 +34,7 @@ mod running;
 mod slots;
 mod stripes;
 
+pub use accounting::{FetchCause, FetchCounters};
 pub use backend::Backend;
 pub use channel_state::ChannelReport;
 pub use channels::Channels;
@@ -51,6 +54,7 @@ pub use page::{
     Barrier, Page, Pin, WriteKind, can_hold_sequence, find_brin_range_map, has_logged_lsn,
     mark_page_unlogged, prepare_page_for_logging,
 };
+pub use page_kind::PageKind;
 pub use patch::PagePatch;
 pub use preload::PageDigest;
 pub use readahead::Readahead;

@@ -51,6 +51,7 @@ pub(crate) struct Header {
     pub free_file_head: AtomicU32,
     pub last_file_index: AtomicU32,
     pub misses: MissTable,
+    pub fetch_counters: crate::FetchCounters,
     pub is_prefetch_forced: AtomicU32,
     pub window_share_count: AtomicU32,
     /// How often the host has halved the reserve since an allocation failed.
@@ -100,6 +101,8 @@ pub(crate) struct Slot {
     pub frequency: AtomicU8,
     /// Counted in `Header::fallback_page_count`. It stays when the slot is freed, as the memory does.
     pub has_fallback_page: AtomicU8,
+    /// The `FetchCause` of a prefetched block until its first read, and otherwise zero.
+    pub unread_cause: AtomicU8,
 }
 
 #[derive(Clone, Copy, Debug)]

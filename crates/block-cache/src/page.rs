@@ -16,7 +16,7 @@ const SPECIAL_OFFSET: usize = pg_abi::offsets::PAGE_SPECIAL;
 const FLAG_ALL_VISIBLE: u16 = pg_abi::PD_ALL_VISIBLE as u16;
 const SEQUENCE_MAGIC: [u8; 4] = pg_abi::SEQ_MAGIC.to_le_bytes();
 /// Hash and GiST pages have a larger constant where a B-tree page has its vacuum cycle ID.
-const BTREE_CYCLE_ID_MAX: u16 = pg_abi::MAX_BT_CYCLE_ID as u16;
+pub(crate) const BTREE_CYCLE_ID_MAX: u16 = pg_abi::MAX_BT_CYCLE_ID as u16;
 
 /// The transactions that must end before the page service can replace a written page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

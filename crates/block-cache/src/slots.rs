@@ -1,7 +1,7 @@
 //! The hash table from block to slot, slot allocation, and the slots' contents.
 
 use crate::{
-    Barrier, BlockCache, FileHandle, LockTimeout, Page, Pin,
+    Barrier, BlockCache, FetchCause, FileHandle, LockTimeout, Page, Pin,
     lock::{LockGuard, wake_waiters},
     memory::{Bucket, NO_INDEX, Slot, hash_to_index},
     name::BLOCK_BITS,
@@ -154,8 +154,16 @@ impl<'a> LockedBlock<'a> {
         Some(slot)
     }
 
+    /// Like `insert_slot`, for a block that will be fetched.
+    pub fn request_slot(&self, reserve: u32, cause: FetchCause) -> Option<&'a Slot> {
+        let counters = self.cache.get_fetch_counters();
+        self.insert_slot(reserve)
+            .inspect(|slot| counters.count_request(slot, cause))
+    }
+
     pub fn remove_slot(self) {
         if let Some(slot) = self.get_slot() {
+            self.cache.get_fetch_counters().count_eviction(slot);
             let index = self.link.swap(slot.next.load(Relaxed), Relaxed);
             slot.change_state(0);
             self.get_file_slot_count().fetch_sub(1, SeqCst);

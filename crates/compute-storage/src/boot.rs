@@ -220,6 +220,7 @@ impl BootRequest {
             replacement: ReplacementPolicy::new(options.continuous_eviction).into(),
             miss_count: 0.into(),
             miss_credits: Semaphore::new(0),
+            fetch_notice: Default::default(),
             miss_notice: Default::default(),
             reclaim_request: Default::default(),
             spill_notice: Default::default(),

@@ -35,6 +35,8 @@ pub struct ComputeFiles {
     pub overlay: Overlay,
     pub barriers: Barriers,
     pub replacement: Mutex<ReplacementPolicy>,
+    /// Follows a miss or a prefetch, either of which changes the cache's `FetchCounters`.
+    pub fetch_notice: Notify,
     pub miss_notice: Notify,
     /// Gains a permit for each miss, which the load of the working set consumes.
     pub miss_count: std::sync::atomic::AtomicU64,
@@ -86,6 +88,7 @@ impl ComputeFiles {
         });
         self.spawn_task(|compute| async move { compute.pages.monitor_ingest().await });
         self.spawn_task(|compute| async move { compute.pages.announce_assignments().await });
+        self.spawn_task(crate::accounting::publish_counts_periodically);
         self.spawn_task(crate::disk_space::apply_disk_limits);
         self.spawn_task(crate::misses::serve_misses);
         self.spawn_task(eviction::run_eviction);
@@ -109,6 +112,7 @@ impl ComputeFiles {
     pub fn stop_and_release(self: Arc<Self>) {
         self.host.handle.clone().spawn(async move {
             self.stop_tasks().await;
+            self.publish_fetch_counts();
             // Closing a large cache file takes long.
             tokio::task::spawn_blocking(move || drop(self));
         });
@@ -146,6 +150,7 @@ impl ComputeFiles {
                 tokio::task::coop::consume_budget().await;
             }
             queue.flush_prefetches();
+            self.fetch_notice.notify_one();
         }
     }
 

@@ -4,6 +4,7 @@
 //! It connects `page-reader`, `written-pages` and `saved-state`, none of which knows a running compute.
 //! All work runs on a runtime of its own, so that page traffic never delays a commit.
 
+mod accounting;
 mod barrier;
 mod boot;
 mod channels;

@@ -41,6 +41,7 @@ impl ComputeFiles {
     pub fn record_misses(&self, miss_count: usize) {
         metrics::counter!("bunting_compute_page_misses_total").increment(miss_count as u64);
         self.miss_count.fetch_add(miss_count as u64, Relaxed);
+        self.fetch_notice.notify_one();
         self.miss_credits.add_permits(miss_count);
         metrics::counter!("bunting_compute_page_waits_total")
             .increment(self.cache.take_waiting_read_count());

@@ -7,7 +7,7 @@ use crate::{
     compute::{ComputeFiles, retry_on_timeout},
     fetch::Claim,
 };
-use block_cache::{FileName, Priority};
+use block_cache::{FetchCause, FileName, Priority};
 use pg_wal::CheckPoint;
 use std::{cmp::Reverse, sync::Arc};
 use types::boot::BootState;
@@ -111,6 +111,9 @@ async fn claim_ranges(compute: &ComputeFiles, ranges: Vec<(FileId, u32, u32)>) -
             let end = (block + block_count).min(compute.cache.get_block_count(file));
             claims.extend(compute.claim_blocks(file, block..end, true).await);
         }
+    }
+    for claim in &claims {
+        compute.cache.record_cause(claim.slot, FetchCause::Startup);
     }
     claims
 }

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
-
 use super::Fleet;
+use crate::node_metrics::{find_label, read_node_metrics};
 use crate::report::Figures;
 
 /// Their sum for each byte of log has a target.
@@ -22,15 +21,11 @@ pub(super) struct Costs(BTreeMap<String, BTreeMap<Cost, f64>>);
 
 fn parse_series(line: &str, role: &str) -> Option<(Cost, f64)> {
     let (series, value) = line.rsplit_once(' ')?;
-    let find_label = |name| {
-        let (_, rest) = series.split_once(&format!("{name}=\""))?;
-        Some(rest.split_once('"')?.0.to_owned())
-    };
     let cost = match series.split('{').next()? {
         "bunting_compute_log_bytes_total" => Cost::LogBytes,
         "bunting_sent_bytes_total" => Cost::SentBytes {
-            kind: find_label("kind")?,
-            zone: find_label("zone")?,
+            kind: find_label(series, "kind")?.into(),
+            zone: find_label(series, "zone")?.into(),
         },
         "bunting_cpu_microseconds_total" => Cost::CpuMicroseconds { role: role.into() },
         "bunting_compute_cpu_microseconds_total" => Cost::CpuMicroseconds {
@@ -44,21 +39,14 @@ fn parse_series(line: &str, role: &str) -> Option<(Cost, f64)> {
 impl Costs {
     /// Omits the nodes that do not answer.
     pub async fn read_counters(fleet: &Fleet) -> anyhow::Result<Self> {
-        let list: api::NodeList = fleet.service.get_resource(&["nodes"]).await?;
-        let nodes = list
-            .nodes
-            .into_iter()
-            .filter(|node| node.state != api::NodeState::Down);
-        let reads = nodes.map(async |node| {
-            let path = ["nodes", &node.name, "metrics"];
-            let metrics: api::NodeMetrics = fleet.service.get_resource(&path).await.ok()?;
-            let series = metrics
-                .text
+        let nodes = read_node_metrics(&fleet.service, |_| true).await?;
+        let parse_node = |(node, text): (api::Node, String)| {
+            let series = text
                 .lines()
                 .filter_map(|line| parse_series(line, &node.role));
-            Some((node.name, series.collect()))
-        });
-        Ok(Self(join_all(reads).await.into_iter().flatten().collect()))
+            (node.name, series.collect())
+        };
+        Ok(Self(nodes.into_iter().map(parse_node).collect()))
     }
 
     /// Adds the costs since `earlier`. They cover the whole cluster, and so must `commit_count`.

@@ -94,15 +94,15 @@ pub(crate) async fn measure_commits(
     sleep(options.ledger.warm_up).await;
 
     let measure_load = async {
-        let earlier_path = PagePath::sample(system).await;
+        let earlier_path = PagePath::sample(system).await?;
         let (before, start) = (Usage::sample(system, &clients).await?, Timestamp::now());
         let (worst_p99, lags, mut waits) = tokio::try_join!(
-            async { Ok(report_periods(ledger, duration).await) },
+            report_periods(system, ledger, duration),
             sample_ingest_lag(system, source, &clients[0], duration),
             sample_wait_events(&clients[0], duration)
         )?;
         let (end, after) = (Timestamp::now(), Usage::sample(system, &clients).await?);
-        let path = PagePath::sample(system).await;
+        let path = PagePath::sample(system).await?;
         load.stop_writers().await?;
         path.add_figures(
             &earlier_path,
@@ -191,23 +191,32 @@ pub(crate) async fn measure_commits(
     Ok(figures)
 }
 
-/// Prints the commits of each `LATENCY_PERIOD` in `duration`, and returns the highest 99th percentile
-/// of their latency.
-async fn report_periods(ledger: &Ledger, duration: Duration) -> Option<Duration> {
+/// Prints the commits of each `LATENCY_PERIOD` in `duration`, with the waits and the requested pages
+/// for each commit. Returns the highest 99th percentile of their latency.
+async fn report_periods(
+    system: &System,
+    ledger: &Ledger,
+    duration: Duration,
+) -> anyhow::Result<Option<Duration>> {
     let (start, started_at, mut worst_p99) = (Timestamp::now(), Instant::now(), None);
+    let sample_hosts = || PagePath::sample_roles(system, &["compute"]);
+    let mut earlier_path = sample_hosts().await?;
     let ends = (1..).map(|period_count| LATENCY_PERIOD * period_count);
     for end in ends.take_while(|end| *end <= duration) {
         sleep_until(started_at + end).await;
+        let path = sample_hosts().await?;
         let commits = ledger.find_commits(start + (end - LATENCY_PERIOD), start + end);
         let mut latencies: Vec<Duration> = commits.iter().map(get_latency).collect();
         latencies.sort_unstable();
         let [p50, p99, max] = [50, 99, 100]
             .map(|percent| find_percentile(&latencies, percent).unwrap_or(LATENCY_PERIOD));
         let rate = commits.len() as u64 / LATENCY_PERIOD.as_secs();
-        eprintln!("{end:?}: {rate} tps, p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+        let pages = path.format_summary(&earlier_path, commits.len() as f64);
+        eprintln!("{end:?}: {rate} tps, p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}{pages}");
+        earlier_path = path;
         worst_p99 = worst_p99.max(Some(p99));
     }
-    worst_p99
+    Ok(worst_p99)
 }
 
 /// Returns after `duration`, with samples of how many bytes the first page shard was behind.

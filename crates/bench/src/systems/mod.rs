@@ -129,11 +129,14 @@ impl System {
         path: &[&str],
         body: &serde_json::Value,
     ) -> anyhow::Result<serde_json::Value> {
-        let service = match &self.kind {
-            Kind::Remote(service, _) => service,
-            _ => &self.get_bunting()?.service,
-        };
-        service.call_endpoint(method, path, body).await
+        self.get_service()?.call_endpoint(method, path, body).await
+    }
+
+    pub fn get_service(&self) -> anyhow::Result<&Service> {
+        match &self.kind {
+            Kind::Remote(service, _) => Ok(service),
+            _ => Ok(&self.get_bunting()?.service),
+        }
     }
 
     /// For the scenarios that have no counterpart on stock PostgreSQL.

@@ -9,7 +9,7 @@ mod tails;
 pub use preload::{PreloadMode, Preloads, Reservations, preload_branch};
 
 use crate::compute::{ComputeFiles, retry_on_timeout};
-use block_cache::{BlockKey, FileName, Priority};
+use block_cache::{BlockKey, FetchCause, FileName, Priority};
 use futures::{StreamExt, future::ready, stream};
 use list::{ListedBlock, WorkingSet};
 use std::{
@@ -161,6 +161,9 @@ async fn load_blocks(compute: &Arc<ComputeFiles>, blocks: Vec<ListedBlock>) {
             let blocks = key.get_block()..key.get_block() + 1;
             for claim in compute.claim_blocks(key.get_file(), blocks, true).await {
                 compute.cache.seed_frequency(claim.slot, listed.frequency);
+                compute
+                    .cache
+                    .record_cause(claim.slot, FetchCause::WorkingSet);
                 claims.push(claim);
             }
         }

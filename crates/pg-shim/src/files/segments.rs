@@ -10,7 +10,7 @@ use crate::abi::{
     ShutdownRequestPending,
 };
 use crate::prefetch;
-use block_cache::{BlockKey, FileName, Page, WriteKind};
+use block_cache::{BlockKey, FetchCause, FileName, Page, PageKind, WriteKind};
 use libc::{iovec, off_t, size_t, ssize_t};
 use rustix::io::Errno;
 use std::{
@@ -91,9 +91,11 @@ pub unsafe fn read_segment(
             if !crate::replica::is_redo_process() {
                 backend.read_ahead(key, &mut segment.readahead, read.is_hinted());
             }
+            let mut is_uncached = false;
             backend.read_block(key, page, is_cancelled, |is_absent| {
+                is_uncached = true;
                 if is_absent {
-                    backend.prefetch_blocks(segment.file, block + 1..end_block);
+                    backend.prefetch_blocks(segment.file, block + 1..end_block, FetchCause::Demand);
                     if let types::FileId::Relation(_, types::Fork::VisibilityMap) =
                         segment.name.file
                     {
@@ -102,12 +104,20 @@ pub unsafe fn read_segment(
                             start..block,
                             block + 1..start + VISIBILITY_GROUP_BLOCK_COUNT,
                         ] {
-                            backend.prefetch_blocks(segment.file, blocks);
+                            backend.prefetch_blocks(
+                                segment.file,
+                                blocks,
+                                FetchCause::VisibilityMap,
+                            );
                         }
                     }
                 }
                 read.handle_wait(is_absent)
             })?;
+            if is_uncached {
+                let kind = PageKind::classify_page(segment.name, page);
+                backend.cache.get_fetch_counters().count_uncached_read(kind);
+            }
             read.finish();
             byte_count += PAGE_BYTES;
         }

@@ -167,7 +167,11 @@ unsafe extern "C" fn run_conversion_worker(argument: Datum) {
 fn prefetch_first_blocks(relation: RelationId) {
     let (name, _) = FileName::locate_block(FileId::Relation(relation, Fork::Main), 0);
     if let Ok(Some(file)) = get_backend().cache.find_file(name) {
-        get_backend().prefetch_blocks(file, 0..PREFETCHED_BLOCK_COUNT);
+        get_backend().prefetch_blocks(
+            file,
+            0..PREFETCHED_BLOCK_COUNT,
+            block_cache::FetchCause::Readahead,
+        );
     }
 }
 
