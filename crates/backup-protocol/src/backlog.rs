@@ -61,14 +61,14 @@ impl<K: Eq + Hash, V: Copy + Ord> Backlog<K, V> {
         self.targets.keys()
     }
 
+    /// Yields each key with its last target.
+    pub fn iter_targets(&self) -> impl Iterator<Item = (&K, V)> {
+        (self.targets.iter()).map(|(key, targets)| (key, targets[targets.len() - 1].value))
+    }
+
     /// Yields each key of which something has been missing since before `time` or an unknown time, with its last target.
     pub fn iter_overdue(&self, time: Timestamp) -> impl Iterator<Item = (&K, V)> {
-        let is_overdue = move |since: Option<Timestamp>| since < Some(time);
-        let overdue = self
-            .targets
-            .iter()
-            .filter(move |(_, targets)| is_overdue(targets[0].since));
-        overdue.map(|(key, targets)| (key, targets[targets.len() - 1].value))
+        (self.iter_targets()).filter(move |(key, _)| self.targets[*key][0].since < Some(time))
     }
 
     /// Returns the time before which nothing is missing. The last complete poll began at `polled_at`.

@@ -5,5 +5,6 @@ pub mod backlog;
 pub mod inventory;
 pub mod order;
 pub mod poll_time;
+pub mod record_barrier;
 pub mod retention;
 pub mod steps;

@@ -28,6 +28,10 @@ pub fn iter_needed_branches(tenant: &TenantRecord) -> impl Iterator<Item = &Bran
     branches.filter(|branch| is_data_needed(tenant, branch))
 }
 
+pub fn find_needed_branch(tenant: &TenantRecord, id: BranchId) -> Option<&BranchRecord> {
+    (tenant.get_branch(id).ok()).filter(|branch| is_data_needed(tenant, branch))
+}
+
 /// Yields the positions that the backup's logs must reach before it gets `tenant`.
 pub fn iter_required_positions(tenant: &TenantRecord) -> impl Iterator<Item = (BranchId, Lsn)> {
     iter_needed_branches(tenant).flat_map(|branch| {

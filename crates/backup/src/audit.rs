@@ -17,7 +17,7 @@ use types::{
     backup::{SlotSet, get_slot},
 };
 
-/// After the check of a tenant, the audit pauses for this many times its duration.
+/// After the check of a tenant, the audit pauses for this many times its duration, and at most for `--layer-interval`.
 const PAUSE_FACTOR: u32 = 9;
 
 impl Backup {
@@ -50,7 +50,8 @@ impl Backup {
             } else if let Err(error) = self.copy_unreported_objects(entry.id).await {
                 crate::report_failure(format_args!("audit tenant {name}"), &error);
             }
-            tokio::time::sleep(started_at.elapsed() * PAUSE_FACTOR).await;
+            let pause = started_at.elapsed() * PAUSE_FACTOR;
+            tokio::time::sleep(pause.min(self.options.layer_interval)).await;
         }
         Ok(())
     }

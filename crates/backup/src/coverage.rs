@@ -17,6 +17,12 @@ pub struct ReadRecord {
     pub is_abandoned: bool,
 }
 
+impl ReadRecord {
+    fn replaces_tenant(self, id: TenantId, version: u64) -> bool {
+        self.version > version && self.tenant != Some(id)
+    }
+}
+
 impl Backup {
     /// The backup's time stands still until the record `key` has been read again.
     pub fn request_record(self: &Arc<Self>, key: String) {
@@ -60,12 +66,27 @@ impl Backup {
     /// Returns whether tenant `id`, which had `name` at `version`, was purged, or given up by the operator.
     pub fn is_tenant_gone(&self, name: &str, id: TenantId, version: u64) -> bool {
         let read = self.get_read_record(&format!("{TENANT_PREFIX}{name}"));
-        read.is_some_and(|it| it.is_abandoned || it.version > version && it.tenant != Some(id))
+        read.is_some_and(|it| it.is_abandoned || it.replaces_tenant(id, version))
+    }
+
+    /// The backup may never have had such a tenant's record, or a peer may have replaced it.
+    pub fn forget_purged_tenants(&self) {
+        let records =
+            Vec::from_iter((self.tenants.lock().values()).map(|it| it.record.lock().clone()));
+        for record in records {
+            let read = self.get_read_record(&format!("{TENANT_PREFIX}{}", record.name));
+            if read.is_some_and(|it| {
+                it.replaces_tenant(record.id, record.version) && !record.is_displaced_by(it.version)
+            }) {
+                self.forget_tenant(record.id);
+            }
+        }
     }
 
     /// Drops what this node knows of the tenants outside `slots`, because another node may change them.
     pub fn retain_slots(&self, slots: SlotSet) {
-        (self.logs.lock()).retain(|key, _| slots.contains_tenant(key.tenant));
+        // In this order, `open_log` adds no log of a dropped tenant.
         (self.tenants.lock()).retain(|id, _| slots.contains_tenant(*id));
+        (self.logs.lock()).retain(|key, _| slots.contains_tenant(key.tenant));
     }
 }

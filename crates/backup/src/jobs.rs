@@ -2,7 +2,11 @@
 
 use crate::Backup;
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::sync::Semaphore;
 use types::{BranchKey, TenantId};
 
@@ -24,9 +28,15 @@ pub enum Job {
 #[error("{0}")]
 pub struct NotReady(pub String);
 
+/// The requests for one job that no successful attempt has followed.
+struct Requests {
+    first_at: Instant,
+    /// The first one since the current attempt began.
+    repeated_at: Option<Instant>,
+}
+
 pub struct Jobs {
-    /// With whether a request has arrived since the attempt began.
-    pending: Mutex<HashMap<Job, bool>>,
+    pending: Mutex<HashMap<Job, Requests>>,
     record_permits: Semaphore,
     log_permits: Semaphore,
     layer_permits: Semaphore,
@@ -44,16 +54,26 @@ impl Default for Jobs {
 }
 
 impl Jobs {
-    pub fn has_record_job(&self) -> bool {
+    pub fn find_oldest_record_request(&self) -> Option<Instant> {
         let pending = self.pending.lock();
-        pending.keys().any(|job| matches!(job, Job::Record(_)))
+        let records = (pending.iter()).filter(|(job, _)| matches!(job, Job::Record(_)));
+        records.map(|(_, requests)| requests.first_at).min()
     }
 }
 
 impl Backup {
     pub fn request_job(self: &Arc<Self>, job: Job) {
-        if self.jobs.pending.lock().insert(job.clone(), true).is_none() {
-            tasks::spawn_critical_task("a copy to the backup", self.clone().run_job(job));
+        match self.jobs.pending.lock().entry(job.clone()) {
+            Entry::Occupied(entry) => {
+                (entry.into_mut().repeated_at).get_or_insert_with(Instant::now);
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(Requests {
+                    first_at: Instant::now(),
+                    repeated_at: None,
+                });
+                tasks::spawn_critical_task("a copy to the backup", self.clone().run_job(job));
+            }
         }
     }
 
@@ -66,7 +86,7 @@ impl Backup {
         };
         loop {
             let permit = permits.acquire().await;
-            jobs.pending.lock().insert(job.clone(), false);
+            (jobs.pending.lock().entry(job.clone())).and_modify(|it| it.repeated_at = None);
             let result = match &job {
                 Job::Record(key) => self.copy_record(key).await,
                 Job::Log(key) => self.copy_pending_log(*key).await,
@@ -84,10 +104,17 @@ impl Backup {
             }
             retry_delay = RETRY_DELAY_MIN;
             let mut pending = jobs.pending.lock();
-            if pending.get(&job) != Some(&true) {
-                pending.remove(&job);
+            let Some(first_at) = pending.remove(&job).and_then(|it| it.repeated_at) else {
                 return;
-            }
+            };
+            let repeated_at = None;
+            pending.insert(
+                job.clone(),
+                Requests {
+                    first_at,
+                    repeated_at,
+                },
+            );
         }
     }
 }

@@ -122,7 +122,8 @@ impl Backup {
             async move {
                 let copy = async {
                     let log = self.open_log(record.get_key(branch), branch).await?;
-                    self.copy_branch(branch, &log, &mut state).await
+                    self.copy_branch(&record.name, branch, &log, &mut state)
+                        .await
                 };
                 let result = copy.await;
                 (branch.id, result, state)
@@ -145,6 +146,7 @@ impl Backup {
 
     async fn copy_branch(
         self: &Arc<Self>,
+        tenant_name: &str,
         branch: &BranchRecord,
         log: &Log,
         state: &mut LayerState,
@@ -164,7 +166,10 @@ impl Backup {
                 .await?;
         }
         for (manifest_key, next) in changed {
-            if !self.wait_for_log(log, next.root.get_durable_lsn()).await? {
+            if !self
+                .wait_for_log(tenant_name, log, next.root.get_durable_lsn())
+                .await?
+            {
                 continue;
             }
             self.destination.wait_for_permission().await;
@@ -185,7 +190,12 @@ impl Backup {
     }
 
     /// Returns whether a manifest with the durable LSN `lsn` may be written.
-    async fn wait_for_log(self: &Arc<Self>, log: &Log, lsn: Lsn) -> anyhow::Result<bool> {
+    async fn wait_for_log(
+        self: &Arc<Self>,
+        tenant_name: &str,
+        log: &Log,
+        lsn: Lsn,
+    ) -> anyhow::Result<bool> {
         let deadline = Instant::now() + ARCHIVE_TIMEOUT;
         loop {
             self.copy_log(log, lsn).await?;
@@ -196,6 +206,12 @@ impl Backup {
             {
                 return Ok(step != ManifestStep::Skip);
             }
+            // Only the copy of a later record gets past deleted log, and it waits for this copy.
+            let horizon = self.read_primary_horizon(tenant_name, log.key).await?;
+            ensure!(
+                horizon.is_some_and(|it| it <= log.get_backed_up_lsn()),
+                NotReady(format!("the primary no longer keeps the log before {lsn}"))
+            );
             let is_in_time = Instant::now() < deadline;
             ensure!(is_in_time, NotReady(format!("{lsn} is not archived")));
             tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;

@@ -1,7 +1,7 @@
 //! Copies a branch's archive, without a gap.
 
-use crate::Backup;
-use backup_protocol::steps::BranchProgress;
+use crate::{Backup, jobs::NotReady};
+use backup_protocol::{order::find_needed_branch, steps::BranchProgress};
 use catalog::BranchRecord;
 use futures::TryStreamExt;
 use log_archive::{Archive, ArchivedObject};
@@ -94,6 +94,14 @@ impl Backup {
             state: Mutex::new(state),
             copy_lock: Default::default(),
         });
+        // `branch` can be from an earlier record. Nothing would remove the log, and it would hold the backup's time.
+        let tenants = self.tenants.lock();
+        let is_followed = (tenants.get(&key.tenant))
+            .is_some_and(|it| find_needed_branch(&it.record.lock(), key.branch).is_some());
+        anyhow::ensure!(
+            is_followed,
+            NotReady(format!("this node no longer copies log {key}"))
+        );
         Ok(self.logs.lock().entry(key).or_insert(log).clone())
     }
 
@@ -133,6 +141,8 @@ impl Backup {
         horizon: Lsn,
     ) -> anyhow::Result<()> {
         self.copy_log(log, horizon).await?;
+        // The log nodes keep what the backup lacks. With a gap, a recovery is refused until the record follows.
+        self.copy_frames(log, horizon).await?;
         if log.get_backed_up_lsn() < horizon {
             let _guard = log.copy_lock.lock().await;
             log.state.lock().progress.gap_end_lsn = horizon;

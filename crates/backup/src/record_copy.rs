@@ -98,20 +98,18 @@ impl Backup {
         } else if key == CLUSTER_KEY {
             *self.destroyed_disks.lock() = self.catalog.get_cluster().await?.destroyed_disks;
         }
-        if let Some(previous) = previous.filter(|previous| Some(previous.id) != read.tenant) {
-            if previous.is_displaced_by(newest.version) {
-                let name = previous.format_displaced_name();
-                let error = anyhow::anyhow!(
-                    "the name was used again, so the backup keeps the lost tenant as {name}"
-                );
-                crate::report_failure(
-                    format_args!("find the previous {key} in the primary"),
-                    &error,
-                );
-                self.request_record(format!("{TENANT_PREFIX}{name}"));
-            } else {
-                self.forget_tenant(previous.id);
-            }
+        if let Some(previous) = previous.filter(|previous| Some(previous.id) != read.tenant)
+            && previous.is_displaced_by(newest.version)
+        {
+            let name = previous.format_displaced_name();
+            let error = anyhow::anyhow!(
+                "the name was used again, so the backup keeps the lost tenant as {name}"
+            );
+            crate::report_failure(
+                format_args!("find the previous {key} in the primary"),
+                &error,
+            );
+            self.request_record(format!("{TENANT_PREFIX}{name}"));
         }
         Ok(read)
     }
@@ -146,8 +144,8 @@ impl Backup {
         }))
     }
 
-    /// Returns `None` unless the primary's record of tenant `name` has the branch `key`.
-    async fn read_primary_horizon(
+    /// Returns `None` unless the primary's record of tenant `name` needs the data of the branch `key`.
+    pub async fn read_primary_horizon(
         &self,
         name: &str,
         key: BranchKey,
@@ -156,7 +154,7 @@ impl Backup {
         let object = self.primary.get_object(&record_key).await?;
         let record = object.and_then(|it| self.catalog.decode_tenant(&record_key, &it.bytes));
         let record = record.filter(|it| it.id == key.tenant);
-        Ok(record.and_then(|it| Some(it.get_branch(key.branch).ok()?.horizon.cut.lsn)))
+        Ok(record.and_then(|it| Some(order::find_needed_branch(&it, key.branch)?.horizon.cut.lsn)))
     }
 
     async fn copy_tenant_data(
@@ -251,8 +249,7 @@ impl Backup {
         });
         let previous = std::mem::replace(&mut *tenant.record.lock(), record.clone());
         for branch in previous.iter_branches() {
-            let current = record.get_branch(branch.id);
-            if !current.is_ok_and(|branch| order::is_data_needed(record, branch)) {
+            if order::find_needed_branch(record, branch.id).is_none() {
                 self.logs.lock().remove(&previous.get_key(branch));
             }
         }

@@ -1,7 +1,9 @@
 //! Twice a second, asks the log nodes what the backup lacks, and stores how far it is complete.
 
 use crate::{Backup, jobs::Job, log_copy::Log};
-use backup_protocol::{backlog::Backlog, order, poll_time::choose_poll_time};
+use backup_protocol::{
+    backlog::Backlog, order, poll_time::choose_poll_time, record_barrier::RecordBarrier,
+};
 use boot_clock::BootInstant;
 use futures::future::join_all;
 use node::{NodeRecord, Ping, Role};
@@ -50,6 +52,7 @@ struct Rounds {
     unknown_logs: HashMap<BranchKey, Instant>,
     logs: Backlog<BranchKey, Lsn>,
     records: Backlog<String, u64>,
+    record_barrier: RecordBarrier<Instant>,
     /// The start of the last poll that has seen every acknowledged commit of the present slots.
     polled_at: Option<Timestamp>,
     /// The start of the last poll that any log node has answered.
@@ -64,6 +67,7 @@ impl Rounds {
     /// Earlier polls show nothing about the commits of another slot, or on another log node.
     fn forget_polls(&mut self) {
         (self.polled_at, self.changed_at) = (None, Some(Instant::now()));
+        self.record_barrier = RecordBarrier::default();
     }
 }
 
@@ -129,13 +133,12 @@ impl Backup {
             self.sweep_request.notify_one();
         }
         let slots = self.update_slots(rounds).await;
+        let swept_at = (*self.swept_at.lock()).filter(|it| Some(*it) > rounds.changed_at);
         let is_poll_complete = self.poll_log_nodes(rounds, slots).await;
+        self.forget_purged_tenants();
         self.update_record_backlog(rounds, slots);
-        let is_swept = self
-            .swept_at
-            .lock()
-            .is_some_and(|it| Some(it) > rounds.changed_at);
-        rounds.has_all_tenants = !self.request_missing_records(slots) && is_swept;
+        rounds.has_all_tenants = !self.request_missing_records(slots) && swept_at.is_some();
+        self.update_record_barrier(rounds, slots, swept_at.filter(|_| is_poll_complete));
         self.update_log_addresses(rounds);
         self.update_log_backlog(rounds, slots, is_poll_complete);
         self.request_overdue_logs(rounds);
@@ -299,12 +302,34 @@ impl Backup {
     /// A record precedes its logs, so a log that no later record names belongs to a purged branch.
     /// A record that only the log nodes have may name it.
     fn is_orphan(&self, rounds: &Rounds, key: BranchKey) -> bool {
-        let times = rounds.unknown_logs.get(&key).zip(*self.swept_at.lock());
-        times.is_some_and(|(reported_at, swept_at)| *reported_at < swept_at)
+        (rounds.unknown_logs.get(&key)).is_some_and(|it| rounds.record_barrier.has_passed(*it))
             && rounds.has_all_tenants
-            && !self.jobs.has_record_job()
-            && rounds.records.iter_keys().next().is_none()
             && self.find_log(key).is_none()
+            && !self.is_log_in_stored_record(key)
+    }
+
+    /// This node leaves a log when it reads the branch's purge, before the backup has that record.
+    fn is_log_in_stored_record(&self, key: BranchKey) -> bool {
+        let tenant = self.tenants.lock().get(&key.tenant).cloned();
+        let record = tenant.and_then(|tenant| tenant.stored_record.lock().clone());
+        record.is_some_and(|it| order::find_needed_branch(&it, key.branch).is_some())
+    }
+
+    /// `swept_at` is the start of a sweep that had ended before this round's poll, if that is complete.
+    fn update_record_barrier(
+        &self,
+        rounds: &mut Rounds,
+        slots: SlotSet,
+        swept_at: Option<Instant>,
+    ) {
+        let (barrier, versions) = (&mut rounds.record_barrier, rounds.records.iter_targets());
+        if let Some(swept_at) = swept_at {
+            let versions = versions.map(|(key, version)| (key.clone(), version));
+            barrier.add_sweep(swept_at, Instant::now(), versions);
+        }
+        barrier.note_copies(self.jobs.find_oldest_record_request(), |key, version| {
+            self.has_record(key, version, slots)
+        });
     }
 
     fn update_log_backlog(

@@ -19,11 +19,18 @@ use std::{
     ops::Range,
     sync::Arc,
 };
+use tokio::sync::Semaphore;
 use types::{
     BranchKey, Lsn, Timestamp,
     backup::{BackupState, SLOT_COUNT, SlotSet},
     template::{TEMPLATE_FORMAT, Template},
 };
+
+/// Of one tenant.
+const CONCURRENT_BRANCHES_MAX: usize = 16;
+/// Of all tenants. A check that reads the objects needs more memory than one that lists them.
+const READ_BRANCHES_MAX: usize = 64;
+const LISTED_BRANCHES_MAX: usize = 768;
 
 /// What a problem concerns, as far as its repair needs to know.
 pub enum Subject {
@@ -86,6 +93,7 @@ pub struct Checker {
     layers: Option<layers::Store>,
     template_keys: BTreeSet<String>,
     state: BackupState,
+    branch_permits: Semaphore,
     /// By name, the inventories' tenants.
     pub entries: BTreeMap<String, TenantEntry>,
     /// The slots whose inventory is lost, each with that problem.
@@ -132,6 +140,10 @@ impl Checker {
         Ok(Self {
             objects: objects.clone(),
             catalog: Catalog::new(objects),
+            branch_permits: Semaphore::new(match layers {
+                Some(_) => READ_BRANCHES_MAX,
+                None => LISTED_BRANCHES_MAX,
+            }),
             layers,
             template_keys,
             state,
@@ -245,11 +257,24 @@ impl Checker {
         let prefix = format!("layers/{}", tenant.id);
         let listing = self.objects.list_objects(&prefix).await?;
         let layer_keys = HashSet::from_iter(listing.into_iter().map(|info| info.key));
-        for branch in iter_needed_branches(&tenant) {
-            findings.branch_count += usize::from(branch.state == BranchState::Live);
-            self.check_layers(tenant.get_key(branch), &shards, &layer_keys, findings)
-                .await?;
-            self.check_log(&tenant, branch, &shards, findings).await?;
+        let (tenant, shards, layer_keys) = (&*tenant, &shards, &layer_keys);
+        let checks = Vec::from_iter(iter_needed_branches(tenant).map(|branch| async move {
+            let (_permit, mut part) = (self.branch_permits.acquire().await, Findings::default());
+            part.branch_count = usize::from(branch.state == BranchState::Live);
+            let check = async {
+                let key = tenant.get_key(branch);
+                (self.check_layers(key, shards, layer_keys, &mut part)).await?;
+                self.check_log(tenant, branch, shards, &mut part).await
+            };
+            (check.await, part)
+        }));
+        let mut checks = stream::iter(checks).buffered(CONCURRENT_BRANCHES_MAX);
+        while let Some((result, part)) = checks.next().await {
+            findings.branch_count += part.branch_count;
+            findings.object_count += part.object_count;
+            findings.byte_count += part.byte_count;
+            findings.problems.extend(part.problems);
+            result?;
         }
         Ok(())
     }

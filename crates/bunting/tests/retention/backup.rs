@@ -19,6 +19,11 @@ pub fn connect_backup(cluster: &TestCluster) -> ObjectClient {
     ObjectClient::new(&cluster.open_local_cluster().get_backup_store_options()).unwrap()
 }
 
+pub fn connect_backup_admin(cluster: &TestCluster) -> local_s3::AdminClient {
+    let store = cluster.open_local_cluster().get_backup_store_options();
+    local_s3::AdminClient::new(store.endpoints, &store.secret_access_key).unwrap()
+}
+
 async fn list_keys(objects: &ObjectClient, prefix: &str) -> BTreeSet<String> {
     let listing = objects.list_objects(prefix).await.unwrap();
     listing.into_iter().map(|info| info.key).collect()

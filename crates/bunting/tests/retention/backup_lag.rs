@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use jiff::SignedDuration;
-use test_cluster::{TestClock, get_current_time, wait_until};
+use local_s3::{FaultRule, Method};
+use test_cluster::{TestClock, TestCluster, get_current_time, wait_until};
 
+use crate::backup::connect_backup_admin;
 use crate::disasters::{
     create_tenant, insert_row, lose_region, parse_time, read_rows, start_cluster, wait_for_backup,
 };
@@ -177,4 +179,63 @@ async fn time_advances_beside_a_tail_that_has_lost_its_quorum() {
     // Nothing shows that the lost disks had no later commit.
     let interval = &cluster.show_branch(&main).await["lost_intervals"][0];
     assert!(parse_time(&interval["start"]) < time, "{interval}");
+}
+
+/// Creates and purges a tenant while the backup bucket denies each `method` request for its record.
+async fn purge_uncopied_tenant(method: Method) -> TestCluster {
+    let builder = TestCluster::builder().with_arguments(["--backup"]);
+    let builder = builder.with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s");
+    let cluster = builder.start().await;
+    crate::backup::wait_for_backup(&cluster).await;
+    let (admin, key) = (connect_backup_admin(&cluster), "catalog/tenants/shop");
+    let denial = FaultRule {
+        method: Some(method),
+        prefix: Some(key.to_owned()),
+        denial_rate: 1.0,
+        ..FaultRule::default()
+    };
+    admin.inject_faults(&denial).await.unwrap();
+    let main = create_tenant(&cluster, "shop").await;
+    // A copy of the head waits for the archive.
+    cluster.create_branch(&main, "copy").await;
+    // Each reply follows two rounds of the backup node, in which it finds the log.
+    for _ in 0..3 {
+        cluster.run_command(&["backup", "status"]).await;
+    }
+    // The node then reads no version of the record between the deletion and the tombstone.
+    cluster.pause_node("backup-1");
+    (cluster.run_command(&["tenant", "delete", "shop", "--purge"])).await;
+    let primary = cluster.connect_object_store();
+    wait_until("a tombstone replaces the record", async || {
+        let object = primary.get_object(key).await.unwrap().unwrap();
+        let catalog = catalog::Catalog::new(&primary);
+        catalog.decode_tenant(key, &object.bytes).is_none()
+    })
+    .await;
+    admin.clear_faults().await.unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_passes_a_purged_log_although_some_record_is_always_being_copied() {
+    let cluster = purge_uncopied_tenant(Method::Get).await;
+    // Each sweep requests a copy of this record, before the previous copy has ended.
+    let delay = FaultRule {
+        method: Some(Method::Get),
+        prefix: Some("catalog/cluster".to_owned()),
+        latency_ms: Some(1500),
+        ..FaultRule::default()
+    };
+    let admin = connect_backup_admin(&cluster);
+    admin.inject_faults(&delay).await.unwrap();
+    cluster.resume_node("backup-1");
+    crate::backup::wait_for_backup(&cluster).await;
+}
+
+/// The node follows a tenant's logs before it writes the record.
+#[tokio::test(flavor = "multi_thread")]
+async fn time_passes_a_tenant_that_was_purged_before_its_first_copy_had_ended() {
+    let cluster = purge_uncopied_tenant(Method::Put).await;
+    cluster.resume_node("backup-1");
+    crate::backup::wait_for_backup(&cluster).await;
 }

@@ -20,8 +20,7 @@ const COMMITS_PER_SECOND: f64 = 5000.0;
 const PHASE_DURATION: Duration = Duration::from_secs(11);
 
 async fn delay_backup_store(cluster: &TestCluster) {
-    let store = cluster.open_local_cluster().get_backup_store_options();
-    let admin = local_s3::AdminClient::new(store.endpoints, &store.secret_access_key).unwrap();
+    let admin = crate::backup::connect_backup_admin(cluster);
     let rule = FaultRule {
         latency_ms: Some(REMOTE_LATENCY_MS),
         ..FaultRule::default()
