@@ -2,6 +2,7 @@
 
 use crate::replicas::{get_replica_url, try_query_text};
 use crate::run_sql;
+use futures::SinkExt;
 use std::time::Duration;
 use test_cluster::{
     Branch, ProcessId, Signal, TestCluster, connect_client, query_i64, query_rows, query_text,
@@ -85,6 +86,39 @@ async fn a_snapshot_reads_no_table_or_index_that_omits_its_rows() {
             query_rows(&writer, statement).await;
         }
         assert_result_or_conflict(&replica, query, "100", &statements.join("; ")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_sees_no_frozen_row_of_a_later_partition() {
+    let (_cluster, main, url) =
+        start_cluster("CREATE TABLE items (id int) PARTITION BY LIST (id)").await;
+    let writer = main.connect_client().await;
+    for (id, creation, attachment) in [
+        (
+            1,
+            "(id int)",
+            "ALTER TABLE items ATTACH PARTITION part_1 FOR VALUES IN (1)",
+        ),
+        (2, "PARTITION OF items FOR VALUES IN (2)", ""),
+    ] {
+        let replica = connect_client(&url).await;
+        query_rows(&replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await;
+        query_rows(
+            &writer,
+            &format!("BEGIN; CREATE TABLE part_{id} {creation}"),
+        )
+        .await;
+        let load = format!("COPY part_{id} FROM STDIN (FREEZE)");
+        let mut sink = std::pin::pin!(writer.copy_in(&load).await.unwrap());
+        sink.send(bytes::Bytes::from(format!("{id}\n")))
+            .await
+            .unwrap();
+        sink.finish().await.unwrap();
+        query_rows(&writer, &format!("{attachment}; COMMIT")).await;
+        let count = format!("SELECT count(*) FROM items WHERE id = {id}");
+        assert_result_or_conflict(&replica, &count, "0", creation).await;
+        assert_eq!(query_i64(&connect_client(&url).await, &count).await, 1);
     }
 }
 

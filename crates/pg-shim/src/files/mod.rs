@@ -32,6 +32,9 @@ pub use barrier::{
 pub use budget::open_stream;
 pub use database_copy::{begin_database_copy, finish_database_copy};
 
+/// Stands for the backend of a relation that is not temporary.
+pub const NO_BACKEND: std::ffi::c_int = -1;
+
 /// PostgreSQL's exit status for a crash, which makes the postmaster stop every process.
 const CRASH_EXIT_STATUS: i32 = 2;
 

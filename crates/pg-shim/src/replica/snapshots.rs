@@ -8,6 +8,7 @@
 
 use super::catalog_changes::sees_all_changes;
 use crate::abi::*;
+use crate::files::NO_BACKEND;
 use crate::report::{Level, Report};
 use std::{
     cell::Cell,
@@ -186,12 +187,22 @@ unsafe fn find_class(oid: Oid, snapshot: Snapshot) -> Option<ClassRow> {
     }
 }
 
-/// Every row of such a partition is later than `snapshot`, and only a logged conflict lets one be frozen.
+/// Every row of such a partition is later than `snapshot`.
 unsafe fn is_new_partition(oid: Oid, snapshot: Snapshot) -> bool {
     // SAFETY: the caller is in a transaction.
     unsafe {
         find_class(oid, snapshot).is_none()
             && find_class(oid, CURRENT).is_some_and(|it| it.is_partition && it.file_number == oid)
+    }
+}
+
+/// `COPY FREEZE` writes rows that every snapshot sees, and logs no conflict. It needs a file that its own transaction
+/// has created, so a file that is empty after that commit never gets such rows.
+unsafe fn is_file_empty(file_number: Oid) -> bool {
+    // SAFETY: the caller is in a transaction.
+    unsafe {
+        let file = smgropen(locate_file(MyDatabaseId, file_number), NO_BACKEND);
+        smgrnblocks(file, MAIN_FORKNUM) == 0
     }
 }
 
@@ -208,7 +219,7 @@ unsafe fn check_table(oid: Oid, snapshot: Snapshot) {
             return;
         };
         if matches!(table.kind, RELKIND_VIEW | RELKIND_FOREIGN_TABLE)
-            || is_new_partition(oid, snapshot)
+            || is_new_partition(oid, snapshot) && is_file_empty(table.file_number)
         {
             return;
         }

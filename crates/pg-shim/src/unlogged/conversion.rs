@@ -6,7 +6,7 @@
 //! **Invariant:** no client is admitted and autovacuum waits, so the relations need no locks.
 
 use crate::abi::*;
-use crate::files::{get_backend, get_library_path};
+use crate::files::{NO_BACKEND, get_backend, get_library_path};
 use crate::report::{Level, Report};
 use crate::symbols::pad_name;
 use block_cache::{FileName, Page, prepare_page_for_logging};
@@ -23,8 +23,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Without a prefetch, each small relation would wait for its own request to the object store.
 const PREFETCHED_RELATION_COUNT: usize = 256;
 const PREFETCHED_BLOCK_COUNT: u32 = 8;
-/// The backend number of a relation that is not temporary.
-const NO_BACKEND: c_int = -1;
 
 const CONVERSION_FAILED: Report = Report {
     level: Level::Error,
