@@ -1,4 +1,4 @@
-# A replica does not start without its suspended writer's host (open)
+# A replica did not start without its suspended writer's host
 
 **Found by** an independent model that checked the fix which keeps a replica from showing a commit before the writer. 0.2.0 does not have the bug.
 
@@ -6,4 +6,9 @@
 
 **Cause.** A replica's start needs a confirmation from the writer's host, or a new writer, which needs a catalog write. That also applies after a clean stop.
 
-**Not fixed,** and without a test yet. The fix stays, because the bug that it removed gave wrong answers, and this one needs two faults and costs only time.
+**Fix.** The log itself proves a clean stop: its last record is a shutdown checkpoint, which the boot state shows. That record's writer has either no session left, or has started with all earlier log.
+The replica still needs a round that shows no earlier term's lease.
+
+**Cost.** None: it replaces a request to the host. After a crash, a replica needs that host or a new writer, as before.
+
+**Test.** `a_replica_starts_without_the_object_store_and_the_host_of_a_suspended_writer`.

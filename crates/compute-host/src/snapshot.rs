@@ -66,6 +66,8 @@ pub struct SnapshotServer {
     pub directory: Arc<DataDirectory>,
     pub storage: Arc<ComputeStorage>,
     pub feed: Option<Feed>,
+    /// Whether it has started directly after the checkpoint of a writer's clean stop or start.
+    pub follows_checkpoint: bool,
 }
 
 impl Snapshots {
@@ -225,6 +227,7 @@ impl SnapshotServer {
             directory,
             storage,
             feed,
+            follows_checkpoint: prepared.ends_with_checkpoint,
         })
     }
 }

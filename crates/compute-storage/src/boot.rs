@@ -139,6 +139,7 @@ impl BootRequest {
             descriptors,
             needs_conversion,
             has_slots: !slots.is_empty(),
+            ends_with_checkpoint: ends_with_checkpoint(&state)?,
         })
     }
 

@@ -145,6 +145,8 @@ pub struct Prepared {
     /// Whether the branch has unlogged relations that must be logged before a client is served.
     pub needs_conversion: bool,
     pub has_slots: bool,
+    /// Whether the log's last record is the checkpoint of a clean stop or of a start.
+    pub ends_with_checkpoint: bool,
 }
 
 impl StorageHost {

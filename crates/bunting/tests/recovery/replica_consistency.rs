@@ -332,6 +332,24 @@ async fn the_replica_url_leaves_a_dead_host_without_the_object_store() {
 }
 
 #[tokio::test]
+async fn a_replica_starts_without_the_object_store_and_the_host_of_a_suspended_writer() {
+    let (cluster, main, url) = start_cluster("CREATE TABLE counter AS SELECT 7 AS value").await;
+    let branch = cluster.show_branch(&main).await;
+    cluster.suspend_compute(&main).await;
+    cluster
+        .inject_faults(&["--outage", "--prefix=catalog/"])
+        .await;
+    cluster.kill_node(branch["compute"]["host"].as_str().unwrap());
+    wait_until("a replica answers", async || {
+        let Ok(replica) = test_cluster::try_connect(&url).await else {
+            return false;
+        };
+        query_i64(&replica, "SELECT value FROM counter").await == 7
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_drain_ends_the_replicas_of_its_host() {
     let (cluster, main, url) = start_cluster("SELECT").await;
     let (_writer, replica) = (main.connect_client().await, connect_client(&url).await);

@@ -53,7 +53,9 @@ impl Replica {
                 }
                 result => {
                     let server = result?;
-                    self.wait_until_visible(host, lsn).await?;
+                    if !(server.follows_checkpoint && self.has_sole_writer(host).await?) {
+                        self.wait_until_visible(host, lsn).await?;
+                    }
                     return Ok((server, lsn));
                 }
             }

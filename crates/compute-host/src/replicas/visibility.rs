@@ -22,6 +22,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const WAKE_DELAY: Duration = Duration::from_secs(3);
 
 impl Replica {
+    /// Returns whether no writer but the latest can answer. That makes the log up to any earlier shutdown checkpoint
+    /// visible: that record's writer has either no session left, or has started with all the log before it.
+    pub(super) async fn has_sole_writer(&self, host: &Host) -> rpc::Result<bool> {
+        let index = self.find_read_index(host).await?;
+        Ok(index.sole_writer_generation.is_some())
+    }
+
     /// Returns a position at or above the committed `lsn`, up to which the replica may show the log.
     /// Fails if the replica may no longer serve.
     pub(super) async fn wait_until_visible(&self, host: &Host, lsn: Lsn) -> rpc::Result<Lsn> {
