@@ -150,9 +150,8 @@ async fn wait_for_repair(client: &Client) {
     .await;
 }
 
-/// `REINDEX` of version 18 ignores `search_path`, so the index stays invalid.
+/// `REINDEX` of version 18 ignores the session's `search_path`.
 #[tokio::test]
-#[should_panic(expected = "the upsert has no arbiter index")]
 async fn repair_keeps_a_unique_index_whose_function_omits_a_schema() {
     let (cluster, main) = start_with_items(TestCluster::builder()).await;
     cluster.run_command(&UPGRADE).await;
@@ -164,6 +163,9 @@ async fn repair_keeps_a_unique_index_whose_function_omits_a_schema() {
     let upsert = "INSERT INTO people VALUES ('Jose') ON CONFLICT (fold(name)) DO NOTHING";
     let result = client.batch_execute(upsert).await;
     assert!(result.is_ok(), "the upsert has no arbiter index");
+    let query =
+        "SELECT (count(*), (SELECT proconfig FROM pg_proc WHERE proname = 'fold')) FROM people";
+    assert_eq!(query_text(&client, query).await, "(1,)");
 }
 
 #[tokio::test]

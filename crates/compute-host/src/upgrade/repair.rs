@@ -127,7 +127,9 @@ async fn rebuild_indexes(directory: &DataDirectory, database: &str) -> Result<()
         "SELECT concat('REINDEX INDEX ', CASE WHEN NOT indisexclusion THEN 'CONCURRENTLY ' END, c.oid::regclass)
          {invalid} AND NOT {is_leftover}"
     );
-    for query in [&removals, &rebuilds, &removals] {
+    let remaining_rebuilds = include_str!("rebuild_with_search_path.sql")
+        .replace("{indexes}", &format!("SELECT c.oid {invalid}"));
+    for query in [&removals, &rebuilds, &removals, &remaining_rebuilds] {
         for statement in query_texts(&client, query).await? {
             log_permanent_error(client.batch_execute(&statement).await, &statement)?;
         }
