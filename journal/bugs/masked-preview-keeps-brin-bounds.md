@@ -8,7 +8,7 @@
 
 **Fix.** The token's creation deletes all summaries before its `VACUUM`. `REINDEX` would block the source's writers.
 
-**What remains.** With `--after` or on a read-only branch, summaries and dead index entries stay, and no catalog shows them: see the expected failure `token_with_a_start_hides_dead_index_entries`.
+Where the token's creation cannot write, [it refuses](masked-preview-keeps-dead-index-entries.md).
 
 **Cost.** The `VACUUM` reads each table with such an index. Until then, the index excludes no page.
 

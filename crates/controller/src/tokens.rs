@@ -17,6 +17,9 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use types::FormatVersion;
 
 const TOKEN_SECRET_BYTES: usize = 20;
+/// These outlast the snapshot of an autovacuum worker that analyzes a small table.
+const VACUUM_COUNT_MAX: u32 = 3;
+const VACUUM_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub fn hash_token(token: &str) -> blake3::Hash {
     blake3::hash(token.as_bytes())
@@ -48,20 +51,31 @@ async fn find_restricted_scope(
     let source = tenant.find_live_branch(source_name)?;
     let id = source.id;
     let may_write = after.is_none() && source.protection != Protection::ReadOnly;
-    if may_write {
-        former_values::remove_former_values(controller, tenant, id).await?;
-    }
-    let clock = controller.start_clock_for(after.as_slice()).await?;
-    let tenant = controller.get_current_tenant(&tenant.name).await?;
-    let source = tenant.find_expected_branch(source_name, Some(id), Authority::Tenant)?;
-    let start = find_history_start(controller, &tenant, source, after, clock).await?;
-    match former_values::find_former_value(controller, &tenant, id, start.lsn, may_write).await? {
-        Some(description) => Err(Error::new_invalid_value(description)),
-        None => Ok(TokenScope::CopiesOf {
-            source: id,
-            start,
-            is_checked: controller.node.format.supports(FormatVersion::V4),
-        }),
+    let mut attempt_count = 0;
+    loop {
+        attempt_count += 1;
+        if may_write {
+            former_values::remove_former_values(controller, tenant, id).await?;
+        }
+        let clock = controller.start_clock_for(after.as_slice()).await?;
+        let tenant = controller.get_current_tenant(&tenant.name).await?;
+        let source = tenant.find_expected_branch(source_name, Some(id), Authority::Tenant)?;
+        let start = find_history_start(controller, &tenant, source, after, clock).await?;
+        match former_values::find_former_value(controller, &tenant, id, start.lsn, may_write)
+            .await?
+        {
+            Some(value) if value.may_be_transient && attempt_count < VACUUM_COUNT_MAX => {
+                tokio::time::sleep(VACUUM_RETRY_DELAY).await;
+            }
+            Some(value) => return Err(Error::new_invalid_value(value.description)),
+            None => {
+                return Ok(TokenScope::CopiesOf {
+                    source: id,
+                    start,
+                    is_checked: controller.node.format.supports(FormatVersion::V4),
+                });
+            }
+        }
     }
 }
 
@@ -88,7 +102,7 @@ pub async fn check_tied_source(
     let Some((id, lsn)) = tenant.find_tied_start(hash, source_name) else {
         return Ok(());
     };
-    if let Some(description) =
+    if let Some(former_values::FormerValue { description, .. }) =
         former_values::find_former_value(controller, &tenant, id, lsn, false).await?
     {
         let message = format!("this API token must be replaced, because {description}");

@@ -34,6 +34,17 @@ pub struct ServiceDatabase {
 }
 
 impl ServiceDatabase {
+    /// Runs a further set-up on the same server.
+    pub async fn run_setup(&self, setup: ingress::ServiceSetup) -> Result<()> {
+        let login = ServiceLogin {
+            snapshot: self.route.snapshot,
+            setup: Some(setup),
+            ..ServiceLogin::default()
+        };
+        request_admission(&self.client, &self.route.spec, login).await?;
+        Ok(())
+    }
+
     pub async fn open_session(&self) -> Result<Session> {
         self.open_session_in(&self.route.database, None).await
     }

@@ -3,7 +3,10 @@
 use crate::{create_tenant_of_each_version, execute_sql, expect_error};
 use catalog::{Catalog, TokenScope};
 use serde_json::json;
-use test_cluster::{Branch, Client, MajorVersion, TestCluster, query_i64, query_rows, query_text};
+use test_cluster::{
+    Branch, Client, MajorVersion, TestCluster, connect_client, query_i64, query_rows, query_text,
+    wait_until,
+};
 
 /// Every value to be masked starts with `secret`.
 const SETUP: &str = "
@@ -233,22 +236,31 @@ ALTER TABLE logs ADD note text DEFAULT 'it''s'";
     connect_to_preview(&cluster, "shop", "").await;
 }
 
-/// Masks a column with an index of `method`. `token_options` are added to `create-token`.
-async fn check_index_hides_former_key(method: &str, token_options: &str) {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
+const MASK_SALARIES: &str = "UPDATE staff SET salary = 0; ANALYZE";
+
+/// Returns the branch `masked`, whose column has an index of `method`, after `masking`.
+async fn create_salaries(
+    cluster: &TestCluster,
+    main: &Branch,
+    method: &str,
+    masking: &str,
+) -> Branch {
     let setup = format!(
         "CREATE TABLE staff WITH (autovacuum_enabled = off) AS SELECT 77000 AS salary FROM generate_series(1, 1000);
         CREATE INDEX salaries ON staff USING {method} (salary) WITH ({})",
         if method == "brin" { "pages_per_range = 1" } else { "fillfactor = 90" }
     );
     let owner = main.connect_client().await;
-    for sql in [&setup, "UPDATE staff SET salary = 0", "ANALYZE"] {
+    for sql in [&setup, masking] {
         execute_sql(&owner, sql).await;
     }
-    // Its compute has no snapshot from before the masking, not even that of an autovacuum worker.
-    cluster.create_branch(&main, "masked").await;
-    let preview = connect_to_preview(&cluster, "shop", token_options).await;
+    // Its compute has no snapshot from before `masking`, not even that of an autovacuum worker.
+    cluster.create_branch(main, "masked").await
+}
+
+/// `token_options` are added to `create-token`.
+async fn check_index_hides_former_key(cluster: &TestCluster, tenant: &str, token_options: &str) {
+    let preview = connect_to_preview(cluster, tenant, token_options).await;
     execute_sql(
         &preview,
         "SET enable_seqscan = off; SET enable_indexscan = off",
@@ -272,14 +284,64 @@ async fn check_index_hides_former_key(method: &str, token_options: &str) {
 
 #[tokio::test]
 async fn brin_index_hides_its_former_bounds() {
-    check_index_hides_former_key("brin", "").await;
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let masked = create_salaries(&cluster, &main, "brin", MASK_SALARIES).await;
+    execute_sql(&masked.connect_client().await, "VACUUM").await;
+    let command = format_token_command("shop") + " --after now";
+    expect_token_refusal(&cluster, &command, "BRIN index public.salaries").await;
+    check_index_hides_former_key(&cluster, "shop", "").await;
 }
 
-/// With `--after`, the token's creation writes nothing, and no catalog shows whether the indexes are clean.
 #[tokio::test]
-#[should_panic(expected = "the plan reveals a former key")]
 async fn token_with_a_start_hides_dead_index_entries() {
-    check_index_hides_former_key("btree", " --after now").await;
+    let (cluster, branches) = create_tenant_of_each_version().await;
+    for main in branches {
+        let masked = create_salaries(&cluster, &main, "btree", MASK_SALARIES).await;
+        let owner = masked.connect_client().await;
+        let command = format_token_command(&main.tenant) + " --after now";
+        // The first leaves dead rows, and the second their line pointers. The commit flushes its log.
+        for sql in ["SELECT", "VACUUM (INDEX_CLEANUP OFF) staff"] {
+            execute_sql(&owner, sql).await;
+            execute_sql(&owner, "ANALYZE staff").await;
+            expect_token_refusal(&cluster, &command, "table public.staff may hold the keys").await;
+        }
+        // `VACUUM` skips a page that another process has pinned.
+        wait_until("the dead rows are removed", async || {
+            execute_sql(&owner, "VACUUM (ANALYZE, INDEX_CLEANUP ON) staff").await;
+            let arguments = Vec::from_iter(command.split(' '));
+            cluster.try_run(&arguments).await.is_ok()
+        })
+        .await;
+        check_index_hides_former_key(&cluster, &main.tenant, " --after now").await;
+    }
+}
+
+#[tokio::test]
+async fn token_is_refused_while_a_transaction_or_a_protection_keeps_dead_index_entries() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let masked = create_salaries(&cluster, &main, "btree", "").await;
+    let (reader, owner) = (masked.connect_client().await, masked.connect_client().await);
+    execute_sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await;
+    execute_sql(&owner, MASK_SALARIES).await;
+    let command = format_token_command("shop");
+    expect_token_refusal(&cluster, &command, "and open transactions").await;
+    let protection = ["branch", "protect", "shop", "masked", "--read-only"];
+    cluster.run_command(&protection).await;
+    expect_token_refusal(&cluster, &command, "run `VACUUM (INDEX_CLEANUP ON)`").await;
+    cluster
+        .run_command(&["branch", "unprotect", "shop", "masked"])
+        .await;
+    cluster.suspend_compute(&masked).await;
+
+    let maintenance = connect_client(&masked.url.replace("/app", "/postgres")).await;
+    execute_sql(
+        &maintenance,
+        "CREATE DATABASE closed ALLOW_CONNECTIONS false",
+    )
+    .await;
+    check_index_hides_former_key(&cluster, "shop", "").await;
 }
 
 #[tokio::test]
@@ -292,7 +354,10 @@ async fn token_of_an_earlier_release_copies_only_a_state_without_former_values()
             CREATE INDEX ON customers (lower(email)) WHERE email IS NOT NULL; ANALYZE customers";
         let owner = main.connect_client().await;
         execute_sql(&owner, sql).await;
-        let sql = format!("UPDATE customers SET email = {email}; ANALYZE customers");
+        // This rewrite keeps no dead row, whatever snapshots exist.
+        let sql = format!(
+            "UPDATE customers SET email = {email}; ALTER TABLE customers ADD id float8 DEFAULT random(); ANALYZE customers"
+        );
         execute_sql(&owner, &sql).await;
         cluster.create_branch(&main, "masked").await;
         let token = cluster.run_command(&["tenant", "create-token", name]).await;

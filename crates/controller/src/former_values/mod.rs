@@ -1,6 +1,8 @@
 //! The values that PostgreSQL keeps after a masking has replaced or deleted their rows: in the planner's
 //! statistics, in dead index entries, as the default of an added column, in large objects and in materialized views.
 
+mod indexes;
+
 use crate::Controller;
 use crate::promotion::{Server, build_setup, decode_name};
 use api::ErrorCode;
@@ -44,6 +46,13 @@ FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am ON pg_am.oid = re
     generate_series(0, pg_relation_size(indrelid) / current_setting('block_size')::int - 1) block_number
 WHERE amname = 'brin' AND relkind = 'i' AND relpersistence <> 't' AND indisvalid";
 const QUERY_ERROR_CODES: [ErrorCode; 2] = [ErrorCode::InvalidValue, ErrorCode::Forbidden];
+
+pub struct FormerValue {
+    /// Includes the step that removes it.
+    pub description: String,
+    /// Whether a snapshot or a pinned page can have made `VACUUM` skip it, so that a later one may remove it.
+    pub may_be_transient: bool,
+}
 
 #[derive(Deserialize)]
 struct Text {
@@ -132,7 +141,7 @@ pub async fn remove_former_values(
     Ok(())
 }
 
-/// Describes a former value at `lsn` of branch `id`, and the step that removes it.
+/// Returns a former value at `lsn` of branch `id`.
 /// `is_analyzed` tells that `remove_former_values` has just run.
 pub async fn find_former_value(
     controller: &Controller,
@@ -140,7 +149,7 @@ pub async fn find_former_value(
     id: BranchId,
     lsn: Lsn,
     is_analyzed: bool,
-) -> Result<Option<String>> {
+) -> Result<Option<FormerValue>> {
     let setup = build_setup();
     let service = controller.open_snapshot_database(tenant, id, lsn, &setup);
     let server = Server::open(service.await?).await?;
@@ -150,10 +159,17 @@ pub async fn find_former_value(
         if let Some(description) =
             check_database(&session, is_analyzed && !database.is_closed).await?
         {
-            return Ok(Some(format!("in database {name:?}, {description}")));
+            return Ok(Some(FormerValue {
+                description: format!("in database {name:?}, {description}"),
+                may_be_transient: false,
+            }));
         }
     }
-    Ok(None)
+    let description = indexes::find_former_key(&server, is_analyzed).await?;
+    Ok(description.map(|description| FormerValue {
+        description,
+        may_be_transient: is_analyzed,
+    }))
 }
 
 async fn check_database(session: &Session, is_analyzed: bool) -> Result<Option<String>> {

@@ -37,7 +37,7 @@ pub struct Database {
 }
 
 pub struct Server {
-    service: ServiceDatabase,
+    pub service: ServiceDatabase,
     pub databases: Vec<Database>,
     /// Clients can still lock, rename and drop objects. The states of such sequences are then not read.
     pub has_clients: bool,
