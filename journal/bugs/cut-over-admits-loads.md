@@ -14,8 +14,8 @@ After it, the database is read-only by default, which covers the DDL of new sess
 | A rule on `DELETE` | It breaks `MERGE` and `RETURNING` from its creation on, so it would need every table's exclusive lock inside the stop |
 | An event trigger | It needs a superuser |
 
-**Open.** No constraint covers `DELETE` or `TRUNCATE`. A session that is not read-only can still disable the trigger and delete. The test is an expected failure.
+No constraint covers `DELETE` or `TRUNCATE`, so the cut-over also [ends the open sessions](cut-over-keeps-source-sessions.md).
 
 **Cost.** Each table is locked exclusively for a moment, so a long reader delays the cut-over. Each written row calls a function between then and the stop.
 
-**Tests.** `import_cut_over::source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned` and `source_admits_no_deletion_of_an_open_session_that_disables_triggers`.
+**Test.** `import_cut_over::source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned`.

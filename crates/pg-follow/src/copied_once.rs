@@ -58,7 +58,13 @@ impl CopiedState {
     /// Returns the names of the properties that differ in `source`.
     pub fn list_changes(&self, source: &Connection) -> Result<BTreeSet<String>> {
         let current = Self::read_from(source)?.select_roles(self.role_names.clone());
-        let changes = self.properties.symmetric_difference(&current.properties);
+        // A refused cut-over asks for this membership, which the tenant can lack.
+        let additions = (current.properties.difference(&self.properties))
+            .filter(|it| !it.name.ends_with(" in pg_signal_backend"));
+        let changes = self
+            .properties
+            .difference(&current.properties)
+            .chain(additions);
         Ok(changes.map(|it| it.name.clone()).collect())
     }
 }

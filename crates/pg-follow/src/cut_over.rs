@@ -15,6 +15,7 @@ use crate::{
         check_import_name, check_table_names, check_unstreamed_changes, format_items, remove_slot,
         remove_source_objects,
     },
+    source_sessions::{list_unstoppable_roles, terminate_sessions},
     views::refresh_views,
     write_guard,
 };
@@ -85,13 +86,14 @@ pub fn cut_over(import: &Import, target: &Target, accepts_differences: bool) -> 
         progress.target.execute_sql(END_OTHER_SESSIONS)?;
         let source = import.source.connect()?;
         write_guard::set_read_only_default(import, &source)?;
+        terminate_sessions(import, &source)?;
         remove_slot(import, &source)?;
         progress
             .target
             .execute_sql("DROP SCHEMA bunting_import CASCADE")
             .map(drop)
     };
-    cleanup().context("the tenant has all rows and admits writes, but the source's slot may remain; repeat --cut-over")?;
+    cleanup().context("the tenant has all rows and admits writes, but the source's slot and sessions may remain; repeat --cut-over")?;
     Ok(outcome)
 }
 
@@ -119,6 +121,13 @@ fn prepare_switch(
         accepts_differences,
     )?;
     refresh_views(import, target, applier)?;
+    check_difference(
+        import,
+        "the role in --from may not end the source's sessions of these roles, which could alter its tables after the cut-over",
+        &list_unstoppable_roles(&applier.source)?,
+        "Close them, or grant it pg_signal_backend",
+        accepts_differences,
+    )?;
     write_guard::create_guards(import, &applier.source, &applier.progress.plan.tables)?;
     for _ in 0..CATCH_UP_ROUNDS_MAX {
         if catch_up(import, applier)? <= CATCH_UP_DURATION_MAX {

@@ -18,6 +18,7 @@ pub mod messages;
 mod progress;
 mod sequences;
 mod source;
+mod source_sessions;
 mod statements;
 mod stream;
 mod tables;

@@ -9,7 +9,9 @@ use tokio::process::Child;
 use tokio_postgres::error::SqlState;
 
 use crate::import::expect_refusal;
-use crate::import_follow::{get_main, list_arguments, start_follower, start_source};
+use crate::import_follow::{
+    connect_read_write, get_main, list_arguments, start_follower, start_source,
+};
 
 struct FollowedSource {
     follower: Child,
@@ -67,11 +69,11 @@ async fn source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned()
         SELECT nextval('blocks'), nextval('blocks'), setval('countdown', -7);
         SELECT 'CREATE SEQUENCE ids_' || n FROM generate_series(1, 510) n \\gexec";
     let source = FollowedSource::start("", schema).await;
-    let client = &source.client;
     let definitions = "SELECT md5(string_agg(s::text, '' ORDER BY seqrelid)) FROM pg_sequence s";
-    let expected_definitions = query_text(client, definitions).await;
+    let expected_definitions = query_text(&source.client, definitions).await;
     source.run_import("--cut-over").await;
 
+    let client = &connect_read_write(&source.url).await;
     let load = "BEGIN READ WRITE; ALTER TABLE all_prices DISABLE TRIGGER USER; INSERT INTO all_prices VALUES (2); COMMIT";
     expect_sqlstate(client, load, &SqlState::READ_ONLY_SQL_TRANSACTION).await;
     query_rows(client, "ROLLBACK").await;
@@ -139,15 +141,43 @@ async fn failed_cut_over_reports_that_the_follower_has_resumed_the_source() {
     query_rows(&source.client, "INSERT INTO orders DEFAULT VALUES").await;
 }
 
-/// No constraint covers a deletion, and the session's default dates from before the cut-over.
+const CREATE_PRICES: &str =
+    "CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (1)";
+const DELETE_PRICES: &str = "ALTER TABLE prices DISABLE TRIGGER USER; DELETE FROM prices";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn source_admits_no_deletion_of_an_open_session_that_disables_triggers() {
+    let source = FollowedSource::start("", CREATE_PRICES).await;
+    source
+        .server
+        .run_sql("CREATE ROLE deployer LOGIN IN ROLE shop");
+    let deployer = connect_client(&source.url.replace("shop@", "deployer@")).await;
+    source
+        .expect_refusal(&["nothing was switched", "deployer", "pg_signal_backend"])
+        .await;
+    source.server.run_sql("GRANT pg_signal_backend TO shop");
+    source.run_import("--cut-over").await;
+    for client in [&source.client, &deployer] {
+        for sql in [
+            DELETE_PRICES,
+            "CREATE TABLE later ()",
+            "SELECT lo_create(0)",
+        ] {
+            client.batch_execute(sql).await.expect_err(sql);
+        }
+    }
+    let later = connect_client(&source.url).await;
+    assert_eq!(query_i64(&later, "SELECT count(*) FROM prices").await, 1);
+}
+
+/// No constraint covers a deletion, and a session can override the database's default.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the source has admitted the deletion")]
-async fn source_admits_no_deletion_of_an_open_session_that_disables_triggers() {
-    let schema = "CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (1)";
-    let source = FollowedSource::start("", schema).await;
+async fn source_admits_no_deletion_of_a_read_write_session_that_disables_triggers() {
+    let source = FollowedSource::start("", CREATE_PRICES).await;
     source.run_import("--cut-over").await;
-    let deletion = "ALTER TABLE prices DISABLE TRIGGER USER; DELETE FROM prices";
-    let result = source.client.batch_execute(deletion).await;
+    let client = connect_read_write(&source.url).await;
+    let result = client.batch_execute(DELETE_PRICES).await;
     assert!(result.is_err(), "the source has admitted the deletion");
 }
 

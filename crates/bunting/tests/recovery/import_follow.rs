@@ -68,6 +68,13 @@ pub fn start_source(settings: &str, schema: &str) -> (StockPostgres, String) {
     )
 }
 
+/// Returns a session that only the guards of a stopped source keep from writing.
+pub async fn connect_read_write(url: &str) -> Client {
+    let client = connect_client(url).await;
+    query_rows(&client, "SET default_transaction_read_only = off").await;
+    client
+}
+
 pub fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
     [
         "tenant",
@@ -203,6 +210,7 @@ async fn follows_through_crashes_and_cuts_over_under_load() {
         "{result}"
     );
     assert!(follower.wait().await.unwrap().success());
+    let source = connect_client(&url).await;
     let (last_id, client) = (seller.await.unwrap(), main.connect_client().await);
     assert_eq!(
         query_i64(&client, "SELECT max(id) FROM orders").await,
@@ -223,6 +231,7 @@ async fn follows_through_crashes_and_cuts_over_under_load() {
     cluster
         .run_command(&list_arguments(&url, "--abandon"))
         .await;
+    let source = connect_client(&url).await;
     assert!(query_i64(&source, "SELECT sell()").await > last_id);
 }
 
@@ -385,6 +394,7 @@ async fn cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over() {
     drop(blocker);
     assert!(second.wait().await.unwrap().success());
 
+    let source = connect_read_write(&url).await;
     let insertion = "INSERT INTO audit DEFAULT VALUES";
     let refusal = source.batch_execute(insertion).await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
@@ -405,7 +415,7 @@ async fn cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over() {
     cluster
         .run_command(&list_arguments(&url, "--abandon"))
         .await;
-    query_rows(&source, insertion).await;
+    query_rows(&connect_client(&url).await, insertion).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -460,6 +470,7 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
         last_id
     );
     assert!(query_i64(&copy, insertion).await > last_id);
+    let client = connect_read_write(&main.url).await;
     assert!(client.batch_execute(insertion).await.is_err());
 
     // A later copy of that source lacks the triggers that stop its writes.
