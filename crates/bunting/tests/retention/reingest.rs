@@ -221,8 +221,16 @@ async fn reingest_succeeds_only_once_it_survives_the_loss_of_the_bucket() {
     assert_eq!(count_intact_rows(&main, "orders").await, ROW_COUNT);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
+/// Returns where the layers of the only shard end.
+async fn read_durable_lsn(cluster: &TestCluster, database: &Database) -> Option<u64> {
+    let key = format!("manifests/{}/0of1", database.infix);
+    let object = cluster.connect_object_store().get_object(&key).await;
+    let root = layers::ShardRoot::decode(&object.unwrap()?.bytes).unwrap();
+    Some(root.get_durable_lsn().0)
+}
+
+/// Returns a branch whose layers cover a damaged log object that has no other copy.
+async fn create_damaged_log() -> (TestCluster, Database) {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .with_environment("BUNTING_PARK_AFTER", "300ms")
@@ -236,27 +244,21 @@ async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
     cluster.suspend_compute(&database.branch).await;
     database.check_head().await;
     park_branch(&cluster, &database.branch).await;
-    let (objects, key) = (
-        cluster.connect_object_store(),
-        format!("manifests/{}/0of1", database.infix),
-    );
     let (_, end_lsn) = database.list_log_ranges(&cluster).await[0];
     wait_until("the layers cover the first object", async || {
-        let object = objects.get_object(&key).await.unwrap();
-        object.is_some_and(|it| {
-            layers::ShardRoot::decode(&it.bytes)
-                .unwrap()
-                .get_durable_lsn()
-                .0
-                >= end_lsn
-        })
+        read_durable_lsn(&cluster, &database).await >= Some(end_lsn)
     })
     .await;
     crate::damage::flip_bit(
         &cluster,
         &database.list_objects(&cluster, "log").await[0].key,
     );
+    (cluster, database)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
+    let (cluster, database) = create_damaged_log().await;
     let failure = cluster.expect_failure(&["reingest", "ledger"]).await;
     assert!(
         failure.get_message().contains("layers are unchanged"),
@@ -267,4 +269,32 @@ async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
     assert_eq!((record.reingest_count, record.cleanup_hold), (0, None));
     wipe_caches(&cluster).await;
     database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the earlier manifest is not put back")]
+async fn reingest_puts_the_layers_back_if_their_log_is_damaged_after_its_verification() {
+    let (cluster, database) = create_damaged_log().await;
+    let (_, end_lsn) = database.list_log_ranges(&cluster).await[0];
+    // The steps of a reingest that has verified the log before the damage.
+    cluster.run_command(&["tenant", "hold", "ledger"]).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("ledger").await.unwrap();
+    let branch = tenant.find_live_branch("main").unwrap();
+    let request = rpc::integrity::RewindShard {
+        branches: vec![(tenant.build_branch_spec(branch), branch.horizon.cut)],
+        shard: types::ShardId { index: 0, count: 1 },
+        since: None,
+    };
+    let credentials =
+        rpc::Credentials::from_secret(cluster.open_local_cluster().get_cluster_secret());
+    let client = rpc::Client::new(credentials.unwrap());
+    let address = &tenant.page_shards[0].node.address;
+    client.send_request(address, &request).await.unwrap();
+
+    cluster.expect_failure(&["reingest", "ledger"]).await;
+    assert!(
+        read_durable_lsn(&cluster, &database).await >= Some(end_lsn),
+        "known issue: the earlier manifest is not put back"
+    );
 }
