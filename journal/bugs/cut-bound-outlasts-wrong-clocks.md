@@ -11,13 +11,21 @@ The case violates the assumption that two of three log nodes have right clocks.
 **Fix.** A bound is recorded only for a time that the clock of cleanup has reached. That clock also follows the object store's and the monotonic one.
 An instant that only the wrong clocks confirm is opened without a bound, as in 0.2.0, and the hash in its URL refuses other contents.
 
-**Still open.** A controller that starts while the object store's clock is ahead too records the bound. So does one whose error is within that clock's tolerance of 3 s.
-No code was written for these options:
+A controller that starts while the object store's clock is ahead too still records the bound. So does one whose error is within that clock's tolerance of 3 s.
 
-| Option | Verdict |
+**Second fix.** A bound stores the end of its search. A writer admits sessions only once its first record is durable, so a writer whose first record lies beyond that position stamps no commit
+over twice the clock skew before the bound's time. Such a commit proves wrong clocks, and every search then ignores the bound (`control-protocol/src/cut_search.rs`). A late commit is from an earlier writer, and stays hidden.
+
+| Rejected | Why |
 |---|---|
 | Discard a bound that is in the future | Helps only if a request comes before the clock reaches the bound |
 | Refuse an instant that has a commit beyond its bound | Also refuses after a partition with a late commit, which is an ordinary fault |
-| Store the searched position with the bound. The page node ignores the bound if a later writer has stamped a commit over twice the clock skew before it | Looks exact, because a late commit is from the writer of that position, and a step of the clock ends a writer. It changes `FindCut` and the simulation, and is the next thing to try |
+| Use the bound's cut instead of the end of its search | A writer that has started between the two can have a late commit |
 
-**Tests.** `instant_that_wrong_clocks_took_for_past_limits_no_later_restore`. For the rest, `restore_is_exact_after_an_instant_was_opened_with_clocks_ahead` is expected to fail.
+**Cost.** A search first ignores the bounds, and needs up to three more requests only if its result passes one. Until the ignored bound's time, instants get no bound of their own.
+The simulated log has no checkpoint records, so the simulation never ignores a bound.
+
+**Still open.** A writer whose own clock is right can outlast the wrong ones. Its commits look like late ones, and stay hidden until a later writer commits before the bound's time. So do commits of the bound's last second.
+
+**Tests.** `instant_that_wrong_clocks_took_for_past_limits_no_later_restore` and `restore_is_exact_after_an_instant_was_opened_with_clocks_ahead`.
+`restore_is_exact_if_the_writer_has_outlasted_clocks_that_were_ahead` is expected to fail.

@@ -15,6 +15,8 @@ pub struct CutBound {
     pub lsn: Lsn,
     /// A commit that is stamped after `time` directly follows `lsn`, so any later bound can replace this one.
     pub is_final: bool,
+    /// The end of the search, which covers all that was durable at `time`.
+    pub searched_lsn: Lsn,
 }
 
 /// The result of a search for a cut, with what it has assumed.
@@ -26,22 +28,19 @@ pub struct FoundCut {
     pub used_bound: Option<Lsn>,
     /// The last bound in the record that the search has used.
     pub used_last_bound: Option<CutBound>,
-    /// The end of the search.
-    pub searched_lsn: Lsn,
     /// A bound whose instants have the same cuts without it, because no commit came late.
     pub redundant_bound: Option<CutBound>,
 }
 
 impl BranchRecord {
-    /// Returns the position that the cut of `time` must not pass.
-    pub fn find_cut_bound(&self, time: Timestamp) -> Option<Lsn> {
-        let index = self.cut_bounds.partition_point(|bound| bound.time < time);
-        Some(self.cut_bounds.get(index)?.lsn)
+    /// Returns the bounds of `time` and of later instants, the lowest first.
+    pub fn get_cut_bounds(&self, time: Timestamp) -> &[CutBound] {
+        &self.cut_bounds[self.cut_bounds.partition_point(|bound| bound.time < time)..]
     }
 
-    /// Returns where a search for the cut of `time` in the log up to `through_lsn` must end.
-    pub fn limit_cut(&self, time: Timestamp, through_lsn: Lsn) -> Lsn {
-        through_lsn.min(self.find_cut_bound(time).unwrap_or(Lsn::MAX))
+    /// Returns the position that the cut of `time` must not pass.
+    pub fn find_cut_bound(&self, time: Timestamp) -> Option<Lsn> {
+        Some(self.get_cut_bounds(time).first()?.lsn)
     }
 }
 
@@ -52,7 +51,7 @@ impl TenantRecord {
         let branch = self.get_branch(found.branch)?;
         let is_valid = match branch.find_cut_bound(cut.time) {
             Some(lsn) if Some(lsn) == found.used_bound => true,
-            Some(lsn) => lsn >= cut.lsn && (cut.is_final || lsn <= found.searched_lsn),
+            Some(lsn) => lsn >= cut.lsn && (cut.is_final || lsn <= cut.searched_lsn),
             // An earlier instant that was decided meanwhile may have a commit that this search missed.
             None => (branch.cut_bounds.last())
                 .is_none_or(|last| last.lsn <= cut.lsn || Some(*last) == found.used_last_bound),

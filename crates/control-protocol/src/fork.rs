@@ -7,20 +7,19 @@ use crate::{
     Environment,
     archived_positions::find_archived_bound,
     assignments,
-    calls::{call_replicas, call_while_up},
+    calls::call_while_up,
     clock::{RequestClock, run_until_timeout},
+    cut_search::{find_bounded_cut, send_cut_request},
     deleted_logs::is_log_deleted,
     error::{Error, Result},
     fences, log_clocks, logs,
     records::{self, RECORD_AGE_MAX},
-    shards,
     window::refuse_time,
 };
 use catalog::{
     ArchivedHead, Authority, BranchRecord, ClientRequest, CutBound, FoundCut, NewBranch,
     OperationId, Preconditions, Refusal, TenantRecord,
 };
-use futures::future::{Either, select};
 use log_client::Head;
 use outcomes::ErrorCode;
 use rpc::page::{FindCut, ResolveLsn};
@@ -89,10 +88,10 @@ impl SearchRange<'_> {
                 time,
                 lsn: point.lsn,
                 is_final: self.is_complete,
+                searched_lsn: self.through_lsn,
             },
             used_bound: self.branch.find_cut_bound(time),
             used_last_bound: self.branch.cut_bounds.last().copied(),
-            searched_lsn: self.through_lsn,
             redundant_bound: None,
         }
     }
@@ -550,10 +549,13 @@ async fn find_start(
             let request = FindCut {
                 spec: tenant.build_branch_spec(branch),
                 time,
-                through_lsn: earlier_cut.unwrap_or(branch.limit_cut(time, through_lsn)),
+                through_lsn: earlier_cut.unwrap_or(through_lsn),
                 expects_boot: true,
             };
-            send_cut_request(environment, tenant, request, timeout).await
+            match earlier_cut {
+                Some(_) => send_cut_request(environment, tenant, request, timeout).await,
+                None => find_bounded_cut(environment, tenant, branch, request, timeout).await,
+            }
         }
         Target::Lsn(lsn) if (branch.start.lsn..=through_lsn).contains(&lsn) => {
             let request = ResolveLsn {
@@ -581,44 +583,10 @@ pub async fn find_cut(
     let request = FindCut {
         spec: tenant.build_branch_spec(branch),
         time,
-        through_lsn: branch.limit_cut(time, through_lsn),
+        through_lsn,
         expects_boot: false,
     };
-    send_cut_request(environment, tenant, request, timeout).await
-}
-
-async fn send_cut_request(
-    environment: &impl Environment,
-    tenant: &TenantRecord,
-    mut request: FindCut,
-    timeout: Duration,
-) -> Result<LogPoint> {
-    if request.through_lsn == request.spec.log.start.lsn {
-        return Ok(request.spec.log.start);
-    }
-    let deadline = environment.get_monotonic_time() + timeout;
-    loop {
-        // A page node that is behind its log gets a standby, and then loses the shard.
-        let spec = &request.spec;
-        let timeout = deadline.saturating_sub(environment.get_monotonic_time());
-        let call = Box::pin(call_replicas(
-            environment,
-            &spec.page_shards[0],
-            &request,
-            timeout,
-        ));
-        let reassignment = Box::pin(shards::wait_for_reassignment(
-            environment,
-            &tenant.name,
-            spec,
-        ));
-        let current = match select(call, reassignment).await {
-            Either::Left((cut, _)) => return Ok(cut?),
-            Either::Right((current, _)) => current,
-        };
-        request.spec.catalog_version = current.version;
-        request.spec.page_shards.clone_from(&current.page_shards);
-    }
+    find_bounded_cut(environment, tenant, branch, request, timeout).await
 }
 
 /// Each attempt takes a new ID, because an earlier one may have used its ID with another start.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::{TryFutureExt, future::Either};
 use layers::MissPolicy;
 use rpc::page::{
-    CloseBranches, FindCut, GetBootState, GetLogicalSize, GetPages, IngestStatus, OpenBranch,
-    PAGES_PER_REQUEST_MAX, ResolveLsn, WaitForIngest,
+    CloseBranches, FindCut, FindShutdownCheckpoint, GetBootState, GetLogicalSize, GetPages,
+    IngestStatus, OpenBranch, PAGES_PER_REQUEST_MAX, ResolveLsn, WaitForIngest,
 };
 use rpc::{ErrorKind, Result, Router};
 use std::{sync::Arc, time::Duration};
@@ -32,6 +32,7 @@ pub(crate) fn build_router(registry: &Arc<BranchRegistry>) -> Router {
         .add_route(registry.clone(), wait_for_ingest)
         .add_route(registry.clone(), crate::standby::warm_standby)
         .add_route(registry.clone(), find_cut)
+        .add_route(registry.clone(), find_shutdown_checkpoint)
         .add_route(registry.clone(), resolve_lsn)
         .add_route(registry.clone(), crate::retention::flush_branch)
         .add_route(registry.clone(), crate::retention::verify_horizon)
@@ -275,6 +276,19 @@ async fn search_cut(branch: BranchLease, request: &FindCut) -> Result<LogPoint> 
     branch
         .run_with_rebuild(|| branch.reader.refine_cut(time, estimate))
         .await
+}
+
+async fn find_shutdown_checkpoint(
+    registry: Arc<BranchRegistry>,
+    FindShutdownCheckpoint { spec, lsn }: FindShutdownCheckpoint,
+) -> Result<Lsn> {
+    let search = |branch: BranchLease| async move {
+        branch.wait_until_readable(lsn).await?;
+        branch
+            .run_with_rebuild(|| branch.reader.find_shutdown_checkpoint(lsn))
+            .await
+    };
+    query_instances(&registry, &spec, get_first_shard(&spec), search).await
 }
 
 async fn resolve_lsn(registry: Arc<BranchRegistry>, request: ResolveLsn) -> Result<LogPoint> {

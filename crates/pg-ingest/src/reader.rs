@@ -140,6 +140,11 @@ impl BranchReader {
         Ok(self.read_cursor(lsn).await?.point)
     }
 
+    /// Returns the start of the last shutdown checkpoint before `lsn`. Only shard 0 can answer.
+    pub async fn find_shutdown_checkpoint(&self, lsn: Lsn) -> Result<Lsn> {
+        Ok(self.read_cursor(lsn).await?.counters.shutdown_lsn)
+    }
+
     pub(crate) async fn read_cursor(&self, lsn: Lsn) -> Result<Cursor> {
         let chunk = self.layers.read_append_image(key::RECORD_INDEX, lsn);
         ChunkReader::new(&chunk.await?.unwrap_or_default())?.replay_through(lsn, Timestamp::MAX)

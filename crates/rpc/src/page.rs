@@ -16,6 +16,7 @@ crate::define_requests! {
     FindUnchangedPages => Vec<bool>,
     WaitForIngest => IngestStatus,
     FindCut => LogPoint,
+    FindShutdownCheckpoint => Lsn,
     ResolveLsn => LogPoint,
     FlushBranch => IngestStatus,
     VerifyHorizon => VerifyReport,
@@ -152,6 +153,14 @@ pub struct FindCut {
     pub through_lsn: Lsn,
     /// A compute will start at the cut, so the page node prefetches what it reads first.
     pub expects_boot: bool,
+}
+
+/// Sent to shard 0, from format version 4 on. Returns the start of the last shutdown checkpoint before
+/// the committed position `lsn`. Each writer's log begins with such a record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindShutdownCheckpoint {
+    pub spec: BranchSpec,
+    pub lsn: Lsn,
 }
 
 /// Sent to shard 0. Returns the end of the last record that ends at or before `lsn`, which must lie

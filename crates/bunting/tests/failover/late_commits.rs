@@ -103,18 +103,29 @@ async fn instant_that_wrong_clocks_took_for_past_limits_no_later_restore() {
     assert_eq!(query_i64(&copy.connect_client().await, COUNT_SQL).await, 2);
 }
 
-/// A known issue: if the object store's clock is ahead too, the bound outlasts the clocks' correction.
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
+    check_restore_under_future_bound(true).await;
+}
+
+/// The commits of a writer that outlasts the wrong clocks look like commits that have reached the log late.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the copy lacks an acknowledged commit")]
-async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
+async fn restore_is_exact_if_the_writer_has_outlasted_clocks_that_were_ahead() {
+    check_restore_under_future_bound(false).await;
+}
+
+async fn check_restore_under_future_bound(restarts_writer: bool) {
     let cluster = configure_cluster("--compute-hosts 1").start().await;
     let main = cluster.create_tenant("shop").await;
     let client = main.wait_for_connection().await;
     let create_table = "CREATE TABLE orders AS SELECT 1 AS id";
     client.batch_execute(create_table).await.unwrap();
     cluster.restore_branch(&main, get_current_time()).await;
-    let suspend = ["compute", "suspend", "shop", "main"];
-    cluster.run_command(&suspend).await;
+    if restarts_writer {
+        let suspend = ["compute", "suspend", "shop", "main"];
+        cluster.run_command(&suspend).await;
+    }
 
     // The write of a controller whose clock, like those of the log nodes and the store, is an hour ahead.
     let format = ClusterFormat::new(FormatVersion::V4);
@@ -130,7 +141,6 @@ async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
         },
         used_bound: None,
         used_last_bound: Some(bound),
-        searched_lsn: bound.lsn,
         redundant_bound: None,
     };
     let update = catalog.update_tenant(&tenant, move |record| record.record_cut(&found));

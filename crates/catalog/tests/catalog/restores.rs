@@ -43,10 +43,10 @@ fn build_cut(time: i64, lsn: u64, is_final: bool) -> FoundCut {
             time,
             lsn,
             is_final,
+            searched_lsn: lsn,
         },
         used_bound: None,
         used_last_bound: None,
-        searched_lsn: lsn,
         redundant_bound: None,
     }
 }
@@ -57,8 +57,9 @@ fn recorded_cut_bounds_its_instant_and_earlier_ones() {
     tenant.record_cut(&build_cut(50, 2400, false)).unwrap();
     tenant.record_cut(&build_cut(60, 4000, false)).unwrap();
     let branch = &tenant.branches[&BranchId(1)];
-    let limits = [40, 50, 51, 61].map(|time| branch.limit_cut(Timestamp(time), Lsn(9000)).0);
-    assert_eq!(limits, [2400, 2400, 4000, 9000]);
+    let limits =
+        [40, 50, 51, 61].map(|time| branch.find_cut_bound(Timestamp(time)).map(|lsn| lsn.0));
+    assert_eq!(limits, [Some(2400), Some(2400), Some(4000), None]);
     // These searches ran beside those two, with a record that had no bound.
     for (cut, is_accepted) in [
         (build_cut(50, 2400, false), true),

@@ -13,7 +13,7 @@ use rpc::{
         RevokeCompute, StopCompute, UpdateCompute,
     },
     encoding::{decode_value, encode_value},
-    page::{CollectGarbage, FindCut, VerifyHorizon, VerifyReport},
+    page::{CollectGarbage, FindCut, FindShutdownCheckpoint, VerifyHorizon, VerifyReport},
     succession::{AttestDesignation, OpenDesignation, WatchWriter},
 };
 use std::time::Duration;
@@ -90,6 +90,8 @@ impl Network for Controller {
         }
         let response = match R::METHOD {
             FindCut::METHOD => encode_value(&self.find_cut(decode_value(&body)?)),
+            // A simulated log has no checkpoint records.
+            FindShutdownCheckpoint::METHOD => encode_value(&Lsn::ZERO),
             VerifyHorizon::METHOD => {
                 encode_value(&self.verify_horizon(decode_value(&body)?).await?)
             }
