@@ -115,6 +115,12 @@ fn main() -> ExitCode {
     if let Command::LogNode(options) = &arguments.command {
         builder.worker_threads(options.get_worker_thread_count());
     }
+    if let Command::PageNode(options) = &arguments.command {
+        match options.memory.compute_blocking_thread_count() {
+            Ok(thread_count) => builder.max_blocking_threads(thread_count),
+            Err(error) => return output.report_error(&error),
+        };
+    }
     let result = builder.enable_all().build().map(|runtime| {
         let result = runtime.block_on(run_command(arguments.command, output));
         runtime.shutdown_background();

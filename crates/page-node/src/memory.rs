@@ -12,6 +12,10 @@ const HUGE_PAGES_BUDGET_MIN: ByteSize = ByteSize::gib(2);
 const FIXED_BYTES: u64 = 128 << 20;
 /// A page in flight exists in its stored block, in the decoded block and in the response.
 const BYTES_PER_PAGE_IN_FLIGHT: u64 = 3 * PAGE_BYTES as u64;
+/// A thread that has read the disk cache retains about 700 kB of buffers and freed memory.
+const BUDGET_BYTES_PER_BLOCKING_THREAD: u64 = 8 << 20;
+/// Tokio's default.
+const BLOCKING_THREAD_COUNT_MAX: u64 = 512;
 /// Beyond this, a larger budget enlarges only the cache and the write buffer.
 const SCALED_BYTES_MAX: u64 = 6 << 30;
 
@@ -48,13 +52,25 @@ fn compute_default_budget() -> anyhow::Result<ByteSize> {
 }
 
 impl MemoryOptions {
-    /// Replaces the memory sizes in `store`.
-    pub(crate) fn divide_budget(&self, mut store: StoreOptions) -> anyhow::Result<MemoryPlan> {
+    /// Returns the limit for the blocking pool of the runtime that serves requests. A limit on
+    /// concurrent reads would not suffice: the pool also grows while its idle threads wait for a core.
+    pub fn compute_blocking_thread_count(&self) -> anyhow::Result<usize> {
+        let thread_count = self.resolve_budget()?.as_u64() / BUDGET_BYTES_PER_BLOCKING_THREAD;
+        Ok(thread_count.min(BLOCKING_THREAD_COUNT_MAX) as usize)
+    }
+
+    fn resolve_budget(&self) -> anyhow::Result<ByteSize> {
         let budget = self.memory_budget.map_or_else(compute_default_budget, Ok)?;
         ensure!(
             budget >= BUDGET_MIN,
             "--memory-budget is {budget}, and a page node needs at least {BUDGET_MIN}"
         );
+        Ok(budget)
+    }
+
+    /// Replaces the memory sizes in `store`.
+    pub(crate) fn divide_budget(&self, mut store: StoreOptions) -> anyhow::Result<MemoryPlan> {
+        let budget = self.resolve_budget()?;
         let divided_bytes = budget.as_u64() - FIXED_BYTES;
         let compute_share = |percent: u64| divided_bytes.min(SCALED_BYTES_MAX) / 100 * percent;
         let (compaction_bytes, download_bytes) = (compute_share(16), compute_share(6));

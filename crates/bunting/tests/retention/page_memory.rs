@@ -95,11 +95,17 @@ async fn page_node_stays_within_its_memory_budget_with_concurrent_history_search
         EXECUTE format('CREATE TABLE items_%s (id integer PRIMARY KEY)', number); COMMIT;
         END LOOP; END $$";
     client.batch_execute(sql).await.unwrap();
+    let thread_directory = format!("/proc/{}/task", cluster.get_process("page-1").pid);
+    let count_threads = || std::fs::read_dir(&thread_directory).unwrap().count();
+    let initial_thread_count = count_threads();
     let searches =
         (0..24).map(|_| cluster.run_command(&["history", "shop", "--search", "items_500"]));
     for history in join_all(searches).await {
         assert_eq!(history["events"][0]["kind"], "create_table", "{history}");
     }
+    // Where reads of the disk cache block, as on a tmpfs, the budget allows 64 threads for them.
+    let added_thread_count = count_threads().saturating_sub(initial_thread_count);
+    assert!(added_thread_count <= 128, "{added_thread_count} threads");
     check_peak_memory(&cluster, "concurrent searches");
 }
 
