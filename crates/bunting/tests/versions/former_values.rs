@@ -329,7 +329,7 @@ async fn token_is_refused_while_a_transaction_or_a_protection_keeps_dead_index_e
     expect_token_refusal(&cluster, &command, "and open transactions").await;
     let protection = ["branch", "protect", "shop", "masked", "--read-only"];
     cluster.run_command(&protection).await;
-    expect_token_refusal(&cluster, &command, "run `VACUUM (INDEX_CLEANUP ON)`").await;
+    expect_token_refusal(&cluster, &command, "run `VACUUM (ANALYZE").await;
     cluster
         .run_command(&["branch", "unprotect", "shop", "masked"])
         .await;

@@ -44,7 +44,9 @@ pub async fn find_former_key(server: &Server, is_vacuumed: bool) -> Result<Optio
             let step = if is_vacuumed {
                 "end the branch's writes and open transactions, also on its replicas"
             } else {
-                "run `VACUUM (INDEX_CLEANUP ON)` while no transaction from before the masking is open"
+                // An instant ends with a commit, which only the `ANALYZE` writes.
+                "run `VACUUM (ANALYZE, INDEX_CLEANUP ON)` before the time in --after or the protection, \
+                 while no transaction from before the masking is open"
             };
             return Ok(Some(format!(
                 "in database {name:?}, the indexes of table {} may hold the keys of dead rows; {step}, \
