@@ -22,6 +22,16 @@ async fn start_cluster(schema: &str) -> (TestCluster, Branch, String) {
     (cluster, main, url)
 }
 
+async fn wait_for_counter(url: &str, expected: i64) {
+    wait_until("a replica answers", async || {
+        let Ok(replica) = test_cluster::try_connect(url).await else {
+            return false;
+        };
+        query_i64(&replica, "SELECT value FROM counter").await == expected
+    })
+    .await;
+}
+
 async fn get_backend(client: &Client) -> ProcessId {
     ProcessId::find(query_i64(client, "SELECT pg_backend_pid()").await as i32).unwrap()
 }
@@ -282,13 +292,7 @@ async fn a_replica_passes_the_last_commit_of_a_lost_writer() {
     let (cluster, main, url) = start_cluster("CREATE TABLE counter AS SELECT 7 AS value").await;
     let branch = cluster.show_branch(&main).await;
     cluster.kill_node(branch["compute"]["host"].as_str().unwrap());
-    wait_until("a replica answers", async || {
-        let Ok(replica) = test_cluster::try_connect(&url).await else {
-            return false;
-        };
-        query_i64(&replica, "SELECT value FROM counter").await == 7
-    })
-    .await;
+    wait_for_counter(&url, 7).await;
 }
 
 #[tokio::test]
@@ -340,13 +344,7 @@ async fn a_replica_starts_without_the_object_store_and_the_host_of_a_suspended_w
         .inject_faults(&["--outage", "--prefix=catalog/"])
         .await;
     cluster.kill_node(branch["compute"]["host"].as_str().unwrap());
-    wait_until("a replica answers", async || {
-        let Ok(replica) = test_cluster::try_connect(&url).await else {
-            return false;
-        };
-        query_i64(&replica, "SELECT value FROM counter").await == 7
-    })
-    .await;
+    wait_for_counter(&url, 7).await;
 }
 
 #[tokio::test]
