@@ -15,6 +15,8 @@ use types::Lsn;
 
 /// Pages behind a barrier that takes longer than this may be spilled to the object store.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// While a compute evicts, its read LSN and its ended transactions advance at least this often.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The fields of `ToHost::BarrierPassed`.
@@ -35,6 +37,7 @@ struct BarrierState {
 pub struct Barriers {
     states: Mutex<[BarrierState; 3]>,
     requests: [Notify; 3],
+    last_request_at: Mutex<Option<Instant>>,
     pub progress: Notify,
 }
 
@@ -84,9 +87,18 @@ impl BarrierSnapshot {
 }
 
 impl Barriers {
-    /// Makes every barrier pass the current period as soon as it can, and returns their state now.
-    pub fn request_progress(&self) -> BarrierSnapshot {
+    /// Makes every barrier pass the current period as soon as it can. Each then calls every shard.
+    pub fn request_progress(&self) {
+        *self.last_request_at.lock() = Some(Instant::now());
         self.requests.iter().for_each(Notify::notify_one);
+    }
+
+    /// Returns the state now. Requests progress unless that was done within `REFRESH_INTERVAL`.
+    pub fn take_snapshot(&self) -> BarrierSnapshot {
+        let last_request_at = *self.last_request_at.lock();
+        if last_request_at.is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL) {
+            self.request_progress();
+        }
         let states = self.states.lock();
         let progress = states.each_ref().map(|state| {
             let is_stalled = state
@@ -146,6 +158,18 @@ pub async fn run_barrier(compute: Arc<ComputeFiles>, barrier: Barrier) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn a_snapshot_soon_after_a_request_starts_no_barrier() {
+        let barriers = Barriers::default();
+        let take_request = || barriers.requests[0].notified().now_or_never().is_some();
+        barriers.take_snapshot();
+        assert!(take_request());
+        *barriers.last_request_at.lock() = Some(Instant::now() + Duration::from_secs(3600));
+        barriers.take_snapshot();
+        assert!(!take_request());
+    }
 
     #[test]
     fn pin_of_a_period_beyond_32_bits_waits_for_its_own_barrier() {

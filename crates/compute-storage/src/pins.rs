@@ -7,10 +7,12 @@ use crate::{
 use block_cache::{BlockKey, FileDirectory, FileHandle, LockTimeout, Pin};
 use std::collections::HashMap;
 
-/// Answers as of the moment of its creation.
+/// Answers as of the moment of its creation. Requests the barriers' progress when it meets a pin that
+/// they have not released, which is rare in a large cache, whose victims were written long ago.
 pub struct PinChecker<'a> {
     pub compute: &'a ComputeFiles,
     pub barriers: BarrierSnapshot,
+    has_requested_progress: bool,
     is_unlogged_by_file: HashMap<FileHandle, bool>,
 }
 
@@ -18,7 +20,8 @@ impl<'a> PinChecker<'a> {
     pub fn new(compute: &'a ComputeFiles) -> Self {
         Self {
             compute,
-            barriers: compute.barriers.request_progress(),
+            barriers: compute.barriers.take_snapshot(),
+            has_requested_progress: false,
             is_unlogged_by_file: HashMap::new(),
         }
     }
@@ -29,6 +32,12 @@ impl<'a> PinChecker<'a> {
             return Ok(PinStatus::Released);
         };
         let status = self.barriers.get_pin_status(pin);
+        if status != PinStatus::Released
+            && pin != Pin::Permanent
+            && !std::mem::replace(&mut self.has_requested_progress, true)
+        {
+            self.compute.barriers.request_progress();
+        }
         if matches!(status, PinStatus::ReleasedSoon | PinStatus::Held) {
             return Ok(status);
         }

@@ -205,6 +205,8 @@ pub async fn run_expiry(compute: Arc<ComputeFiles>) {
 
 /// Returns whether an entry remains whose expiry would free memory or space.
 async fn expire_entries(compute: &ComputeFiles) -> bool {
+    // Patches expire by the barriers too, and have no pin.
+    compute.barriers.request_progress();
     let (overlay, mut checker) = (&compute.overlay, PinChecker::new(compute));
     block_in_place(|| overlay.patches.remove_obsolete(&checker.barriers.running));
     let (mut start, mut has_blocks) = (Bound::Unbounded, false);
