@@ -35,7 +35,7 @@ const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
     ("per_txn.fetched_pages", ("compute", "compute_pages_fetched_total", ""), None, 1.0),
     ("per_txn.channel_pages", ("compute", "compute_channel_pages_total", ""), None, 1.0),
     ("per_txn.channel_fallbacks", ("compute", "compute_channel_fallbacks_total", ""), None, 1.0),
-    ("per_txn.hedged_requests", ("compute", "compute_hedged_requests_total", ""), None, 1.0),
+    ("per_txn.ingest_calls", ("page", "rpc_duration_seconds_count", "waitforingest"), None, 1.0),
     ("per_txn.retried_requests", ("compute", "compute_page_request_retries_total", ""), None, 1.0),
     ("per_txn.preloaded_pages", ("compute", "compute_preloaded_pages_total", ""), None, 1.0),
     ("per_txn.served_pages", PAGE_READS, None, 1.0),
@@ -64,7 +64,8 @@ const FIGURES: &[(&str, Counter, Option<Counter>, f64)] = &[
 /// Metrics of compute hosts that give a figure for each value of a label: its prefix, the metric and
 /// the label.
 #[rustfmt::skip]
-const LABELLED_FIGURES: [(&str, &str, &str); 4] = [
+const LABELLED_FIGURES: [(&str, &str, &str); 5] = [
+    ("per_txn.hedged_requests", "compute_hedged_requests_total", "kind"),
     ("per_txn.requested_pages", REQUESTED_PAGES, "cause"),
     ("per_txn.prefetched_read", "compute_prefetched_pages_read_total", "cause"),
     ("per_txn.evicted_unread", "compute_prefetched_pages_evicted_unread_total", "cause"),

@@ -16,6 +16,13 @@ const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica that has failed is asked again while the other does not answer.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+/// A read whose hedge has lost adds this debt, and each read repays one unit. While the debt exceeds
+/// `HEDGE_DEBT_LIMIT`, a hedge waits longer, and then for the answer to a probe of its replica. If the
+/// queue is on this host's own link, the first call's answer comes before that.
+const LOST_HEDGE_DEBT: u32 = 32;
+const HEDGE_DEBT_LIMIT: u32 = 2 * LOST_HEDGE_DEBT;
+const HEDGE_DEBT_MAX: u32 = 8 * LOST_HEDGE_DEBT;
+const INDEBTED_DELAY_FACTOR: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallKind {
@@ -32,6 +39,17 @@ impl CallKind {
     /// Rate limits are divided between the owners, and backpressure follows their lag.
     pub fn may_prefer_standby(self) -> bool {
         matches!(self, Self::SmallRead | Self::BulkRead | Self::Barrier)
+    }
+
+    fn is_unthrottled_read(self) -> bool {
+        matches!(self, Self::SmallRead | Self::BulkRead)
+    }
+
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::SmallRead | Self::BulkRead | Self::ThrottledRead => "read",
+            Self::Barrier | Self::Control => "control",
+        }
     }
 
     fn clamp_delay(self, delay: Duration) -> Duration {
@@ -58,6 +76,7 @@ struct LatencyEstimate {
 struct History {
     prefers_standby: bool,
     loss_count: u8,
+    hedge_debt: u32,
     last_trial_at: Option<Instant>,
     /// Indexed by `CallKind`.
     latencies: [LatencyEstimate; 5],
@@ -74,7 +93,24 @@ impl History {
 
     fn get_hedge_delay(&self, kind: CallKind) -> Duration {
         let LatencyEstimate { mean, deviation } = self.latencies[kind as usize];
-        kind.clamp_delay(2 * mean + 4 * deviation)
+        let factor = if self.is_indebted(kind) {
+            INDEBTED_DELAY_FACTOR
+        } else {
+            1
+        };
+        kind.clamp_delay(2 * mean + 4 * deviation) * factor
+    }
+
+    fn is_indebted(&self, kind: CallKind) -> bool {
+        kind.is_unthrottled_read() && self.hedge_debt > HEDGE_DEBT_LIMIT
+    }
+
+    /// `was_hedge_due` says that the first call has answered, but only after the hedge delay.
+    fn update_debt(&mut self, kind: CallKind, was_hedge_due: bool) {
+        if kind.is_unthrottled_read() {
+            let debt = self.hedge_debt + u32::from(was_hedge_due) * LOST_HEDGE_DEBT;
+            self.hedge_debt = debt.saturating_sub(1).min(HEDGE_DEBT_MAX);
+        }
     }
 
     /// Returns the replicas in the order in which to call them, and the delay between the calls.
@@ -155,6 +191,7 @@ impl Hedger {
     {
         let ([first, second], hedge_delay) = self.0.lock().plan_call(kind);
         let (call, probe, hedge_at) = (&call, &probe, Instant::now() + hedge_delay);
+        let is_indebted = self.0.lock().is_indebted(kind);
         let is_throttled = kind == CallKind::ThrottledRead;
         let attempt_call = |replica, delay: Duration, is_hedge: bool| async move {
             if !delay.is_zero() {
@@ -164,7 +201,11 @@ impl Hedger {
                 while is_throttled && timeout(PROBE_TIMEOUT, probe(first)).await == Ok(true) {
                     sleep(PROBE_TIMEOUT).await;
                 }
-                metrics::counter!("bunting_compute_hedged_requests_total").increment(1);
+                if is_indebted {
+                    probe(second).await;
+                }
+                let labels = [("kind", kind.get_label())];
+                metrics::counter!("bunting_compute_hedged_requests_total", &labels).increment(1);
             }
             let started_at = Instant::now();
             (replica, call(replica).await, started_at.elapsed())
@@ -180,7 +221,9 @@ impl Hedger {
             };
             let error = match result {
                 Ok(response) => {
-                    self.0.lock().record_answer(kind, first, replica, latency);
+                    let mut history = self.0.lock();
+                    history.record_answer(kind, first, replica, latency);
+                    history.update_debt(kind, replica == first && Instant::now() >= hedge_at);
                     return Ok(response);
                 }
                 Err(error) if is_final(replica, error.kind) => return Err(error),
@@ -210,6 +253,7 @@ mod tests {
     use super::*;
     use ErrorKind::*;
     use Replica::*;
+    use futures::FutureExt;
 
     /// A replica's latency in milliseconds, and its error.
     type Behavior = (u64, Option<ErrorKind>);
@@ -265,6 +309,24 @@ mod tests {
             let outcome = run_call(&Hedger::default(), kind, owner, standby).await;
             assert_eq!(outcome, expected, "{kind:?} {owner:?} {standby:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_on_the_own_link_causes_few_hedges_and_hides_no_silent_owner() {
+        let (hedger, hedge_count) = (Hedger::default(), std::cell::Cell::new(0));
+        let wait_in_queue = || sleep(Duration::from_millis(400));
+        let call = |replica| {
+            hedge_count.set(hedge_count.get() + u32::from(replica == Standby));
+            wait_in_queue().map(Ok)
+        };
+        let probe = |_| wait_in_queue().map(|()| true);
+        for _ in 0..100 {
+            let result = hedger.call_replicas(CallKind::SmallRead, call, probe).await;
+            result.unwrap();
+        }
+        assert_eq!(hedge_count.get(), 3);
+        let outcome = run_call(&hedger, CallKind::SmallRead, PAUSED, HEALTHY).await;
+        assert_eq!(outcome, (Ok(Standby), 201));
     }
 
     #[tokio::test(start_paused = true)]
