@@ -238,11 +238,10 @@ impl Backend {
         loop {
             let (block, slot, is_new) = self.lock_or_insert(key, is_cancelled)?;
             is_absent |= is_new;
-            let counters = self.cache.get_fetch_counters();
             if is_new {
-                counters.count_request(slot, FetchCause::Demand);
+                self.cache.count_request(slot, FetchCause::Demand);
             }
-            counters.count_read(slot);
+            self.cache.get_fetch_counters().count_read(slot);
             if slot.has_flag(VALID) {
                 slot.record_reads(1);
                 self.load_page(&block, slot, page);
@@ -280,10 +279,11 @@ impl Backend {
             let start = Instant::now();
             if needs_request {
                 has_requested = true;
+                let is_start = number == 0 && self.cache.admit_prefetch(FetchCause::FileStart);
                 let end = self
                     .cache
                     .get_block_count(file)
-                    .min(u32::from(number == 0) * FIRST_FETCH_BLOCK_COUNT)
+                    .min(u32::from(is_start) * FIRST_FETCH_BLOCK_COUNT)
                     .max(number + 1);
                 self.request_absent_blocks(file, number + 1..end, FetchCause::FileStart);
                 self.send_fetch(file, number..end, Priority::Demand);

@@ -137,6 +137,7 @@ impl BlockCache {
             word.store(value, SeqCst);
         }
         entry.block_count.store(block_count, SeqCst);
+        entry.wait_count.store(0, SeqCst);
         entry.generation.fetch_add(1, SeqCst);
         link.store(index, SeqCst);
         Ok(self.get_handle(index))

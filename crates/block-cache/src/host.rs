@@ -81,10 +81,25 @@ impl BlockCache {
         }))
     }
 
+    /// Gives an absent block a slot for a speculative claim, if necessary from the first half of the
+    /// reserve. Returns false if the host must evict first.
+    pub fn reserve_slot(&self, key: BlockKey) -> Result<bool, LockTimeout> {
+        let (block, reserve) = (self.lock_block(key)?, self.get_reserve_slot_count() / 2);
+        Ok(block.get_slot().is_some()
+            || self.get_free_slot_count() > reserve && block.insert_slot(reserve).is_some())
+    }
+
+    /// Copies a cached block. Returns false if it is absent, or cannot be read.
+    pub fn copy_block(&self, key: BlockKey, page: &mut Page) -> Result<bool, LockTimeout> {
+        let block = self.lock_block(key)?;
+        let slot = block.get_slot().filter(|slot| slot.has_flag(VALID));
+        Ok(slot.is_some_and(|slot| block.load_page(slot, page).is_ok()))
+    }
+
     /// Counts a speculative claim.
     pub fn record_cause(&self, claim: SlotSnapshot, cause: FetchCause) {
         if let Ok(Some((_block, slot))) = self.lock_unchanged(claim) {
-            self.get_fetch_counters().count_request(slot, cause);
+            self.count_request(slot, cause);
         }
     }
 

@@ -22,6 +22,7 @@ mod host;
 mod lock;
 mod memory;
 mod message;
+mod miss_density;
 mod misses;
 mod name;
 mod page;

@@ -52,6 +52,8 @@ pub(crate) struct Header {
     pub last_file_index: AtomicU32,
     pub misses: MissTable,
     pub fetch_counters: crate::FetchCounters,
+    /// The sum of every `FileEntry::wait_count`, including those of removed files.
+    pub file_wait_count: AtomicU32,
     pub is_prefetch_forced: AtomicU32,
     pub window_share_count: AtomicU32,
     /// How often the host has halved the reserve since an allocation failed.
@@ -70,6 +72,8 @@ pub(crate) struct FileEntry {
     pub next: AtomicU32,
     pub block_count: AtomicU32,
     pub slot_count: AtomicU32,
+    /// The reads that have found their block absent. It decays.
+    pub wait_count: AtomicU32,
     /// Serializes changes of `block_count`. Taken before any bucket lock, and never by the host.
     pub size_lock: Lock,
 }
@@ -97,7 +101,7 @@ pub(crate) struct Slot {
     pub has_been_read: AtomicU8,
     /// The replacement policy's visits since the last read or write.
     pub idle_rotation_count: AtomicU8,
-    /// A recent estimate of the replacement policy's sketch.
+    /// The replacement policy's recent estimate of the block's reads, in units of priority.
     pub frequency: AtomicU8,
     /// Counted in `Header::fallback_page_count`. It stays when the slot is freed, as the memory does.
     pub has_fallback_page: AtomicU8,
@@ -257,7 +261,7 @@ impl BlockCache {
         self.get_header().settled_lsn.fetch_max(lsn.0, SeqCst);
     }
 
-    pub(crate) fn get_slot_limit(&self) -> u32 {
+    pub fn get_slot_limit(&self) -> u32 {
         self.get_header()
             .slot_limit
             .load(SeqCst)

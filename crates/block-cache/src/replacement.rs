@@ -3,12 +3,13 @@
 //! PostgreSQL's buffers absorb repeated reads, so recency says little about a block here. The host
 //! counts reads instead, in a sketch that also remembers evicted blocks. A clock hand ranks the slots
 //! during one rotation, and selects the lowest eighth during the next, except for those with an
-//! access in between (journal/page-miss.md).
+//! access in between (journal/page-miss.md). Each block is also credited with the reads that its file's
+//! misses predict for it.
 
 use crate::{
     BlockCache, BlockKey,
-    memory::hash_to_index,
-    slots::{EXPECTED, FAILED, PIN_PERMANENT, REFERENCED, UNATTENDED, VALID, WRITTEN},
+    memory::{Slot, hash_to_index},
+    slots::{BTREE_INNER, EXPECTED, FAILED, PIN_PERMANENT, REFERENCED, UNATTENDED, VALID, WRITTEN},
     stripes::STRIPE_SLOT_COUNT,
 };
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,12 +24,17 @@ const IDLE_ROTATIONS_PER_PRIORITY: u8 = 4;
 const IDLE_ROTATION_COUNT_MAX: u8 = 127;
 /// The sketch is rarely in the CPU's cache, so an idle slot consults it once in this many rotations.
 const ROTATIONS_PER_ESTIMATE: u32 = 8;
+/// With the units for recency, this stays below the priority of any protected slot.
+const READ_PRIORITY_MAX: u8 = 200;
 const PRIORITY_MAX: u8 = u8::MAX;
+/// An inner page is on the path to hundreds of leaves, but PostgreSQL's buffers hide most of its reads.
+const BTREE_INNER_FREQUENCY_MIN: u8 = 3;
 
 const COUNTERS_PER_LINE: usize = 64;
 const SLOTS_PER_LINE: u32 = 4;
-/// All counters are halved in the course of 16 reads per slot.
-const READS_PER_HALVED_LINE: u32 = 16 * SLOTS_PER_LINE;
+/// All counters are halved in the course of this many reads per slot.
+pub(crate) const COUNTED_READS_PER_SLOT: u32 = 16;
+const READS_PER_HALVED_LINE: u32 = COUNTED_READS_PER_SLOT * SLOTS_PER_LINE;
 
 #[derive(Clone)]
 #[repr(align(64))]
@@ -128,6 +134,7 @@ impl ReplacementPolicy {
             self.sketch.lines = vec![SketchLine([0; _]); line_count as usize];
         }
         if self.hand >= Self::count_rotation_steps(cache) {
+            cache.decay_file_waits();
             self.start_rotation(last_index.div_ceil(CANDIDATE_DIVISOR.into()));
         }
         // The hand visits each stripe backwards. The free list is a stack, so a scan then gets
@@ -154,12 +161,22 @@ impl ReplacementPolicy {
         self.eviction_count
     }
 
+    fn estimate_own_reads(&self, slot: &Slot, key: BlockKey) -> u8 {
+        let read_count = slot.read_count.load(Relaxed);
+        add_frequencies(self.sketch.estimate_frequency(key), read_count)
+            .max(u8::from(slot.has_flag(BTREE_INNER)) * BTREE_INNER_FREQUENCY_MIN)
+    }
+
     /// Returns the block of a `VALID` slot, and its read frequency.
     pub fn estimate_slot(&self, cache: &BlockCache, index: u32) -> Option<(BlockKey, u8)> {
         let slot = cache.get_slot(index);
         let key = BlockKey(slot.key.load(Relaxed));
-        let read_count = slot.read_count.load(Relaxed);
-        let frequency = add_frequencies(self.sketch.estimate_frequency(key), read_count);
+        let mut frequency = self.estimate_own_reads(slot, key);
+        // No sum, because the next compute counts the result as the block's own reads.
+        if frequency > 0 {
+            let file_reads = cache.estimate_block_reads(key.get_file()) as u8;
+            frequency = frequency.max(file_reads.min(FREQUENCY_MAX));
+        }
         slot.has_flag(VALID).then_some((key, frequency))
     }
 
@@ -192,8 +209,10 @@ impl ReplacementPolicy {
         }
         slot.idle_rotation_count.store(idle_count, Relaxed);
         if idle_count == 0 || index % ROTATIONS_PER_ESTIMATE == self.rotation_phase {
-            slot.frequency
-                .store(self.sketch.estimate_frequency(key), Relaxed);
+            let read_count = f32::from(self.estimate_own_reads(slot, key))
+                + cache.estimate_block_reads(key.get_file());
+            let priority = read_count * f32::from(PRIORITY_PER_READ);
+            slot.frequency.store(priority as u8, Relaxed);
         }
         // A predicted page is about to be read, and a permanently pinned one must be spilled.
         let is_prefetched = slot.has_been_read.load(Relaxed) == 0 && !slot.has_flag(WRITTEN);
@@ -201,7 +220,7 @@ impl ReplacementPolicy {
         let priority = if is_protected && idle_count < TURNOVER_ROTATION_COUNT {
             PRIORITY_MAX - idle_count
         } else {
-            slot.frequency.load(Relaxed).min(FREQUENCY_MAX) * PRIORITY_PER_READ
+            slot.frequency.load(Relaxed).min(READ_PRIORITY_MAX)
                 + IDLE_ROTATION_COUNT_MAX.saturating_sub(idle_count) / IDLE_ROTATIONS_PER_PRIORITY
         };
         let is_victim =

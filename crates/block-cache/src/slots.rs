@@ -6,6 +6,7 @@ use crate::{
     memory::{Bucket, NO_INDEX, Slot, hash_to_index},
     name::BLOCK_BITS,
     page::get_logged_version,
+    page_kind::is_btree_inner_page,
     replacement::add_frequencies,
 };
 use std::{
@@ -32,6 +33,7 @@ pub(crate) const IN_MEMORY: u32 = 1 << 10;
 pub(crate) const EXPECTED: u32 = 1 << 11;
 /// The host has not been told about this `REQUESTED` slot, which is requested on a page channel.
 pub(crate) const UNATTENDED: u32 = 1 << 15;
+pub(crate) const BTREE_INNER: u32 = 1 << 16;
 
 /// This many consecutive blocks get adjacent buckets, so that a scan touches little memory.
 pub(crate) const CLUSTER_BLOCK_COUNT: u64 = 64;
@@ -156,9 +158,8 @@ impl<'a> LockedBlock<'a> {
 
     /// Like `insert_slot`, for a block that will be fetched.
     pub fn request_slot(&self, reserve: u32, cause: FetchCause) -> Option<&'a Slot> {
-        let counters = self.cache.get_fetch_counters();
         self.insert_slot(reserve)
-            .inspect(|slot| counters.count_request(slot, cause))
+            .inspect(|slot| self.cache.count_request(slot, cause))
     }
 
     pub fn remove_slot(self) {
@@ -239,7 +240,8 @@ impl<'a> LockedBlock<'a> {
         };
         slot.period.store(period, Relaxed);
         slot.logged_version.store(get_logged_version(page), Relaxed);
-        let wake_up = slot.replace_flags(VALID | REFERENCED | pin_flag | flags);
+        let kind_flag = u32::from(is_btree_inner_page(page)) * BTREE_INNER;
+        let wake_up = slot.replace_flags(VALID | REFERENCED | pin_flag | kind_flag | flags);
         self.wake_up.set(wake_up);
     }
 }

@@ -351,13 +351,25 @@ fn count_misses(
     policy: &mut ReplacementPolicy,
     blocks: impl Iterator<Item = u32>,
 ) -> usize {
-    let host = &fixture.host;
-    let file = host.add_file(
-        FileName::parse("base/1/1").unwrap(),
-        BlockKey::BLOCK_COUNT_MAX,
-    );
-    let mut miss_count = 0;
-    for key in blocks.map(|block| BlockKey::new(file.unwrap().unwrap(), block)) {
+    let file = add_file(&fixture.host, 1, BlockKey::BLOCK_COUNT_MAX);
+    let keys = blocks.map(|block| BlockKey::new(file, block));
+    count_key_misses(fixture, policy, keys, &[0; PAGE_BYTES])
+}
+
+fn add_file(host: &BlockCache, file_number: u32, block_count: u32) -> FileHandle {
+    let name = FileName::parse(&format!("base/1/{file_number}")).unwrap();
+    host.add_file(name, block_count).unwrap().unwrap()
+}
+
+/// Like `count_misses`. Each missed block gets the content `page`.
+fn count_key_misses(
+    fixture: &Fixture,
+    policy: &mut ReplacementPolicy,
+    keys: impl Iterator<Item = BlockKey>,
+    page: &Page,
+) -> usize {
+    let (host, mut miss_count) = (&fixture.host, 0);
+    for key in keys {
         while host.get_free_slot_count() <= host.get_reserve_slot_count() {
             if let Some(index) = policy.advance_hand(host) {
                 let (slot, _) = host.inspect_slot(index).unwrap().unwrap();
@@ -367,8 +379,8 @@ fn count_misses(
         }
         if let Some(claim) = host.claim_block(key, true).unwrap() {
             miss_count += 1;
-            let result = host.fill_slot(claim, &[0; PAGE_BYTES], Pin::NONE);
-            result.unwrap().unwrap();
+            host.record_cause(claim, FetchCause::Demand);
+            host.fill_slot(claim, page, Pin::NONE).unwrap().unwrap();
         }
         read_page(&fixture.backend, key);
     }
@@ -385,6 +397,59 @@ fn hot_blocks_outlast_a_scan_but_not_a_new_working_set() {
     count_misses(&fixture, policy, (1000..1600).cycle().take(12_000));
     let miss_count = count_misses(&fixture, policy, 1000..1600);
     assert!(miss_count < 30, "{miss_count} misses in the new set");
+}
+
+#[test]
+fn an_index_that_is_missed_all_over_outlasts_the_rows_of_a_large_table() {
+    let (fixture, policy) = (create_fixture(4096), &mut ReplacementPolicy::new(false));
+    let index = add_file(&fixture.host, 1, 2048);
+    let table = add_file(&fixture.host, 2, BlockKey::BLOCK_COUNT_MAX);
+    let leaves = || (0..2048).map(|block| BlockKey::new(index, block));
+    let lookups = leaves().flat_map(|leaf| {
+        let rows = (0..4).map(move |row| BlockKey::new(table, leaf.get_block() * 4 + row));
+        rows.chain([leaf])
+    });
+    // Every block has one read.
+    count_key_misses(&fixture, policy, lookups, &[0; PAGE_BYTES]);
+    let miss_count = count_key_misses(&fixture, policy, leaves(), &[0; PAGE_BYTES]);
+    assert!(miss_count < 100, "{miss_count} misses");
+}
+
+#[test]
+fn an_inner_page_outlasts_other_pages_of_its_file_with_one_read() {
+    let (fixture, policy) = (create_fixture(1024), &mut ReplacementPolicy::new(false));
+    let file = add_file(&fixture.host, 1, BlockKey::BLOCK_COUNT_MAX);
+    let mut page = [0; PAGE_BYTES];
+    page[16..18].copy_from_slice(&(PAGE_BYTES as u16 - 16).to_le_bytes());
+    page[PAGE_BYTES - 8] = 1;
+    let inner_keys = || (0..200).map(|block| BlockKey::new(file, block));
+    count_key_misses(&fixture, policy, inner_keys(), &page);
+    count_misses(&fixture, policy, 1000..4000);
+    assert_eq!(count_key_misses(&fixture, policy, inner_keys(), &page), 0);
+}
+
+#[test]
+fn a_prefetch_is_suspended_while_its_blocks_are_evicted_unread() {
+    let Fixture { host, backend, .. } = &create_fixture(64);
+    let (file, cause) = (add_file(host, 1, 1), FetchCause::VisibilityMap);
+    let count_prefetches = |read_interval: u32| {
+        let (key, mut prefetch_count) = (BlockKey::new(file, 0), 0);
+        for _ in (0..10_000).filter(|_| host.admit_prefetch(cause)) {
+            prefetch_count += 1;
+            let claim = host.claim_block(key, true).unwrap().unwrap();
+            host.record_cause(claim, cause);
+            let result = host.fill_slot(claim, &[0; PAGE_BYTES], Pin::NONE);
+            result.unwrap().unwrap();
+            if prefetch_count % read_interval == 0 {
+                read_page(backend, key);
+            }
+            backend.lock_block(key).remove_slot();
+        }
+        prefetch_count
+    };
+    assert_eq!(count_prefetches(2), 10_000);
+    assert!((2000..2300).contains(&count_prefetches(u32::MAX)));
+    assert!(count_prefetches(1) > 9990);
 }
 
 #[test]

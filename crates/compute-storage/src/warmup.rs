@@ -7,11 +7,13 @@ use crate::{
     compute::{ComputeFiles, retry_on_timeout},
     fetch::Claim,
 };
-use block_cache::{FetchCause, FileName, Priority};
+use block_cache::{BlockKey, FetchCause, FileName, Priority};
+use futures::future::join_all;
+use page_reader::SMALL_READ_BLOCKS_MAX;
 use pg_wal::CheckPoint;
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use types::boot::BootState;
-use types::{FileId, Fork, RelationId, Slru};
+use types::{FileId, Fork, PAGE_BYTES, RelationId, Slru};
 
 /// The highest OID of a database that `initdb` creates. The default database has the next one in use,
 /// also after an import has recreated it.
@@ -30,16 +32,18 @@ const CATALOG_BLOCK_COUNT: u32 = 5;
 /// `pg_class`, `pg_attribute` and its index, with their block counts. The first two are scanned.
 const LARGE_CATALOGS: [(u32, u32); 3] = [(1259, 16), (1249, 66), (2659, 12)];
 /// What statements read besides: names, defaults, constraints, triggers, rules, sequences, aggregates,
-/// inheritance and large statistics, with their indexes.
+/// inheritance, operator families and large statistics, with their indexes.
 const STATEMENT_CATALOGS: &[u32] = &[
     2187, 2224, 2600, 2604, 2606, 2611, 2618, 2620, 2650, 2656, 2658, 2665, 2667, 2680, 2691, 2693,
-    2701, 2704, 2840, 2841, 5002,
+    2701, 2704, 2753, 2755, 2840, 2841, 5002,
 ];
 const SESSION_CATALOG_BLOCK_COUNT_MAX: u32 = 128;
 /// A planner reads the first blocks of every index of its tables, and then of their visibility maps.
 const FIRST_BLOCK_COUNT: u32 = 4;
 const LARGEST_RELATION_COUNT: usize = 32;
-const SESSION_BATCH_BLOCK_COUNT: usize = 64;
+
+/// A file, a first block and a block count.
+type FileRange = (FileId, u32, u32);
 
 pub async fn prefetch_startup_blocks(
     compute: &Arc<ComputeFiles>,
@@ -53,36 +57,78 @@ pub async fn prefetch_startup_blocks(
     let shared = shared.map(|file| build_catalog_range(0, (*file, CATALOG_BLOCK_COUNT)));
     let database = find_default_database(state);
     let local = iter_database_catalogs().map(|catalog| build_catalog_range(database, catalog));
-    // PostgreSQL needs the SLRUs first, so they do not share a request with the catalogs.
-    for ranges in [
-        Vec::from_iter(slru_ranges),
-        Vec::from_iter(shared.chain(local)),
-    ] {
-        compute.start_fetch(claim_ranges(compute, ranges).await, Priority::Demand);
+    let claims = claim_ranges(compute, Vec::from_iter(slru_ranges)).await;
+    compute.start_fetch(claims, Priority::Demand);
+    for batch in claim_batches(compute, shared.chain(local).collect()).await {
+        compute.start_fetch(batch, Priority::Prefetch);
     }
 }
 
 /// For a compute whose clients are about to connect. Each would wait for these blocks one by one.
 pub async fn prefetch_session_catalogs(compute: &Arc<ComputeFiles>, state: &BootState) {
     let database = find_default_database(state);
+    let first_blocks = Vec::from_iter(iter_first_blocks(compute, database));
+    let first_batches = claim_batches(compute, first_blocks.clone()).await;
+    compute.spawn_task(|compute| async move {
+        let fetch_batch = |batch| compute.fetch_claims(batch, Priority::Prefetch);
+        join_all(first_batches.into_iter().map(fetch_batch)).await;
+        let roots = list_btree_roots(&compute, first_blocks).await;
+        join_all(
+            claim_batches(&compute, roots)
+                .await
+                .into_iter()
+                .map(fetch_batch),
+        )
+        .await;
+    });
     let ranges = iter_database_catalogs()
         .map(|(file, _)| file)
         .chain(STATEMENT_CATALOGS.iter().copied())
-        .map(|file| build_catalog_range(database, (file, SESSION_CATALOG_BLOCK_COUNT_MAX)))
-        .chain(iter_first_blocks(compute, database))
-        .collect();
-    let mut claims = claim_ranges(compute, ranges).await;
-    while !claims.is_empty() {
-        let batch = claims.split_off(claims.len().saturating_sub(SESSION_BATCH_BLOCK_COUNT));
+        .map(|file| build_catalog_range(database, (file, SESSION_CATALOG_BLOCK_COUNT_MAX)));
+    for batch in claim_batches(compute, ranges.collect()).await {
         compute.start_fetch(batch, Priority::Prefetch);
     }
+}
+
+/// Returns the root of each file of `ranges` whose first block is the cached metapage of a B-tree.
+async fn list_btree_roots(compute: &ComputeFiles, ranges: Vec<FileRange>) -> Vec<FileRange> {
+    let (mut roots, mut page) = (Vec::new(), vec![0; PAGE_BYTES]);
+    let page = page.as_mut_array().expect("the length is PAGE_BYTES");
+    for (file, ..) in ranges {
+        let (name, block) = FileName::locate_block(file, 0);
+        if let Some(handle) = retry_on_timeout(|| compute.cache.find_file(name)).await
+            && let key = BlockKey::new(handle, block)
+            && retry_on_timeout(|| compute.cache.copy_block(key, page)).await
+        {
+            roots.extend(lookahead::read_root_block(page).map(|root| (file, root, 1)));
+        }
+    }
+    roots
+}
+
+/// Like `claim_ranges`, in batches of one shard each, so that no process waits for another shard than
+/// its page's. They are small reads, whose connection carries no other compute's scan.
+async fn claim_batches(compute: &ComputeFiles, ranges: Vec<FileRange>) -> Vec<Vec<Claim>> {
+    let mut ranges_by_shard = BTreeMap::<_, Vec<_>>::new();
+    for range @ (file, first_block, _) in ranges {
+        let shard = compute.pages.get_shard(file, first_block);
+        ranges_by_shard.entry(shard).or_default().push(range);
+    }
+    let mut batches = Vec::new();
+    for ranges in ranges_by_shard.into_values() {
+        let mut claims = claim_ranges(compute, ranges).await.into_iter();
+        while claims.len() > 0 {
+            batches.push(claims.by_ref().take(SMALL_READ_BLOCKS_MAX).collect());
+        }
+    }
+    batches
 }
 
 /// Yields a range for each of the largest relations of `database`, and for its visibility map.
 fn iter_first_blocks(
     compute: &ComputeFiles,
     database: u32,
-) -> impl Iterator<Item = (FileId, u32, u32)> + use<> {
+) -> impl Iterator<Item = FileRange> + use<> {
     let files = compute.cache.iter_files();
     let mut relations = Vec::from_iter(files.filter_map(|(file, name)| match name.file {
         FileId::Relation(relation, Fork::Main)
@@ -102,8 +148,8 @@ fn iter_first_blocks(
     })
 }
 
-/// Claims the blocks that exist and are absent. Each range is a file, a first block and a count.
-async fn claim_ranges(compute: &ComputeFiles, ranges: Vec<(FileId, u32, u32)>) -> Vec<Claim> {
+/// Claims the blocks that exist and are absent.
+async fn claim_ranges(compute: &ComputeFiles, ranges: Vec<FileRange>) -> Vec<Claim> {
     let mut claims = Vec::new();
     for (file, first_block, block_count) in ranges {
         let (name, block) = FileName::locate_block(file, first_block);
@@ -132,10 +178,7 @@ fn iter_database_catalogs() -> impl Iterator<Item = (u32, u32)> {
         .chain(LARGE_CATALOGS)
 }
 
-fn build_catalog_range(
-    database: u32,
-    (file_number, block_count): (u32, u32),
-) -> (FileId, u32, u32) {
+fn build_catalog_range(database: u32, (file_number, block_count): (u32, u32)) -> FileRange {
     let relation = RelationId {
         database,
         file_number,

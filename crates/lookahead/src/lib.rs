@@ -17,7 +17,7 @@ mod task;
 mod tuple;
 mod visibility;
 
-pub use btree::{Condition, IndexScan, KeyColumn, Lookup, Operand, Output};
+pub use btree::{Condition, IndexScan, KeyColumn, Lookup, Operand, Output, read_root_block};
 pub use free_space::list_following_free_blocks;
 pub use heap::Table;
 pub use stream::Stream;

@@ -42,7 +42,7 @@ impl PageReader {
         Ok(positions.min().unwrap_or_default())
     }
 
-    async fn open_shards(&self, spec: &ComputeSpec) -> rpc::Result<()> {
+    pub(crate) async fn open_shards(&self, spec: &ComputeSpec) -> rpc::Result<()> {
         let calls = list_shards(spec).map(|shard| async move {
             let request = OpenBranch {
                 spec: spec.branch.clone(),

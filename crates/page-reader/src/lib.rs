@@ -7,9 +7,11 @@ mod ingest;
 mod locality;
 mod pacer;
 mod position;
+mod queueing;
 mod reads;
 
 pub use position::{LsnSource, ReadPolicy, ReadPosition};
+pub use queueing::RoundTrip;
 pub use reads::CachedRead;
 
 use hedging::{CallKind, Hedger};
@@ -48,6 +50,7 @@ pub struct Clients {
     bulk: rpc::Client,
     paced_bulk: rpc::Client,
     preload: rpc::Client,
+    round_trip_minimums: Arc<queueing::RoundTripMinimums>,
 }
 
 impl Clients {
@@ -57,6 +60,7 @@ impl Clients {
             bulk: client.create_separate_pool(None),
             paced_bulk: client.create_separate_pool(Some(PACED_WINDOW_BYTES)),
             preload: client.create_separate_pool(Some(PACED_WINDOW_BYTES)),
+            round_trip_minimums: Arc::default(),
         }
     }
 
@@ -256,9 +260,21 @@ impl PageReader {
         }
     }
 
+    /// Meanwhile opens the branch on the other shards, which saves each one's first read two round trips.
     pub async fn get_boot_state(&self, lsn: Lsn) -> rpc::Result<BootState> {
-        self.call_first_shard(|spec| GetBootState { spec, lsn })
-            .await
+        let spec = self.spec.borrow().clone();
+        let open_shards = async {
+            if spec.branch.page_shards.len() > 1 {
+                // A read opens its shard if this has failed, or has not ended.
+                let _ = self.open_shards(&spec).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            state = self.call_first_shard(|spec| GetBootState { spec, lsn }) => state,
+            never = open_shards => never,
+        }
     }
 
     pub async fn get_running_state(&self, lsn: Lsn) -> rpc::Result<RunningStateReply> {

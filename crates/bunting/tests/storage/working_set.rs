@@ -9,6 +9,7 @@ use crate::*;
 const ROW_COUNT: i64 = 48_000;
 const HOT_PAGE_COUNT: i64 = 3000;
 const LOADED_METRIC: &str = "working_set_loaded_pages_total";
+const LOADS_METRIC: &str = "working_set_loads_total";
 
 async fn create_items() -> (TestCluster, Branch, Client) {
     let cluster = TestCluster::builder()
@@ -38,11 +39,20 @@ async fn read_hot_pages(client: &Client, page_count: i64) {
     execute_sql(client, &sql).await;
 }
 
-/// `loaded_count` is the value of `LOADED_METRIC` before the load.
-async fn wait_until_loaded(cluster: &TestCluster, loaded_count: f64) {
+/// Returns the values of `LOADED_METRIC` and `LOADS_METRIC`.
+async fn read_load_counts(cluster: &TestCluster) -> [f64; 2] {
+    [
+        read_compute_metric(cluster, LOADED_METRIC).await,
+        read_compute_metric(cluster, LOADS_METRIC).await,
+    ]
+}
+
+/// `earlier_counts` comes from `read_load_counts` before the load.
+async fn wait_until_loaded(cluster: &TestCluster, earlier_counts: [f64; 2]) {
     wait_until("the working set is loaded", async || {
-        let count = read_compute_metric(cluster, LOADED_METRIC).await - loaded_count;
-        count >= HOT_PAGE_COUNT as f64 * 0.8
+        let [page_count, load_count] = read_load_counts(cluster).await;
+        page_count - earlier_counts[0] >= HOT_PAGE_COUNT as f64 * 0.8
+            && load_count > earlier_counts[1]
     })
     .await;
 }
@@ -52,9 +62,9 @@ async fn wait_until_loaded(cluster: &TestCluster, loaded_count: f64) {
 async fn check_load(cluster: &TestCluster, branch: &Branch, start_load: impl Future<Output = f64>) {
     let read_fetched_count = || read_compute_metric(cluster, "pages_fetched_total");
     let read_miss_count = || read_compute_metric(cluster, "page_misses_total");
-    let loaded_count = read_compute_metric(cluster, LOADED_METRIC).await;
+    let load_counts = read_load_counts(cluster).await;
     let fetched_count = read_fetched_count().await + start_load.await;
-    wait_until_loaded(cluster, loaded_count).await;
+    wait_until_loaded(cluster, load_counts).await;
     let client = &branch.wait_for_connection().await;
     let miss_count = read_miss_count().await;
     read_hot_pages(client, HOT_PAGE_COUNT).await;
@@ -101,17 +111,55 @@ async fn restart_and_promotion_load_the_working_set_on_use() {
             - read_compute_metric(&cluster, LOADED_METRIC).await
     };
     let promote_copy = async {
-        let loaded_count = read_compute_metric(&cluster, LOADED_METRIC).await;
+        let load_counts = read_load_counts(&cluster).await;
         let page_count = count_other_pages().await;
         let command = ["branch", "promote", "shop", "copy"];
         cluster.run_command(&command).await;
-        wait_until_loaded(&cluster, loaded_count).await;
+        wait_until_loaded(&cluster, load_counts).await;
         let other_page_count = count_other_pages().await - page_count;
         // Those are about 2,100 pages on PostgreSQL 15, and 2,300 on 18.
         assert!(other_page_count < 2800.0, "{other_page_count} pages");
         other_page_count
     };
     check_load(&cluster, &main, promote_copy).await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_missed_all_over_is_loaded_whole() {
+    const PAGE_COUNT: i64 = 14_000;
+    // The table takes more than a quarter of the cache, so no transaction prefetches it.
+    let builder = TestCluster::builder()
+        .with_environment("BUNTING_DISK_BUDGET", "256MiB")
+        .with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    let sql = format!(
+        "CREATE TABLE items WITH (fillfactor = 10) AS SELECT id, repeat('x', 500) AS payload
+         FROM generate_series(0, {PAGE_COUNT} - 1) id"
+    );
+    execute_sql(&client, &sql).await;
+    // A copy has no list to load.
+    let copy = cluster.create_branch(&main, "copy").await;
+    let read_pages = async |steps: std::ops::Range<i64>| {
+        let sql = format!(
+            "DO $$ DECLARE page integer; BEGIN FOR step IN {}..{} - 1 LOOP
+                page := step * 1237 % {PAGE_COUNT};
+                ASSERT (SELECT id FROM items WHERE ctid = format('(%s,1)', page)::tid) = page;
+            END LOOP; END $$",
+            steps.start, steps.end
+        );
+        execute_sql(&copy.connect_client().await, &sql).await;
+    };
+    let count_loaded_pages =
+        || read_compute_metric(&cluster, "pages_requested_total{cause=\"whole_file\"}");
+    read_pages(0..4000).await;
+    assert_eq!(count_loaded_pages().await, 0.0);
+    join_all((4..10).map(|index| read_pages(index * 1000..(index + 1) * 1000))).await;
+    wait_until("the other pages are requested", async || {
+        count_loaded_pages().await >= 3900.0
+    })
+    .await;
+    read_pages(10_000..PAGE_COUNT).await;
 }
 
 /// Inserts rows until the session ends, and returns how many were acknowledged.

@@ -3,15 +3,19 @@
 //! **Invariant:** the list changes only timing. It may be missing, outdated or another branch's.
 
 mod list;
+mod list_load;
+mod loader;
 mod preload;
 mod tails;
+mod whole_files;
+mod window;
 
 pub use preload::{PreloadMode, Preloads, Reservations, preload_branch};
 
 use crate::compute::{ComputeFiles, retry_on_timeout};
-use block_cache::{BlockKey, FetchCause, FileName, Priority};
-use futures::{StreamExt, future::ready, stream};
+use block_cache::{BlockKey, FileName};
 use list::{ListedBlock, WorkingSet};
+use list_load::load_listed_blocks;
 use std::{
     collections::HashMap,
     sync::{
@@ -20,11 +24,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::{
-    sync::{OnceCell, oneshot},
-    task::spawn_blocking,
-    time::sleep,
-};
+use tokio::{sync::OnceCell, task::spawn_blocking, time::sleep};
 use types::{ComputeSpec, FileId, names::format_working_set_key};
 
 /// The computes of a database below 64 MiB neither save nor look for a list.
@@ -41,8 +41,6 @@ const MISS_COUNT_BEFORE_LOAD: u32 = 256;
 /// Each further miss allows one batch, so the load stops when the application has what it reads.
 const BATCH_BLOCK_COUNT: usize = 64;
 const CONCURRENT_BATCH_COUNT: usize = 4;
-/// Once clients wait for the blocks. A batch takes about 10 ms on a busy machine.
-const CONCURRENT_LOAD_BATCH_COUNT: usize = 16;
 /// After a move or a takeover, this many batches need no miss, so they load while PostgreSQL starts.
 const TAKEOVER_BATCH_COUNT: usize = 32;
 /// The same during a promotion, which ends about half a second after the compute's start.
@@ -92,23 +90,31 @@ pub async fn maintain_working_set(
                 reservations.list_absent_blocks(TAKEOVER_BATCH_COUNT * BATCH_BLOCK_COUNT);
             let load_changed_blocks = async {
                 let list = reservations.confirm_unchanged_pages(&compute).await;
-                load_blocks(&compute, list.iter_blocks().collect()).await;
+                load_listed_blocks(&compute, list.iter_blocks().collect(), 0).await;
             };
-            tokio::join!(load_changed_blocks, load_blocks(&compute, absent_blocks));
+            let load_absent_blocks = load_listed_blocks(&compute, absent_blocks, 0);
+            tokio::join!(load_changed_blocks, load_absent_blocks);
         } else if has_large_database(&compute) {
-            if is_promoted {
-                compute.miss_credits.add_permits(PROMOTION_BATCH_COUNT);
-            } else {
+            let batch_count = usize::from(is_promoted) * PROMOTION_BATCH_COUNT;
+            compute.miss_credits.add_permits(batch_count);
+            if !is_promoted {
+                // The clients may fill the link before the load sends its first probe.
+                compute.pages.measure_idle_round_trips().await;
                 consume_misses(&compute, MISS_COUNT_BEFORE_LOAD).await;
             }
             let listed = inherited.get_list(&compute).await.iter_blocks().collect();
             let block_counts = count_file_blocks(&compute);
             let blocks = spawn_blocking(move || tails::add_tails(listed, &block_counts));
-            load_blocks(&compute, blocks.await.unwrap_or_default()).await;
+            let blocks = blocks.await.unwrap_or_default();
+            load_listed_blocks(&compute, blocks, batch_count * BATCH_BLOCK_COUNT).await;
         }
         inherited.is_loaded.store(true, Relaxed);
     };
-    tokio::join!(load, save_periodically(&compute, &inherited));
+    tokio::join!(
+        load,
+        save_periodically(&compute, &inherited),
+        whole_files::load_whole_files(&compute)
+    );
 }
 
 fn has_large_database(compute: &ComputeFiles) -> bool {
@@ -150,42 +156,15 @@ async fn find_key(compute: &ComputeFiles, listed: &ListedBlock) -> Option<BlockK
     (block < compute.cache.get_block_count(file)).then(|| BlockKey::new(file, block))
 }
 
-/// Fetches those of `blocks` that are absent, until the cache is full.
-async fn load_blocks(compute: &Arc<ComputeFiles>, blocks: Vec<ListedBlock>) {
-    let load_batch = |batch| async move {
-        let mut claims = Vec::new();
-        for listed in batch {
-            let Some(key) = find_key(compute, listed).await else {
-                continue;
-            };
-            let blocks = key.get_block()..key.get_block() + 1;
-            for claim in compute.claim_blocks(key.get_file(), blocks, true).await {
-                compute.cache.seed_frequency(claim.slot, listed.frequency);
-                compute
-                    .cache
-                    .record_cause(claim.slot, FetchCause::WorkingSet);
-                claims.push(claim);
-            }
-        }
-        if claims.is_empty() {
-            tokio::task::yield_now().await;
-        } else {
-            metrics::counter!("bunting_compute_working_set_loaded_pages_total")
-                .increment(claims.len() as u64);
-            // One task would store every batch on one thread.
-            let (sender, fetched) = oneshot::channel::<()>();
-            compute.spawn_task(|compute| async move {
-                compute.fetch_claims(claims, Priority::Prefetch).await;
-                drop(sender);
-            });
-            let _ = fetched.await;
-            consume_misses(compute, 1).await;
-        }
-    };
-    stream::iter(blocks.chunks(BATCH_BLOCK_COUNT))
-        .take_while(|_| ready(compute.replacement.lock().get_eviction_count() == 0))
-        .for_each_concurrent(CONCURRENT_LOAD_BATCH_COUNT, load_batch)
-        .await;
+/// See [`loader::plan_batches`].
+async fn split_into_batches(
+    compute: &Arc<ComputeFiles>,
+    mut blocks: Vec<ListedBlock>,
+) -> Vec<Vec<ListedBlock>> {
+    let compute = compute.clone();
+    let get_shard = move |listed: &ListedBlock| compute.pages.get_shard(listed.file, listed.block);
+    let batches = spawn_blocking(move || loader::plan_batches(&mut blocks, get_shard));
+    batches.await.unwrap_or_default()
 }
 
 /// Returns `None` if the list is not worth loading.

@@ -3,6 +3,7 @@
 mod page;
 mod search;
 
+pub use page::read_root_block;
 pub(crate) use search::Search;
 
 use crate::{

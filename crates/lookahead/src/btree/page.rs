@@ -16,8 +16,10 @@ const HEADER_BYTES: usize = size_of::<IndexTupleData>();
 const NULL_BITMAP_BYTES: usize = (pg_abi::INDEX_MAX_KEYS as usize / 8).next_multiple_of(8);
 const TID_BYTES: usize = size_of::<ItemPointerData>();
 
-/// Returns `None` for an empty index.
+/// Returns `None` for an empty index, and for any other page than the metapage of a B-tree.
 pub fn read_root_block(metapage: &Page) -> Option<u32> {
+    read_u32(metapage, metapage_offset_of!(BTMetaPageData, btm_magic))
+        .filter(|magic| *magic == pg_abi::BTREE_MAGIC)?;
     read_u32(metapage, metapage_offset_of!(BTMetaPageData, btm_fastroot))
         .filter(|block| *block != P_NONE)
 }

@@ -98,6 +98,7 @@ pub unsafe fn read_segment(
                     backend.prefetch_blocks(segment.file, block + 1..end_block, FetchCause::Demand);
                     if let types::FileId::Relation(_, types::Fork::VisibilityMap) =
                         segment.name.file
+                        && backend.cache.admit_prefetch(FetchCause::VisibilityMap)
                     {
                         let start = block - block % VISIBILITY_GROUP_BLOCK_COUNT;
                         for blocks in [

@@ -35,7 +35,7 @@ pub use {
 };
 
 use crate::files::get_backend;
-use block_cache::{BlockKey, FileHandle, FileName};
+use block_cache::{BlockKey, FetchCause, FileHandle, FileName};
 use lookahead::{File, PageId};
 use state::{has_state, update_state};
 use std::{
@@ -94,6 +94,7 @@ impl Read {
             && page.block > 0
             && !self.is_hinted
             && get_backend().is_block_absent(key)
+            && get_backend().cache.admit_prefetch(FetchCause::KnownKey)
         {
             self.was_absent = known_keys::request_known_pages(page, key);
         }
