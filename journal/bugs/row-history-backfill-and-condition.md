@@ -9,8 +9,10 @@
 
 **Rejected.** Listing every rewrite that adds a value would list each volatile default as an update.
 
-**Remaining.** An update between two rewrites of one transaction is not seen, if it changed only a new column.
+**Between two rewrites** of one transaction, an update of only a new column was still missed, because only the first and the last file were read. Provenance names
+the others. The row is followed backwards: its rank among a file's copies is its rank among the live rows of the previous file, all of which the log has. A `CLUSTER` logs
+no copies, so any write beside it counts for every row. Such a version has the right values, but may only be the column's default.
 
-**Cost.** One query of the change index for each such rewrite.
+**Cost.** Two queries of the change index for each such rewrite.
 
-**Test.** `row_history::a_backfill_beside_a_rewrite_is_a_version_and_the_condition_has_an_offset`.
+**Tests.** `row_history::a_backfill_beside_a_rewrite_is_a_version_and_the_condition_has_an_offset`, `a_backfill_between_rewrites_is_a_version_of_only_its_rows`.

@@ -11,7 +11,7 @@
 
 **Rejected.** An identity from only the changed tables' columns needs the changes first, but the ledger is read before those, and a dropped column would still change it.
 
-**Remaining.** After such DDL another spelling of the filter is another undo, and so is always the undo without it. It can restore a row again that was deleted since.
+**Remaining.** After such DDL another spelling of the filter is another undo, and so is always the undo without it. [Its restored rows are conflicts](undo-restores-row-twice.md).
 
 **Cost.** A filter with a table's name reads the catalogs of up to three snapshots.
 

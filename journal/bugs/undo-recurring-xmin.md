@@ -13,7 +13,6 @@ shows as written is a conflict. Otherwise the transaction ends with a check that
 
 **Cost.** Such an old undo reads the table's whole log since the commits. A script cannot, so `--sql` is refused for it.
 
-**Remaining.** Catalog rows are still compared by `xmin`: in `entries.rs`, `converted_columns.rs`, `initial_values.rs`, `attachments.rs`, and in `diff --sql`.
-A wrong result needs a change of that very row by the one transaction in 2^32 that has its bits.
+**Catalog rows** had [the same mistake](undo-recurring-catalog-xmin.md).
 
 **Tests.** `later-write` and `write-between-steps` of `counters::a_reused_id_is_no_identity`.

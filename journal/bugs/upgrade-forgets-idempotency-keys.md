@@ -10,8 +10,8 @@
 
 **Rejected.** Canonical JSON is shorter to write, but a controller of 0.2.0 would not recognize its IDs, and the old texts would still have to be kept.
 
-**What remains.** An undo that c1fd502 ran with `Bunting-Branch-Id`, as the command line does, has its ID only in the database's ledger, where the earlier ID is not looked up. The command line pins its times, so the repetition selects the same commits. Another client's repetition with relative times reverses later commits, as the expected failure `key_of_an_undo_with_a_branch_id_is_recognized_after_the_upgrade` shows.
+**An undo with `Bunting-Branch-Id`** has its ID only in the database's ledger, so at first it still ran again. The worker now looks for both IDs there. Below format version 3 it also records both, for a repetition that reaches a controller of c1fd502. A worker of 0.2.0 knows only its own ID.
 
 **Cost.** One more read of the record for a keyed undo, token creation or change of settings.
 
-**Tests.** `bodies_keep_the_texts_of_earlier_releases`, `operation_ids_are_those_of_earlier_releases`.
+**Tests.** `bodies_keep_the_texts_of_earlier_releases`, `operation_ids_are_those_of_earlier_releases`, `key_of_an_undo_with_a_branch_id_is_recognized_after_the_upgrade`.

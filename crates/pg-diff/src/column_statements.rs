@@ -47,12 +47,7 @@ impl CatalogCommits {
         columns: &HashSet<(u32, i16)>,
         versions: &[&str],
     ) -> Option<Vec<&Statement>> {
-        let xids = self.0.iter().flat_map(|it| {
-            it.subtransactions
-                .iter()
-                .copied()
-                .chain([it.full_xid as u32])
-        });
+        let xids = self.0.iter().flat_map(Commit::iter_xids);
         let xids = HashSet::<String>::from_iter(xids.map(|xid| xid.to_string()));
         let is_recorded = |it: &Commit| {
             it.provenance

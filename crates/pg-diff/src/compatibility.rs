@@ -11,10 +11,12 @@ use pg_session::Session;
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use types::provenance::Statement;
+use undo_executor::older_versions::list_recurring_versions;
 use undo_facts::catalog::list_columns;
 use undo_plan::Result;
 use undo_plan::catalog::Column;
 use undo_plan::refusals::refuse_request;
+use undo_plan::transaction_ids::XIDS_PER_EPOCH;
 
 /// No statement updates the row of the system column `ctid`, so it shows the table's creation.
 const LIST_RELATIONS: &str = "
@@ -75,6 +77,27 @@ impl TableVersions {
             None => Vec::new(),
         };
         Ok(Self { current, inherited })
+    }
+
+    /// Once the IDs have wrapped around, a column's later version may have the `xmin` of the inherited one. This removes
+    /// each inherited version for which that is possible, so that the column counts as changed.
+    async fn remove_recurring_versions(
+        &mut self,
+        session: &Session,
+        ancestor: &Session,
+    ) -> Result<()> {
+        let query = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8";
+        let bound = session.query_values::<i64>(query, &[]).await?[0] as u64;
+        if bound < XIDS_PER_EPOCH {
+            return Ok(());
+        }
+        let columns = self.inherited.iter().flat_map(|it| it.columns.values());
+        let versions = Vec::from_iter(columns.map(|it| &it.1));
+        let recurring = list_recurring_versions(ancestor, &versions, bound).await?;
+        for relation in &mut self.inherited {
+            relation.columns.retain(|_, it| !recurring.contains(&it.1));
+        }
+        Ok(())
     }
 
     /// A conversion both rewrites a table and updates the column's row of `pg_attribute`.
@@ -191,8 +214,16 @@ pub(crate) async fn check_shared_columns(
         return Ok(());
     }
     let ancestor = comparison.get_ancestor_session().await?;
-    let old_versions = TableVersions::load(old, ancestor, old_table).await?;
-    let new_versions = TableVersions::load(new, ancestor, new_table).await?;
+    let mut old_versions = TableVersions::load(old, ancestor, old_table).await?;
+    let mut new_versions = TableVersions::load(new, ancestor, new_table).await?;
+    if let Some(ancestor) = ancestor {
+        old_versions
+            .remove_recurring_versions(old, ancestor)
+            .await?;
+        new_versions
+            .remove_recurring_versions(new, ancestor)
+            .await?;
+    }
     for (old_column, new_column) in pairs {
         if old_versions.may_have_converted(old_column)
             || new_versions.may_have_converted(new_column)

@@ -48,7 +48,7 @@ impl Filters {
                 let Some(oid) = oid else { continue };
                 let columns = list_columns(session, oid).await?;
                 let condition =
-                    Condition::create(session, index, name, &Vec::from_iter(&columns), text)
+                    Condition::create(session, index, name, &Vec::from_iter(&columns), &[], text)
                         .await?;
                 let call =
                     condition.format_call(columns.iter().map(|it| format!("t.{}", it.quoted_name)));

@@ -9,6 +9,7 @@ mod key;
 mod listing;
 mod pages;
 mod positions;
+mod rewrites;
 mod search;
 mod table;
 mod timeline;

@@ -1,6 +1,7 @@
 //! Searches window after window, from the newest, and joins their versions across changes of the definition.
 
 use crate::definitions::Definitions;
+use crate::rewrites::{list_new_files, may_have_written};
 use crate::search::{Definition, SearchResult, Tuple};
 use crate::timeline::{DuplicateKey, Timeline};
 use crate::values::{format_tuples, measure_tuple};
@@ -272,7 +273,7 @@ impl<S: Services> Listing<'_, S> {
         Ok(rows)
     }
 
-    /// Whether `definition_change` has rewritten the table, added a column and updated the row `old`. The values
+    /// Whether `definition_change` has rewritten the table, added a column and may have written the row `old`. The values
     /// do not tell that from a default.
     async fn is_backfilled(&self, definition: &Definition, old: Option<&Row>) -> Result<bool> {
         let (Some(commit), Some(old), Some(Some(new))) = (&self.definition_change, old, &self.row)
@@ -287,12 +288,11 @@ impl<S: Services> Listing<'_, S> {
         }
         let heap = definition.table.get_root();
         let [old, new] = [old, new].map(|it| (heap.locate_file(it.location.0), it.location.1));
-        let changes = self
-            .pages
-            .read_changes(commit.after, vec![old.0, new.0])
-            .await?;
-        let mut rows = changes.iter().flat_map(|it| it.iter_rows());
-        Ok(rows.any(|row| row.old.is_some_and(|it| it == old || row.new == Some(new))))
+        let summary = self.pages.read_commit(commit.after, Vec::new()).await?;
+        let new_files = list_new_files(&summary, old.0, new.0);
+        let files = Vec::from_iter(new_files.iter().map(|it| it.file).chain([old.0]));
+        let changes = self.pages.read_commit(commit.after, files).await?.changes;
+        Ok(may_have_written(&changes, old, &new_files, new.1))
     }
 
     /// `row` is the one at `self.lsn`, as the first window of a definition has found it.

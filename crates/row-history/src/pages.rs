@@ -12,7 +12,7 @@ use pg_session::Session;
 use rpc::lineage::ResolveChanges;
 use rpc::traces::{FindOutcomes, FindStableRange, ReadPastPages, TraceHeap, TraceLeaf, TraceScope};
 use std::{collections::BTreeMap, ops::Range};
-use types::changes::{Change, ChangeQuery, CommitSelection};
+use types::changes::{ChangeQuery, Commit, CommitSelection};
 use types::{BranchSpec, FileId, Fork, LogPoint, Lsn, NodeAddress, RelationId, ShardId};
 
 pub trait Services: Sync {
@@ -98,11 +98,7 @@ impl<S: Services> Pages<'_, S> {
     }
 
     /// Returns the changes of `files` by the commit that ends at `lsn`. The first shard has the change index.
-    pub(crate) async fn read_changes(
-        &self,
-        lsn: Lsn,
-        files: Vec<RelationId>,
-    ) -> Result<Vec<Change>> {
+    pub(crate) async fn read_commit(&self, lsn: Lsn, files: Vec<RelationId>) -> Result<Commit> {
         let query = ChangeQuery {
             selection: CommitSelection::Commits(vec![lsn]),
             relations: Some(files),
@@ -113,7 +109,7 @@ impl<S: Services> Pages<'_, S> {
             query,
         };
         let commit = self.call_shard(0, build_request).await?.commits.pop();
-        Ok(commit.unwrap_or_default().changes)
+        Ok(commit.unwrap_or_default())
     }
 
     pub(crate) async fn trace_leaf(

@@ -207,6 +207,12 @@ impl Change {
 }
 
 impl Commit {
+    /// Iterates over the values of `xmin` that its row versions can have.
+    pub fn iter_xids(&self) -> impl Iterator<Item = u32> {
+        let subtransactions = self.subtransactions.iter().copied();
+        subtransactions.chain([self.full_xid as u32])
+    }
+
     /// Joins the versions of each row into one change.
     ///
     /// `find_table` returns `None` for a file to skip, and the same value for all partitions of a

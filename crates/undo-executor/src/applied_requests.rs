@@ -7,7 +7,7 @@ use undo_plan::ledger::{ENTRIES, LEDGER};
 use undo_plan::options::Options;
 use undo_plan::sql::format_literal;
 
-/// Returns the result of the committed undo with the same `options.operation_id`, if there is one.
+/// Returns the result of the committed undo with the same `options.operation_id` or `earlier_operation_id`, if there is one.
 pub async fn read_applied_result(
     session: &Session,
     options: &Options,
@@ -19,7 +19,9 @@ pub async fn read_applied_result(
     let Some(id) = options.operation_id else {
         return Ok(None);
     };
-    let query = format!("SELECT result FROM {ENTRIES} entry WHERE request_id = '{id}'");
+    let earlier_id = options.earlier_operation_id.unwrap_or(id);
+    let query =
+        format!("SELECT result FROM {ENTRIES} entry WHERE request_id IN ('{id}', '{earlier_id}')");
     let mut entries: Vec<Entry> = session.query_records(&query, &[]).await?;
     Ok(entries.pop().map(|entry| entry.result))
 }
@@ -36,9 +38,16 @@ pub(crate) async fn record_applied_result(
     let mut result = result.clone();
     result.conflicts.clear();
     let json = format_literal(&serde_json::json!(result).to_string());
-    let insert = format!(
-        "INSERT INTO {LEDGER} (entry_type, request_id, result) SELECT 'request', '{id}', {json}
+    // A repetition may reach a controller of release c1fd502.
+    let earlier_id = options
+        .earlier_operation_id
+        .filter(|_| options.packs_ledger);
+    for id in earlier_id.into_iter().chain([id]) {
+        let insert = format!(
+            "INSERT INTO {LEDGER} (entry_type, request_id, result) SELECT 'request', '{id}', {json}
 WHERE NOT EXISTS (SELECT FROM {ENTRIES} entry WHERE request_id = '{id}')"
-    );
-    session.run_statements(&insert).await
+        );
+        session.run_statements(&insert).await?;
+    }
+    Ok(())
 }

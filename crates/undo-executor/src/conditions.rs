@@ -3,7 +3,9 @@
 //! **Invariant:** the condition reaches the server only as a literal, the body of a temporary function of `owner`.
 //! The shim runs such a function as its owner and read-only. A script gets the results, and not the condition.
 
-use crate::evaluation::{EVALUATION_SETTINGS, set_owner_search_path};
+use crate::evaluation::{
+    EVALUATION_SETTINGS, explain_absent_name, reject_absent_names, set_owner_search_path,
+};
 use outcomes::{ErrorCode, OperationError};
 use pg_session::Session;
 use types::names::TRUSTED_STATEMENT_PREFIX;
@@ -22,12 +24,13 @@ pub struct Condition {
 impl Condition {
     /// Fails if `text` is no condition on `columns` of `table`, which is a qualified name. `index` makes the
     /// function's name unique in the session. Must be called in a transaction. The function keeps the search path,
-    /// the time zone and the text search configuration of `owner`.
+    /// the time zone and the text search configuration of `owner`. `absent_names` are the table's other columns.
     pub async fn create(
         session: &Session,
         index: usize,
         table: &str,
         columns: &[&Column],
+        absent_names: &[&str],
         text: &str,
     ) -> Result<Self> {
         let query = "SELECT pg_catalog.quote_ident((pg_catalog.parse_ident($1))[2])";
@@ -38,9 +41,12 @@ impl Condition {
                 .iter()
                 .map(|it| format!("{} {}{}", it.quoted_name, it.base_type, it.collation_clause)),
         );
+        let is_match = format!(
+            "EXISTS (SELECT FROM (SELECT ($1).* WHERE num_nulls($1) = 0 OFFSET 0) {alias} WHERE (\n{text}\n))"
+        );
         let body = format!(
-            "#variable_conflict use_column\nBEGIN RETURN EXISTS (
-             SELECT FROM (SELECT ($1).* WHERE num_nulls($1) = 0 OFFSET 0) {alias} WHERE (\n{text}\n)); END"
+            "#variable_conflict use_column\nBEGIN RETURN {}; END",
+            reject_absent_names(&is_match, absent_names)
         );
         let statements = format!(
             "CREATE TYPE {name}_row AS ({fields}); SET LOCAL ROLE owner; SET LOCAL check_function_bodies = off;
@@ -61,7 +67,10 @@ impl Condition {
         let check = session
             .run_statements(&format!("SELECT {}(NULL)", condition.name))
             .await;
-        check.map_err(|error| condition.explain_error(error))?;
+        check.map_err(|mut error| {
+            error.message = explain_absent_name(&error.message, absent_names);
+            condition.explain_error(error)
+        })?;
         Ok(condition)
     }
 

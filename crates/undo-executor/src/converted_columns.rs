@@ -4,8 +4,9 @@
 //! not rewrite it changes no value.
 
 use crate::expressions::Expression;
+use crate::older_versions::find_recurring_versions;
 use pg_session::Session;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use types::Lsn;
 use undo_facts::column_history::read_table_log;
 use undo_facts::rewrites::list_rewritten_columns;
@@ -89,6 +90,16 @@ pub(crate) async fn list_converted_columns(
         (start, file) = (step.cuts.start, step.files[0]);
     }
     let replaced_file = file.filter(|file| file.file_number != filenode);
+    let mut recurring_versions = HashSet::new();
+    if replaced_file.is_some() {
+        let versions = Vec::from_iter(
+            target.batches[index]
+                .columns
+                .iter()
+                .map(|it| &it.definition.version),
+        );
+        recurring_versions = find_recurring_versions(session, snapshots, &versions, start).await?;
+    }
     // Each has its source, and whether it has certainly been converted.
     let mut altered = Vec::new();
     for column in target.columns.iter().map(|it| &it.definition) {
@@ -108,7 +119,9 @@ pub(crate) async fn list_converted_columns(
             || source.identity == Identity::Number(column.number)
                 && has_other_type
                 && replaced_file.is_some();
-        if is_converted || old.version != column.version && !step.has_only_refills {
+        let may_be_altered =
+            old.version != column.version || recurring_versions.contains(&old.version);
+        if is_converted || may_be_altered && !step.has_only_refills {
             altered.push((source, column, is_converted));
         }
     }

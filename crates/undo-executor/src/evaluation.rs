@@ -5,6 +5,7 @@ use crate::transaction::Transaction;
 use outcomes::OperationError;
 use pg_session::Session;
 use pg_session::spool::{Extent, spool_query};
+use postgres_protocol::escape::escape_identifier;
 use types::Lsn;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use undo_facts::definitions::SchemaReversal;
@@ -12,7 +13,7 @@ use undo_facts::sessions::{Snapshots, open_session};
 use undo_plan::Result;
 use undo_plan::changes::REFILL_BIT;
 use undo_plan::refusals::refuse_reversal;
-use undo_plan::sql::format_literal;
+use undo_plan::sql::{format_literal, join_list};
 use undo_plan::statements::actions::{ID, KEEPS, TID};
 use undo_plan::statements::constraints::format_is_reversed;
 use undo_plan::target::Target;
@@ -48,6 +49,30 @@ pub(crate) async fn set_owner_search_path(session: &Session, function: &str) -> 
         format_literal(&paths[0])
     );
     session.run_statements(&statements).await
+}
+
+/// PL/pgSQL declares this variable in every function.
+const IMPLICIT_VARIABLE: &str = "found";
+
+/// Returns a PL/pgSQL expression, which is a `SELECT` without that keyword, for the subquery `expression`.
+/// In it, each of `absent_names` is an error unless a table of its own has that column. Otherwise
+/// PL/pgSQL would take such a name for its variable, and PostgreSQL for a row with that alias. Both come after the columns
+/// of the enclosing queries, and a name that one of those has twice is ambiguous.
+pub(crate) fn reject_absent_names(expression: &str, absent_names: &[&str]) -> String {
+    let names = absent_names.iter().chain([&IMPLICIT_VARIABLE]);
+    let columns = join_list(names.map(|it| format!("NULL {0}, NULL {0}", escape_identifier(it))));
+    format!("{expression} FROM (SELECT {columns}) \"absent columns\"")
+}
+
+/// Replaces the message that `reject_absent_names` causes with that of a missing column.
+pub(crate) fn explain_absent_name(message: &str, absent_names: &[&str]) -> String {
+    let names = absent_names.iter().chain([&IMPLICIT_VARIABLE]);
+    names.fold(message.to_owned(), |message, name| {
+        message.replace(
+            &format!("column reference \"{name}\" is ambiguous"),
+            &format!("column \"{name}\" does not exist"),
+        )
+    })
 }
 
 const OLD_DIGESTS: &str = "pg_temp.undo_generated_digests";

@@ -3,7 +3,7 @@
 //! **Invariant:** the expression reaches the server only as a literal, the body of a temporary function of `owner`.
 //! The shim runs such a function as its owner and read-only. A script gets the results, and not the expression.
 
-use crate::evaluation::set_owner_search_path;
+use crate::evaluation::{explain_absent_name, reject_absent_names, set_owner_search_path};
 use crate::transaction::Transaction;
 use outcomes::{ErrorCode, OperationError};
 use pg_session::Session;
@@ -78,9 +78,11 @@ impl Expression {
         fields: &str,
         column: &Column,
     ) -> Result<()> {
+        let value = format!("(SELECT (\n{}\n) FROM (SELECT ($1).*) old)", self.text);
         let body = format!(
-            "#variable_conflict use_column\n<<casts>> DECLARE {}BEGIN RETURN (SELECT (\n{}\n) FROM (SELECT ($1).*) old); END",
-            self.declarations, self.text
+            "#variable_conflict use_column\n<<casts>> DECLARE {}BEGIN RETURN {}; END",
+            self.declarations,
+            reject_absent_names(&value, &[])
         );
         let settings = self.settings.iter().map(|(name, value)| {
             format!(
@@ -129,7 +131,10 @@ FROM (SELECT {FUNCTION}(record::{ROW_TYPE}) FROM unnest($1::text[]) record OFFSE
             error.code,
             ErrorCode::InvalidValue | ErrorCode::Forbidden | ErrorCode::Conflict
         ) {
-            let (name, cause) = (&column.quoted_name, &error.message);
+            let (name, cause) = (
+                &column.quoted_name,
+                explain_absent_name(&error.message, &[]),
+            );
             error = if self.is_assignment {
                 ErrorCode::InvalidValue.with_message(format!(
                     "nothing was changed, because --set {name} failed: {cause}"

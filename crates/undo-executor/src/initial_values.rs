@@ -4,6 +4,7 @@
 //! followed: the log has no statement to repeat for a restored row, and cannot tell a backfill from another update.
 
 use crate::expressions::Expression;
+use crate::older_versions::find_recurring_versions;
 use crate::recreated_columns::list_new_numbers;
 use pg_session::Session;
 use serde::Deserialize;
@@ -195,11 +196,18 @@ impl AddedColumns<'_> {
         addition: &Addition<'_>,
     ) -> Result<bool> {
         let commit = addition.commit;
+        let versions = Vec::from_iter(commit.iter_xids().map(|it| it.to_string()));
+        let versions = Vec::from_iter(&versions);
+        let recurring = find_recurring_versions(
+            self.session,
+            self.snapshots,
+            &versions,
+            Cut::enclose_commit(commit).end,
+        )
+        .await?;
         let xids = commit
-            .subtransactions
-            .iter()
-            .copied()
-            .chain([commit.full_xid as u32]);
+            .iter_xids()
+            .filter(|it| !recurring.contains(&it.to_string()));
         let xids = Vec::from_iter(xids.map(i64::from));
         let has_default: bool = self
             .session

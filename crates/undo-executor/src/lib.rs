@@ -17,10 +17,11 @@ mod later_columns;
 mod later_parents;
 mod ledger;
 mod older_children;
-mod older_versions;
+pub mod older_versions;
 mod privileges;
 mod recreated_columns;
 mod recreated_objects;
+mod repetitions;
 mod replacement_halves;
 mod replacements;
 mod report;
@@ -53,6 +54,7 @@ use crate::older_versions::read_xid_bound;
 use crate::privileges::{plan_memberships, plan_row_security_bypass};
 use crate::recreated_columns::match_columns;
 use crate::recreated_objects::update_references;
+use crate::repetitions::check_restored_keys;
 use crate::replacement_halves::write_half_entry;
 use crate::replacements::check_children;
 use crate::replacements::check_lifetimes;
@@ -647,6 +649,9 @@ impl Executor<'_> {
             check_object_references(transaction, targets).await?;
         }
         if let Some((tracing, ledger)) = tracing.zip(self.facts.ledger.as_ref()) {
+            for target in targets {
+                check_restored_keys(transaction, tracing.snapshots, ledger, target).await?;
+            }
             check_children(
                 transaction,
                 tracing,

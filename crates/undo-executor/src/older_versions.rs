@@ -7,8 +7,10 @@ use crate::tracing::Tracing;
 use crate::transaction::Transaction;
 use pg_session::Session;
 use serde::Deserialize;
+use std::collections::HashSet;
 use types::Lsn;
-use undo_facts::lineage::remove_written_positions;
+use types::changes::Commit;
+use undo_facts::lineage::{CommitPages, remove_written_positions};
 use undo_facts::sessions::{Snapshots, open_session};
 use undo_plan::Result;
 use undo_plan::changes::{STEP_SHIFT, StepHistory};
@@ -56,6 +58,53 @@ pub(crate) async fn list_older_xids(
             .query_values(LIST_OLDER_XIDS, &[&xids, &bound])
             .await?,
     ))
+}
+
+/// Returns those of `versions`, which are values of `xmin` in `snapshot`, that a transaction since then may have had too.
+/// `bound` is above the full ID of each such transaction.
+pub async fn list_recurring_versions(
+    snapshot: &Session,
+    versions: &[&String],
+    bound: u64,
+) -> Result<HashSet<String>> {
+    let mut versions = HashSet::from_iter(versions.iter().copied().cloned());
+    let query = format!("SELECT xid::text FROM ({LIST_OLDER_XIDS}) older");
+    let xids = Vec::from_iter(versions.iter().flat_map(|it| it.parse::<i64>()));
+    for xid in snapshot
+        .query_values::<String>(&query, &[&xids, &(bound as i64)])
+        .await?
+    {
+        versions.remove(&xid);
+    }
+    Ok(versions)
+}
+
+/// Returns those of `versions`, which are values of `xmin` of catalog rows at `cut`, that a later change of a catalog has
+/// had too, or that the transaction of `session` has.
+pub(crate) async fn find_recurring_versions(
+    session: &Session,
+    snapshots: &dyn Snapshots,
+    versions: &[&String],
+    cut: Cut,
+) -> Result<HashSet<String>> {
+    let bound = read_xid_bound(session).await?;
+    if bound < XIDS_PER_EPOCH {
+        return Ok(HashSet::new());
+    }
+    let snapshot = open_session(snapshots, cut.lsn).await?;
+    let mut candidates = list_recurring_versions(&snapshot, versions, bound).await?;
+    if candidates.is_empty() {
+        return Ok(candidates);
+    }
+    let query = "SELECT pg_current_xact_id()::xid::text";
+    let own_xids: Vec<String> = session.query_values(query, &[]).await?;
+    let mut recurring = HashSet::from_iter(candidates.take(&own_xids[0]));
+    let mut pages = CommitPages::new(snapshots, cut..snapshots.resolve_head().await?, None);
+    while let Some(commits) = pages.read_page().await? {
+        let xids = commits.iter().flat_map(Commit::iter_xids);
+        recurring.extend(xids.filter_map(|xid| candidates.take(&xid.to_string())));
+    }
+    Ok(recurring)
 }
 
 /// Deletes children whose `version` had committed at `cut` from `references`, a `FROM` and a `WHERE` clause. A current

@@ -49,8 +49,9 @@ impl RowFilter {
                 .iter()
                 .partition(|it| is_readable(target, it));
             let columns = Vec::from_iter(readable.iter().map(|it| &it.definition));
-            let condition =
-                Condition::create(session, index, &target.table.root_name, &columns, text);
+            let added_names = Vec::from_iter(added.iter().map(|it| &*it.definition.name));
+            let table = &target.table.root_name;
+            let condition = Condition::create(session, index, table, &columns, &added_names, text);
             conditions.push(condition.await.map_err(|mut error| {
                 if !added.is_empty() {
                     let names = join_list(added.iter().map(|it| &it.definition.quoted_name));
@@ -71,7 +72,8 @@ impl RowFilter {
         {
             let columns = list_columns(session, *oid).await?;
             let columns = Vec::from_iter(&columns);
-            conditions.push(Condition::create(session, 0, &table.root_name, &columns, text).await?);
+            conditions
+                .push(Condition::create(session, 0, &table.root_name, &columns, &[], text).await?);
         }
         Ok(Some(Self { conditions }))
     }

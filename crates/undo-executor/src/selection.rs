@@ -2,6 +2,7 @@
 
 use crate::Executor;
 use crate::recreated_columns::convert_to_refills;
+use crate::repetitions::check_merged_entries;
 use crate::replacement_halves::{format_id_table, select_halves};
 use crate::report::count_actions;
 use crate::row_filter::{MATCHES, format_unmatched_table};
@@ -17,7 +18,7 @@ use undo_plan::statements::counts::{
 use undo_plan::statements::large_objects::{
     OBJECT_STAGING, OBJECT_TABLE_NAME, format_is_unreferenced, format_left_out_ids,
 };
-use undo_plan::statements::stage::EMPTY_UPDATES;
+use undo_plan::statements::stage::format_preceding_ids;
 use undo_plan::target::Target;
 
 /// Returns the actions that the removed changes would have had.
@@ -64,13 +65,7 @@ impl Executor<'_> {
                 join_list(target.history.iter().flat_map(|it| &it.left_out_ids))
             );
             if target.may_change_rows_twice() {
-                let steps = target.history.iter().flat_map(|it| &it.steps);
-                let ids = join_list(
-                    steps
-                        .flat_map(|it| &it.interleaving)
-                        .flat_map(|it| &it.empty_ids),
-                );
-                left_out_ids += &format!(" || '{{{ids}}}'::int8[] || ARRAY(TABLE {EMPTY_UPDATES})");
+                left_out_ids += &format!(" || {}", format_preceding_ids(target));
             }
             if only.is_some() && selects_kind && target.has_replacements() {
                 let ids = format_id_table(target);
@@ -138,6 +133,9 @@ impl Executor<'_> {
         result: &mut UndoResult,
     ) -> Result<()> {
         if let Some(ledger) = &self.facts.ledger {
+            if let Some(target) = target.filter(|_| !self.facts.options.merges_columns) {
+                check_merged_entries(transaction, ledger, target).await?;
+            }
             let mut was_reversed = ledger.format_was_reversed(set.staging, &set.table_oid);
             if let Some(target) = target.filter(|_| is_refilled) {
                 was_reversed += &format!(" AND s.id & {REFILL_BIT} = 0");

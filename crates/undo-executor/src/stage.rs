@@ -8,6 +8,7 @@ use crate::evaluation::load_rows_in_utc;
 use crate::row_filter::RowFilter;
 use crate::tracing::Tracing;
 use crate::transaction::Transaction;
+use outcomes::RowChangeKind;
 use pg_session::spool::{Extent, LineWriter};
 use std::collections::BTreeSet;
 use undo_facts::Facts;
@@ -18,7 +19,7 @@ use undo_plan::sql::{continue_list, encode_field, join_list, join_with};
 use undo_plan::statements::stage::mask_updates;
 use undo_plan::statements::stage::{
     EMPTY_UPDATES, LINKS, MOVES, REPLACEMENTS, REVERSED_DELETES, cancel_reversed_updates,
-    delete_empty_changes, join_steps, pair_deletes_with_inserts,
+    delete_empty_changes, join_steps, pair_deletes_with_inserts, record_updates_before_deletes,
 };
 use undo_plan::statements::tracing::TRACED_COLUMNS;
 use undo_plan::statements::wide_tables::format_record;
@@ -154,6 +155,12 @@ pub(crate) async fn stage_changes(
         if has_pairs || target.batches[0].step_index > 0 || target.has_masked_columns() {
             transaction
                 .run_statement(delete_empty_changes(target))
+                .await?;
+        }
+        if options.only == Some(RowChangeKind::Delete) && !options.merges_columns {
+            let statement = record_updates_before_deletes(target);
+            transaction
+                .run_statements(Vec::from_iter(statement))
                 .await?;
         }
     }

@@ -159,7 +159,9 @@ impl<'a> Transaction<'a> {
 
     /// Adds a PL/pgSQL block that does in a script what the caller does itself.
     pub fn add_block_to_script(&mut self, block: &str) {
-        let statement = format!("DO {}", format_literal(block));
+        // A table's column may have the name of a variable.
+        let block = format!("#variable_conflict use_column\n{block}");
+        let statement = format!("DO {}", format_literal(&block));
         self.statements.push(Statement::Text(statement));
     }
 

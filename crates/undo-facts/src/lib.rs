@@ -14,6 +14,7 @@ pub mod large_objects;
 pub mod ledger;
 pub mod lineage;
 pub mod names;
+pub mod overlapping_undos;
 mod refill;
 mod restored_rows;
 pub mod rewrites;

@@ -148,9 +148,11 @@ pub async fn list_rewritten_columns(
         read_columns(rewrite.commit.before),
         read_columns(rewrite.commit.after)
     )?;
+    let xids = Vec::from_iter(rewrite.commit.iter_xids().map(|it| it.to_string()));
     old.retain(|old| {
+        let may_differ = |version: &String| *version != old.version || xids.contains(version);
         new.iter()
-            .any(|it| it.number == old.number && it.version != old.version)
+            .any(|it| it.number == old.number && may_differ(&it.version))
     });
     Ok(old.iter().map(|it| it.number).collect())
 }

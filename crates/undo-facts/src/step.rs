@@ -322,7 +322,7 @@ impl<'a> StepReader<'a> {
             let (earlier, mut reversal) = plan_reversal(
                 [&before, &after],
                 (table_oids, &self.excluded_oids),
-                step_index,
+                (&step.commits, step_index),
                 reversed_keys,
             )
             .await?;

@@ -27,6 +27,10 @@ async fn list_files(session: &Session, condition: &str, oids: &[u32]) -> Result<
     Ok(files.iter().map(build_file).collect())
 }
 
+pub(crate) async fn find_ledger_file(session: &Session) -> Result<RelationId> {
+    Ok(list_files(session, &format!("c.oid = '{LEDGER}'::regclass"), &[]).await?[0])
+}
+
 /// `commits` are in log order, and `now` is the session of the undo's transaction. `omitted_files` are those of `Step`.
 pub async fn list_steps(
     snapshots: &dyn Snapshots,
@@ -35,7 +39,7 @@ pub async fn list_steps(
     omitted_files: HashMap<u32, WriteCounts>,
     options: &Options,
 ) -> Result<Vec<Step>> {
-    let ledger_file = list_files(now, &format!("c.oid = '{LEDGER}'::regclass"), &[]).await?[0];
+    let ledger_file = find_ledger_file(now).await?;
     let steps = if omitted_files.is_empty() {
         join_groups(snapshots, commits, ledger_file, options).await?
     } else {

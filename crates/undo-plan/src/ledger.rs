@@ -28,6 +28,9 @@ pub const LEDGER: &str = "information_schema.bunting_undo";
 pub const ENTRIES: &str = include_str!("ledger_entries.sql");
 /// The last statement of an undo while controllers of format version 2 may read the ledger.
 pub const PACK_ENTRIES: &str = include_str!("packed_entries.sql");
+/// The reason of a conflict.
+pub const MAY_BE_RESTORED: &str =
+    "'an earlier undo of some of these commits may have restored the row'";
 /// Its `table_oid` is the old OID.
 const RECREATED_OBJECT: &str = "'recreated object'";
 
@@ -79,7 +82,7 @@ impl UnmergedEntry {
 #[derive(Clone, Deserialize)]
 pub struct EarlierUndo {
     /// May be that of a subtransaction.
-    xid: u32,
+    pub xid: u32,
     first_full_xid: u64,
     end_full_xid: Option<u64>,
     start_lsn: u64,
@@ -243,9 +246,14 @@ WHERE NOT EXISTS (SELECT FROM {LEDGER} WHERE entry_type = 'column filter' AND co
     /// Returns a `FROM` and a `WHERE` clause for the entries of the undos of the same commits that have joined no change
     /// across another commit's write. Only those list every such change of their `change_kind` that they have left.
     pub fn select_unmerged_entries(&self) -> String {
+        self.select_row_entries(false)
+    }
+
+    /// The same for the other undos of these commits, with `merges_columns`.
+    pub fn select_row_entries(&self, merges_columns: bool) -> String {
         format!(
             "FROM {ENTRIES} entry WHERE commits = {} AND entry_type = 'rows'
-  AND EXISTS (SELECT FROM {ENTRIES} marker WHERE marker.entry_type = 'unmerged'
+  AND {merges_columns} <> EXISTS (SELECT FROM {ENTRIES} marker WHERE marker.entry_type = 'unmerged'
     AND (marker.table_oid, marker.commits) = (entry.table_oid, entry.commits) AND marker.version = entry.version)",
             self.format_commits()
         )
@@ -262,12 +270,23 @@ INSERT INTO {LEDGER} (entry_type, commits, change_ids) SELECT 'orphans', {commit
         )
     }
 
+    /// Returns a query for the `xid` of each undo that has restored rows of the table, and has some of these commits or
+    /// another column filter. One that is among the named commits is exempt.
+    pub fn select_overlapping_undos(&self, table_oid: u32) -> String {
+        let (commits, is_named) = (self.format_commits(), self.format_is_named());
+        format!(
+            "SELECT DISTINCT version::text::int8 FROM {ENTRIES} entry
+WHERE table_oid = {table_oid} AND commits && {commits} AND commits <> {commits} AND NOT {is_named}
+  AND (has_restored_rows OR entry_type = 'replaced rows' AND positions <> '{{}}')"
+        )
+    }
+
     /// Without a key, nothing else tells whether an undo of overlapping commits has restored a row.
     /// One that is among the named commits is exempt, unless `selects_kind` keeps its inserts.
     pub fn check_overlap(&self, staging: &str, table_oid: &str, selects_kind: bool) -> String {
         let (commits, is_named) = (self.format_commits(), self.format_is_named());
         format!(
-            "INSERT INTO {CONFLICTS} SELECT id, 'an earlier undo of some of these commits may have restored the row'
+            "INSERT INTO {CONFLICTS} SELECT id, {MAY_BE_RESTORED}
 FROM {staging} WHERE new_version IS NULL AND EXISTS (
   SELECT FROM {LEDGER} entry WHERE table_oid = {table_oid} AND has_restored_rows
     AND commits && {commits} AND commits <> {commits} AND ({selects_kind} OR NOT {is_named}))"

@@ -23,6 +23,9 @@ pub struct Options {
     pub conflict_count_max: Option<u64>,
     /// Identifies a request that has an idempotency key and `UndoMode::Apply`.
     pub operation_id: Option<u64>,
+    /// The `operation_id` that release c1fd502 derives for the same request.
+    #[serde(default)]
+    pub earlier_operation_id: Option<u64>,
     /// A controller of format version 2 may read the ledger.
     pub packs_ledger: bool,
 }

@@ -38,7 +38,6 @@ async fn repetition_of_an_undo_after_the_upgrade_changes_no_row() {
 
 /// With `Bunting-Branch-Id`, only the ledger has the operation ID, which the earlier release derived differently.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the repetition has reversed a later commit")]
 async fn key_of_an_undo_with_a_branch_id_is_recognized_after_the_upgrade() {
     let mut cluster = TestCluster::builder().start_earlier_release().await;
     let (main, client) = create_shop(&cluster).await;
@@ -68,8 +67,5 @@ async fn key_of_an_undo_with_a_branch_id_is_recognized_after_the_upgrade() {
         "SELECT count(*) FROM items WHERE items::text = '(0)'",
     )
     .await;
-    assert_eq!(
-        row_count, 1,
-        "known issue: the repetition has reversed a later commit"
-    );
+    assert_eq!(row_count, 1, "the repetition has reversed a later commit");
 }

@@ -620,3 +620,24 @@ async fn a_condition_means_what_it_does_in_a_session_of_owner() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_script_is_refused_after_a_conversion_with_the_xmin_of_its_column() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.install_counter_functions(&main).await;
+    cluster.drop_templates(&main).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12)";
+    run_sql(&main, setup).await;
+    cluster.create_branch(&main, "old").await;
+    let xid = query_i64(&main.connect_client().await, "SELECT xmin FROM t").await;
+    let conversion = "ALTER TABLE t ALTER total TYPE int USING total * 100";
+    cluster.commit_with_xid(&main, xid as u32, conversion).await;
+    let failure = cluster
+        .expect_failure(&["diff", "shop", "old", "main", "--table=t", "--sql"])
+        .await;
+    assert!(
+        failure.get_message().contains("diverged: total."),
+        "{failure:?}"
+    );
+}

@@ -288,8 +288,10 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     ] {
         query_rows(&client, sql).await;
     }
+    let history = cluster.run_command(&["history", "shop"]).await;
+    let undo = &history["actions"][0]["undo_choices"]["all_commits"];
+    assert_eq!(undo["commits"].as_array().unwrap().len(), 3);
     let migration = list_events().await[0].take();
-    assert_eq!(migration["undo"]["commits"].as_array().unwrap().len(), 3);
     let time = migration["restore_at"].as_str().unwrap();
     let copy = cluster
         .restore_branch(&main, time)
@@ -509,4 +511,25 @@ async fn names_are_read_in_the_encoding_of_their_database() {
     let tables = crate::list_fields(&history["events"], "table");
     assert_eq!(tables, ["public.\"bücher\""; 3]);
     assert_eq!(history["events"][1]["detail"], "\"é\" to \"è\"");
+}
+
+#[tokio::test]
+async fn a_name_in_an_encoding_without_a_decoder_is_escaped() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let creation = "CREATE DATABASE legacy TEMPLATE template0 ENCODING 'EUC_TW' LOCALE 'C' LOCALE_PROVIDER libc";
+    crate::run_sql(&main, creation).await;
+    let client = test_cluster::connect_client(&main.url.replace("/app", "/legacy")).await;
+    // In EUC_TW, these bytes are also the UTF-8 of another character.
+    query_rows(&client, "CREATE TABLE 一 ()").await;
+    let history = cluster
+        .run_command(&["history", "shop", r"--table=\xc4\xa1"])
+        .await;
+    let tables = crate::list_fields(&history["events"], "table");
+    assert_eq!(tables, [r#"public."\xc4\xa1""#]);
+    let failure = cluster
+        .expect_failure(&["history", "shop", "--table=一"])
+        .await;
+    assert_eq!(failure.get_code(), "invalid_value", "{failure:?}");
+    assert!(failure.get_message().contains("EUC_TW"), "{failure:?}");
 }

@@ -358,3 +358,40 @@ async fn a_backfill_beside_a_rewrite_is_a_version_and_the_condition_has_an_offse
     assert_eq!(columns, json!([["fee"], ["tax"], []]));
     assert_eq!(history["condition"], "hour = '2027-01-01 12:00:00+00'");
 }
+
+#[tokio::test]
+async fn a_backfill_between_rewrites_is_a_version_of_only_its_rows() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.create_tenant("shop").await.connect_client().await;
+    let rewrite = "ALTER TABLE t ALTER n TYPE int USING n + 0";
+    for sql in [
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 1000), 0",
+        &format!(
+            "ALTER TABLE t ADD a int; {rewrite}; DELETE FROM t WHERE id = 3; UPDATE t SET a = 1 WHERE id = 2; {rewrite}"
+        ),
+        &format!(
+            "ALTER TABLE t ADD b int; {rewrite}; {rewrite}; UPDATE t SET b = 1 WHERE id = 500; {rewrite}; {rewrite}"
+        ),
+        &format!(
+            "ALTER TABLE t ADD c int; {rewrite}; DELETE FROM t WHERE id = 4; INSERT INTO t (id, n, c) VALUES (4, 0, 1); {rewrite}"
+        ),
+        "ALTER TABLE t ADD d float DEFAULT random(); CLUSTER t USING t_pkey",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    let check_columns = async |id: u32, expected: Value| {
+        let arguments = ["history", "shop", "--table=t", &format!("--key=id={id}")];
+        let history = cluster.run_command(&arguments).await;
+        let versions = history["versions"].as_array().unwrap();
+        let columns = Value::from_iter(versions.iter().map(|it| it["changed_columns"].clone()));
+        assert_eq!(columns, expected, "id {id}");
+    };
+    check_columns(1, json!([[]])).await;
+    check_columns(2, json!([["a"], []])).await;
+    check_columns(4, json!([["c"], []])).await;
+    check_columns(500, json!([["b"], []])).await;
+    check_columns(501, json!([[]])).await;
+    let sql = "ALTER TABLE t ADD e int; CLUSTER t; UPDATE t SET e = 1 WHERE id = 1; CLUSTER t";
+    query_rows(&client, sql).await;
+    check_columns(1, json!([["e"], []])).await;
+}

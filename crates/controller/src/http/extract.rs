@@ -155,8 +155,7 @@ impl Idempotency {
         body: &impl RequestBody,
     ) -> Result<ClientRequest> {
         let mut request = self.build_request(body);
-        let earlier_text = body.encode_earlier_text();
-        if let Some(operation) = earlier_text.and_then(|text| self.hash_request(&text))
+        if let Some(operation) = self.derive_earlier_operation(body)
             && (controller.get_current_tenant(name).await?).is_applied(operation)
         {
             request.operation = operation;
@@ -167,6 +166,11 @@ impl Idempotency {
     pub fn derive_operation(&self, body: &impl RequestBody) -> OperationId {
         let operation = self.hash_request(&body.encode_text());
         operation.unwrap_or_else(|| OperationId(rand::random()))
+    }
+
+    /// Returns the ID that release c1fd502 derives for `body`, if that differs.
+    pub fn derive_earlier_operation(&self, body: &impl RequestBody) -> Option<OperationId> {
+        self.hash_request(&body.encode_earlier_text()?)
     }
 
     /// The ID covers the whole request, so a key that is reused for another one cannot hide it.

@@ -87,6 +87,7 @@ async fn undo_commits(
             .update_once(&tenant, request, Some(branch), |_| Ok(()))
             .await?;
     }
+    let earlier_operation = idempotency.derive_earlier_operation(&body);
     let packs_ledger = controller.get_format_version() < FormatVersion::V3;
     let task = UndoTask {
         tenant_name: tenant.name.clone(),
@@ -113,6 +114,7 @@ async fn undo_commits(
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,
             operation_id: is_repeatable.then_some(request.operation.0),
+            earlier_operation_id: earlier_operation.filter(|_| is_repeatable).map(|it| it.0),
             packs_ledger,
         },
         mode: body.mode,

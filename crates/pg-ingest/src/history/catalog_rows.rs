@@ -1,6 +1,6 @@
 //! The fixed-width columns of the system catalogs that the history reads.
 
-use super::encodings::find_encoding;
+use super::encodings::{decode_text, find_encoding};
 use encoding_rs::{Encoding, UTF_8};
 use pg_abi::{MajorVersion, with_version};
 use serde::{Deserialize, Serialize};
@@ -118,10 +118,7 @@ impl CatalogRow {
             .iter()
             .position(|byte| *byte == 0)
             .unwrap_or(NAME_BYTES);
-        encoding
-            .decode_without_bom_handling(&bytes[..length])
-            .0
-            .into_owned()
+        decode_text(&bytes[..length], encoding)
     }
 
     /// For a row of `pg_database`.

@@ -2,13 +2,30 @@
 
 use encoding_rs::*;
 
+/// Stands for an encoding that has no decoder.
+pub(super) static UNDECODABLE: &Encoding = X_USER_DEFINED;
+
+/// Returns `name` as text. In `UNDECODABLE`, each byte outside ASCII becomes an escape such as `\xc4`.
+pub(super) fn decode_text(name: &[u8], encoding: &'static Encoding) -> String {
+    if encoding != UNDECODABLE {
+        return encoding.decode_without_bom_handling(name).0.into_owned();
+    }
+    let format_byte = |byte: &u8| match byte {
+        0x80.. => format!("\\x{byte:x}"),
+        _ => char::from(*byte).into(),
+    };
+    name.iter().map(format_byte).collect()
+}
+
 /// Returns the encoding with the number `id` in PostgreSQL's `enum pg_enc`, or one that has all its printable characters.
-/// `SQL_ASCII` counts as UTF-8, and so do `EUC_TW` and `MULE_INTERNAL`, which have no decoder.
+/// `SQL_ASCII` counts as UTF-8.
 pub(super) fn find_encoding(id: u32) -> &'static Encoding {
     match id {
         1 | 5 => EUC_JP,
         2 => GBK,
         3 => EUC_KR,
+        // `EUC_TW` and `MULE_INTERNAL`.
+        4 | 7 => UNDECODABLE,
         8 | 24 => WINDOWS_1252,
         9 => ISO_8859_2,
         10 => ISO_8859_3,

@@ -135,11 +135,15 @@ impl BranchReader {
                     try_join_all(lists),
                     sessions.read_commits(catalogs.index, lsns)
                 )?;
-                for (summary, mut events) in summaries.iter().zip(lists) {
-                    events.retain_mut(|it| {
-                        matches_filter(&it.tables, filter)
-                            && sessions.select_event(&mut it.event, filter)
-                    });
+                for (summary, candidates) in summaries.iter().zip(lists) {
+                    let mut events = Vec::new();
+                    for mut described in candidates {
+                        if matches_filter(&described.tables, filter)?
+                            && sessions.select_event(&mut described.event, filter)
+                        {
+                            events.push(described);
+                        }
+                    }
                     let is_full = page.events.len() >= filter.event_count_max && !events.is_empty();
                     if (is_full || commit_count >= COMMIT_COUNT_MAX) && summary.time < oldest_time {
                         page.next_until = Some(summary.time);

@@ -4,9 +4,10 @@ use super::catalog_rows::{
     Catalog, CatalogRow, FIRST_USER_OID, LARGE_OBJECTS_OID, is_counted_file,
 };
 use super::catalogs::{HeadCatalogs, RowKey, Snapshot};
+use super::encodings::UNDECODABLE;
 use super::summary::{LargeChange, RowOperation};
-use crate::Result;
 use crate::databases::GLOBAL_DATABASE;
+use crate::{Error, Result};
 use encoding_rs::{Encoding, UTF_8};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,6 +21,8 @@ const PARTITION_DEPTH_MAX: usize = 64;
 pub(super) struct TableName {
     schema: String,
     name: String,
+    /// Its database's encoding has no decoder, and it has a character outside ASCII.
+    has_escapes: bool,
 }
 
 /// The name of a table, and then those of the partitioned tables that contain it.
@@ -81,13 +84,21 @@ impl TableName {
     }
 }
 
-/// Returns whether `filter` selects the events of `tables`.
-pub(super) fn matches_filter(tables: &[TableName], filter: &EventFilter) -> bool {
+/// Returns whether `filter` selects the events of `tables`. Fails if that depends on characters that cannot be decoded.
+pub(super) fn matches_filter(tables: &[TableName], filter: &EventFilter) -> Result<bool> {
     let (table, search) = (filter.table.as_ref(), filter.search.as_ref());
+    if let Some(text) = table.into_iter().chain(search).find(|it| !it.is_ascii())
+        && let Some(name) = tables.iter().find(|it| it.has_escapes)
+    {
+        return Err(Error::InvalidRequest(format!(
+            "cannot compare {text:?} with table {name}, because names in the encodings EUC_TW and MULE_INTERNAL are \
+             not decoded; list the events without --table and --search, and pass a name as it is printed there"
+        )));
+    }
     let is_internal = tables.iter().any(TableName::is_internal);
-    !is_internal
+    Ok(!is_internal
         && table.is_none_or(|text| tables.iter().any(|table| table.matches_name(text)))
-        && search.is_none_or(|text| tables.iter().any(|table| table.contains_text(text)))
+        && search.is_none_or(|text| tables.iter().any(|table| table.contains_text(text))))
 }
 
 impl HeadCatalogs<'_> {
@@ -117,7 +128,10 @@ impl HeadCatalogs<'_> {
         let id = (database, Catalog::Namespace);
         let schema = self.find_latest_row(snapshot, id, relation.get_namespace());
         let (schema, encoding) = tokio::try_join!(schema, self.find_encoding(snapshot, database))?;
+        let is_ascii = |row: &CatalogRow| row.get_name().is_ascii();
+        let is_ascii = is_ascii(relation) && schema.as_deref().is_none_or(is_ascii);
         Ok(TableName {
+            has_escapes: encoding == UNDECODABLE && !is_ascii,
             schema: schema
                 .map(|row| row.decode_name(encoding))
                 .unwrap_or_default(),
@@ -175,7 +189,11 @@ impl HeadCatalogs<'_> {
         };
         if relation.get_oid() == LARGE_OBJECTS_OID {
             let (schema, name) = ("pg_catalog".into(), "pg_largeobject".into());
-            return Ok(Some(vec![TableName { schema, name }]));
+            return Ok(Some(vec![TableName {
+                schema,
+                name,
+                has_escapes: false,
+            }]));
         }
         if relation.get_oid() < FIRST_USER_OID || relation.get_relation_type().is_none() {
             return Ok(None);

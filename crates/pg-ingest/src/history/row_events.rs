@@ -29,8 +29,9 @@ async fn name_file(
 ) -> Result<Option<(String, TablePath)>> {
     let [before, after] = lsns.map(Snapshot::new);
     let path = catalogs.find_file_path([&before, &after], file).await?;
-    let Some(path) = path.filter(|path| matches_filter(path, filter)) else {
-        return Ok(None);
+    let path = match path {
+        Some(path) if matches_filter(&path, filter)? => path,
+        _ => return Ok(None),
     };
     let database = catalogs.find_database_name(&before, file.database);
     Ok(Some((database.await?, path)))

@@ -3,6 +3,7 @@
 //! PostgreSQL matches the child's columns by name. So each name must still mean the same column of the
 //! parent, and that column's values must not have been converted without the child's.
 
+use crate::older_versions::find_recurring_versions;
 use crate::recreated_columns::find_current_number;
 use crate::transaction::Transaction;
 use pg_session::Session;
@@ -60,10 +61,15 @@ async fn find_changed_column(
     snapshots: &dyn Snapshots,
 ) -> Result<Option<String>> {
     let (columns, mut altered) = (list_columns(now, parent.oid).await?, Vec::new());
+    let versions = Vec::from_iter(parent.columns.iter().map(|it| &it.version));
+    let recurring_versions =
+        find_recurring_versions(now, snapshots, &versions, parent.step_end).await?;
     for old in &parent.columns {
         match columns.iter().find(|it| it.name == old.name) {
             Some(new) if new.number == old.number => {
-                altered.extend((new.version != old.version).then_some(old.number))
+                let may_be_altered =
+                    new.version != old.version || recurring_versions.contains(&old.version);
+                altered.extend(may_be_altered.then_some(old.number))
             }
             Some(new)
                 if find_current_number(now, parent.oid, old.number, &columns).await?

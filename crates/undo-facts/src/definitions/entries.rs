@@ -5,6 +5,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::collections::HashSet;
 use tokio_postgres::types::ToSql;
+use types::changes::Commit;
 use undo_plan::Result;
 use undo_plan::definitions::entries::{Address, Entries, Entry};
 
@@ -111,10 +112,11 @@ async fn query_entries(
         .collect())
 }
 
-/// Returns each snapshot's entries of the objects that may differ between the two.
+/// Returns each snapshot's entries of the objects that may differ between the two. `commits` have made those changes.
 pub(crate) async fn list_changed_entries(
     before: &Session,
     after: &Session,
+    commits: &[Commit],
 ) -> Result<(Entries, Entries)> {
     #[derive(PartialEq, Eq, Hash, Deserialize)]
     struct Digest {
@@ -122,18 +124,23 @@ pub(crate) async fn list_changed_entries(
         digest: String,
     }
     // Comparing `xmin` is faster, but misses the fields that an entry takes from other catalogs.
+    // Once the IDs have wrapped around, an older version may have the `xmin` of one of `commits` too.
     let query = format_query(
         ROLE_ENTRIES,
         "SELECT oid::int8, md5(string_agg(digest, '' ORDER BY digest)) AS digest
          FROM (SELECT oid, md5(concat(catalog, fields)) AS digest FROM entries
                WHERE catalog IN ('pg_class', 'pg_sequence', 'pg_type')
-               UNION ALL SELECT oid, concat_ws(' ', catalog, sub, key, xmin) FROM entries
+               UNION ALL SELECT oid, concat_ws(' ', catalog, sub, key, xmin, xmin::text::int8 = ANY ($1)) FROM entries
                WHERE catalog NOT IN ('pg_class', 'pg_sequence', 'pg_type')) digests
          GROUP BY oid",
     );
+    let catalog_commits = commits.iter().filter(|it| it.has_catalog_changes);
+    let xids = Vec::from_iter(catalog_commits.flat_map(Commit::iter_xids).map(i64::from));
+    let [old_parameters, new_parameters]: [[&(dyn ToSql + Sync); 1]; 2] =
+        [[&xids], [&Vec::<i64>::new()]];
     let (old, new) = tokio::try_join!(
-        before.query_records(&query, &[]),
-        after.query_records(&query, &[])
+        before.query_records(&query, &old_parameters),
+        after.query_records(&query, &new_parameters)
     )?;
     let [old, new] = [old, new].map(HashSet::<Digest>::from_iter);
     let oids: Vec<u32> = old.symmetric_difference(&new).map(|it| it.oid).collect();

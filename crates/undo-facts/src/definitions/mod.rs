@@ -111,10 +111,10 @@ pub struct RecreatedColumn {
 pub(crate) async fn plan_reversal(
     [before, after]: [&Session; 2],
     (table_oids, excluded_oids): (Option<&HashSet<u32>>, &HashSet<u32>),
-    step_index: u64,
+    (commits, step_index): (&[types::changes::Commit], u64),
     reversed_keys: &HashSet<String>,
 ) -> Result<(Option<SchemaReversal>, SchemaReversal)> {
-    let (old, new) = list_changed_entries(before, after).await?;
+    let (old, new) = list_changed_entries(before, after, commits).await?;
     let mut left_out = list_changes(old, new);
     let mut changes = match table_oids {
         Some(oids) => {

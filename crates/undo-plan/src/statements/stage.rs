@@ -194,16 +194,46 @@ pub fn delete_empty_changes(target: &Target) -> String {
     let delete = format!(
         "DELETE FROM {staging} s WHERE CASE num_nulls(old_version, new_version) WHEN 2 THEN true WHEN 0 THEN {is_kept} END"
     );
-    let key_match = target
-        .format_key_match(|column| [column.old.format_value("l"), column.new.format_value("s")]);
-    match key_match.filter(|_| target.may_change_rows_twice()) {
-        Some(has_same_key) => format!(
+    match format_precedes(target, "s") {
+        Some(precedes) => format!(
             "WITH deleted AS ({delete} RETURNING *)
-INSERT INTO {EMPTY_UPDATES} SELECT id FROM deleted s WHERE new_version IS NOT NULL
-  AND EXISTS (SELECT FROM {staging} l WHERE l.id > s.id AND l.old_version IS NOT NULL AND {has_same_key})"
+INSERT INTO {EMPTY_UPDATES} SELECT id FROM deleted s WHERE EXISTS (SELECT FROM {staging} l WHERE {precedes})"
         ),
         None => delete,
     }
+}
+
+/// The condition that a merge may join `change` with the later change `l`. Returns `None` if `target` has no such pair.
+pub fn format_precedes(target: &Target, change: &str) -> Option<String> {
+    let has_same_key = target
+        .format_key_match(|column| {
+            [
+                column.old.format_value("l"),
+                column.new.format_value(change),
+            ]
+        })
+        .filter(|_| target.may_change_rows_twice())?;
+    Some(format!(
+        "l.id > {change}.id AND {change}.new_version IS NOT NULL AND l.old_version IS NOT NULL AND {has_same_key}"
+    ))
+}
+
+/// Returns an SQL array of the IDs in `EMPTY_UPDATES`, and of such updates that were not staged.
+/// `target.may_change_rows_twice` must hold.
+pub fn format_preceding_ids(target: &Target) -> String {
+    let steps = target.iter_interleaved_steps();
+    let ids = join_list(steps.flat_map(|(_, it)| &it.empty_ids));
+    format!("'{{{ids}}}'::int8[] || ARRAY(TABLE {EMPTY_UPDATES})")
+}
+
+/// With `--only delete`, an entry covers each ID that it does not list, and a merge gives the ID of an update to the delete
+/// that follows it. Adds those updates to `EMPTY_UPDATES`, since the undo leaves them out.
+pub fn record_updates_before_deletes(target: &Target) -> Option<String> {
+    let (staging, precedes) = (&target.staging, format_precedes(target, "s")?);
+    Some(format!(
+        "INSERT INTO {EMPTY_UPDATES} SELECT id FROM {staging} s WHERE old_version IS NOT NULL
+  AND EXISTS (SELECT FROM {staging} l WHERE {precedes})"
+    ))
 }
 
 /// Gives each update the same old and new value in the masked columns, so that its reversal leaves them alone.
