@@ -50,6 +50,12 @@ pub struct ComputeFiles {
     pub tasks: TaskTracker,
 }
 
+impl Drop for ComputeFiles {
+    fn drop(&mut self) {
+        crate::disk_space::release_cache_files(&self.cache.files);
+    }
+}
+
 /// Repeats a cache operation until it gets its locks. A paused compute blocks no thread for long.
 pub async fn retry_on_timeout<T>(mut operation: impl FnMut() -> Result<T, LockTimeout>) -> T {
     loop {

@@ -4,7 +4,7 @@
 //! *surplus*: the free space beyond a quarter of the disk. It never shrinks (journal/cache-size.md).
 
 use crate::{HostState, StorageHost, compute::ComputeFiles};
-use block_cache::{FileName, Geometry};
+use block_cache::{CacheFiles, FileName, Geometry};
 use bytesize::ByteSize;
 use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::watch;
@@ -70,6 +70,13 @@ impl HostState {
     }
 }
 
+/// Frees the space of `files` in pieces, once the host and PostgreSQL's processes have closed them.
+pub fn release_cache_files(files: &CacheFiles) {
+    for (_, file) in files.iter_files() {
+        writeback::release_when_closed(file);
+    }
+}
+
 fn count_surplus_bytes(status: &rustix::fs::StatVfs) -> u64 {
     count_available_bytes(status).saturating_sub(status.f_blocks * status.f_frsize / 4)
 }
@@ -92,6 +99,11 @@ fn count_available_bytes(status: &rustix::fs::StatVfs) -> u64 {
 pub async fn monitor_disk(directory: PathBuf, reserve_bytes: u64, disk: DiskStatus) {
     let is_low = &disk.is_low;
     loop {
+        if writeback::get_pending_bytes() > 0 {
+            let directory = directory.clone();
+            let restore = move || writeback::ensure_available_bytes(&directory, 2 * reserve_bytes);
+            let _ = tokio::task::spawn_blocking(restore).await;
+        }
         if let Ok(status) = rustix::fs::statvfs(&directory) {
             let available_bytes = count_available_bytes(&status);
             let surplus_bytes = count_surplus_bytes(&status);

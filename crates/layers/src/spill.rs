@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::fs::statvfs;
 
 use crate::store::{Reservation, Usage};
 
@@ -39,7 +39,8 @@ pub(crate) struct SpilledObject {
     offset: u64,
     pub length: u32,
     checksum: u32,
-    _reservation: Reservation,
+    /// `None` only during `drop`.
+    reservation: Option<Reservation>,
 }
 
 impl Spill {
@@ -94,7 +95,7 @@ impl Spill {
             offset,
             length: bytes.len() as u32,
             checksum: crc_fast::crc32_iscsi(bytes),
-            _reservation: reservation,
+            reservation: Some(reservation),
         };
         object.file.write_all_at(bytes, offset).map(|()| object)
     }
@@ -133,8 +134,11 @@ impl Drop for SpilledObject {
     /// Blocks on the disk. After a failure, the space is freed with the file's last object.
     fn drop(&mut self) {
         let byte_count = u64::from(self.length).next_multiple_of(BLOCK_BYTES);
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _ = fallocate(&self.file, flags, self.offset, byte_count);
+        let (range, reservation) = (
+            self.offset..self.offset + byte_count,
+            self.reservation.take(),
+        );
+        let _ = writeback::release_range(&self.file, range, move || drop(reservation));
     }
 }
 

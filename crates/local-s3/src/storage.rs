@@ -198,7 +198,7 @@ impl Storage {
         for key in keys {
             let path = get_object_path(&self.data_directory, key);
             let _guard = self.key_locks[Self::get_stripe_index(key)].write();
-            if ignore_absence(fs::remove_file(&path))?.is_some() {
+            if ignore_absence(::writeback::remove_file(&path))?.is_some() {
                 self.directory_indexes.remove_key(key);
                 directories.insert(get_parent(&path).to_owned());
             }

@@ -89,12 +89,14 @@ pub fn remove_large_retired_journal(data_directory: &Path) -> io::Result<()> {
         return Ok(());
     }
     tracing::warn!("deleting {RETIRED_DIRECTORY}, because the journal needs its space");
-    remove_directory(&data_directory.join(RETIRED_DIRECTORY))
+    remove_directory(&data_directory.join(RETIRED_DIRECTORY))?;
+    writeback::free_pending_bytes(u64::MAX);
+    Ok(())
 }
 
 /// Succeeds if `directory` does not exist.
 pub fn remove_directory(directory: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(directory) {
+    match writeback::remove_directory(directory) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io::Error::new(
             error.kind(),
             format!("cannot remove {}: {error}", directory.display()),

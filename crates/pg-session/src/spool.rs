@@ -49,6 +49,8 @@ impl Spool {
         if length <= SPOOL_BYTES_MIN {
             return Ok(());
         }
+        let required_bytes = DISK_RESERVE_BYTES.load(Ordering::Relaxed) + byte_count;
+        writeback::ensure_available_bytes(&std::env::temp_dir(), required_bytes);
         let status =
             rustix::fs::fstatvfs(&self.file).map_err(|error| convert_error(error.into()))?;
         let reserve_bytes = DISK_RESERVE_BYTES
@@ -97,6 +99,12 @@ impl Spool {
             Ok(bytes.into())
         })
         .await
+    }
+}
+
+impl Drop for Spool {
+    fn drop(&mut self) {
+        writeback::release_when_closed(&self.file);
     }
 }
 

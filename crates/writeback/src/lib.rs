@@ -1,7 +1,9 @@
-//! Sends written data to the disk in small pieces.
+//! Sends written data to the disk, and frees disk space, in small pieces.
 //!
 //! The kernel submits all dirty pages of a file at once. Every other request to that disk, such as a
 //! journal write or a page read, then waits for up to a tenth of a second (journal/background-pacing.md).
+
+mod release;
 
 use std::fs::File;
 use std::io;
@@ -10,6 +12,11 @@ use std::os::fd::AsRawFd;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
+
+pub use release::{
+    ensure_available_bytes, free_pending_bytes, get_pending_bytes, punch_hole, release_range,
+    release_when_closed, remove_directory, remove_file,
+};
 
 const PIECE_BYTES: u64 = 1 << 20;
 /// Smaller writes are scattered, and left to the kernel.

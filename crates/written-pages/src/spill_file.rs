@@ -3,7 +3,6 @@
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rustix::fs::FallocateFlags;
 use std::{
     fs::File,
     io,
@@ -26,7 +25,7 @@ struct FreeSpace {
 pub struct SpillFile {
     directory: PathBuf,
     /// Most computes never spill, so the first write creates it.
-    file: OnceLock<File>,
+    file: OnceLock<Arc<File>>,
     is_disk_low: watch::Receiver<bool>,
     space: Mutex<FreeSpace>,
     size_gauge: metrics::Gauge,
@@ -106,7 +105,7 @@ impl SpillFile {
             Some(file) => file,
             None => {
                 let file = tempfile::tempfile_in(&self.directory)?;
-                self.file.get_or_init(|| file)
+                self.file.get_or_init(|| file.into())
             }
         };
         let allocated =
@@ -121,7 +120,7 @@ impl SpillFile {
 
     /// Returns the disk blocks of dropped pages to the file system, once they outnumber the others.
     /// Blocks the thread.
-    pub fn release_space(&self) {
+    pub fn release_space(self: &Arc<Self>) {
         let mut space = self.space.lock();
         let reusable_count: usize = space.reusable.iter().map(|range| range.len()).sum();
         let Some(file) = self
@@ -134,11 +133,19 @@ impl SpillFile {
         let ranges = std::mem::take(&mut space.reusable);
         drop(space);
         for range in ranges {
-            let [offset, length] = [range.start, range.len() as u32].map(convert_to_bytes);
+            let offsets = convert_to_bytes(range.start)..convert_to_bytes(range.end);
+            let owner = self.clone();
+            let add_hole = move || owner.space.lock().holes.insert(range);
             // After a failure, the blocks remain until the compute stops.
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let _ = rustix::fs::fallocate(file, flags, offset, length);
-            self.space.lock().holes.insert(range);
+            let _ = writeback::release_range(file, offsets, add_hole);
+        }
+    }
+}
+
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        if let Some(file) = self.file.get() {
+            writeback::release_when_closed(file);
         }
     }
 }

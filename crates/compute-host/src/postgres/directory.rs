@@ -105,7 +105,7 @@ pub fn format_short_path(descriptor: RawFd) -> PathBuf {
 fn remove_directory(path: &Path) -> io::Result<()> {
     const RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(20);
     loop {
-        match std::fs::remove_dir_all(path) {
+        match writeback::remove_directory(path) {
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
                 std::thread::sleep(RETRY_DELAY)
             }

@@ -174,7 +174,11 @@ fn open_preload(
         sleep(PRELOAD_LIFETIME).await;
         if matches!(&*expiring.lock(), Some((_, pages)) if pages.refreshed_at == start) {
             // Closing large cache files takes long.
-            tokio::task::spawn_blocking(move || drop(host.preloads.take_preload(key)));
+            tokio::task::spawn_blocking(move || {
+                if let Some((files, _)) = host.preloads.take_preload(key) {
+                    crate::disk_space::release_cache_files(&files);
+                }
+            });
         }
     });
     Ok(entry)

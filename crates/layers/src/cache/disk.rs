@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
+use rustix::fs::{Advice, fadvise, statvfs};
 use rustix::process::{Resource, getrlimit};
 use types::{BranchKey, TenantId};
 use writeback::PacedWriteback;
@@ -121,8 +121,8 @@ impl DiskCache {
         if self.configured_bytes.is_none()
             && let Ok(status) = statvfs(&self.directory)
         {
-            let usable_bytes =
-                status.f_bavail * status.f_frsize + self.get_byte_count() + value_bytes;
+            let free_bytes = status.f_bavail * status.f_frsize + writeback::get_pending_bytes();
+            let usable_bytes = free_bytes + self.get_byte_count() + value_bytes;
             self.capacity_bytes.store(
                 usable_bytes / 100 * DEFAULT_CAPACITY_PERCENT,
                 Ordering::Relaxed,
@@ -302,20 +302,18 @@ impl DiskCache {
             if file.state.read().chunks.is_empty() {
                 self.remove_locked_file(&file, &write_guard);
             } else if file.get_sectors(index) == 0 {
-                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                let punch_hole = |descriptor| {
-                    Ok(fallocate(
-                        descriptor,
-                        flags,
-                        index * CHUNK_BYTES,
-                        CHUNK_BYTES,
-                    )?)
-                };
+                let range = index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES;
+                let punch_hole = |descriptor: Arc<File>| writeback::punch_hole(&descriptor, range);
                 if let Err(error) = self.open_descriptor(&file, false).and_then(punch_hole) {
                     tracing::warn!(%error, path = %file.path.display(), "removing a cache file that cannot be shrunk");
                     self.remove_locked_file(&file, &write_guard);
                 }
             }
+        }
+        // Removed files count against the capacity until their space is free.
+        if let pending_bytes @ 1.. = writeback::get_pending_bytes() {
+            let unused_bytes = capacity_bytes.saturating_sub(self.get_byte_count());
+            writeback::free_pending_bytes(pending_bytes.saturating_sub(unused_bytes));
         }
     }
 
@@ -356,7 +354,7 @@ impl DiskCache {
         if !file.is_removed() {
             self.replacement.lock().remove_file(file);
             // The file is absent if nothing was inserted.
-            let _ = std::fs::remove_file(&file.path);
+            let _ = writeback::remove_file(&file.path);
             self.files.write().remove(&file.nonce);
         }
     }

@@ -1,8 +1,10 @@
 //! The disk cache's replacement and accounting, on real files.
 
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::fs::{Mode, OFlags, open};
 use tempfile::TempDir;
 use types::{BranchId, BranchKey, TenantId};
 
@@ -75,6 +77,27 @@ async fn scan_does_not_evict_chunks_that_were_read_again() {
     cache.remove_branches(|branch| branch.tenant == TenantId(1));
     assert_eq!(cache.get_byte_count(), 12 * CHUNK_BYTES);
     assert_eq!(count_allocated_chunks(directory.path()), 12);
+}
+
+#[tokio::test]
+async fn removed_file_is_freed_in_the_background_and_counts_against_the_capacity() {
+    let directory = TempDir::new().unwrap();
+    let cache = open_cache(directory.path());
+    insert_chunks(&cache, 1, 32, false).await;
+    let path = cache.get_file(1).unwrap().path.clone();
+    let reader = File::open(&path).unwrap();
+    // Keeps the inode, so that no `close` frees it.
+    let inode = File::from(open(&path, OFlags::PATH, Mode::empty()).unwrap());
+
+    cache.remove_branches(|_| true);
+    insert_chunks(&cache, 2, CAPACITY_CHUNK_COUNT, false).await;
+    assert!(writeback::get_pending_bytes() >= 32 * CHUNK_BYTES);
+    let contents = std::io::read_to_string(reader).unwrap();
+    assert!(contents.into_bytes() == vec![1; 32 * CHUNK_BYTES as usize]);
+
+    cache.update_capacity(0);
+    assert!(inode.metadata().unwrap().blocks() * 512 < CHUNK_BYTES);
+    assert_eq!(count_chunks(&cache, 2), CAPACITY_CHUNK_COUNT);
 }
 
 #[tokio::test]

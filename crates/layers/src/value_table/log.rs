@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use writeback::PacedWriteback;
 
 use crate::cache::{Miss, ReadMode, read_file};
@@ -18,8 +18,8 @@ use crate::run::split_range;
 
 /// Positions wrap around at this offset, which is below every file system's limit.
 pub(super) const FILE_SPAN_BYTES: u64 = 1 << 40;
-/// Reads from the disk wait while a hole is punched in their file.
-const HOLE_BYTES_MAX: u64 = 8 << 20;
+/// A multiple of every file system's block size.
+pub(super) const HOLE_ALIGNMENT_BYTES: u64 = 64 << 10;
 
 pub(super) struct ValueLog {
     directory: PathBuf,
@@ -109,17 +109,27 @@ impl ValueLog {
 
     /// Blocks on the disk.
     pub fn erase_positions(&self, positions: Range<u64>) -> io::Result<()> {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        for (index, range) in split_range(positions, HOLE_BYTES_MAX) {
-            // From the unit's start, so that no partly erased block stays allocated.
-            let offset = index * HOLE_BYTES_MAX % FILE_SPAN_BYTES;
-            fallocate(self.get_or_create_file()?, flags, offset, range.end)?;
+        let Some(file) = self.file.get().filter(|_| !positions.is_empty()) else {
+            return Ok(());
+        };
+        // From the unit's start, so that no partly erased block stays allocated.
+        let start = positions.start / HOLE_ALIGNMENT_BYTES * HOLE_ALIGNMENT_BYTES;
+        for (_, range) in split_range(start..positions.end, FILE_SPAN_BYTES) {
+            writeback::release_range(file, range, || ())?;
         }
         Ok(())
     }
 
-    /// Blocks on the disk.
+    /// For a file system that cannot punch holes. Blocks on the disk.
     pub fn erase_all(&self) -> io::Result<()> {
         self.file.get().map_or(Ok(()), |file| file.set_len(0))
+    }
+}
+
+impl Drop for ValueLog {
+    fn drop(&mut self) {
+        if let Some(file) = self.file.get() {
+            writeback::release_when_closed(file);
+        }
     }
 }

@@ -10,7 +10,7 @@ use types::Lsn;
 
 use super::budget::Usage;
 use super::entries::EntryId;
-use super::log::RecordBuffer;
+use super::log::{HOLE_ALIGNMENT_BYTES, RecordBuffer};
 use super::{PART_COUNT, ValueTable};
 
 /// An erasure takes at least one in this many bytes of the log, because it visits every entry.
@@ -168,7 +168,10 @@ impl ValueTable {
         for part in &self.parts {
             part.0.lock().remove_erased(erased.end);
         }
-        if self.log.erase_positions(erased).is_err() {
+        if self.log.erase_positions(erased.clone()).is_err() {
+            let mut positions = self.positions.lock();
+            positions.start = positions.start.min(erased.start);
+            drop(positions);
             self.erase_values();
         }
     }
@@ -178,7 +181,8 @@ impl ValueTable {
         self.remove_entries();
         self.write_queued_images();
         let mut positions = self.positions.lock();
-        if self.log.erase_all().is_err() {
+        positions.end = positions.end.next_multiple_of(HOLE_ALIGNMENT_BYTES);
+        if self.log.erase_positions(positions.clone()).is_err() && self.log.erase_all().is_err() {
             self.budget.metrics.write_error_count.increment(1);
         }
         positions.start = positions.end;

@@ -34,6 +34,8 @@ const READ_GAP_SECTORS_MAX: u64 = 128;
 const READ_SECTORS_TARGET: u64 = 2048;
 /// Unused segments beyond this number are deleted.
 const FREE_SEGMENTS_MAX: usize = 16;
+/// A surplus segment stays available for recycling while this much space is not free yet.
+const PENDING_BYTES_MAX: u64 = 1 << 30;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
 /// The `f_type` of Btrfs, ZFS and bcachefs, where an overwrite needs free blocks.
@@ -135,12 +137,15 @@ impl Segments {
     pub fn delete_surplus(&self, start_sector: u64) -> io::Result<()> {
         let mut numbers = self.numbers.lock();
         let free = numbers.range(..start_sector / self.segment_sectors).rev();
-        let surplus: Vec<u64> = free.skip(FREE_SEGMENTS_MAX).copied().collect();
+        let mut surplus: Vec<u64> = free.skip(FREE_SEGMENTS_MAX).copied().collect();
+        let byte_count_max = PENDING_BYTES_MAX.saturating_sub(writeback::get_pending_bytes());
+        surplus.reverse();
+        surplus.truncate((byte_count_max / (self.segment_sectors * SECTOR_BYTES as u64)) as usize);
         numbers.retain(|number| !surplus.contains(number));
         drop(numbers);
         surplus
             .into_iter()
-            .try_for_each(|number| fs::remove_file(self.get_path(number)))
+            .try_for_each(|number| writeback::remove_file(&self.get_path(number)))
     }
 
     /// Adds segments until they reach `end_sector`, for when preallocation has fallen behind. A new
@@ -387,6 +392,8 @@ impl Segments {
     }
 
     fn create_file(&self, path: &Path) -> io::Result<File> {
+        // Deleted segments count against the budget until their space is free.
+        writeback::free_pending_bytes(self.segment_sectors * SECTOR_BYTES as u64);
         self.check_overwrite_space()?;
         let file = File::create(path)?;
         file.set_len(self.segment_sectors * SECTOR_BYTES as u64)?;
