@@ -13,15 +13,11 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
 use super::count_allocated_bytes;
-use super::system_calls::{
-    commit_freed_blocks, find_data, is_only_description, punch_hole, reopen_file,
-};
+use super::system_calls::{find_data, is_only_description, punch_hole, reopen_file};
 use crate::PIECE_BYTES;
 
 /// The caller frees this much itself, which delays other requests to the disk by about a millisecond.
 pub(super) const IMMEDIATE_BYTES_MAX: u64 = 4 << 20;
-/// The most that the file system collects for one batch of discards.
-const UNCOMMITTED_BYTES_MAX: u64 = 8 << 20;
 /// Limits the rate to 700 MB/s where the discards follow in the background.
 const PIECE_PAUSE_MIN: Duration = Duration::from_micros(1500);
 /// Pieces grow with the backlog, so that a disk with slow requests keeps up.
@@ -49,7 +45,6 @@ struct Request {
     remaining: Range<u64>,
     /// This request's part of `ReleaseQueue::pending_bytes`.
     pending_bytes: u64,
-    uncommitted_bytes: u64,
 }
 
 pub(super) struct ReleaseQueue {
@@ -91,21 +86,13 @@ impl Request {
     }
 
     /// Returns the bytes that are still pending.
-    fn free_piece(&mut self, piece_bytes: u64, is_paced: bool) -> io::Result<u64> {
+    fn free_piece(&mut self, piece_bytes: u64) -> io::Result<u64> {
         let start = find_data(&self.file, self.remaining.start)?.unwrap_or(u64::MAX);
         if start >= self.remaining.end {
             return Ok(0);
         }
-        if is_paced && self.uncommitted_bytes >= UNCOMMITTED_BYTES_MAX {
-            self.uncommitted_bytes = 0;
-            // A failure costs only the pacing.
-            let _ = commit_freed_blocks(&self.file, start);
-        }
         // A block that two pieces shared would stay allocated.
-        let end = start
-            .saturating_add(piece_bytes)
-            .min(self.remaining.end)
-            .next_multiple_of(PIECE_BYTES);
+        let end = (start + piece_bytes.clamp(1, PIECE_BYTES_MAX)).next_multiple_of(PIECE_BYTES);
         self.remaining.start = end.min(self.remaining.end);
         punch_hole(&self.file, start..self.remaining.start)?;
         let length = self.remaining.end - self.remaining.start;
@@ -149,7 +136,6 @@ impl ReleaseQueue {
             target,
             remaining: range,
             pending_bytes: byte_count,
-            uncommitted_bytes: UNCOMMITTED_BYTES_MAX,
         });
     }
 
@@ -191,19 +177,18 @@ impl ReleaseQueue {
 
     /// Frees about `piece_bytes` of the first request that is ready. Returns the freed bytes, and
     /// whether a pause is due.
-    pub fn free_next_piece(&self, piece_bytes: u64, may_pace: bool) -> Option<(u64, bool)> {
+    pub fn free_next_piece(&self, piece_bytes: u64) -> Option<(u64, bool)> {
         let _work_guard = self.work_lock.lock();
         let mut request = {
             let mut requests = self.requests.lock();
             let index = requests.iter_mut().position(Request::is_ready)?;
             requests.remove(index)?
         };
-        let is_paced = may_pace && !self.is_disk_short(&request.file);
+        let is_paced = !self.is_disk_short(&request.file);
         // After an error, the space stays with the file until its last `close`.
-        let remaining_bytes = request.free_piece(piece_bytes, is_paced).unwrap_or(0);
+        let remaining_bytes = request.free_piece(piece_bytes).unwrap_or(0);
         let freed_bytes = request.pending_bytes.saturating_sub(remaining_bytes);
         request.pending_bytes -= freed_bytes;
-        request.uncommitted_bytes += freed_bytes;
         match request.target {
             _ if request.pending_bytes > 0 => self.requests.lock().push_front(request),
             Target::Range(on_freed) => on_freed(),
@@ -216,7 +201,7 @@ impl ReleaseQueue {
     pub fn free_bytes(&self, mut byte_count: u64) {
         while byte_count > 0
             && self.get_pending_bytes() > 0
-            && let Some((freed_bytes, _)) = self.free_next_piece(byte_count, false)
+            && let Some((freed_bytes, _)) = self.free_next_piece(byte_count)
         {
             byte_count = byte_count.saturating_sub(freed_bytes);
         }
@@ -238,9 +223,9 @@ impl ReleaseQueue {
     /// Keeps the disk busy for at most half of the time.
     fn run_thread(self: Arc<Self>) {
         while let pending_bytes @ 1.. = self.get_pending_bytes() {
-            let piece_bytes = (pending_bytes / BACKLOG_PIECE_COUNT_MAX).min(PIECE_BYTES_MAX);
+            let piece_bytes = pending_bytes / BACKLOG_PIECE_COUNT_MAX;
             let start = Instant::now();
-            std::thread::sleep(match self.free_next_piece(piece_bytes.max(1), true) {
+            std::thread::sleep(match self.free_next_piece(piece_bytes) {
                 Some((freed_bytes, true)) => {
                     let piece_count = freed_bytes as f64 / PIECE_BYTES as f64;
                     start.elapsed().max(PIECE_PAUSE_MIN.mul_f64(piece_count))

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
@@ -11,11 +12,33 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 /// The `libc` crate lacks this command. It has the same value on x86-64 and AArch64.
 const F_SETSIG: libc::c_int = 10;
 
+/// The most that the file system collects for one batch of discards.
+const UNCOMMITTED_BYTES_MAX: u64 = 8 << 20;
+
+static UNCOMMITTED_BYTES: AtomicU64 = AtomicU64::new(0);
+
 /// Frees `range` at once. Blocks on the disk.
+///
+/// Ext4 and XFS collect their discards until they commit their journal, which is for up to 30 s. So
+/// some calls force a commit with a synchronous write into the hole. An `fsync` would also write the
+/// file's dirty pages.
 pub fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
-    if !range.is_empty() {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        fallocate(file, flags, range.start, range.end - range.start)?;
+    if range.is_empty() {
+        return Ok(());
+    }
+    let length = range.end - range.start;
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    fallocate(file, flags, range.start, length)?;
+    if UNCOMMITTED_BYTES.fetch_add(length, Ordering::Relaxed) + length >= UNCOMMITTED_BYTES_MAX {
+        UNCOMMITTED_BYTES.store(0, Ordering::Relaxed);
+        // A failure costs only the pacing.
+        let _ = pwritev2(
+            file,
+            &[IoSlice::new(&[0])],
+            range.start,
+            ReadWriteFlags::DSYNC,
+        );
+        fallocate(file, flags, range.start, length)?;
     }
     Ok(())
 }
@@ -52,11 +75,4 @@ pub fn find_data(file: &File, offset: u64) -> io::Result<Option<u64>> {
         Err(Errno::NXIO) => Ok(None),
         result => Ok(Some(result?)),
     }
-}
-
-/// Commits the file system's journal, by overwriting the byte at `offset`. Ext4 and XFS collect their
-/// discards until then, which is for up to 30 s. An `fsync` would also write the file's dirty pages.
-pub fn commit_freed_blocks(file: &File, offset: u64) -> io::Result<()> {
-    pwritev2(file, &[IoSlice::new(&[0])], offset, ReadWriteFlags::DSYNC)?;
-    Ok(())
 }

@@ -36,7 +36,7 @@ fn is_intact(mut reader: impl Read) -> bool {
 
 /// A child of another test has this process's descriptors between its `fork` and its `exec`.
 fn free_one_piece(queue: &ReleaseQueue) -> (u64, bool) {
-    std::iter::repeat_with(|| queue.free_next_piece(1, true))
+    std::iter::repeat_with(|| queue.free_next_piece(1))
         .find_map(|piece| piece)
         .unwrap()
 }
