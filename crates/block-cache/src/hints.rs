@@ -32,20 +32,20 @@ pub struct HintBatch<'a> {
 
 impl<'a> HintBatch<'a> {
     pub fn new(backend: &'a Backend) -> Self {
-        let mut batch = Self::for_misses(backend);
-        batch.reserve = backend.cache.get_reserve_slot_count() / 4;
-        batch.cause = FetchCause::Plan;
-        batch
+        Self {
+            backend,
+            unsent: Vec::new(),
+            reserve: backend.cache.get_reserve_slot_count() / 4,
+            cause: FetchCause::Plan,
+        }
     }
 
     /// Returns a batch that may take the last free slots, because its blocks would miss next anyway.
     pub fn for_misses(backend: &'a Backend) -> Self {
-        Self {
-            backend,
-            unsent: Vec::new(),
-            reserve: 0,
-            cause: FetchCause::KnownKey,
-        }
+        backend.store_prefetched_pages();
+        let mut batch = Self::new(backend);
+        (batch.reserve, batch.cause) = (0, FetchCause::KnownKey);
+        batch
     }
 
     /// Requests an absent block, or copies a cached one to `content`. Never waits for the host.

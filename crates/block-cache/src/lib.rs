@@ -13,6 +13,7 @@
 mod accounting;
 mod backend;
 mod bypass;
+mod channel_cells;
 mod channel_state;
 mod channels;
 mod files;
@@ -37,8 +38,9 @@ mod stripes;
 
 pub use accounting::{FetchCause, FetchCounters};
 pub use backend::Backend;
+pub use channel_cells::{CELL_COUNT, CellRequest, RELAY_WAKEUP_VARIABLES};
 pub use channel_state::ChannelReport;
-pub use channels::Channels;
+pub use channels::{ANSWER_TIMEOUT, Channels};
 pub use files::FileHandle;
 pub use follower::{FollowedBlock, Follower};
 pub use hints::{BlockStatus, HintBatch, WindowShare};
@@ -46,7 +48,7 @@ pub use host::{SlotSnapshot, SlotStatus};
 pub use lock::LockTimeout;
 pub use memory::{BlockCache, Geometry};
 pub use message::{
-    ChannelOffer, MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost, ToWorker,
+    MEMORY_VARIABLE, MESSAGE_BYTES_MAX, Priority, SOCKET_VARIABLE, ToHost, ToWorker,
     create_socket_pair, encode_message,
 };
 pub use misses::Wait;

@@ -4,7 +4,7 @@ use crate::{Barrier, FileHandle, RunningTransactions};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, os::fd::OwnedFd};
-use types::{FileId, Lsn, ShardId};
+use types::Lsn;
 
 /// Environment variables that hold the numbers of the descriptors that PostgreSQL inherits.
 pub const MEMORY_VARIABLE: &str = "BUNTING_CACHE_MEMORY_FD";
@@ -44,16 +44,6 @@ pub enum ToHost {
         /// Sampled before `end_lsn`.
         running: RunningTransactions,
     },
-    /// Asks for a page channel to the node that has the block. A socket is attached, on which the host
-    /// sends a [`ChannelOffer`], or which it closes to refuse.
-    OpenChannel { file: FileId, block: u32 },
-}
-
-/// Has the channel's connection attached.
-#[derive(Serialize, Deserialize)]
-pub struct ChannelOffer {
-    pub shards: Vec<ShardId>,
-    pub key: Option<page_channel::ChannelKey>,
 }
 
 /// Only the barrier worker reads from PostgreSQL's end of the socket.

@@ -20,6 +20,11 @@ pub fn create_fixture(slot_count: u64) -> Fixture {
     create_fixture_with(Geometry::new(slot_count, 0))
 }
 
+/// No relay thread sleeps in these tests, so no eventfd is written.
+pub fn create_channels() -> Channels {
+    Channels::new(Vec::new())
+}
+
 fn create_fixture_with(geometry: Geometry) -> Fixture {
     let files = CacheFiles::open(|_| tempfile::tempfile()).unwrap();
     let (host, memory) = BlockCache::create(geometry, files.try_clone().unwrap()).unwrap();
@@ -27,7 +32,7 @@ fn create_fixture_with(geometry: Geometry) -> Fixture {
     let backend = Backend {
         cache: BlockCache::attach(memory, files).unwrap(),
         socket,
-        channels: Channels::default(),
+        channels: create_channels(),
         terminate: |reason| panic!("{reason}"),
     };
     Fixture {

@@ -10,7 +10,8 @@ use crate::{
 };
 use anyhow::Context;
 use block_cache::{
-    BlockCache, CacheFiles, FileName, MEMORY_VARIABLE, ReplacementPolicy, SOCKET_VARIABLE,
+    BlockCache, CacheFiles, FileName, MEMORY_VARIABLE, RELAY_WAKEUP_VARIABLES, ReplacementPolicy,
+    SOCKET_VARIABLE,
 };
 use futures::future::OptionFuture;
 use page_reader::{PageReader, ReadPolicy};
@@ -223,6 +224,8 @@ impl BootRequest {
             miss_credits: Semaphore::new(0),
             fetch_notice: Default::default(),
             miss_notice: Default::default(),
+            channel_notice: Default::default(),
+            relay_wakeups: crate::channels::create_wakeups()?,
             reclaim_request: Default::default(),
             spill_notice: Default::default(),
             fetch_permits: create_fetch_permits(),
@@ -236,6 +239,9 @@ impl BootRequest {
         ];
         for (variable, file) in compute.cache.files.iter_files() {
             descriptors.push((variable, file.try_clone()?.into()));
+        }
+        for (variable, wakeup) in RELAY_WAKEUP_VARIABLES.iter().zip(&compute.relay_wakeups) {
+            descriptors.push((variable, wakeup.try_clone()?));
         }
         Ok((Arc::new(compute), descriptors))
     }

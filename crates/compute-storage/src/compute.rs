@@ -1,21 +1,14 @@
 //! The state and the tasks that serve one compute.
 
-use crate::{HostState, barrier::Barriers, channels::ChannelOpener, eviction, fetch::FetchQueue};
+use crate::{HostState, barrier::Barriers, eviction, fetch::FetchQueue};
 use block_cache::{
     BlockCache, LockTimeout, MESSAGE_BYTES_MAX, ReplacementPolicy, ToHost, ToWorker, encode_message,
 };
 use futures::FutureExt;
 use page_reader::PageReader;
 use parking_lot::Mutex;
-use std::{
-    io,
-    os::fd::{AsFd, OwnedFd},
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
-    io::Interest,
     net::UnixDatagram,
     sync::{Notify, Semaphore},
 };
@@ -38,6 +31,10 @@ pub struct ComputeFiles {
     /// Follows a miss or a prefetch, either of which changes the cache's `FetchCounters`.
     pub fetch_notice: Notify,
     pub miss_notice: Notify,
+    /// Notified at each miss that no page channel has served.
+    pub channel_notice: Notify,
+    /// The eventfds of `RELAY_WAKEUP_VARIABLES`.
+    pub relay_wakeups: Vec<OwnedFd>,
     /// Gains a permit for each miss, which the load of the working set consumes.
     pub miss_count: std::sync::atomic::AtomicU64,
     pub miss_credits: Semaphore,
@@ -97,6 +94,7 @@ impl ComputeFiles {
         self.spawn_task(crate::accounting::publish_counts_periodically);
         self.spawn_task(crate::disk_space::apply_disk_limits);
         self.spawn_task(crate::misses::serve_misses);
+        self.spawn_task(crate::channels::run_channels);
         self.spawn_task(eviction::run_eviction);
         self.spawn_task(crate::spill::run_expiry);
         for barrier in block_cache::Barrier::ALL {
@@ -125,10 +123,10 @@ impl ComputeFiles {
     }
 
     async fn dispatch_messages(self: &Arc<Self>) -> io::Result<()> {
-        let (mut queue, opener) = (FetchQueue::new(self), ChannelOpener::start(self));
+        let mut queue = FetchQueue::new(self);
         loop {
             self.socket.readable().await?;
-            while let Some((message, attached_socket)) = self.try_receive_message()? {
+            while let Some(message) = self.try_receive_message()? {
                 match message {
                     ToHost::Fetch {
                         file,
@@ -138,11 +136,6 @@ impl ComputeFiles {
                     ToHost::Misses => self.miss_notice.notify_one(),
                     ToHost::Prefetch { file, blocks } => queue.add_hints(file, &blocks).await,
                     ToHost::Reclaim => self.reclaim_request.notify_one(),
-                    ToHost::OpenChannel { file, block } => {
-                        if let Some(control) = attached_socket {
-                            opener.open_channel((file, block), control);
-                        }
-                    }
                     ToHost::BarrierPassed {
                         barrier,
                         period,
@@ -166,13 +159,14 @@ impl ComputeFiles {
         self.socket.send(bytes).await.map(drop)
     }
 
-    fn try_receive_message(&self) -> io::Result<Option<(ToHost, Option<OwnedFd>)>> {
-        let receive = || client_handoff::receive_message(self.socket.as_fd());
-        let (bytes, mut sockets) = match self.socket.try_io(Interest::READABLE, receive) {
+    fn try_receive_message(&self) -> io::Result<Option<ToHost>> {
+        let mut buffer = [0; MESSAGE_BYTES_MAX];
+        let length = match self.socket.try_recv(&mut buffer) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
             result => result?,
         };
-        let message = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-        Ok(Some((message, sockets.pop())))
+        postcard::from_bytes(&buffer[..length])
+            .map(Some)
+            .map_err(io::Error::other)
     }
 }

@@ -93,8 +93,8 @@ pub struct StorageOptions {
     #[arg(long, env = "BUNTING_DISK_RESERVE", default_value = "1GiB")]
     pub disk_reserve: ByteSize,
 
-    /// The most connections on which PostgreSQL's processes read directly from page nodes, of which
-    /// one compute may have a quarter. Other processes read through this host, which is slower
+    /// The most connections to page nodes that carry only one busy compute's misses, of which one
+    /// compute may have a quarter. Other misses share this host's connections, which is slower
     #[arg(long, env = "BUNTING_PAGE_CHANNELS", default_value_t = 4096)]
     pub page_channels: u16,
 
@@ -115,6 +115,7 @@ struct HostState {
     client: rpc::Client,
     clients: page_reader::Clients,
     channel_permits: Arc<Semaphore>,
+    relay_count_max: usize,
     objects: ObjectClient,
     conversion_source: ConversionSource,
     cache_directory: PathBuf,
@@ -191,6 +192,7 @@ impl StorageHost {
         drop(runtime_guard);
         let shared = Arc::new(HostState {
             channel_permits: Arc::new(Semaphore::new(options.page_channels.into())),
+            relay_count_max: channels::get_relay_count_max(core_count),
             options,
             clients: page_reader::Clients::new(&client),
             conversion_source: ConversionSource {

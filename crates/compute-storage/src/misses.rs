@@ -27,6 +27,7 @@ pub async fn serve_misses(compute: Arc<ComputeFiles>) {
             compute.start_shared_fetch(claims);
         }
         compute.record_misses(keys.len());
+        compute.channel_notice.notify_one();
         tokio::task::coop::consume_budget().await;
     }
 }

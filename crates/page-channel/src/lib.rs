@@ -1,9 +1,8 @@
-//! A *page channel*: a connection on which one PostgreSQL process reads pages from one thread of a
-//! page node, without its compute host (journal/page-channels.md).
+//! A *page channel*: a connection on which a compute host reads one compute's misses from one thread
+//! of a page node (journal/shared-channels.md).
 //!
-//! The host opens an authenticated stream, sends a [`Grant`], and passes the socket and its
-//! [`ChannelKey`] to the process. The connection is the process's only credential: the page node
-//! serves nothing on it but the grant, and the host can shut it down.
+//! The host opens an authenticated stream and sends a [`Grant`]. The page node then serves nothing on
+//! it but that grant.
 
 mod link;
 #[cfg(test)]
@@ -15,14 +14,20 @@ use link::{Direction, Link};
 use page_encoding::{ENCODED_PAGE_BYTES_MAX, PageEncoding, decode_page};
 use rustix::net::{RecvFlags, SendFlags};
 use serde::{Deserialize, Serialize};
-use std::{io, ops::RangeInclusive, os::fd::OwnedFd, time::Duration};
+use std::{
+    io,
+    ops::RangeInclusive,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    time::Duration,
+};
 use types::{BranchKey, EndedTransactions, FileId, Lsn, PAGE_BYTES, ShardId};
 
 /// The most blocks in one request.
 pub const BLOCK_COUNT_MAX: usize = 16;
 const REQUEST_BYTES_MAX: usize = 1024;
 const ENTRY_HEADER_BYTES: usize = 3;
-const REPLY_BYTES_MAX: usize = BLOCK_COUNT_MAX * (ENTRY_HEADER_BYTES + ENCODED_PAGE_BYTES_MAX);
+pub const ENTRY_BYTES_MAX: usize = ENTRY_HEADER_BYTES + ENCODED_PAGE_BYTES_MAX;
+const REPLY_BYTES_MAX: usize = BLOCK_COUNT_MAX * ENTRY_BYTES_MAX;
 
 type Page = [u8; PAGE_BYTES];
 
@@ -80,22 +85,30 @@ impl Grant {
 /// 16 bits, and that many bytes. A declined block has none.
 pub struct Reply<'a>(pub &'a [u8]);
 
-impl Reply<'_> {
+fn build_entry_error() -> io::Error {
+    io::Error::other("the reply has a malformed entry")
+}
+
+impl<'a> Reply<'a> {
+    /// Returns the next entry undecoded, or `None` if the page node has declined the block.
+    pub fn take_entry(&mut self) -> io::Result<Option<&'a [u8]>> {
+        let header = self.0.first_chunk::<ENTRY_HEADER_BYTES>();
+        let [_, length @ ..] = header.ok_or_else(build_entry_error)?;
+        let length = ENTRY_HEADER_BYTES + usize::from(u16::from_le_bytes(*length));
+        let entry = self.0.split_off(..length);
+        let entry = entry.filter(|entry| entry.len() <= ENTRY_BYTES_MAX);
+        let entry = entry.ok_or_else(build_entry_error)?;
+        Ok((length > ENTRY_HEADER_BYTES).then_some(entry))
+    }
+
     /// Decodes the next entry into `page`. Returns false if the page node has declined the block.
     pub fn take_page(&mut self, page: &mut Page) -> io::Result<bool> {
-        let build_error = || io::Error::other("the reply has a malformed entry");
-        let ([encoding, length @ ..], rest) = self
-            .0
-            .split_first_chunk::<ENTRY_HEADER_BYTES>()
-            .ok_or_else(build_error)?;
-        let length = usize::from(u16::from_le_bytes(*length));
-        let bytes;
-        (bytes, self.0) = rest.split_at_checked(length).ok_or_else(build_error)?;
-        if length > 0 {
-            let encoding = PageEncoding::from_byte(*encoding).ok_or_else(build_error)?;
-            decode_page(encoding, bytes, page).map_err(io::Error::other)?;
-        }
-        Ok(length > 0)
+        let Some(entry) = self.take_entry()? else {
+            return Ok(false);
+        };
+        let encoding = PageEncoding::from_byte(entry[0]).ok_or_else(build_entry_error)?;
+        decode_page(encoding, &entry[ENTRY_HEADER_BYTES..], page).map_err(io::Error::other)?;
+        Ok(true)
     }
 }
 
@@ -112,9 +125,15 @@ pub fn append_entry(
     }
 }
 
-/// A PostgreSQL process's end. Replies arrive in the order of the requests. After any error but
+/// A compute host's end. Replies arrive in the order of the requests. After any error but
 /// `WouldBlock` and `Interrupted` of a receive, the channel must be dropped.
 pub struct ClientEnd(Link);
+
+impl AsFd for ClientEnd {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.socket.as_fd()
+    }
+}
 
 impl ClientEnd {
     pub fn new(socket: OwnedFd, key: Option<&ChannelKey>) -> io::Result<Self> {

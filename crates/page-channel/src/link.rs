@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, os::fd::OwnedFd, time::Duration};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-/// Of each direction, and below the limit for one AES-GCM key in RFC 8446. The process then asks for
+/// Of each direction, and below the limit for one AES-GCM key in RFC 8446. The host then opens
 /// a new channel.
 const ENCRYPTED_BYTES_MAX: u64 = 64 << 30;
 
@@ -44,7 +44,7 @@ impl Cipher {
 }
 
 pub(crate) struct Link {
-    socket: OwnedFd,
+    pub socket: OwnedFd,
     cipher: Option<Cipher>,
     output_direction: Direction,
     output: Vec<u8>,

@@ -1,13 +1,13 @@
 //! Serves each page channel on a thread of its own, and divides those threads between tenants.
 //!
-//! A channel's client is a tenant's process. It gets only what the grant permits, and only pages that
+//! A tenant's processes choose a channel's blocks. It gets only what the grant permits, and only pages that
 //! this node has at hand: nothing that it sends starts a download or makes a thread wait for ingest.
 
 use crate::branch::BranchLease;
 use crate::local_read::LocalRead;
 use crate::registry::BranchRegistry;
 use page_channel::{Grant, Request, ServerEnd, find_shard};
-use page_encoding::PageEncoding;
+use page_encoding::{ENCODED_PAGE_BYTES_MAX, PageEncoding};
 use parking_lot::Mutex;
 use rpc::ingress::{get_socket, read_value, write_value};
 use rpc::page::HintRequest;
@@ -161,7 +161,23 @@ impl Session {
                 self.open_shards.clear();
                 refresh_time = Instant::now() + REFRESH_INTERVAL;
             }
-            let append_page = |block, body: &mut _| self.append_page(&request, block, body);
+            // The reads from the disk overlap, so that a request waits for one and not for their sum.
+            let read_cached_page = |block: &_| {
+                let mut bytes = Vec::with_capacity(ENCODED_PAGE_BYTES_MAX);
+                Some((
+                    self.append_page(&request, *block, false, &mut bytes)?,
+                    bytes,
+                ))
+            };
+            let mut cached_pages =
+                Vec::from_iter(request.blocks.iter().map(read_cached_page)).into_iter();
+            let append_page = |block, body: &mut Vec<u8>| match cached_pages.next().flatten() {
+                Some((encoding, bytes)) => {
+                    body.extend_from_slice(&bytes);
+                    Some(encoding)
+                }
+                None => self.append_page(&request, block, true, body),
+            };
             let byte_count = end.send_reply(&request.blocks, append_page)?;
             traffic.record_bytes(TrafficKind::PageReads, byte_count);
         }
@@ -196,6 +212,7 @@ impl Session {
         &mut self,
         request: &Request,
         (file, block): (FileId, u32),
+        may_block: bool,
         body: &mut Vec<u8>,
     ) -> Option<PageEncoding> {
         let index = self.acquire_shard(find_shard(&self.grant.route.shards, (file, block))?)?;
@@ -208,6 +225,7 @@ impl Session {
             hints: Some(hints),
             // Only a connection within one machine is not encrypted.
             should_compress: self.grant.key.is_some(),
+            may_block,
         };
         branch.read_local_page(&read, body)
     }

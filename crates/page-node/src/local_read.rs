@@ -16,10 +16,12 @@ pub(crate) struct LocalRead<'a> {
     pub lsn: Lsn,
     pub hints: Option<&'a HintRequest>,
     pub should_compress: bool,
+    /// Whether to wait for the local disk. A read without it starts the disk's reads.
+    pub may_block: bool,
 }
 
 impl Branch {
-    /// Appends the page at `read.lsn` to `output`. May block on the local disk. Returns `None`, and
+    /// Appends the page at `read.lsn` to `output`. Returns `None`, and
     /// leaves `output` unchanged, where `GetPages` would wait for ingest or a download, or fail.
     pub(crate) fn read_local_page(
         self: &Arc<Self>,
@@ -31,7 +33,7 @@ impl Branch {
         }
         let local = self
             .reader
-            .read_local_page(read.file, read.block, read.lsn)?;
+            .read_local_page(read.file, read.block, read.lsn, read.may_block)?;
         self.layers.record_request(1);
         READ_COUNT.increment(1);
         let mut page = match &local.value {

@@ -1,11 +1,12 @@
-//! Which page nodes a compute's processes may read from directly, and the opening of those channels.
+//! Which page nodes serve a compute's misses on page channels, and the opening of those channels.
 
 use crate::hedging::CallKind;
 use crate::{PageReader, ReadPolicy, get_address, list_shards};
-use page_channel::{ChannelKey, Grant, Route};
+use page_channel::{ChannelKey, Grant, Request, Route};
 use rpc::ErrorKind;
 use rpc::ingress::{get_socket, read_value, write_value};
 use std::{
+    collections::BTreeMap,
     os::fd::{AsFd, OwnedFd},
     time::Duration,
 };
@@ -15,36 +16,59 @@ use types::{Lsn, ShardId};
 const UNHEDGED_TIMEOUT: Duration = Duration::from_millis(100);
 const GRANT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A page node that may have channels.
+#[derive(Clone, Debug)]
+pub struct ChannelNode {
+    /// Has every shard of which the node is a replica, so that a change of preference closes no channel.
+    pub route: Route,
+    /// The shards whose misses go to this node now.
+    pub preferred_shards: Vec<ShardId>,
+    /// The least time for which a miss waits there.
+    pub timeout: Duration,
+}
+
 impl PageReader {
-    /// Returns the routes that may have channels now, and how long a process waits on one. A shard has
-    /// no route while its preferred replica is slow, and a tenant with a read limit has none at all.
-    pub fn plan_channels(&self) -> (Vec<Route>, Duration) {
-        let spec = self.spec.borrow().clone();
-        let (mut routes, mut hedge_delay) = (Vec::<Route>::new(), None);
+    /// A shard has no node while its preferred replica is slow, and a tenant with a read limit has none
+    /// at all.
+    pub fn plan_channels(&self) -> Vec<ChannelNode> {
+        let (spec, mut nodes) = (self.spec.borrow().clone(), BTreeMap::new());
         let shards = list_shards(&spec).zip(&spec.branch.page_shards);
         for (shard, assignment) in shards.filter(|_| spec.settings.page_reads_per_second.is_none())
         {
-            let mut node = Some(&assignment.node);
+            let (mut preferred, mut timeout) = (Some(&assignment.node), UNHEDGED_TIMEOUT);
             if assignment.standby.is_some() {
                 let hedger = self.get_hedger(shard, CallKind::SmallRead);
                 let (replica, delay) = hedger.plan_small_reads();
-                node = replica.and_then(|replica| assignment.get_node(replica));
-                hedge_delay = hedge_delay.max(Some(delay));
+                (preferred, timeout) = (replica.and_then(|it| assignment.get_node(it)), delay);
             }
-            let Some(node) = node else { continue };
-            match routes
-                .iter_mut()
-                .find(|route| route.address == node.address)
-            {
-                Some(route) => route.shards.push(shard),
-                None => routes.push(Route {
-                    address: node.address.clone(),
-                    shards: vec![shard],
-                    first_shard_address: get_address(&spec, ShardId { index: 0, ..shard }).into(),
-                }),
+            for replica in assignment.iter_nodes() {
+                let node = nodes
+                    .entry(&replica.address)
+                    .or_insert_with(|| ChannelNode {
+                        route: Route {
+                            address: replica.address.clone(),
+                            shards: Vec::new(),
+                            first_shard_address: get_address(&spec, ShardId { index: 0, ..shard })
+                                .into(),
+                        },
+                        preferred_shards: Vec::new(),
+                        timeout: UNHEDGED_TIMEOUT,
+                    });
+                node.route.shards.push(shard);
+                if preferred == Some(replica) {
+                    node.preferred_shards.push(shard);
+                    node.timeout = node.timeout.min(timeout);
+                }
             }
         }
-        (routes, hedge_delay.unwrap_or(UNHEDGED_TIMEOUT))
+        nodes.into_values().collect()
+    }
+
+    /// Completes a request for `request.blocks`, whose slots must be reserved.
+    pub fn set_request_position(&self, request: &mut Request) {
+        let ended = &self.position.ended_transactions;
+        request.ended.clone_from(&ended.lock());
+        request.lsn = (self.position).choose_request_lsn(request.blocks.iter().copied());
     }
 
     /// Returns a connection on which the page node serves only this compute's reads of `route`.

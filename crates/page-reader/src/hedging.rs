@@ -56,7 +56,10 @@ impl CallKind {
         let (milliseconds_min, milliseconds_max) = match self {
             Self::SmallRead => (3, 100),
             Self::BulkRead => (20, 150),
-            Self::ThrottledRead | Self::Barrier | Self::Control => (25, 25),
+            // A healthy replica of 64 shards ingests every 40 ms. A race that it lost would make it
+            // decline the reads at the new position, and count against it.
+            Self::Barrier => (100, 200),
+            Self::ThrottledRead | Self::Control => (25, 25),
         };
         delay.clamp(
             Duration::from_millis(milliseconds_min),

@@ -8,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use rpc::page::{OpenBranch, WaitForIngest};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
-use types::{ComputeSpec, EndedTransactions, Lsn};
+use types::{ComputeSpec, EndedTransactions, Lsn, ShardId};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -28,18 +28,46 @@ fn scale_interval(interval: Duration, spec: &ComputeSpec) -> Duration {
     interval * spec.branch.page_shards.len().div_ceil(SHARDS_PER_INTERVAL) as u32
 }
 
+async fn find_lowest_lsn(
+    queries: impl Iterator<Item = impl Future<Output = rpc::Result<Lsn>>>,
+) -> rpc::Result<Lsn> {
+    Ok(try_join_all(queries)
+        .await?
+        .into_iter()
+        .min()
+        .unwrap_or_default())
+}
+
 impl PageReader {
-    /// Returns the lowest ingested position, once it reaches `lsn` or the page nodes stop waiting.
-    async fn query_ingest(&self, spec: &ComputeSpec, kind: CallKind, lsn: Lsn) -> rpc::Result<Lsn> {
+    /// Returns the shard's ingested position, once it reaches `lsn` or the page node stops waiting.
+    async fn query_shard(
+        &self,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        kind: CallKind,
+        lsn: Lsn,
+    ) -> rpc::Result<Lsn> {
         let key = self.key;
-        let queries = list_shards(spec).map(|shard| async move {
-            let request = WaitForIngest { key, shard, lsn };
-            self.call_shard(&self.clients.small, spec, shard, kind, &request)
-                .await
-        });
-        let statuses = try_join_all(queries).await?;
-        let positions = statuses.iter().map(|status| status.ingested_lsn);
-        Ok(positions.min().unwrap_or_default())
+        let request = WaitForIngest { key, shard, lsn };
+        let call = self.call_shard(&self.clients.small, spec, shard, kind, &request);
+        Ok(call.await?.ingested_lsn)
+    }
+
+    /// Like `query_shard`. The barriers start together, so the answer to one usually serves the others.
+    async fn wait_for_shard(
+        &self,
+        spec: &ComputeSpec,
+        shard: ShardId,
+        lsn: Lsn,
+    ) -> rpc::Result<Lsn> {
+        let shared_lsn = self.barrier_lsns.lock().entry(shard).or_default().clone();
+        let mut ingested_lsn = shared_lsn.lock().await;
+        if *ingested_lsn < lsn {
+            *ingested_lsn = self
+                .query_shard(spec, shard, CallKind::Barrier, lsn)
+                .await?;
+        }
+        Ok(*ingested_lsn)
     }
 
     pub(crate) async fn open_shards(&self, spec: &ComputeSpec) -> rpc::Result<()> {
@@ -65,8 +93,10 @@ impl PageReader {
     }
 
     async fn wait_for_ingest(&self, lsn: Lsn) {
-        let query =
-            |spec: Arc<_>| async move { self.query_ingest(&spec, CallKind::Barrier, lsn).await };
+        let query = |spec: Arc<ComputeSpec>| async move {
+            find_lowest_lsn(list_shards(&spec).map(|shard| self.wait_for_shard(&spec, shard, lsn)))
+                .await
+        };
         loop {
             match self.retry_call(query).await {
                 Ok(ingested_lsn) if ingested_lsn >= lsn => return,
@@ -163,7 +193,8 @@ impl PageReader {
                     self.open_shards(&spec).await?;
                     announced_generation = generation;
                 }
-                self.query_ingest(&spec, CallKind::Control, Lsn::ZERO).await
+                let query = |shard| self.query_shard(&spec, shard, CallKind::Control, Lsn::ZERO);
+                find_lowest_lsn(list_shards(&spec).map(query)).await
             };
             let result = timeout(STATUS_TIMEOUT, query).await;
             let ingested_lsn = result.ok().and_then(Result::ok);

@@ -10,6 +10,7 @@ mod position;
 mod queueing;
 mod reads;
 
+pub use channels::ChannelNode;
 pub use position::{LsnSource, ReadPolicy, ReadPosition};
 pub use queueing::RoundTrip;
 pub use reads::CachedRead;
@@ -84,6 +85,8 @@ pub struct PageReader {
     hedgers: Mutex<BTreeMap<(ShardId, bool), Arc<Hedger>>>,
     /// The shards whose standby serves reads first. Cleared with `hedgers`.
     local_standbys: Mutex<BTreeSet<ShardId>>,
+    /// What barriers have learned of each shard's ingest, locked during a call. Cleared with `hedgers`.
+    barrier_lsns: Mutex<BTreeMap<ShardId, Arc<tokio::sync::Mutex<Lsn>>>>,
     spec: watch::Sender<Arc<ComputeSpec>>,
     /// The lowest position of the shards at the last query, unless that failed.
     ingested_lsn: Mutex<Option<Lsn>>,
@@ -112,6 +115,7 @@ impl PageReader {
             bulk_read_token: Arc::default(),
             hedgers: Mutex::default(),
             local_standbys: Mutex::default(),
+            barrier_lsns: Mutex::default(),
             spec: watch::Sender::new(Arc::new(spec)),
             ingested_lsn: Mutex::new(None),
             status_request: Notify::new(),
@@ -129,6 +133,7 @@ impl PageReader {
             if is_current && has_moved {
                 self.hedgers.lock().clear();
                 self.local_standbys.lock().clear();
+                self.barrier_lsns.lock().clear();
             }
             is_current && has_moved
         });

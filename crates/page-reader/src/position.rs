@@ -5,7 +5,7 @@ use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicU64, Ordering::SeqCst},
 };
-use types::{BlockRange, EndedTransactions, FileId, Lsn};
+use types::{EndedTransactions, FileId, Lsn};
 
 pub type LsnSource = Arc<dyn Fn() -> Lsn + Send + Sync>;
 
@@ -56,11 +56,11 @@ impl ReadPosition {
         self.change_lsn_source.get_or_init(|| source);
     }
 
-    /// The blocks of `ranges` must have reserved slots.
-    pub(crate) fn choose_request_lsn(&self, ranges: &[BlockRange]) -> Lsn {
-        let mut blocks = ranges.iter().flat_map(|range| {
-            (0..range.block_count).map(|offset| (range.file, range.first_block + offset))
-        });
+    /// `blocks` must have reserved slots.
+    pub(crate) fn choose_request_lsn(
+        &self,
+        mut blocks: impl Iterator<Item = (FileId, u32)>,
+    ) -> Lsn {
         let change_lsn = self
             .change_lsn_source
             .get()

@@ -128,10 +128,13 @@ impl PageReader {
             boot_lsn: self.position.boot_lsn,
             first_shard_address: (shard.index > 0).then(|| get_address(spec, first_shard).into()),
         };
+        let blocks = ranges.iter().flat_map(|range| {
+            (0..range.block_count).map(|offset| (range.file, range.first_block + offset))
+        });
         let request = GetPages {
             key: self.key,
             shard,
-            lsn: self.position.choose_request_lsn(&ranges),
+            lsn: self.position.choose_request_lsn(blocks),
             ranges,
             pages_per_second_max: get_node_read_rate(spec),
             hints: Some(hints),

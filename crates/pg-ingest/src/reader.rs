@@ -67,15 +67,20 @@ impl BranchReader {
         })
     }
 
-    /// Reads on this thread. The value is a whole page, or `None` for zeros. Returns `None` if only
-    /// [`Self::read_pages`] can return the page, or the reason why there is none.
-    pub fn read_local_page(&self, file: FileId, block: u32, lsn: Lsn) -> Option<LocalValue> {
+    /// Like [`layers::Branch::read_local_value`]. The value is a whole page, or `None` for zeros.
+    pub fn read_local_page(
+        &self,
+        file: FileId,
+        block: u32,
+        lsn: Lsn,
+        may_block: bool,
+    ) -> Option<LocalValue> {
         if ShardId::for_block(file, block, self.shard.count) != self.shard {
             return None;
         }
-        let local = self
-            .layers
-            .read_local_value(key::build_page_key(file, block), lsn)?;
+        let local =
+            self.layers
+                .read_local_value(key::build_page_key(file, block), lsn, may_block)?;
         match local.value.as_ref().map_or(0, Bytes::len) {
             0 => Some(LocalValue::default()),
             PAGE_BYTES => Some(local),

@@ -46,7 +46,10 @@ async fn a_channel_survives_faults_and_ends_under_a_read_limit() {
     let lookups = build_lookups();
     tokio::join!(execute_sql(&client, &lookups), cluster.start_node("page-1"));
     read_until_channel_serves(&cluster, &client).await;
-    assert!(read_compute_metric(&cluster, "channel_fallbacks_total").await >= 1.0);
+    wait_until("a fallback is counted", async || {
+        read_compute_metric(&cluster, "channel_fallbacks_total").await >= 1.0
+    })
+    .await;
     assert_eq!(
         query_i64(&client, "SELECT pg_backend_pid()").await,
         process_id
@@ -61,4 +64,28 @@ async fn a_channel_survives_faults_and_ends_under_a_read_limit() {
         cluster.read_metric("page-1", "bunting_page_channels").await == 0.0
     })
     .await;
+}
+
+#[tokio::test]
+async fn sessions_share_the_channels_to_each_page_node() {
+    const SESSION_COUNT: usize = 16;
+    let builder = configure_small_computes().with_arguments(["--page-nodes", "2"]);
+    let cluster = builder.start().await;
+    let (main, client) = create_tenant(&cluster).await;
+    load_table(&client, "", "t", ROW_COUNT).await;
+    let split = ["tenant", "split", &main.tenant, "--shards", "4"];
+    cluster.run_command(&split).await;
+    let mut sessions = vec![crash_compute(&cluster, &main).await];
+    while sessions.len() < SESSION_COUNT {
+        let session = main.connect_client().await;
+        read_until_channel_serves(&cluster, &session).await;
+        sessions.push(session);
+    }
+    for node in ["page-1", "page-2"] {
+        let channel_count = cluster.read_metric(node, "bunting_page_channels").await;
+        assert!(
+            channel_count < SESSION_COUNT as f64 * 0.75,
+            "{node} has {channel_count} channels"
+        );
+    }
 }

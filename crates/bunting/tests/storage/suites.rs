@@ -39,11 +39,13 @@ const REPLACED_STATEMENTS: [[&str; 3]; 4] = [
 
 const PATCHED_PAGE_COUNT_MIN: f64 = 100.0;
 
-async fn check_suite(suite: Suite) {
+/// With several shards, the tenant has two page nodes.
+async fn check_suite(suite: Suite, shard_count: u8) {
     // With so few buffers the suite's tables count as large, and their scans would start anywhere.
     let cluster = configure_continuous_eviction("4MiB")
         .with_environment("BUNTING_POSTGRES_SETTINGS", "synchronize_seqscans=off")
         .with_postgres_versions(&MajorVersion::ALL)
+        .with_arguments(["--page-nodes", &shard_count.min(2).to_string()])
         .start()
         .await;
     let version = pg_installation::get_test_version();
@@ -55,6 +57,16 @@ async fn check_suite(suite: Suite) {
         &version.to_string(),
     ];
     let main = cluster.run_command(&creation).await.into();
+    if shard_count > 1 {
+        let split = [
+            "tenant",
+            "split",
+            "suite",
+            "--shards",
+            &shard_count.to_string(),
+        ];
+        cluster.run_command(&split).await;
+    }
     cluster.make_unlogged_ephemeral(&main).await;
     let installed = suite.install_files(cluster.get_scratch_directory(), EXCLUDED_TESTS);
     if suite == Suite::Regression {
@@ -77,7 +89,6 @@ async fn check_suite(suite: Suite) {
         .await
         .connect_client()
         .await;
-    // Few of the isolation suite's short sessions miss often enough to get a channel.
     let channel_page_count_min = match suite {
         Suite::Regression => 1000.0,
         Suite::Isolation => 200.0,
@@ -96,19 +107,24 @@ async fn check_suite(suite: Suite) {
         println!("{name}: {count}");
         assert!(count >= count_min, "{name} is only {count}");
     }
-    if (suite, version) == (Suite::Regression, MajorVersion::V15) {
+    if (suite, version, shard_count) == (Suite::Regression, MajorVersion::V15, 1) {
         crate::regression_upgrade::check_upgrade(&cluster, &main).await;
     }
 }
 
 #[tokio::test]
 async fn regression_suite_passes_under_continuous_eviction() {
-    check_suite(Suite::Regression).await;
+    check_suite(Suite::Regression, 1).await;
+}
+
+#[tokio::test]
+async fn regression_suite_passes_under_continuous_eviction_on_four_shards() {
+    check_suite(Suite::Regression, 4).await;
 }
 
 #[tokio::test]
 async fn isolation_suite_passes_under_continuous_eviction() {
-    check_suite(Suite::Isolation).await;
+    check_suite(Suite::Isolation, 1).await;
 }
 
 /// A page is patched only if its transaction outlasts its ingest, so the transaction waits for that.

@@ -14,22 +14,26 @@ use crate::value_table::{LocalValue, ValueTable};
 use crate::view::View;
 
 impl Branch {
-    /// Returns the value of `key` at `lsn` from the local caches, and may block on the disk. Returns
-    /// `None` if only [`Self::read_values`] can return the value, or the reason why there is none.
-    pub fn read_local_value(&self, key: Key, lsn: Lsn) -> Option<LocalValue> {
+    /// Returns the value of `key` at `lsn` from the local caches. Without `may_block`, it only starts
+    /// the reads from the disk that it needs, all at once, and returns `None`. With it, `None` means
+    /// that only [`Self::read_values`] can return the value, or the reason why there is none.
+    pub fn read_local_value(&self, key: Key, lsn: Lsn, may_block: bool) -> Option<LocalValue> {
         let core = &self.core;
-        if let Ok(value) = core.read_table(key, lsn, ReadMode::Blocking) {
-            return Some(value);
+        let mode = if may_block {
+            ReadMode::Blocking
+        } else {
+            ReadMode::NonBlocking
+        };
+        match core.read_table(key, lsn, mode) {
+            Err(Miss::Unavailable) => {}
+            outcome => return outcome.ok(),
         }
         let _runtime_guard = core.store.runtime.enter();
         let view = core.get_shared_view(lsn)?;
         let branch = core.clone();
-        let reader = PointReader { view, branch, lsn };
-        // The first attempt starts all reads from the disk at once.
-        let value = match reader.read_layers(&[key], ReadMode::NonBlocking).remove(0) {
-            Err(Miss::WouldBlock) => reader.read_layers(&[key], ReadMode::Blocking).remove(0),
-            outcome => outcome,
-        };
+        let value = PointReader { view, branch, lsn }
+            .read_layers(&[key], mode)
+            .remove(0);
         Some(LocalValue {
             value: value.ok()?,
             stored_image: None,

@@ -249,7 +249,8 @@ impl Log {
     ) -> usize {
         let mut hit_count = 0;
         for key in keys.into_iter().map(Key) {
-            if let Some(local) = branch.read_local_value(key, lsn) {
+            let read_local_value = |may_block| branch.read_local_value(key, lsn, may_block);
+            if let Some(local) = read_local_value(false).or_else(|| read_local_value(true)) {
                 self.check_values(&[key], lsn, vec![local.value]);
                 if let Some((image, block)) = local.stored_image {
                     assert_eq!(

@@ -21,7 +21,10 @@ mod segments;
 mod status;
 
 use crate::symbols::{set_errno, take_inherited_descriptor};
-use block_cache::{Backend, BlockCache, CacheFiles, MEMORY_VARIABLE, SOCKET_VARIABLE};
+use block_cache::{
+    Backend, BlockCache, CacheFiles, Channels, MEMORY_VARIABLE, RELAY_WAKEUP_VARIABLES,
+    SOCKET_VARIABLE,
+};
 use rustix::io::Errno;
 use std::sync::OnceLock;
 
@@ -46,11 +49,15 @@ pub fn initialize_storage() {
     let take_file = |name: &str| take_inherited_descriptor(name).map(Into::into).ok_or(());
     if let [Some(memory), Some(socket)] = variables.map(take_inherited_descriptor)
         && let Ok(files) = CacheFiles::open(take_file)
+        && let Some(wakeups) = RELAY_WAKEUP_VARIABLES
+            .map(take_inherited_descriptor)
+            .into_iter()
+            .collect()
     {
         BACKEND.get_or_init(|| Backend {
             cache: BlockCache::attach(memory, files).expect("the cache must map"),
             socket,
-            channels: Default::default(),
+            channels: Channels::new(wakeups),
             terminate: terminate_process,
         });
     }
