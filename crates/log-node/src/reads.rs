@@ -4,14 +4,16 @@ use crate::{
     index::Extent,
     journal::{self, Location},
     memory::estimate_transfer_bytes,
+    shard_reads::SplitOutput,
     shared::{Failure, Shared, run_blocking},
 };
 use bytes::Bytes;
 use log_protocol::{Progress, Threshold};
 use log_reader::{EncodedFrames, READ_WAIT_MAX, ReadCommitted, ReadOutcome, WaitForCommit};
+use pg_filter::{KnownForkSizes, continue_split};
 use rpc::{ErrorKind, log::ReadStoredFrames};
 use std::{ops::Range, sync::Arc};
-use types::{BranchKey, Frame, Lsn, Term, decompress_frames};
+use types::{BranchKey, Frame, Lsn, ShardId, Term, decompress_frames};
 
 /// Bounds how long one step of a read holds the store's lock.
 const EXTENTS_PER_STEP_MAX: usize = 256;
@@ -59,29 +61,11 @@ pub async fn read_committed(
     let length_max = shared.settings.memory.get_read_wal_bytes();
     let range = start_lsn..progress.commit.min(start_lsn + length_max);
     rpc::reserve_response_memory(estimate_read_bytes(&shared, key, &range)).await;
-    if let Some(shard) = shard {
-        // Shards at different positions meet at the next multiple, and then share each split.
-        let aligned_end = Lsn((start_lsn.0 + 1).next_multiple_of(length_max));
-        let split = split_frames(
-            &shared,
-            key,
-            start_lsn..range.end.min(aligned_end),
-            shard.count,
-        );
-        // After a failure, the unfiltered response lets the reader find the cause.
-        if let Ok(mut batches) = shared
-            .splits
-            .get_or_split(key, start_lsn, shard, split)
-            .await
-        {
-            let end_lsn = shared
-                .splits
-                .append_cached(key, shard, aligned_end, &mut batches);
-            // If each shard asked at once for the log since the last split, every one of its polls
-            // would make another split, which all shards then receive.
-            let has_more = (aligned_end..progress.commit).contains(&end_lsn);
-            return Ok(ReadOutcome::Records { batches, has_more });
-        }
+    // After a failure, the unfiltered response lets the reader find the cause.
+    if let Some(shard) = shard
+        && let Ok(outcome) = read_records(&shared, key, start_lsn..progress.commit, shard).await
+    {
+        return Ok(outcome);
     }
     let frames = read_frames(&shared, key, range, Visibility::Committed).await?;
     match frames.last() {
@@ -96,13 +80,41 @@ pub async fn read_committed(
     }
 }
 
+/// Returns the first batches of `shard` in `committed`.
+async fn read_records(
+    shared: &Shared,
+    key: BranchKey,
+    committed: Range<Lsn>,
+    shard: ShardId,
+) -> rpc::Result<ReadOutcome> {
+    // Shards at different positions meet at the next multiple, and then share each split.
+    let length_max = shared.settings.memory.get_read_wal_bytes();
+    let aligned_end = Lsn((committed.start.0 + 1).next_multiple_of(length_max));
+    let (splits, limit) = (&shared.splits, committed.end.min(aligned_end));
+    let read_batches = async |lsn| {
+        let split = |sizes| split_frames(shared, key, lsn..limit, shard.count, sizes);
+        splits.get_or_split(key, lsn, shard, split).await
+    };
+    let mut batches = read_batches(committed.start).await?;
+    let mut end_lsn = splits.append_cached(key, shard, aligned_end, &mut batches);
+    if splits.should_continue(key, end_lsn..limit, shard.count) {
+        batches.extend(read_batches(end_lsn).await?);
+        end_lsn = splits.append_cached(key, shard, aligned_end, &mut batches);
+    }
+    // If each shard asked at once for the log since the last split, every one of its polls
+    // would make another split, which all shards then receive.
+    let has_more = (aligned_end..committed.end).contains(&end_lsn);
+    Ok(ReadOutcome::Records { batches, has_more })
+}
+
 /// Splits the committed WAL from `range.start` to the first frame boundary at or after `range.end`.
 async fn split_frames(
     shared: &Shared,
     key: BranchKey,
     range: Range<Lsn>,
     shard_count: u8,
-) -> rpc::Result<Vec<Vec<pg_filter::RecordBatch>>> {
+    sizes: KnownForkSizes,
+) -> rpc::Result<SplitOutput> {
     let start_lsn = range.start;
     let frames = read_frames(shared, key, range, Visibility::Committed).await?;
     let Some(first) = frames.first() else {
@@ -111,11 +123,7 @@ async fn split_frames(
     let offset = start_lsn.bytes_since(first.start_lsn) as usize;
     let split = run_blocking(move || {
         let wal = decompress_frames(&frames)?;
-        anyhow::Ok(pg_filter::split_wal(
-            start_lsn,
-            &wal[offset..],
-            shard_count,
-        )?)
+        continue_split(start_lsn, &wal[offset..], shard_count, sizes)
     });
     split
         .await

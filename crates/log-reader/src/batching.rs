@@ -4,6 +4,7 @@
 use std::time::Duration;
 use tasks::{DEADLINE_ALIGNMENT, align_deadline};
 use tokio::time::Instant;
+use types::Timestamp;
 
 const CHUNK_BYTES_TARGET: u64 = 128 << 10;
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
@@ -21,23 +22,42 @@ pub enum NextRead {
     AtBurstOr(Instant),
 }
 
-/// The read that began at `read_at` returned `wal_bytes`, which were written within `duration`.
+pub fn get_poll_interval_min(shard_count: u8) -> Duration {
+    INTERVAL_MIN * shard_count.div_ceil(SHARDS_PER_INTERVAL).into()
+}
+
+/// Shortens `interval` so that the shards of all page nodes read at the same time, and so share one
+/// split and its wake-ups. A difference between their clocks only changes the phase.
+fn align_interval(read_time: Timestamp, interval: Duration, shard_count: u8) -> Duration {
+    if shard_count == 1 {
+        return interval;
+    }
+    let step_min = get_poll_interval_min(shard_count).as_micros() as i64;
+    let step = step_min << (interval.as_micros() as i64 / step_min).ilog2();
+    // A timer can expire slightly before the wall clock reaches the multiple.
+    let excess = (read_time.0 + step / 4).rem_euclid(step);
+    Duration::from_micros((step + step / 4 - excess) as u64)
+}
+
+/// The read that began at `read_at` and `read_time` returned `wal_bytes`, which were written within `duration`.
 pub fn schedule_read(
-    read_at: Instant,
+    (read_at, read_time): (Instant, Timestamp),
     wal_bytes: u64,
     duration: Duration,
     shard_count: u8,
 ) -> NextRead {
-    let interval_min = INTERVAL_MIN * shard_count.div_ceil(SHARDS_PER_INTERVAL).into();
+    let interval_min = get_poll_interval_min(shard_count);
+    let read_after =
+        |interval| NextRead::At(read_at + align_interval(read_time, interval, shard_count));
     if wal_bytes >= BURST_BYTES {
-        return NextRead::At(read_at + interval_min);
+        return read_after(interval_min);
     }
     let interval = duration
         .min(INTERVAL_MAX)
         .mul_f64(CHUNK_BYTES_TARGET as f64 / wal_bytes.max(1) as f64)
         .max(interval_min);
     if interval < DEADLINE_ALIGNMENT {
-        return NextRead::At(read_at + interval);
+        return read_after(interval);
     }
     NextRead::AtBurstOr(align_deadline(read_at + interval.min(INTERVAL_MAX)))
 }
@@ -60,9 +80,26 @@ mod tests {
         ] {
             let duration = Duration::from_millis(duration_ms);
             assert_eq!(
-                schedule_read(get_time(read_ms), wal_bytes, duration, 1),
+                schedule_read((get_time(read_ms), Timestamp::ZERO), wal_bytes, duration, 1),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn shards_of_a_busy_log_read_at_the_same_time() {
+        let origin = Instant::now();
+        let get_time = |milliseconds| origin + Duration::from_millis(milliseconds);
+        for (read_ms, wal_bytes, expected_ms) in [
+            (799, BURST_BYTES, 840),
+            (800, BURST_BYTES, 840),
+            (825, 400 << 10, 840),
+            (801, 100 << 10, 840),
+            (801, 60 << 10, 880),
+        ] {
+            let start = (get_time(read_ms), Timestamp(read_ms as i64 * 1000));
+            let next = schedule_read(start, wal_bytes, Duration::from_millis(40), 64);
+            assert_eq!(next, At(get_time(expected_ms)), "{read_ms}");
         }
     }
 }

@@ -18,10 +18,10 @@ use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
-use types::{BranchKey, LogConfiguration, Lsn, ShardId};
+use types::{BranchKey, LogConfiguration, Lsn, ShardId, Timestamp};
 
-/// A smaller chunk needs no reservation.
-const BUSY_CHUNK_BYTES_MIN: usize = 64 << 10;
+/// A smaller chunk needs no reservation, and no split of its own.
+pub const BUSY_CHUNK_BYTES_MIN: usize = 64 << 10;
 /// The usual size of a log node's response that does not reach the end of the log.
 const BACKLOG_CHUNK_BYTES: u64 = 2 << 20;
 /// Only a record of several megabytes makes a response larger.
@@ -161,7 +161,8 @@ impl Follower {
                         self.lsn.bytes_since(start_lsn)
                     };
                     let shard_count = self.shard.map_or(1, |shard| shard.count);
-                    match schedule_read(poll_time, wal_bytes, duration, shard_count) {
+                    let poll_start = (poll_time, Timestamp::now() - poll_time.elapsed());
+                    match schedule_read(poll_start, wal_bytes, duration, shard_count) {
                         _ if has_more => {}
                         NextRead::At(time) => {
                             self.wait_for_request(time).await;

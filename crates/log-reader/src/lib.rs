@@ -8,6 +8,8 @@ mod members;
 mod messages;
 mod object_frames;
 
+pub use batching::get_poll_interval_min;
+pub use follower::BUSY_CHUNK_BYTES_MIN;
 pub use log_archive::{Error, ReadBudget, ReadReservation, WalChunk};
 pub use messages::{
     EncodedFrames, READ_WAIT_MAX, ReadArchivedRecords, ReadCommitted, ReadOutcome, WaitForCommit,

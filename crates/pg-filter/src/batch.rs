@@ -4,12 +4,21 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use pg_wal::{Record, layout};
 use serde::{Deserialize, Serialize};
-use std::mem::offset_of;
+use std::{cell::RefCell, mem::offset_of};
 use types::changes::{Change, Operation};
 use types::{Fork, Lsn, RelationId, encoding::append_value};
+use zstd::bulk::{Compressor, Decompressor};
 
 const WORD_BYTES: u64 = 8;
 const INSERT_SLOT_COUNT: usize = 64;
+const COMPRESSION_LEVEL: i32 = 1;
+
+// Creating a context executes CPUID, which in a virtual machine takes longer than a small batch.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        Compressor::new(COMPRESSION_LEVEL).expect("zstd must allocate a context").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordBatch {
@@ -184,12 +193,11 @@ impl BatchEncoder {
 
     pub fn finish_batch(
         self,
-        compressor: &mut zstd::bulk::Compressor,
         previous_record_lsn: Lsn,
         last_record_lsn: Lsn,
         end_lsn: Lsn,
     ) -> Result<RecordBatch> {
-        let entries = compressor.compress(&self.entries)?;
+        let entries = COMPRESSOR.with_borrow_mut(|it| it.compress(&self.entries))?;
         Ok(RecordBatch {
             start_lsn: self.start_lsn,
             end_lsn,
@@ -212,7 +220,8 @@ impl RecordBatch {
             "the batch has checksum {checksum:#x}, expected {:#x}",
             self.checksum
         );
-        let entries = zstd::bulk::decompress(&self.entries, self.uncompressed_length as usize)?;
+        let length = self.uncompressed_length as usize;
+        let entries = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&self.entries, length))?;
         let (mut remaining, mut state) = (&entries[..], CodecState::new(self.start_lsn));
         while !remaining.is_empty() {
             let entry;

@@ -8,7 +8,7 @@ mod splitter;
 mod transaction_end;
 
 pub use batch::{Item, RecordBatch};
-pub use splitter::split_wal;
+pub use splitter::{KnownForkSizes, continue_split, split_wal};
 
 use bytes::Bytes;
 

@@ -1,4 +1,4 @@
-//! Decides which shards need each record. It keeps no state from one batch to the next,
+//! Decides which shards need each record. It can start at any record boundary,
 //! and does not depend on the major version of the log.
 
 use crate::batch::{BatchEncoder, RecordBatch};
@@ -12,7 +12,8 @@ use types::{FileId, Fork, Lsn, RelationId, ShardId, is_earlier_id};
 
 /// Bounds the memory and the time of one translation.
 const BATCH_WAL_BYTES: u64 = 3 << 19;
-const COMPRESSION_LEVEL: i32 = 1;
+/// A batch that leaves the sizes of more forks passes none of them on.
+const KNOWN_FORK_COUNT_MAX: usize = 1024;
 /// Every shard gets at least this many of a batch's aborts. One of them is almost always newer than
 /// each transaction with deferred effects from an earlier batch. Otherwise the shard reads the
 /// unfiltered log, as does a page node of release 5a2e65e after any omission.
@@ -20,9 +21,25 @@ const BROADCAST_ABORTS_MIN: usize = 64;
 
 type ForkId = (RelationId, Fork);
 
+/// Block counts that forks have at least, at one LSN of one log. Every shard that has ingested the
+/// log up to that LSN knows them, from whichever batches or WAL. The default is right at any LSN.
+#[derive(Default)]
+pub struct KnownForkSizes(FxHashMap<ForkId, u32>);
+
 /// Returns the consecutive batches of each shard. `wal` starts at the record boundary `start_lsn`
 /// and ends on one. Fails if any record is invalid.
 pub fn split_wal(start_lsn: Lsn, wal: &[u8], shard_count: u8) -> Result<Vec<Vec<RecordBatch>>> {
+    let sizes = KnownForkSizes::default();
+    Ok(continue_split(start_lsn, wal, shard_count, sizes)?.0)
+}
+
+/// Like [`split_wal`], with the `sizes` at `start_lsn`. Also returns those at the end of `wal`.
+pub fn continue_split(
+    start_lsn: Lsn,
+    wal: &[u8],
+    shard_count: u8,
+    mut sizes: KnownForkSizes,
+) -> Result<(Vec<Vec<RecordBatch>>, KnownForkSizes)> {
     anyhow::ensure!(
         shard_count.is_power_of_two(),
         "shard_count {shard_count} is not a power of two"
@@ -37,7 +54,7 @@ pub fn split_wal(start_lsn: Lsn, wal: &[u8], shard_count: u8) -> Result<Vec<Vec<
             // A database copy reads the results of all earlier records, so it is translated alone.
             let is_alone = record.resource_manager == ResourceManager::Database;
             if is_alone {
-                finish_batches(&mut splitter, &mut batches)?;
+                finish_batches(&mut splitter, &mut batches, &mut sizes)?;
             }
             let open = splitter.get_or_insert_with(|| Splitter {
                 encoders: (0..shard_count)
@@ -45,11 +62,12 @@ pub fn split_wal(start_lsn: Lsn, wal: &[u8], shard_count: u8) -> Result<Vec<Vec<
                     .collect(),
                 start_lsn: boundary,
                 previous_record_lsn: record.previous_lsn,
+                known_block_counts: std::mem::take(&mut sizes.0),
                 ..Splitter::default()
             });
             open.add_record(record, bytes)?;
             if is_alone || record.end_lsn.bytes_since(open.start_lsn) >= BATCH_WAL_BYTES {
-                finish_batches(&mut splitter, &mut batches)?;
+                finish_batches(&mut splitter, &mut batches, &mut sizes)?;
             }
             anyhow::Ok(())
         };
@@ -57,27 +75,29 @@ pub fn split_wal(start_lsn: Lsn, wal: &[u8], shard_count: u8) -> Result<Vec<Vec<
             .visit_next_with_bytes(add_record)?
             .context("the log ends inside a record")??;
     }
-    finish_batches(&mut splitter, &mut batches)?;
-    Ok(batches)
+    finish_batches(&mut splitter, &mut batches, &mut sizes)?;
+    Ok((batches, sizes))
 }
 
-fn finish_batches(splitter: &mut Option<Splitter>, batches: &mut [Vec<RecordBatch>]) -> Result<()> {
+fn finish_batches(
+    splitter: &mut Option<Splitter>,
+    batches: &mut [Vec<RecordBatch>],
+    sizes: &mut KnownForkSizes,
+) -> Result<()> {
     if let Some(Splitter {
         encoders,
         previous_record_lsn,
         last_record_lsn,
         end_lsn,
+        known_block_counts,
         ..
     }) = splitter.take()
     {
-        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+        if known_block_counts.capacity() <= KNOWN_FORK_COUNT_MAX {
+            sizes.0 = known_block_counts;
+        }
         for (encoder, batches) in encoders.into_iter().zip(batches) {
-            batches.push(encoder.finish_batch(
-                &mut compressor,
-                previous_record_lsn,
-                last_record_lsn,
-                end_lsn,
-            )?);
+            batches.push(encoder.finish_batch(previous_record_lsn, last_record_lsn, end_lsn)?);
         }
     }
     Ok(())

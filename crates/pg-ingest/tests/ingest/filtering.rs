@@ -3,7 +3,7 @@
 use crate::harness::{Recording, Storage, SyntheticLog, load_template};
 use layers::StoreOptions;
 use object_client::ObjectClient;
-use pg_filter::{LogInput, RecordBatch, split_wal};
+use pg_filter::{KnownForkSizes, LogInput, RecordBatch, continue_split, split_wal};
 use pg_ingest::{Error, Ingester};
 use pg_wal::{Decoder, NewRecord, ResourceManager};
 use std::ops::RangeInclusive;
@@ -42,6 +42,38 @@ async fn filtered_batches_yield_identical_layers_and_a_gap_is_an_error() {
         .map(|batch| batch.entries.len())
         .sum();
     assert!(sent_bytes < recording.wal.len() / 2, "{sent_bytes} bytes");
+    check_shards(&recording, split).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_splits_pass_fork_sizes_on_and_yield_identical_layers() {
+    let recording = Recording::new(StockPostgres::initialize(""), |server| {
+        server.run_sql(&WORKLOAD.repeat(2));
+    });
+    let mut lsns = Vec::from_iter(recording.list_points().iter().map(|it| it.lsn).step_by(40));
+    lsns.insert(0, recording.start.lsn);
+    lsns.dedup();
+    let count_bytes = |split: &[Vec<RecordBatch>]| -> u32 {
+        split
+            .iter()
+            .flatten()
+            .map(|it| it.uncompressed_length)
+            .sum()
+    };
+    let (mut split, mut sizes) = (
+        vec![Vec::new(); SHARD_COUNT.into()],
+        KnownForkSizes::default(),
+    );
+    let mut stateless_bytes = 0;
+    for &[start_lsn, end_lsn] in lsns.array_windows() {
+        let (wal, added) = (recording.get_wal(start_lsn..end_lsn), &mut Vec::new());
+        stateless_bytes += count_bytes(&split_wal(start_lsn, &wal, SHARD_COUNT).unwrap());
+        (*added, sizes) = continue_split(start_lsn, &wal, SHARD_COUNT, sizes).unwrap();
+        for (batches, added) in split.iter_mut().zip(added) {
+            batches.append(added);
+        }
+    }
+    assert!(count_bytes(&split) < stateless_bytes);
     check_shards(&recording, split).await;
 }
 
