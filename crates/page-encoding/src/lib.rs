@@ -39,8 +39,9 @@ impl PageEncoding {
 
 /// Appends `page` to `output`, compressed if that makes it smaller.
 pub fn compress_page(page: &Page, output: &mut Vec<u8>) -> PageEncoding {
-    let mut block = [0; lz4_flex::block::get_maximum_output_size(PAGE_BYTES)];
-    let (encoding, bytes) = match lz4_flex::block::compress_into(page, &mut block) {
+    // With less room than `LZ4_COMPRESSBOUND`, the compressor checks the output's end for each match.
+    let mut block = [0; PAGE_BYTES + PAGE_BYTES / 255 + 16];
+    let (encoding, bytes) = match lz4::block::compress_to_buffer(page, None, false, &mut block) {
         Ok(length) if length < PAGE_BYTES => (PageEncoding::Lz4, &block[..length]),
         _ => (PageEncoding::Plain, &page[..]),
     };
@@ -86,7 +87,8 @@ fn take_number(bytes: &mut &[u8]) -> Option<usize> {
 }
 
 fn decompress_block(block: &[u8], page: &mut Page) -> Option<()> {
-    (lz4_flex::block::decompress_into(block, page).ok()? == PAGE_BYTES).then_some(())
+    let length = lz4::block::decompress_to_buffer(block, Some(PAGE_BYTES as i32), page);
+    (length.ok()? == PAGE_BYTES).then_some(())
 }
 
 fn decode_patched_image(mut bytes: &[u8], page: &mut Page) -> Option<()> {

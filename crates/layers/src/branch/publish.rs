@@ -1,6 +1,7 @@
 //! Loading and replacing the manifest: takeover, fencing and shard splits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -11,8 +12,11 @@ use super::{BranchCore, RETRY_DELAY};
 use crate::manifest::{
     Epoch, Manifest, SEGMENT_FORMAT, Segment, SegmentReference, get_manifest_key, get_segment_key,
 };
-use crate::run::{Access, Generation};
+use crate::run::{Access, Generation, RunReader};
 use crate::{Error, Result};
+
+/// Reads through the previous manifest have ended by then, unless they wait for a download.
+const MEMORY_EVICTION_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) type StoredManifest = (Manifest, Version);
 
@@ -260,7 +264,26 @@ impl BranchCore {
         }
     }
 
+    /// Frees the memory of the current runs that `next` replaces or seals. The cache would keep their
+    /// items, which were used often, in preference to those of the new runs.
+    pub(super) fn evict_replaced_runs(&self, next: &Manifest) {
+        let manifest = self.get_manifest();
+        // A sibling on this node may still read a run from before a split.
+        let replaced = manifest.current.iter_runs().filter(|run| {
+            run.id.shard == self.shard && next.current.iter_runs().all(|kept| kept.id != run.id)
+        });
+        let readers = Vec::from_iter(replaced.map(|run| self.create_reader(run)));
+        if !readers.is_empty() {
+            let pool = self.store.cache.pool;
+            self.spawn_task(async move {
+                tokio::time::sleep(MEMORY_EVICTION_DELAY).await;
+                pool.spawn_task(move || readers.iter().for_each(RunReader::evict_cached_items));
+            });
+        }
+    }
+
     fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
+        self.evict_replaced_runs(&manifest);
         self.update_state(|state| {
             if manifest.writer_id == self.writer_id {
                 state

@@ -164,6 +164,7 @@ impl BranchCore {
 
     /// Frees the disk space of the current runs that `next` drops, once reads have left them.
     fn schedule_eviction(&self, next: &Manifest) {
+        self.evict_replaced_runs(next);
         let mut runs = Vec::from_iter(self.get_manifest().current.iter_runs().cloned());
         // A sibling on this node may still read a run from before a split.
         runs.retain(|run| {

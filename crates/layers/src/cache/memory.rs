@@ -23,6 +23,7 @@ const CPU_TABLE_ITEMS_MAX: usize = 1024;
 const ITEM_OVERHEAD_BYTES: usize = 128;
 /// Blocks and the tables of values get at least one in this many bytes.
 const BLOCK_CAPACITY_DIVISOR: u64 = 4;
+const BLOCK_CAPACITY_MIN_DIVISOR: u64 = 16;
 
 /// A tenant, a run's nonce, and an extent's offset and checksum.
 pub(crate) type ItemKey = (TenantId, u64, u128);
@@ -116,6 +117,13 @@ fn create_item_cache(byte_count: u64) -> io::Result<ItemCache> {
     ))
 }
 
+/// The tables of values take `reserved_bytes`. Blocks leave as much again unused, because the reads that
+/// fill a table need none, and a process at its memory limit shrinks every cache (journal/page-node-cpu.md).
+fn compute_block_capacity(capacity_bytes: u64, spare_bytes: u64, reserved_bytes: u64) -> u64 {
+    let bytes_min = spare_bytes.min(capacity_bytes / BLOCK_CAPACITY_MIN_DIVISOR);
+    spare_bytes.saturating_sub(reserved_bytes).max(bytes_min)
+}
+
 impl MemoryCache {
     pub fn new(byte_count: u64) -> io::Result<Self> {
         let block_bytes = byte_count / BLOCK_CAPACITY_DIVISOR;
@@ -160,6 +168,10 @@ impl MemoryCache {
         self.select_cache::<T>().insert(key, value.into_item());
     }
 
+    pub fn remove_item<T: CacheItem>(&self, key: ItemKey) -> Option<T> {
+        T::from_item(self.select_cache::<T>().remove(&key)?.1)
+    }
+
     pub fn get_capacity(&self) -> u64 {
         self.capacity_bytes.load(Ordering::Relaxed)
     }
@@ -179,13 +191,29 @@ impl MemoryCache {
         let other_bytes = reserved_bytes.max(byte_count / BLOCK_CAPACITY_DIVISOR);
         self.indexes
             .set_capacity(byte_count.saturating_sub(other_bytes));
-        self.blocks
-            .set_capacity(byte_count.saturating_sub(self.indexes.weight() + reserved_bytes));
+        let spare_bytes = byte_count.saturating_sub(self.indexes.weight() + reserved_bytes);
+        self.blocks.set_capacity(compute_block_capacity(
+            byte_count,
+            spare_bytes,
+            reserved_bytes,
+        ));
     }
 
     pub fn retain_tenants(&self, tenants: &HashSet<TenantId>) {
         for cache in [&self.indexes, &self.blocks] {
             cache.retain(|(tenant, ..), _| tenants.contains(tenant));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_do_not_fill_the_memory_beside_large_tables() {
+        let capacities = [(1500, 0), (1400, 100), (600, 640), (50, 640)]
+            .map(|(spare, reserved)| compute_block_capacity(1600, spare, reserved));
+        assert_eq!(capacities, [1500, 1300, 100, 50]);
     }
 }

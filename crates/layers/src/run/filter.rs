@@ -95,7 +95,7 @@ impl RunReader {
     }
 
     /// No extent has this key, because an offset has only 64 bits.
-    fn get_filter_key(&self, reference: &NodeReference) -> ItemKey {
+    pub(super) fn get_filter_key(&self, reference: &NodeReference) -> ItemKey {
         let (tenant, nonce, position) = self.get_item_key(&reference.extent);
         (tenant, nonce, !position)
     }

@@ -11,6 +11,7 @@ use types::{Key, Lsn};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::WriteBuf;
 
+use super::packed::PackedRows;
 use crate::VersionKind;
 use crate::chain::Position;
 use crate::error::FormatError;
@@ -151,10 +152,17 @@ pub(crate) enum Node {
     Leaf(Leaf),
 }
 
+/// Takes about 10 bytes for each chain and for each block, so that a node's memory holds the leaves
+/// of all current runs (journal/page-node-cpu.md).
 #[derive(Debug)]
 pub(crate) struct Leaf {
-    entries: Vec<LeafEntry>,
-    blocks: Vec<Extent>,
+    /// The key and the first LSN above their bases, the end in the block, the block, and the kind.
+    entries: PackedRows<5>,
+    /// The fields of each [`Extent`], with an offset above `blocks_offset`.
+    blocks: PackedRows<4>,
+    key_base: u128,
+    lsn_base: u64,
+    blocks_offset: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -205,16 +213,18 @@ impl Node {
     pub fn get_byte_count(&self) -> usize {
         match self {
             Self::Inner(children) => size_of_val(&children[..]),
-            Self::Leaf(leaf) => size_of_val(&leaf.entries[..]) + size_of_val(&leaf.blocks[..]),
+            Self::Leaf(leaf) => {
+                size_of::<Self>() + leaf.entries.get_byte_count() + leaf.blocks.get_byte_count()
+            }
         }
     }
 }
 
 impl Leaf {
     fn new(stored: StoredLeaf, blocks_offset: u64) -> Option<Self> {
-        let mut blocks = stored.blocks;
-        for block in &mut blocks {
-            block.offset = block.offset.checked_add(blocks_offset)?;
+        let blocks = stored.blocks;
+        for block in &blocks {
+            block.offset.checked_add(blocks_offset)?;
         }
         let mut entries: Vec<LeafEntry> = Vec::with_capacity(stored.key_increments.len());
         let (mut block_index, mut block_length) = (0u16, 0u32);
@@ -241,25 +251,65 @@ impl Leaf {
             };
             entries.push(entry);
         }
-        let is_complete = !entries.is_empty() && usize::from(block_index) == blocks.len();
-        is_complete.then_some(Self { entries, blocks })
+        let (key_base, lsn_base) = (entries.first()?.key.0, stored.lsn_base);
+        let pack_entry = |entry: &LeafEntry| {
+            [
+                entry.key.0 - key_base,
+                (entry.first_lsn.0 - lsn_base).into(),
+                entry.end.into(),
+                entry.block_index.into(),
+                entry.kind as u128,
+            ]
+        };
+        let pack_block = |block: &Extent| {
+            [
+                block.offset.into(),
+                block.length.into(),
+                block.uncompressed_length.into(),
+                block.checksum.into(),
+            ]
+        };
+        (usize::from(block_index) == blocks.len()).then(|| Self {
+            entries: PackedRows::new(entries.iter().map(pack_entry)),
+            blocks: PackedRows::new(blocks.iter().map(pack_block)),
+            key_base,
+            lsn_base,
+            blocks_offset,
+        })
+    }
+
+    fn get_block(&self, index: usize) -> Extent {
+        let get_field = |column| self.blocks.get_value(index, column);
+        Extent {
+            offset: self.blocks_offset + get_field(0) as u64,
+            length: get_field(1) as u32,
+            uncompressed_length: get_field(2) as u32,
+            checksum: get_field(3) as u32,
+        }
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = Extent> {
+        (0..self.blocks.get_row_count()).map(|index| self.get_block(index))
     }
 
     fn get_location(&self, index: usize) -> ChainLocation {
-        let entry = &self.entries[index];
-        let previous = index.checked_sub(1).map(|index| &self.entries[index]);
-        let previous = previous.filter(|previous| previous.block_index == entry.block_index);
+        use VersionKind::{Delta, Image, Initializer};
+        let get_end = |index| self.entries.get_value(index, 2) as u32;
+        let get_block_index = |index| self.entries.get_value(index, 3) as usize;
+        let ((key, first_lsn), block_index) = (self.get_first(index), get_block_index(index));
+        let previous = index.checked_sub(1);
+        let previous = previous.filter(|&previous| get_block_index(previous) == block_index);
         ChainLocation {
-            key: entry.key,
-            first_lsn: entry.first_lsn,
-            kind: entry.kind,
-            block: self.blocks[usize::from(entry.block_index)],
-            range: previous.map_or(0, |previous| previous.end)..entry.end,
+            key,
+            first_lsn,
+            kind: [Image, Initializer, Delta][self.entries.get_value(index, 4) as usize],
+            block: self.get_block(block_index),
+            range: previous.map_or(0, get_end)..get_end(index),
         }
     }
 
     pub fn locate_chains(&self, selection: &Selection<'_>, output: &mut Vec<ChainLocation>) {
-        selection.visit_spans(&self.entries, |index| output.push(self.get_location(index)));
+        selection.visit_spans(self, |index| output.push(self.get_location(index)));
     }
 
     /// Returns the key's last chain that starts at or below the LSN. `reference` is this leaf's, and
@@ -269,57 +319,68 @@ impl Leaf {
         position: Position,
         reference: &NodeReference,
     ) -> Option<ChainLocation> {
-        let (entries, first_key) = (&self.entries[..], reference.first.0.0);
+        let (entry_count, first_key) = (self.get_count(), reference.first.0.0);
         let fraction =
             (position.0.0 - first_key) as f32 / (reference.last_key.0 - first_key) as f32;
-        let estimate = (fraction * entries.len() as f32) as usize;
-        let end = entries.len().min(estimate + INTERPOLATION_ERROR_MAX);
+        let estimate = (fraction * entry_count as f32) as usize;
+        let end = entry_count.min(estimate + INTERPOLATION_ERROR_MAX);
         let start = end.saturating_sub(2 * INTERPOLATION_ERROR_MAX);
-        let is_leading = |entry: &LeafEntry| entry.get_first() <= position;
-        let count = match start + count_leading(&entries[start..end], is_leading) {
-            count if count == start => count_leading(&entries[..start], is_leading),
-            count if count == end => end + count_leading(&entries[end..], is_leading),
+        let is_leading = |index| self.get_first(index) <= position;
+        let count = match find_partition(start..end, is_leading) {
+            count if count == start => find_partition(0..start, is_leading),
+            count if count == end => find_partition(end..entry_count, is_leading),
             count => count,
         };
         let index = count.checked_sub(1)?;
-        (entries[index].key == position.0).then(|| self.get_location(index))
+        (self.get_last_key(index) == position.0).then(|| self.get_location(index))
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
-        self.entries.iter().map(|entry| entry.key)
+        (0..self.get_count()).map(|index| self.get_last_key(index))
     }
 
     pub fn contains_any(&self, keys: KeyRange) -> bool {
-        let index = self.entries.partition_point(|entry| entry.key < keys.first);
-        self.entries
-            .get(index)
-            .is_some_and(|entry| entry.key <= keys.last)
+        let indexes = 0..self.get_count();
+        let index = find_partition(indexes.clone(), |it| self.get_last_key(it) < keys.first);
+        indexes.contains(&index) && self.get_last_key(index) <= keys.last
     }
 }
 
-/// An entry of a node, which covers the chains from its first position to the next entry's.
-pub(super) trait Span {
-    fn get_first(&self) -> Position;
-    fn get_last_key(&self) -> Key;
+/// The entries of a node. Each covers the chains from its first position to the next entry's.
+pub(super) trait Spans {
+    fn get_count(&self) -> usize;
+    fn get_first(&self, index: usize) -> Position;
+    fn get_last_key(&self, index: usize) -> Key;
 }
 
-impl Span for NodeReference {
-    fn get_first(&self) -> Position {
-        self.first
+impl<T: AsRef<[NodeReference]> + ?Sized> Spans for T {
+    fn get_count(&self) -> usize {
+        self.as_ref().len()
     }
 
-    fn get_last_key(&self) -> Key {
-        self.last_key
+    fn get_first(&self, index: usize) -> Position {
+        self.as_ref()[index].first
+    }
+
+    fn get_last_key(&self, index: usize) -> Key {
+        self.as_ref()[index].last_key
     }
 }
 
-impl Span for LeafEntry {
-    fn get_first(&self) -> Position {
-        (self.key, self.first_lsn)
+impl Spans for Leaf {
+    fn get_count(&self) -> usize {
+        self.entries.get_row_count()
     }
 
-    fn get_last_key(&self) -> Key {
-        self.key
+    #[inline]
+    fn get_first(&self, index: usize) -> Position {
+        let lsn = self.lsn_base + self.entries.get_value(index, 1) as u64;
+        (self.get_last_key(index), Lsn(lsn))
+    }
+
+    #[inline]
+    fn get_last_key(&self, index: usize) -> Key {
+        Key(self.key_base + self.entries.get_value(index, 0))
     }
 }
 
@@ -330,15 +391,15 @@ pub(crate) enum Selection<'a> {
     Between(Position, Option<Position>),
 }
 
-/// Like `partition_point`. A node is rarely in the CPU's cache, and a binary search waits for each
-/// miss in turn, while the probes of one round here are independent.
-pub(super) fn count_leading<T>(spans: &[T], is_leading: impl Fn(&T) -> bool) -> usize {
-    let (mut start, mut end) = (0, spans.len());
+/// Like `partition_point` for `indexes`. A node is rarely in the CPU's cache, and a binary search
+/// waits for each miss in turn, while the probes of one round here are independent.
+pub(super) fn find_partition(indexes: Range<usize>, is_leading: impl Fn(usize) -> bool) -> usize {
+    let Range { mut start, mut end } = indexes;
     while start < end {
         let stride = (end - start).div_ceil(SEARCH_FANOUT);
         let (mut probe, mut leading_count) = (start + stride - 1, 0);
         while probe < end {
-            leading_count += usize::from(is_leading(&spans[probe]));
+            leading_count += usize::from(is_leading(probe));
             probe += stride;
         }
         start += leading_count * stride;
@@ -366,27 +427,25 @@ impl Selection<'_> {
     }
 
     /// Calls `visit` with the index of each of `spans` that may hold a selected chain, ascending.
-    pub(super) fn visit_spans<T: Span>(&self, spans: &[T], mut visit: impl FnMut(usize)) {
+    pub(super) fn visit_spans(&self, spans: &(impl Spans + ?Sized), mut visit: impl FnMut(usize)) {
+        let count = spans.get_count();
         let find_containing = |position: Position| {
-            count_leading(spans, |span| span.get_first() <= position).saturating_sub(1)
+            find_partition(0..count, |index| spans.get_first(index) <= position).saturating_sub(1)
         };
         match *self {
             Self::Between(start, end) => {
-                let is_before_end = |span: &T| end.is_none_or(|end| span.get_first() < end);
-                (find_containing(start)..spans.partition_point(is_before_end))
-                    .filter(|&index| spans[index].get_last_key() >= start.0)
+                let is_before_end = |index| end.is_none_or(|end| spans.get_first(index) < end);
+                (find_containing(start)..find_partition(0..count, is_before_end))
+                    .filter(|&index| spans.get_last_key(index) >= start.0)
                     .for_each(visit);
             }
             Self::Latest(keys, lsn) => {
-                let covered = (
-                    spans[0].get_first().0,
-                    spans[spans.len() - 1].get_last_key(),
-                );
+                let covered = (spans.get_first(0).0, spans.get_last_key(count - 1));
                 let mut next_index = 0;
                 for &range in keys.find_overlapping(covered.into()) {
                     let mut index = find_containing((range.first, lsn)).max(next_index);
-                    while index < spans.len() && spans[index].get_first() <= (range.last, lsn) {
-                        let answered = find_answered_keys(&spans[index], spans.get(index + 1), lsn);
+                    while index < count && spans.get_first(index) <= (range.last, lsn) {
+                        let answered = find_answered_keys(spans, index, lsn);
                         if answered.is_some_and(|answered| answered.overlaps_range(range)) {
                             visit(index);
                             next_index = index + 1;
@@ -399,10 +458,11 @@ impl Selection<'_> {
     }
 }
 
-/// Returns the keys whose last chain at `lsn` may be in `span`.
-fn find_answered_keys<T: Span>(span: &T, next: Option<&T>, lsn: Lsn) -> Option<KeyRange> {
-    let ((first_key, first_lsn), last_key) = (span.get_first(), span.get_last_key());
-    let is_superseded = next.is_some_and(|next| next.get_first() <= (last_key, lsn));
+/// Returns the keys whose last chain at `lsn` may be in the span at `index`.
+fn find_answered_keys(spans: &(impl Spans + ?Sized), index: usize, lsn: Lsn) -> Option<KeyRange> {
+    let ((first_key, first_lsn), last_key) = (spans.get_first(index), spans.get_last_key(index));
+    let is_superseded =
+        index + 1 < spans.get_count() && spans.get_first(index + 1) <= (last_key, lsn);
     let first = first_key.0.checked_add((first_lsn > lsn).into())?;
     let last = last_key.0.checked_sub(is_superseded.into())?;
     (first <= last).then(|| (Key(first), Key(last)).into())

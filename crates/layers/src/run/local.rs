@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use super::index::count_leading;
-use super::{ChainLocation, Extent, Node, NodeReference, RunReader};
+use bytes::Bytes;
+
+use super::index::find_partition;
+use super::{ChainLocation, Extent, KeyFilter, Node, NodeReference, RunReader};
 use crate::cache::{CacheItem, HotItem, Miss, ReadMode};
 use crate::chain::Position;
 
@@ -32,7 +34,8 @@ impl RunReader {
             match node {
                 Node::Leaf(leaf) => return Ok(leaf.locate_chain(position, &reference)),
                 Node::Inner(children) => {
-                    let count = count_leading(children, |child| child.first <= position);
+                    let count =
+                        find_partition(0..children.len(), |it| children[it].first <= position);
                     candidate = children[..count].last().copied();
                 }
             }
@@ -67,6 +70,26 @@ impl RunReader {
             .insert_item(self.get_item_key(extent), node.clone());
         metrics::counter!("bunting_page_read_index_nodes_total").increment(1);
         Ok(node)
+    }
+
+    /// Removes the run's nodes, filters and blocks from the memory cache, as far as its cached nodes
+    /// lead to them.
+    pub fn evict_cached_items(&self) {
+        let memory = &self.cache.memory;
+        let mut references = Vec::from_iter(self.run.layout.root);
+        while let Some(reference) = references.pop() {
+            let node = memory.remove_item::<Arc<Node>>(self.get_item_key(&reference.extent));
+            match node.as_deref() {
+                Some(Node::Inner(children)) => {
+                    memory.remove_item::<Arc<KeyFilter>>(self.get_filter_key(&reference));
+                    references.extend(children);
+                }
+                Some(Node::Leaf(leaf)) => leaf.iter_blocks().for_each(|block| {
+                    memory.remove_item::<Bytes>(self.get_item_key(&block));
+                }),
+                None => {}
+            }
+        }
     }
 
     fn check_extent(&self, extent: &Extent) -> Result<(), Miss> {

@@ -9,6 +9,7 @@ mod filter;
 pub mod fuzzing;
 mod index;
 mod local;
+mod packed;
 mod reader;
 mod recovery;
 mod sample;

@@ -40,6 +40,26 @@ fn encode_leaf(positions: impl IntoIterator<Item = (u128, u64)>) -> (NodeReferen
 }
 
 #[test]
+fn decoded_leaf_is_compact_and_finds_keys_of_any_width() {
+    for (key_step, lsn_step, chain_bytes_max) in [(3, 1 << 20, 16), (1 << 118, 1 << 54, 36)] {
+        let positions =
+            (1..=500).map(|index: u64| (u128::from(index) * key_step, index * lsn_step));
+        let (reference, content) = encode_leaf(positions.clone());
+        let node = decode_node(reference, true, &content).unwrap();
+        assert!(node.get_byte_count() <= 500 * chain_bytes_max);
+        let Node::Leaf(leaf) = node else {
+            panic!("invalid leaf")
+        };
+        let locate = |key, lsn| leaf.locate_chain((Key(key), Lsn(lsn)), &reference);
+        for (key, lsn) in positions {
+            let location = locate(key, lsn).unwrap();
+            assert_eq!((location.key.0, location.first_lsn.0), (key, lsn));
+            assert!(locate(key, lsn - 1).is_none() && locate(key + 1, u64::MAX).is_none());
+        }
+    }
+}
+
+#[test]
 fn rewrite_copies_only_the_blocks_that_it_leaves_unchanged() {
     let images = [[1; 300], [2; 300], [3; 300]];
     let build_image = |value| Version {

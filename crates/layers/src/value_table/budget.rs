@@ -159,6 +159,7 @@ impl StoreCore {
             compute_equal_share(tables.iter().map(|(_, usage)| get_size(usage)), total)
         };
         let entry_count = count_entries(memory_bytes);
+        budget.admission.set_key_count(entry_count as usize);
         let limits = Usage {
             disk_bytes: compute_limit(|usage| usage.disk_bytes, disk_bytes),
             entry_count: compute_limit(|usage| usage.entry_count, entry_count),

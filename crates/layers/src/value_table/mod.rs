@@ -233,7 +233,7 @@ impl ValueTable {
         has_many_records: bool,
     ) -> Option<LocalValue> {
         let (bytes, image_length) = (Bytes::from(entry.bytes), entry.records[0].length as usize);
-        let image = lz4_flex::block::decompress_size_prepended(&bytes[..image_length]).ok()?;
+        let image = lz4::block::decompress(&bytes[..image_length], None).ok()?;
         let (image, mut rest) = (Bytes::from(image), &bytes[image_length..]);
         let (delta_bytes, mut has_later_delta) = (rest.len(), false);
         let mut versions = SmallVec::<[Version<'_>; FOLDED_DELTAS_MIN]>::new();

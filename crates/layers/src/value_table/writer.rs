@@ -68,7 +68,8 @@ impl ValueTable {
         );
         for image in &images {
             if self.lock_entries(image.id.0).find_entry(image.id).is_some() {
-                let bytes = lz4_flex::block::compress_prepend_size(&image.value);
+                let bytes = lz4::block::compress(&image.value, None, true);
+                let bytes = bytes.expect("an image must be smaller than a batch");
                 records.push((image, buffer.add_record(&bytes)));
             }
         }

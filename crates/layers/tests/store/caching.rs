@@ -180,3 +180,33 @@ async fn restore_sends_only_its_first_small_downloads_twice() {
     let duplicate_count = request_counts[1].saturating_sub(request_counts[0]);
     assert!((20..280).contains(&duplicate_count), "{request_counts:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn runs_of_a_sealed_epoch_leave_the_memory_cache() {
+    let mut options = create_options(ByteSize(0));
+    options.memory_cache_size = ByteSize::mib(64);
+    options.geometry.epoch_bytes_min = 4096;
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, options);
+    let branch = node.open_root();
+    let append_images = async |log: &mut Log| {
+        push_images(log, 100..108);
+        log.ingest_records(&branch, 1).await.unwrap();
+        flush_and_compact(&branch).await;
+    };
+    append_images(&mut log).await;
+    let old_log = log.clone();
+    old_log
+        .check_read(&branch, 100..108, log.get_end_lsn())
+        .await;
+    assert!(is_cached(&branch, &old_log, 100..108).await);
+    for _ in 0..3 {
+        append_images(&mut log).await;
+    }
+    while is_cached(&branch, &old_log, 100..108).await {
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    old_log
+        .check_read(&branch, 100..108, old_log.get_end_lsn())
+        .await;
+}

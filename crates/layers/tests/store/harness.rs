@@ -254,7 +254,7 @@ impl Log {
                 self.check_values(&[key], lsn, vec![local.value]);
                 if let Some((image, block)) = local.stored_image {
                     assert_eq!(
-                        lz4_flex::block::decompress(&block, image.len()).unwrap(),
+                        lz4::block::decompress(&block, Some(image.len() as i32)).unwrap(),
                         image
                     );
                     hit_count += 1;
