@@ -70,3 +70,14 @@ Its undeletion was probably under way when the failure ended the workload, and s
 
 The pass on 18 therefore runs its longest tests last. The fault tests on 15 then took up to 266 s, and the cuts up to 368 s. The runner ends the cuts and PostgreSQL's suites after 900 s.
 Fault tests keep the 480 s.
+
+## Races in the tests of computes, sessions and replicas
+
+| Method | Result |
+|---|---|
+| Five or six copies of one test on one or two cores | Found [the second SIGINT](bugs/cancel-request-interrupts-twice.md). After its fix, 55 of 55 runs passed |
+| The 110 tests on pools, replicas, sessions, conversion and decoding, six at once on three cores | All passed |
+| 182 tests, among them `storage` and `compute`, with `autovacuum_naptime = 1` | All passed |
+| Pauses of random processes for up to 4 s | `branch show` omits the compute while its host misses pings, and a replica can then share the writer's host |
+
+Tests that read a compute's host or process ID now wait until it is shown, and two find the replica's host by its metric.

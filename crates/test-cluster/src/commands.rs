@@ -182,6 +182,14 @@ impl TestCluster {
             .await
     }
 
+    /// Like `show_branch`, for a branch whose compute runs. The output omits the compute while its
+    /// host misses pings, as on a saturated machine.
+    pub async fn show_running_branch(&self, branch: &Branch) -> Value {
+        let show =
+            async || Some(self.show_branch(branch).await).filter(|it| !it["compute"].is_null());
+        crate::wait_for_value("the compute is shown", crate::WAIT_TIMEOUT, show).await
+    }
+
     /// Makes `UNLOGGED` take effect in the tenant of `branch`.
     pub async fn make_unlogged_ephemeral(&self, branch: &Branch) {
         self.run_command(&[

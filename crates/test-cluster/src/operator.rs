@@ -6,7 +6,7 @@ impl TestCluster {
     /// Starts the branch's compute if it is suspended, and returns its postmaster's process ID.
     pub async fn get_postmaster_pid(&self, branch: &Branch) -> u64 {
         let _client = branch.wait_for_connection().await;
-        let shown = self.show_branch(branch).await;
+        let shown = self.show_running_branch(branch).await;
         let pid = shown["compute"]["pid"].as_u64();
         pid.unwrap_or_else(|| panic!("no compute in {shown}"))
     }

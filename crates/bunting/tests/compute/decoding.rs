@@ -396,7 +396,7 @@ async fn a_stock_subscriber_follows_through_a_suspension_a_move_and_a_failover()
         ];
         run_statements(&client, &statements).await;
         let expected = query_text(&client, digest).await;
-        let host = cluster.show_branch(&main).await["compute"]["host"].take();
+        let host = cluster.show_running_branch(&main).await["compute"]["host"].take();
         match step {
             0 => {}
             1 => cluster.suspend_compute(&main).await,

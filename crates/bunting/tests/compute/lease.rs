@@ -94,7 +94,7 @@ async fn blocked_request_is_answered_only_while_the_writer_can_renew_its_lease()
     check_outputs(sessions, true).await;
 
     let (holder, sessions) = start_blocked_sessions(&main).await;
-    let details = cluster.show_branch(&main).await;
+    let details = cluster.show_running_branch(&main).await;
     // PostgreSQL keeps running.
     let host = cluster.get_process(details["compute"]["host"].as_str().unwrap());
     host.send_signal(Signal::STOP).unwrap();

@@ -231,7 +231,7 @@ async fn shard_moves_off_a_killed_page_node_and_off_a_paused_one() {
 async fn compute_restarts_during_an_object_store_outage() {
     let workload = Workload::start(configure_cluster("")).await;
     let cluster = &workload.cluster;
-    let details = cluster.show_branch(&workload.main).await;
+    let details = cluster.show_running_branch(&workload.main).await;
     let pid = details["compute"]["pid"].as_i64().unwrap();
     cluster.inject_faults(&["--outage"]).await;
 

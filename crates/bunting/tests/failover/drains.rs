@@ -155,7 +155,7 @@ async fn undeleted_tenant_leaves_the_nodes_that_were_drained_meanwhile() {
     let main = cluster.create_tenant("shop").await;
     let list_serving_nodes = async || {
         let _client = main.wait_for_connection().await;
-        let details = cluster.show_branch(&main).await;
+        let details = cluster.show_running_branch(&main).await;
         [&details["compute"]["host"], &details["page_nodes"][0]]
             .map(|name| name.as_str().unwrap().to_owned())
     };

@@ -18,7 +18,7 @@ async fn interrupt_move() -> InterruptedMove {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
     let session = main.connect_client().await;
-    let details = cluster.show_branch(&main).await;
+    let details = cluster.show_running_branch(&main).await;
     let previous_host = details["compute"]["host"].as_str().unwrap().to_owned();
     // Unlike a request by name, this one starts no compute.
     let selector = BranchSelector::Id(details["branch_id"].as_str().unwrap().parse().unwrap());

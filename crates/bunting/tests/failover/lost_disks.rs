@@ -581,7 +581,7 @@ async fn log_node_rejoins_a_member_of_the_earlier_release_during_an_outage() {
 async fn removed_log_nodes_that_return_reject_the_writer_of_a_replaced_branch() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let (main, client) = create_shop(&cluster).await;
-    let host = cluster.show_branch(&main).await["compute"]["host"].take();
+    let host = cluster.show_running_branch(&main).await["compute"]["host"].take();
     let host = cluster.get_process(host.as_str().unwrap());
     // A proxy that has the session's socket would end it. A restarted one gets it from a running host.
     cluster.kill_node("proxy-1");

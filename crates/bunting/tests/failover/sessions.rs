@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, SimpleQueryMessage, error::SqlState};
 
 async fn get_compute_host(cluster: &TestCluster, branch: &Branch) -> String {
-    let details = cluster.show_branch(branch).await;
+    let details = cluster.show_running_branch(branch).await;
     details["compute"]["host"].as_str().unwrap().to_owned()
 }
 

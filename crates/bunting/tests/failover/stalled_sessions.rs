@@ -18,7 +18,7 @@ async fn session_on_a_paused_host_ends_at_the_failover() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
     let session = main.connect_client().await;
-    let details = cluster.show_branch(&main).await;
+    let details = cluster.show_running_branch(&main).await;
     // The host admits this client, but no backend receives its socket.
     let postmaster = ProcessId::find(details["compute"]["pid"].as_i64().unwrap() as i32);
     postmaster.unwrap().send_signal(Signal::STOP).unwrap();
@@ -183,7 +183,7 @@ async fn sessions_on_a_paused_host_end_after_a_restart_of_their_proxy() {
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
     let sessions = [main.connect_client().await, main.connect_client().await];
-    let details = cluster.show_branch(&main).await;
+    let details = cluster.show_running_branch(&main).await;
     cluster.restart_node("proxy-1").await;
     wait_until("the proxy has the sessions", async || {
         cluster
@@ -206,7 +206,7 @@ async fn session_on_a_paused_host_ends_if_its_proxy_restarts_during_the_pause() 
     let cluster = configure_cluster("--compute-hosts 2").start().await;
     let main = cluster.create_tenant("shop").await;
     let session = main.connect_client().await;
-    let details = cluster.show_branch(&main).await;
+    let details = cluster.show_running_branch(&main).await;
     cluster.kill_node("proxy-1");
     cluster.pause_node(details["compute"]["host"].as_str().unwrap());
     cluster.start_node("proxy-1").await;

@@ -92,7 +92,7 @@ impl Workload {
     }
 
     pub async fn get_compute_host(&self) -> String {
-        let details = self.cluster.show_branch(&self.main).await;
+        let details = self.cluster.show_running_branch(&self.main).await;
         let host = details["compute"]["host"].as_str();
         host.expect("the compute must run").to_owned()
     }

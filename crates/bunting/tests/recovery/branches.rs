@@ -134,7 +134,7 @@ async fn a_promotion_fences_a_paused_compute_host() {
         .await;
     let (main, _) = create_branches(&cluster).await;
     let client = main.connect_client().await;
-    let host = cluster.show_branch(&main).await["compute"]["host"]
+    let host = cluster.show_running_branch(&main).await["compute"]["host"]
         .as_str()
         .unwrap()
         .to_owned();

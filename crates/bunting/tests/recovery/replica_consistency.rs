@@ -290,7 +290,7 @@ async fn the_writer_has_each_commit_that_a_replica_has_shown() {
 #[tokio::test]
 async fn a_replica_passes_the_last_commit_of_a_lost_writer() {
     let (cluster, main, url) = start_cluster("CREATE TABLE counter AS SELECT 7 AS value").await;
-    let branch = cluster.show_branch(&main).await;
+    let branch = cluster.show_running_branch(&main).await;
     cluster.kill_node(branch["compute"]["host"].as_str().unwrap());
     wait_for_counter(&url, 7).await;
 }
@@ -312,11 +312,14 @@ async fn a_client_that_stops_reading_loses_only_its_own_session() {
     assert_eq!(query_i64(&other, "SELECT count(note) FROM items").await, 0);
 }
 
-async fn get_replica_host(cluster: &TestCluster, main: &Branch) -> &'static str {
-    match cluster.show_branch(main).await["compute"]["host"].as_str() {
-        Some("compute-1") => "compute-2",
-        _ => "compute-1",
+/// A replica shares the writer's host if the other host has missed its pings.
+async fn get_replica_host(cluster: &TestCluster) -> &'static str {
+    for host in ["compute-1", "compute-2"] {
+        if cluster.read_metric(host, "bunting_replicas_active").await > 0.0 {
+            return host;
+        }
     }
+    panic!("no host runs a replica");
 }
 
 #[tokio::test]
@@ -324,7 +327,7 @@ async fn the_replica_url_leaves_a_dead_host_without_the_object_store() {
     let (cluster, main, url) = start_cluster("SELECT").await;
     let _writer = main.connect_client().await;
     query_rows(&connect_client(&url).await, "SELECT").await;
-    let host = get_replica_host(&cluster, &main).await;
+    let host = get_replica_host(&cluster).await;
     cluster
         .inject_faults(&["--outage", "--prefix=catalog/"])
         .await;
@@ -338,7 +341,7 @@ async fn the_replica_url_leaves_a_dead_host_without_the_object_store() {
 #[tokio::test]
 async fn a_replica_starts_without_the_object_store_and_the_host_of_a_suspended_writer() {
     let (cluster, main, url) = start_cluster("CREATE TABLE counter AS SELECT 7 AS value").await;
-    let branch = cluster.show_branch(&main).await;
+    let branch = cluster.show_running_branch(&main).await;
     cluster.suspend_compute(&main).await;
     cluster
         .inject_faults(&["--outage", "--prefix=catalog/"])
@@ -351,7 +354,7 @@ async fn a_replica_starts_without_the_object_store_and_the_host_of_a_suspended_w
 async fn a_drain_ends_the_replicas_of_its_host() {
     let (cluster, main, url) = start_cluster("SELECT").await;
     let (_writer, replica) = (main.connect_client().await, connect_client(&url).await);
-    let host = get_replica_host(&cluster, &main).await;
+    let host = get_replica_host(&cluster).await;
     cluster.run_command(&["node", "drain", host]).await;
     wait_until("the session ends", async || {
         replica.batch_execute("SELECT").await.is_err()

@@ -327,7 +327,7 @@ async fn a_snapshot_keeps_its_rows_or_is_cancelled() {
 
     // The writer forgets the horizon of a silent replica. Redo then meets the snapshot, and has not cached `lost`.
     query_rows(&replica, "SET bunting.max_staleness = '1h'").await;
-    let replica_host = match cluster.show_branch(&main).await["compute"]["host"].as_str() {
+    let replica_host = match cluster.show_running_branch(&main).await["compute"]["host"].as_str() {
         Some("compute-1") => "compute-2",
         _ => "compute-1",
     };

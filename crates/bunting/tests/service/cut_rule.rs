@@ -143,7 +143,7 @@ async fn each_commit_appears_at_its_own_microsecond_across_writer_terms() {
             .unwrap();
         insert_rows(&main, 1).await;
         terms.insert(
-            cluster.show_branch(&main).await["compute"]["term"]
+            cluster.show_running_branch(&main).await["compute"]["term"]
                 .as_u64()
                 .unwrap(),
         );

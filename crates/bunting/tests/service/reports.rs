@@ -240,7 +240,7 @@ async fn check_move_and_failover(cluster: &TestCluster, main: &Branch) {
         match run {
             "moved" => _ = run_command(cluster, "compute move shop main").await,
             "paused" => {
-                let details = cluster.show_branch(main).await;
+                let details = cluster.show_running_branch(main).await;
                 let host = details["compute"]["host"].as_str().unwrap();
                 cluster.pause_node(host);
                 main.wait_for_connection().await;

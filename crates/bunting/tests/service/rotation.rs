@@ -28,7 +28,7 @@ async fn rotation_fences_the_compute_of_a_paused_host() {
         .await;
     let main = cluster.create_tenant("shop").await;
     let _session = main.connect_client().await;
-    let details = cluster.show_branch(&main).await;
+    let details = cluster.show_running_branch(&main).await;
     let host = details["compute"]["host"].as_str().unwrap();
     cluster.pause_node(host);
     cluster

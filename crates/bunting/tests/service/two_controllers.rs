@@ -259,7 +259,7 @@ async fn resumed_controller_does_not_fence_a_host_that_has_returned_meanwhile() 
         .batch_execute("CREATE TABLE carts AS SELECT 1")
         .await
         .unwrap();
-    let host = cluster.show_branch(&main).await["compute"]["host"].clone();
+    let host = cluster.show_running_branch(&main).await["compute"]["host"].clone();
 
     // The request races the first ping after the pause.
     cluster.inject_faults(&["--latency-ms", "0"]).await;
