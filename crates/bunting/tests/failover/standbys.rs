@@ -2,7 +2,7 @@
 
 use bench::ledger::Ledger;
 use rpc::{ErrorKind, controller::BranchSelector, page::OpenBranch};
-use test_cluster::{get_current_time, wait_until};
+use test_cluster::{WAIT_TIMEOUT, get_current_time, wait_for_value, wait_until};
 
 use crate::internal_api::{create_client, get_spec};
 use crate::workload::{Workload, configure_cluster};
@@ -46,9 +46,12 @@ impl Workload {
     }
 
     async fn wait_for_channel_reads(&self) {
-        let details = self.cluster.show_branch(&self.main).await;
-        let host = details["compute"]["host"].as_str().unwrap();
-        self.wait_for_increase(host, "bunting_compute_channel_pages_total", 100.0)
+        // A branch shows no compute while its host misses pings.
+        let host = wait_for_value("the branch has a compute", WAIT_TIMEOUT, async || {
+            let details = self.cluster.show_branch(&self.main).await;
+            details["compute"]["host"].as_str().map(str::to_owned)
+        });
+        self.wait_for_increase(&host.await, "bunting_compute_channel_pages_total", 100.0)
             .await;
     }
 

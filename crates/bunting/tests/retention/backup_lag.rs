@@ -24,7 +24,7 @@ async fn tenants_are_copied_after_a_peer_has_come_and_gone_within_one_sweep() {
         let change = log
             .lines()
             .rfind(|line| line.contains("copying other tenants"));
-        change.is_some_and(|line| line.contains("64"))
+        change.is_some_and(|line| line.ends_with("slot_count=64"))
     };
     let count_changes = || {
         cluster
@@ -116,7 +116,12 @@ async fn second_bucket_is_refused_and_the_previous_one_reports_its_loss_after_a_
     }
     std::fs::rename(previous_directory, store_directory).unwrap();
     let report = cluster.run_command(&["recover", "--confirm"]).await;
-    assert_eq!(report["incomplete_branch_count"], 1, "{report}");
+    // The log nodes may still have the record of the later tenant.
+    let branch_count = report["branch_count"].as_u64().unwrap();
+    assert!(
+        branch_count > 0 && report["incomplete_branch_count"] == branch_count,
+        "{report}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -20,6 +20,26 @@ fn list_files(cluster: &TestCluster, prefix: &str) -> Vec<PathBuf> {
     Vec::from_iter(paths.filter(|path| path.is_file()))
 }
 
+/// Returns the files of the objects that begin the log. One that was copied from the log nodes can overlap another.
+fn list_first_log_files(cluster: &TestCluster) -> Vec<PathBuf> {
+    let get_start = |path: &PathBuf| Some(path.to_str()?.rsplit_once('-')?.1.to_owned());
+    let mut paths = list_files(cluster, "log");
+    let first_start = get_start(&paths[0]);
+    paths.retain(|path| get_start(path) == first_start);
+    paths
+}
+
+async fn read_backup_root(cluster: &TestCluster, branch: &Branch) -> Option<layers::ShardRoot> {
+    let [tenant_id, branch_id] = ["tenant_id", "branch_id"].map(|it| branch.json[it].as_str());
+    let key = format!(
+        "manifests/{}/{}/0of1",
+        tenant_id.unwrap(),
+        branch_id.unwrap()
+    );
+    let object = connect_backup(cluster).get_object(&key).await.unwrap()?;
+    Some(layers::ShardRoot::decode(&object.bytes).unwrap())
+}
+
 /// Returns an idle tenant whose backup has layers and several log objects.
 async fn start_idle_tenant() -> (TestCluster, Branch) {
     let (cluster, main) = start_cluster().await;
@@ -30,8 +50,12 @@ async fn start_idle_tenant() -> (TestCluster, Branch) {
     }
     insert_row(&main, "last").await;
     cluster.suspend_compute(&main).await;
-    let has_layers = async || !list_files(&cluster, "manifests").is_empty();
-    wait_until("the backup has layers", has_layers).await;
+    // A shard's first manifest can name no run.
+    wait_for_value("the backup has layers", LONG_TIMEOUT, async || {
+        let root = read_backup_root(&cluster, &main).await?;
+        root.iter_runs().next().map(drop)
+    })
+    .await;
     wait_for_backup(&cluster).await;
     (cluster, main)
 }
@@ -64,7 +88,7 @@ async fn drill_and_recovery_name_each_lost_object_and_change_nothing() {
         (select_last("backup/inventory"), "object backup/inventory/"),
         (list_files(&cluster, "templates"), "object templates/"),
         (list_files(&cluster, "layers"), "object layers/"),
-        (log_files[..1].to_vec(), "has a gap"),
+        (list_first_log_files(&cluster), "has a gap"),
         (log_files[2..].to_vec(), "has a gap"),
     ] {
         let contents = Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()));
@@ -157,26 +181,16 @@ async fn first_copy_completes_without_the_log_object_that_ends_at_the_horizon() 
 #[should_panic(expected = "known issue: a gap in one log keeps the first copy incomplete")]
 async fn first_copy_completes_after_a_recovery_has_accepted_a_gap() {
     let (cluster, main) = start_idle_tenant().await;
-    let objects = connect_backup(&cluster);
-    let [tenant_id, branch_id] = ["tenant_id", "branch_id"].map(|it| main.json[it].as_str());
-    let key = format!(
-        "manifests/{}/{}/0of1",
-        tenant_id.unwrap(),
-        branch_id.unwrap()
-    );
-    let record = catalog::Catalog::new(&objects);
+    let record = catalog::Catalog::new(&connect_backup(&cluster));
     let record = record.read_stored_tenant("shop").await.unwrap();
     let branch_point = record.find_live_branch("third").unwrap().start.lsn;
     wait_for_value("the layers cover the gap", LONG_TIMEOUT, async || {
-        let root = layers::ShardRoot::decode(&objects.get_object(&key).await.unwrap()?.bytes);
-        (root.unwrap().get_durable_lsn() >= branch_point).then_some(())
+        let root = read_backup_root(&cluster, &main).await?;
+        (root.get_durable_lsn() >= branch_point).then_some(())
     })
     .await;
     lose_region(&cluster).await;
-    // An object that was copied from the log nodes can have the same start.
-    let paths = list_files(&cluster, "log");
-    let (_, suffix) = paths[0].to_str().unwrap().rsplit_once('-').unwrap();
-    for path in (paths.iter()).filter(|it| it.to_str().unwrap().ends_with(suffix)) {
+    for path in list_first_log_files(&cluster) {
         std::fs::remove_file(path).unwrap();
     }
     (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
