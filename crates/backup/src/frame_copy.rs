@@ -10,7 +10,15 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 impl Backup {
     /// Copies frames until the backup reaches `end_lsn`, or no member has more committed ones.
     pub async fn copy_frames(&self, log: &Log, end_lsn: Lsn) -> anyhow::Result<()> {
-        let addresses = log.list_addresses();
+        (self.copy_frames_from(log, log.list_addresses(), end_lsn)).await
+    }
+
+    pub async fn copy_frames_from(
+        &self,
+        log: &Log,
+        addresses: Vec<String>,
+        end_lsn: Lsn,
+    ) -> anyhow::Result<()> {
         let archive = Archive::new(self.destination.objects.clone(), log.key);
         let client = &self.node.client;
         for address in &addresses {

@@ -134,15 +134,18 @@ impl Backup {
             .await
     }
 
-    /// Continues at `horizon` if the primary's cleanup has deleted the log before it. Layers replace that part.
+    /// Continues at the horizon of `branch` if the primary's cleanup has deleted the log before it. Layers replace that part.
     pub async fn copy_log_past_horizon(
         self: &Arc<Self>,
         log: &Log,
-        horizon: Lsn,
+        branch: &BranchRecord,
     ) -> anyhow::Result<()> {
+        let horizon = branch.horizon.cut.lsn;
         self.copy_log(log, horizon).await?;
         // The log nodes keep what the backup lacks. With a gap, a recovery is refused until the record follows.
-        self.copy_frames(log, horizon).await?;
+        let members = branch.log_configuration.iter_members();
+        let addresses = Vec::from_iter(members.map(|member| member.node.address.clone()));
+        self.copy_frames_from(log, addresses, horizon).await?;
         if log.get_backed_up_lsn() < horizon {
             let _guard = log.copy_lock.lock().await;
             log.state.lock().progress.gap_end_lsn = horizon;

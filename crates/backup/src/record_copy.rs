@@ -176,7 +176,7 @@ impl Backup {
                 }
                 let configuration = Some(branch.log_configuration.clone());
                 let horizon = branch.horizon.cut.lsn;
-                self.copy_log_past_horizon(&log, horizon).await?;
+                self.copy_log_past_horizon(&log, branch).await?;
                 // Cleanup stores a later horizon before it deletes the object that ends at this one. Otherwise
                 // that object is lost, and the record's horizon stands in for it.
                 if log.get_backed_up_lsn() < horizon

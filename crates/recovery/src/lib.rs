@@ -30,6 +30,7 @@ use state::{Backup, Damage, RecoveryState};
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 use tenant::Context;
 use types::backup::SlotSet;
@@ -37,6 +38,7 @@ use types::backup::SlotSet;
 const CONCURRENT_TENANTS_MAX: usize = 768;
 const ATTEMPT_COUNT_MAX: usize = 3;
 const NAMED_PROBLEMS_MAX: usize = 20;
+const NODE_LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
@@ -297,7 +299,11 @@ async fn list_node_records(
     cluster_secret: &str,
 ) -> anyhow::Result<Vec<node::NodeRecord>> {
     let client = rpc::Client::new(rpc::Credentials::from_secret(cluster_secret)?);
-    (node::NodeDirectory::new(objects.clone(), client).list_current_nodes()).await
+    let directory = node::NodeDirectory::new(objects.clone(), client);
+    (directory
+        .with_store_timeout(NODE_LISTING_TIMEOUT)
+        .list_current_nodes())
+    .await
 }
 
 async fn list_template_keys(objects: &ObjectClient) -> anyhow::Result<BTreeSet<String>> {

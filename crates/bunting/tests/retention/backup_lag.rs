@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jiff::SignedDuration;
 use local_s3::{FaultRule, Method};
-use test_cluster::{TestClock, TestCluster, get_current_time, wait_until};
+use test_cluster::{TestClock, TestCluster, get_current_time, wait_for_value, wait_until};
 
 use crate::backup::connect_backup_admin;
 use crate::disasters::{
@@ -243,4 +243,54 @@ async fn time_passes_a_tenant_that_was_purged_before_its_first_copy_had_ended() 
     let cluster = purge_uncopied_tenant(Method::Put).await;
     cluster.resume_node("backup-1");
     crate::backup::wait_for_backup(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_that_left_the_window_during_an_outage_is_copied_from_the_log_nodes() {
+    let builder = configure_cleanup(Duration::from_secs(5)).with_arguments(["--backup"]);
+    let cluster = builder.start().await;
+    let database = Database::create(&cluster, 100, 1).await;
+    wait_for_backup(&cluster).await;
+    cluster.stop_node("backup-1").await;
+    let client = database.branch.connect_client().await;
+    let first_lsn = read_flushed_lsn(&client).await;
+    wait_for_value("cleanup deletes uncopied log", LONG_TIMEOUT, async || {
+        client.batch_execute("SELECT txid_current()").await.unwrap();
+        let ranges = database.list_log_ranges(&cluster).await;
+        (ranges.first()?.0 > first_lsn + 1000).then_some(())
+    })
+    .await;
+    let last_lsn = read_flushed_lsn(&client).await;
+    cluster.start_node("backup-1").await;
+    wait_for_backup(&cluster).await;
+
+    let objects = crate::backup::connect_backup(&cluster);
+    let record = catalog::Catalog::new(&objects)
+        .read_stored_tenant("ledger")
+        .await
+        .unwrap();
+    let branch = record.find_live_branch("main").unwrap();
+    let archive = log_archive::Archive::new(objects, record.get_key(branch));
+    let end_lsn = archive
+        .find_contiguous_end(types::Lsn(first_lsn - 1))
+        .await
+        .unwrap();
+    assert!(end_lsn.0 >= last_lsn, "the backup has a gap from {end_lsn}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drill_waits_for_a_slow_listing_of_the_nodes() {
+    let (cluster, _) = start_cluster().await;
+    wait_for_backup(&cluster).await;
+    // It exceeds the timeout with which a node lists the others.
+    let delay = FaultRule {
+        method: Some(Method::List),
+        prefix: Some("nodes".to_owned()),
+        latency_ms: Some(3200),
+        ..FaultRule::default()
+    };
+    let admin = connect_backup_admin(&cluster);
+    admin.inject_faults(&delay).await.unwrap();
+    cluster.stop_node("backup-1").await;
+    cluster.run_command(&["recover", "--drill"]).await;
 }

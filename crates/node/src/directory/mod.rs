@@ -81,6 +81,14 @@ impl NodeDirectory {
         }
     }
 
+    /// For a command, which has no earlier listing to use while the store is slow.
+    pub fn with_store_timeout(self, timeout: Duration) -> Self {
+        Self {
+            objects: self.objects.with_timeout(timeout),
+            ..self
+        }
+    }
+
     /// For a controller, which writes the summary and therefore must not read it.
     pub(crate) fn with_exact_listings(self) -> Self {
         Self {
