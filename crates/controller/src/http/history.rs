@@ -28,6 +28,8 @@ const EVENT_COUNT_DEFAULT: usize = 100;
 const EVENT_COUNTS: RangeInclusive<usize> = 1..=10_000;
 const INTERVAL_COUNT_DEFAULT: u32 = 200;
 const INTERVAL_COUNTS: RangeInclusive<u32> = 1..=2000;
+/// A request that waits for a log quorum or a page node can outlast the margin of cleanup.
+const ATTEMPT_COUNT_MAX: usize = 3;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn build_routes() -> Routes {
@@ -47,6 +49,11 @@ struct Scope {
 }
 
 impl Controller {
+    async fn may_have_cleaned_up(&self, time: Timestamp) -> bool {
+        let now = self.start_request_clock().await.received_at;
+        time < now - self.get_retention().get_cleanup_age()
+    }
+
     /// Covers every commit that was acknowledged before the call. Starts no compute.
     async fn resolve_scope(
         &self,
@@ -115,19 +122,6 @@ async fn list_history(
         parameters.limit.unwrap_or(EVENT_COUNT_DEFAULT),
         EVENT_COUNTS,
     )?;
-    let scope = controller.resolve_scope(
-        &caller,
-        &path,
-        parameters.since.as_deref(),
-        parameters.until.as_deref(),
-    );
-    let Scope {
-        spec,
-        through_lsn,
-        since,
-        until,
-        earlier_part,
-    } = scope.await?;
     if parameters.role.is_some() || parameters.application.is_some() {
         require_format(
             &controller,
@@ -135,22 +129,41 @@ async fn list_history(
             "a filter by role or application",
         )?;
     }
-    let filter = EventFilter {
-        since,
-        until,
-        table: parameters.table.filter(|text| !text.trim().is_empty()),
-        search: parameters.search.filter(|text| !text.trim().is_empty()),
-        role: parameters.role,
-        application_name: parameters.application,
-        lists_all_commits: parameters.all_commits.unwrap_or(false),
-        event_count_max,
+    let list_scope = async |scope: Scope| {
+        let filter = EventFilter {
+            since: scope.since,
+            until: scope.until,
+            table: (parameters.table.clone()).filter(|text| !text.trim().is_empty()),
+            search: (parameters.search.clone()).filter(|text| !text.trim().is_empty()),
+            role: parameters.role.clone(),
+            application_name: parameters.application.clone(),
+            lists_all_commits: parameters.all_commits.unwrap_or(false),
+            event_count_max,
+        };
+        let request = ListEvents {
+            spec: scope.spec,
+            through_lsn: scope.through_lsn,
+            filter,
+        };
+        list_events(&controller, request, scope.earlier_part).await
     };
-    let request = ListEvents {
-        spec,
-        through_lsn,
-        filter,
+    let mut attempt_count = 0;
+    let (since, page) = loop {
+        if attempt_count == ATTEMPT_COUNT_MAX {
+            let message = "cleanup has removed the start of the period during each search; repeat the request with a later `since`";
+            return Err(Error::new_unavailable(message).into());
+        }
+        attempt_count += 1;
+        let (since, until) = (parameters.since.as_deref(), parameters.until.as_deref());
+        let scope = (controller.resolve_scope(&caller, &path, since, until)).await?;
+        let since = scope.since;
+        match list_scope(scope).await {
+            Err(error)
+                if error.0.code == api::ErrorCode::TimeOutOfRange
+                    && controller.may_have_cleaned_up(since).await => {}
+            result => break (since, result?),
+        }
     };
-    let page = list_events(&controller, request, earlier_part).await?;
     let next_until = page.next_until.map(|time| time.to_string());
     let (events, actions) = describe_page(&path.branch, page);
     Ok(Json(api::History {
