@@ -423,6 +423,50 @@ async fn pages_with_known_keys_are_requested_with_the_first_miss() {
     }
 }
 
+/// The last update runs in `ExecutorFinish`, so its misses start a stream for the foreign-key check.
+#[tokio::test]
+async fn check_of_one_inserted_row_prefetches_nothing_for_an_updated_table() {
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    let schema = "
+        CREATE TABLE customers WITH (fillfactor = 50) AS
+        SELECT id, 0 AS balance FROM generate_series(1, 30000) id;
+        CREATE TABLE invoices WITH (fillfactor = 50) AS
+        SELECT id, id * 1237 % 30000 + 1 AS customer_id, 0 AS balance FROM customers;
+        ALTER TABLE customers ADD PRIMARY KEY (id);
+        ALTER TABLE invoices ADD PRIMARY KEY (id), ADD FOREIGN KEY (customer_id) REFERENCES customers;
+        CREATE TABLE payments (invoice_id integer REFERENCES invoices);
+        ANALYZE";
+    let source = main.connect_client().await;
+    source.batch_execute(schema).await.unwrap();
+    drop(source);
+    cluster.suspend_compute(&main).await;
+    crate::empty_caches(&cluster, &["compute-1"]).await;
+    let client = main.wait_for_connection().await;
+    for id in (1..=20).map(|number| number * 1000) {
+        let sql = format!(
+            "WITH invoice AS (UPDATE invoices SET balance = 1 WHERE id = {id} RETURNING *),
+            customer AS (UPDATE customers SET balance = 1 WHERE id = (SELECT customer_id FROM invoice))
+            INSERT INTO payments SELECT id FROM invoice"
+        );
+        client.batch_execute(&sql).await.unwrap();
+    }
+    let count_pages = async |series: &str| {
+        let metric = format!("bunting_compute_{series}");
+        cluster.read_metric("compute-1", &metric).await
+    };
+    wait_until("the misses are counted", async || {
+        count_pages("uncached_reads_total{kind=\"heap\"}").await >= 15.0
+    })
+    .await;
+    assert_eq!(
+        count_pages("pages_requested_total{cause=\"plan\"}").await,
+        0.0
+    );
+}
+
 /// Each statement inserts a value of variable length, while its scan has an integer key with the same
 /// column number.
 #[tokio::test(flavor = "multi_thread")]

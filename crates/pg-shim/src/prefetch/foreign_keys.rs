@@ -66,13 +66,22 @@ unsafe extern "C" fn record_row(node: *mut PlanState) -> *mut TupleTableSlot {
     }
 }
 
+/// `slot` must hold a row of a table.
+unsafe fn get_creator(slot: *mut TupleTableSlot) -> TransactionId {
+    // SAFETY: as for this function.
+    unsafe {
+        let tuple = ExecFetchSlotHeapTuple(slot, false, null_mut());
+        (*(*tuple).t_data).t_choice.t_heap.t_xmin
+    }
+}
+
 /// Returns the reads for the rows after the one whose trigger is running.
 ///
 /// # Safety
 ///
 /// `state` must be in `ExecutorFinish`, and another query must be about to run. Reads catalogs.
 pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
-    // SAFETY: the lists hold result relations, whose trigger slots are empty between events.
+    // SAFETY: the lists hold result relations, whose trigger slots are null or valid.
     unsafe {
         let lists = [
             (*state).es_opened_result_relations,
@@ -85,7 +94,13 @@ pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
         let (target, slot, tid) = targets.find_map(|target| {
             let mut slots = [(*target).ri_TrigNewSlot, (*target).ri_TrigOldSlot].into_iter();
             slots.find_map(|slot| {
-                Some((target, slot, get_row_tid(slot).filter(|tid| tid.item != 0)?))
+                let tid = get_row_tid(slot).filter(|tid| tid.item != 0)?;
+                // An `UPDATE` leaves the previous version of its last row in the old slot, even if it
+                // queues no event. An inserted row has the ID of this transaction, or a later one.
+                let is_new = get_creator(slot).wrapping_sub(GetTopTransactionIdIfAny()) as i32 >= 0;
+                let row = ((*(*target).ri_RelationDesc).rd_id, tid);
+                (is_new || update_state(|state| state.deleted_rows.contains(&row)))
+                    .then_some((target, slot, tid))
             })
         })?;
         let relation = (*target).ri_RelationDesc;
@@ -118,10 +133,7 @@ pub unsafe fn predict_checks(state: *const EState) -> Option<Vec<Task>> {
                 deleted_tids.into_iter().take(COPIED_ROW_COUNT_MAX),
             ));
         }
-        let creator = (*(*ExecFetchSlotHeapTuple(slot, false, null_mut())).t_data)
-            .t_choice
-            .t_heap
-            .t_xmin;
+        let creator = get_creator(slot);
         let start = Tid {
             item: tid.item + 1,
             ..tid

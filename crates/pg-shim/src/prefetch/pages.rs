@@ -1,12 +1,18 @@
 //! Pages in PostgreSQL's buffers and in the block cache, without pins and without waits.
 
-use super::is_forced;
+use super::{is_forced, state::ProcessCell};
 use crate::abi::*;
 use crate::files::get_backend;
 use block_cache::{BlockKey, BlockStatus, FileHandle, FileName, HintBatch};
 use lookahead::{Page, PageId, Pages, Presence};
 use std::ops::RangeInclusive;
 use types::FileId;
+
+/// A transaction reads the first pages that its streams find before PostgreSQL can reuse their buffers.
+const NEAR_PAGE_COUNT: u32 = 64;
+
+/// The pages that this transaction's streams have looked for.
+pub static STREAM_PAGE_COUNT: ProcessCell<u32> = ProcessCell::new(0);
 
 /// Must not outlive one step of prefetch: see [`HintBatch`].
 pub struct CachedPages {
@@ -26,7 +32,7 @@ impl CachedPages {
     }
 
     /// A stream finds a page up to a window before its read, and PostgreSQL may reuse the page's buffer
-    /// in between. So the block cache gets or keeps such a page too.
+    /// in between. So the block cache gets or keeps such a page too, after the first `NEAR_PAGE_COUNT`.
     pub fn for_stream() -> Self {
         Self {
             requests_buffered_pages: true,
@@ -100,8 +106,13 @@ impl CachedPages {
         } else {
             visit_shared_buffer(tag, copy)
         };
+        let is_far = self.requests_buffered_pages
+            && STREAM_PAGE_COUNT.update(|count| {
+                *count = count.saturating_add(1);
+                *count > NEAR_PAGE_COUNT
+            });
         if is_in_buffer {
-            if self.requests_buffered_pages
+            if is_far
                 && !file.is_temporary
                 && let Some(key) = self.locate_block(page)
             {

@@ -1,6 +1,11 @@
 //! What one transaction knows about its misses, and its streams.
 
-use super::{is_forced, known_keys::Progress, pages::CachedPages, random_keys::RandomKeys};
+use super::{
+    is_forced,
+    known_keys::Progress,
+    pages::{CachedPages, STREAM_PAGE_COUNT},
+    random_keys::RandomKeys,
+};
 use crate::abi::FirstNormalObjectId;
 use crate::files::get_backend;
 use block_cache::{BlockKey, FileHandle, HintBatch, WindowShare};
@@ -101,6 +106,7 @@ pub fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
 }
 
 pub fn reset_state() {
+    STREAM_PAGE_COUNT.update(|count| *count = 0);
     if let Some(mut state) = STATE.0.take()
         && !state.advice.is_empty()
     {
