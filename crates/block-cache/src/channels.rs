@@ -115,7 +115,9 @@ impl Backend {
         Reply(entry).take_page(page).ok()?.then_some(())?;
         requests.fetch_count = (requests.fetch_count + 1) % BYPASS_SAMPLE_INTERVAL;
         let scores = &self.cache.get_header().channels.bypass;
-        Some(scores.record_fetch(claim.key.get_file()) && requests.fetch_count != 0)
+        let is_bypassing = scores.record_fetch(claim.key.get_file()) && requests.fetch_count != 0;
+        // An insertion writes the leaf, and only reads the pages above it.
+        Some(is_bypassing && !crate::page_kind::is_btree_inner_page(page))
     }
 
     /// Stores the prefetched pages that have arrived, and passes the declined ones to the host.

@@ -172,6 +172,10 @@ impl ReplacementPolicy {
         let slot = cache.get_slot(index);
         let key = BlockKey(slot.key.load(Relaxed));
         let mut frequency = self.estimate_own_reads(slot, key);
+        if slot.has_flag(BTREE_INNER) {
+            // The next compute needs these before any leaf.
+            frequency = FREQUENCY_MAX;
+        }
         // No sum, because the next compute counts the result as the block's own reads.
         if frequency > 0 {
             let file_reads = cache.estimate_block_reads(key.get_file()) as u8;
