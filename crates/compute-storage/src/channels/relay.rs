@@ -32,7 +32,7 @@ type NodeId = u32;
 enum Command {
     /// With the number of relay threads.
     Plan(Arc<[ChannelNode]>, usize),
-    Opened(NodeId, Option<Channel>),
+    Opened(NodeId, Option<Box<Channel>>),
     Stop,
 }
 
@@ -155,7 +155,9 @@ impl Relay {
             for command in commands.try_iter() {
                 match command {
                     Command::Plan(nodes, relay_count) => self.apply_plan(&nodes, relay_count),
-                    Command::Opened(node_id, channel) => self.add_channel(node_id, channel),
+                    Command::Opened(node_id, channel) => {
+                        self.add_channel(node_id, channel.map(|it| *it))
+                    }
                     Command::Stop => return Ok(()),
                 }
             }
@@ -207,7 +209,7 @@ impl Relay {
                 let channel = open.await.inspect_err(|error| {
                     tracing::debug!(branch = %compute.pages.key, %error, "cannot open a page channel");
                 });
-                let _ = commands.send_command(Command::Opened(node_id, channel.ok()));
+                let _ = commands.send_command(Command::Opened(node_id, channel.ok().map(Box::new)));
             });
         }
         deadline
