@@ -81,3 +81,6 @@ Fault tests keep the 480 s.
 | Pauses of random processes for up to 4 s | `branch show` omits the compute while its host misses pings, and a replica can then share the writer's host |
 
 Tests that read a compute's host or process ID now wait until it is shown, and two find the replica's host by its metric.
+
+With pauses of up to 3 s, 4 of 48 recent tests still failed. In three, a command was refused because a paused node counted as down, which takes under a second.
+In the fourth, that failed a branch with unlogged rows over to an upgraded host, which refuses the start. These tests are unchanged, because only a retry would avoid it.
