@@ -1,14 +1,15 @@
-//! Ends the source's sessions that predate its read-only default. No guard of a table covers their DDL and large objects.
+//! Ends the source's sessions after a change of its read-only default, since each keeps the default of its start.
+//! No guard of a table covers a writable session's DDL and large objects.
 
 use crate::{Import, connection::Connection, source::format_items};
 use anyhow::{Result, ensure};
 use std::time::{Duration, Instant};
 
-/// The other clients of this database, except `pg_dump`, which only reads, and the consumers of slots. Any role sees these
-/// columns. Assumes that only a superuser ends a superuser's session, and that any other needs the privileges of its role or
-/// of `pg_signal_backend`.
+/// The other clients of this database, except `pg_dump`, which only reads, and the consumers of slots. Another role's
+/// `backend_start` and `backend_type` can be NULL. Assumes that only a superuser ends a superuser's session, and that any other
+/// needs the privileges of its role or of `pg_signal_backend`.
 const SESSIONS: &str = "WITH sessions AS MATERIALIZED (
-  SELECT pid, usesysid, rolsuper OR rolname ~ '^pg_' AS is_privileged, CASE WHEN rolsuper THEN current_setting('is_superuser')::bool
+  SELECT pid, usesysid, backend_start, rolsuper OR rolname ~ '^pg_' AS is_privileged, CASE WHEN rolsuper THEN current_setting('is_superuser')::bool
     ELSE pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE') END AS may_terminate
   FROM pg_stat_activity JOIN pg_roles ON oid = usesysid
   WHERE datname = current_database() AND coalesce(backend_type, 'client backend') = 'client backend'
@@ -26,11 +27,16 @@ pub fn list_unstoppable_roles(source: &Connection) -> Result<Vec<String>> {
     ))
 }
 
+/// Signals the sessions that this role may end and that meet the SQL `condition`. Returns an array literal of their PIDs.
+pub fn signal_sessions(source: &Connection, condition: &str) -> Result<String> {
+    source.query_text(&format!(
+        "{SESSIONS} SELECT ARRAY(SELECT pid FROM sessions WHERE CASE WHEN may_terminate AND ({condition}) THEN pg_terminate_backend(pid) END)"
+    ))
+}
+
 /// Returns once the sessions that this role may end have ended.
 pub fn terminate_sessions(import: &Import, source: &Connection) -> Result<()> {
-    let pids = source.query_text(&format!(
-        "{SESSIONS} SELECT ARRAY(SELECT pid FROM sessions WHERE CASE WHEN may_terminate THEN pg_terminate_backend(pid) END)"
-    ))?;
+    let pids = signal_sessions(source, "true")?;
     let deadline = Instant::now() + TERMINATION_TIMEOUT;
     import.poll_until(|| {
         let remaining = source.query_column(&format!(

@@ -9,6 +9,7 @@ use crate::{
     progress::{LOCK_KEY, format_database_change},
     sequences::{has_stopped_sequences, resume_sequences},
     source::format_items,
+    source_sessions::signal_sessions,
     tables::Table,
 };
 use anyhow::{Context, Result, ensure};
@@ -298,13 +299,12 @@ fn reset_read_only_default(import: &Import, source: &Connection) -> Result<()> {
         source.execute_sql(&format_database_change(
             "RESET default_transaction_read_only",
         ))?;
-        source.execute_sql(&format!(
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity, {name}.marker
-             WHERE datname = current_database() AND backend_type = 'client backend' AND pg_has_role(usesysid, 'USAGE')
-               AND application_name <> current_setting('application_name') AND backend_start >= to_timestamp(last_value / 1e6)
-               AND (current_setting('is_superuser')::bool OR usesysid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper));
-             SELECT setval('{name}.marker', 1)"
-        ))?;
+        // `pg_signal_backend` does not show a session's start, but the cut-over has ended the earlier ones.
+        let is_read_only = format!(
+            "backend_start IS NULL OR backend_start >= (SELECT to_timestamp(last_value / 1e6) FROM {name}.marker)"
+        );
+        signal_sessions(source, &is_read_only)?;
+        source.execute_sql(&format!("SELECT setval('{name}.marker', 1)"))?;
     }
     Ok(())
 }

@@ -170,6 +170,20 @@ async fn source_admits_no_deletion_of_an_open_session_that_disables_triggers() {
     assert_eq!(query_i64(&later, "SELECT count(*) FROM prices").await, 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn abandonment_ends_the_read_only_session_of_another_role() {
+    let source = FollowedSource::start("", CREATE_PRICES).await;
+    let roles = "CREATE ROLE web LOGIN IN ROLE pg_write_all_data; GRANT pg_signal_backend TO shop";
+    source.server.run_sql(roles);
+    source.run_import("--cut-over").await;
+    let url = source.url.replace("shop@", "web@");
+    let (client, insertion) = (connect_client(&url).await, "INSERT INTO prices VALUES (2)");
+    expect_sqlstate(&client, insertion, &SqlState::READ_ONLY_SQL_TRANSACTION).await;
+    source.run_import("--abandon").await;
+    wait_until("the read-only session ends", async || client.is_closed()).await;
+    query_rows(&connect_client(&url).await, insertion).await;
+}
+
 /// No constraint covers a deletion, and a session can override the database's default.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the source has admitted the deletion")]
