@@ -157,6 +157,7 @@ async fn repair_keeps_a_unique_index_whose_function_omits_a_schema() {
     cluster.run_command(&UPGRADE).await;
     let schema = "CREATE EXTENSION unaccent; CREATE TABLE people (name text);
         CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN unaccent($1); END';
+        CREATE FUNCTION to_key(text) RETURNS text IMMUTABLE RETURN lower(fold($1)); CREATE INDEX inlined ON people (to_key(name));
         CREATE UNIQUE INDEX ON people (fold(name)); INSERT INTO people VALUES ('José')";
     execute_sql(&main.connect_client().await, schema).await;
     let client = restart_unrepaired(&cluster, &main).await;
@@ -166,6 +167,8 @@ async fn repair_keeps_a_unique_index_whose_function_omits_a_schema() {
     let query =
         "SELECT (count(*), (SELECT proconfig FROM pg_proc WHERE proname = 'fold')) FROM people";
     assert_eq!(query_text(&client, query).await, "(1,)");
+    let query = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'inlined'::regclass";
+    assert_eq!(query_text(&client, query).await, "t");
 }
 
 #[tokio::test]

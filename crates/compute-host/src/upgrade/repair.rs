@@ -113,7 +113,6 @@ async fn repair_catalog(directory: &DataDirectory, database: &str) -> Result<(),
 
 /// `REINDEX` calls an index's functions as its table's owner. An index whose rebuild fails stays invalid.
 async fn rebuild_indexes(directory: &DataDirectory, database: &str) -> Result<(), Error> {
-    let client = connect_to(directory, database).await?;
     let invalid = format!(
         "FROM pg_index JOIN pg_class c ON c.oid = indexrelid
          WHERE relkind = 'i' AND relpersistence <> 't' AND NOT indisvalid AND indexrelid IN ({CHANGED_INDEXES})"
@@ -130,6 +129,8 @@ async fn rebuild_indexes(directory: &DataDirectory, database: &str) -> Result<()
     let remaining_rebuilds = include_str!("rebuild_with_search_path.sql")
         .replace("{indexes}", &format!("SELECT c.oid {invalid}"));
     for query in [&removals, &rebuilds, &removals, &remaining_rebuilds] {
+        // A session caches an index's expressions with their SQL functions inlined, and ignores a later setting of those.
+        let client = connect_to(directory, database).await?;
         for statement in query_texts(&client, query).await? {
             log_permanent_error(client.batch_execute(&statement).await, &statement)?;
         }
@@ -137,5 +138,6 @@ async fn rebuild_indexes(directory: &DataDirectory, database: &str) -> Result<()
     let progress = format_progress_update(&format!(
         "(SELECT {READ_PROGRESS} - oid::text FROM pg_database WHERE datname = current_database())"
     ));
+    let client = connect_to(directory, database).await?;
     client.batch_execute(&progress).await
 }
