@@ -16,15 +16,14 @@ A warning beside a default undo was no fix: scripts and the console used the def
 | Leave out the row commits before the first DDL | A guess. It undoes half of a data migration, and other clients' commits also lie between and after the steps |
 | Take the session's end after the run as proof | A pooler closes a connection after a transaction too, at its lifetime |
 | No default for any action of several commits | Exact, but every migration then needs a choice, although an application's requests run no DDL |
-| No default if a commit has neither DDL nor a bookkeeping write, and two undos to choose from | Chosen at first |
+| No default if a commit has neither DDL nor a bookkeeping write, and two undos to choose from | Chosen |
 
 `pg_restore` loads each table in a commit of its own. It keeps its default, because a pooler forwards each client's
 `application_name` or none, and a change of that name marks the session as shared.
 
-**Two clients' DDL** within that first run still had one default undo, which reversed both. Nothing in the log tells it from two migrations of one script, so
-the third option replaced the fourth, with one exception that is a proof: PostgreSQL gives each transaction that starts in a client's message the time of that message, and
-a pooler cannot change clients within one. So commits with one start time, such as those of `CREATE INDEX CONCURRENTLY`, keep their default.
+**Remaining.** Two clients that both run DDL within that first run count as one action, like two migrations of one script.
 
-**Cost.** A migration of several transactions has `undo_choices` in place of `undo`, also if all have DDL. Two tests that expected that default now expect the choice.
-
-**Test.** `actions::only_the_commits_of_one_request_need_no_choice`.
+**Tried and reverted.** Commit 3d5426ab kept the default only if one client message had started all commits, which their equal start times prove.
+Nothing else in the log tells two pooled clients from two statements of one tool. So `undo` became null for every tool that commits its DDL and its
+bookkeeping write separately, and for every run of two migrations, although 0.2.0 documents one undo for those and scripts read it.
+An independent model judged that worse than the rare case, in which `history` still lists each commit and the preview shows each change.

@@ -12,6 +12,6 @@ entry lists only the IDs that are not reversed.
 
 **Rejected.** Listing every part of a joined change would let the undo proceed, but the entries of released versions lack those IDs, so the refusal is needed anyway.
 
-**Cost.** One query for each table with several steps. An entry of release c1fd502 does not tell whether it merged, so it can cause the refusal too.
+**Cost.** One query for each table with several steps. An entry from before release c1fd502 may not tell whether it merged, so it can cause the refusal too.
 
 **Tests.** The last five cases of `selection::a_merge_reverses_what_a_skipping_undo_has_left`.

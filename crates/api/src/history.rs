@@ -88,8 +88,8 @@ pub struct HistoryAction {
     pub restore_at: Option<String>,
     /// Covers exactly `commits`. Absent if `is_session_shared`, or if there are `undo_choices`.
     pub undo: Option<UndoSelection>,
-    /// Present if several requests have made the commits. The log does not show whether those are
-    /// the migration's or, behind a transaction pooler, other clients', so the caller chooses.
+    /// Present if some commits have neither DDL nor a bookkeeping write. The log does not show whether
+    /// those are the migration's or, behind a transaction pooler, other clients', so the caller chooses.
     pub undo_choices: Option<UndoChoices>,
     /// The session has served other work too, so a pooler or an application may have added commits.
     /// Each event then has the instant and the undo of its own commit.
@@ -108,7 +108,7 @@ pub struct HistoryAction {
 pub struct UndoChoices {
     /// For a session that served only the migration.
     pub all_commits: Option<UndoSelection>,
-    /// The commits with DDL or a bookkeeping write, which may be all.
+    /// The commits with DDL or a bookkeeping write.
     pub schema_commits: Option<UndoSelection>,
 }
 

@@ -241,16 +241,13 @@ function renderChoices({ undo, undo_choices }, selectUndo) {
     ["schema_commits", "Only the commits with DDL or a write of the migration tool's table"],
   ]).flatMap(([name, label]) => {
     const selection = undo_choices[name];
-    const isDuplicate =
-      name === "schema_commits" &&
-      JSON.stringify(selection) === JSON.stringify(undo_choices.all_commits);
-    if (!selection || isDuplicate) return [];
+    if (!selection) return [];
     const input = createElement("input", { type: "radio", name: "undo-choice", value: name });
     input.addEventListener("change", () => selectUndo(selection));
     return [createElement("label", { class: "checkbox" }, input, label)];
   });
   const text =
-    "Behind a transaction pooler or in an application's session, some of these commits may be other clients' work.";
+    "Some commits only changed rows. Behind a transaction pooler or in an application's session, they may be other clients' work.";
   return [createParagraph(text, "warning"), ...options];
 }
 

@@ -78,10 +78,6 @@ pub struct Action {
 pub struct ActionCommit {
     pub lsn: Lsn,
     pub time: Timestamp,
-    /// The start of its transaction, if the log has that exactly. PostgreSQL gives the time of a client's message to each
-    /// transaction that starts in it, except within a procedure.
-    #[serde(default)]
-    pub start_time: Option<Timestamp>,
     /// The tags of its DDL statements and truncations.
     pub commands: Vec<String>,
     #[serde(default)]

@@ -191,14 +191,11 @@ fn format_undo_choices(choices: &api::UndoChoices) -> String {
             let options = undo.as_ref().map(format_undo_options);
             options.unwrap_or("none, because the commits are too many to name".into())
         });
-    let mut text = format!(
-        "  Behind a transaction pooler or in an application's session, some commits may be other clients' work. Name the migration's with --commit, or choose:\n  \
-         If all commits are the migration's, as on a connection of its own: {all_commits}\n"
-    );
-    if schema_commits != all_commits {
-        text += &format!("  Only the commits with DDL or bookkeeping: {schema_commits}\n");
-    }
-    text
+    format!(
+        "  Behind a transaction pooler or in an application's session, the commits without DDL or bookkeeping may be other clients' work. Choose the undo:\n  \
+         If all commits are the migration's, as on a connection of its own: {all_commits}\n  \
+         Only the commits with DDL or bookkeeping: {schema_commits}\n"
+    )
 }
 
 fn format_action(action: &api::HistoryAction) -> String {

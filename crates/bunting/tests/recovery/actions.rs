@@ -359,47 +359,17 @@ async fn the_undo_of_a_pooled_session_without_an_idle_time_keeps_other_commits()
 }
 
 #[tokio::test]
-async fn only_the_commits_of_one_request_need_no_choice() {
+async fn an_action_of_ddl_and_bookkeeping_writes_needs_no_choice() {
     let fixture = Fixture::start().await;
-    for (name, sql) in [
-        ("index", "CREATE INDEX CONCURRENTLY ON carts (id)"),
-        (
-            "script",
-            "BEGIN; CREATE TABLE a (); COMMIT; BEGIN; CREATE TABLE b (); COMMIT",
-        ),
-    ] {
-        fixture.run_session(name, &[sql]).await;
-        let action = fixture.find_action(name).await;
-        assert_eq!(action["undo_choices"], Value::Null, "{name}");
-        assert!(count_commits(&action) > 1, "{action}");
-        assert_eq!(count_commits(&action["undo"]), count_commits(&action));
-    }
-    // A transaction pooler sends nothing between two clients' transactions.
-    for (name, statements) in [
-        (
-            "two_tables",
-            ["CREATE TABLE first ()", "CREATE TABLE second ()"],
-        ),
-        ("bookkeeping", ["CREATE TABLE third ()", INSERT_ROW]),
-    ] {
-        fixture.run_session(name, &statements).await;
-        let history = fixture.list_history(&["--application", name]).await;
-        let (event, action) = (&history["events"][0], &history["actions"][0]);
-        assert_eq!(
-            json!([event["undo"], action["undo"]]),
-            json!([null, null]),
-            "{name}"
-        );
-        assert_eq!(
-            count_commits(&action["undo_choices"]["all_commits"]),
-            2,
-            "{name}"
-        );
-        let arguments = ["history", "shop", "--application", name];
-        let text = run_for_text(&fixture.cluster, &arguments).await;
-        assert!(text.contains("choose in action 1"), "{text}");
-        assert_eq!(text.matches("--commit 0/").count(), 1, "{text}");
-    }
+    let statements = [
+        "CREATE INDEX CONCURRENTLY ON carts (id)",
+        "ALTER TABLE users ADD note text; UPDATE users SET note = 'new'",
+        INSERT_ROW,
+    ];
+    fixture.run_session("migrate", &statements).await;
+    let action = fixture.find_action("migrate").await;
+    assert_eq!(action["undo_choices"], Value::Null);
+    assert_eq!(count_commits(&action["undo"]), count_commits(&action));
 }
 
 /// An expected failure, which `docs/known-issues.md` describes.

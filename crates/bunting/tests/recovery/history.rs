@@ -288,10 +288,8 @@ async fn an_event_names_the_undo_and_the_instant_for_its_whole_group() {
     ] {
         query_rows(&client, sql).await;
     }
-    let history = cluster.run_command(&["history", "shop"]).await;
-    let undo = &history["actions"][0]["undo_choices"]["all_commits"];
-    assert_eq!(undo["commits"].as_array().unwrap().len(), 3);
     let migration = list_events().await[0].take();
+    assert_eq!(migration["undo"]["commits"].as_array().unwrap().len(), 3);
     let time = migration["restore_at"].as_str().unwrap();
     let copy = cluster
         .restore_branch(&main, time)

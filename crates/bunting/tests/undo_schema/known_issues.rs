@@ -49,6 +49,22 @@ async fn a_row_that_moved_before_a_rewrite_is_one_conflict() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the undo has another client's commit")]
+async fn two_clients_of_an_external_pooler_are_two_actions() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    // A transaction pooler sends nothing between two clients' transactions. One message has no idle time either.
+    let sql = "BEGIN; CREATE TABLE first (); COMMIT; BEGIN; CREATE TABLE second (); COMMIT";
+    run_transactions(&main, sql).await;
+    let history = cluster.run_command(&["history", "shop"]).await;
+    let commits = history["events"][0]["undo"]["commits"].as_array();
+    assert!(
+        commits.is_none_or(|it| it.len() == 1),
+        "known issue: the undo has another client's commit"
+    );
+}
+
+#[tokio::test]
 #[should_panic(expected = "may refer to another row")]
 async fn a_foreign_key_that_changed_its_schema_causes_no_conflict() {
     let cluster = TestCluster::start().await;

@@ -108,21 +108,14 @@ impl ChangeIndex<'_> {
             let Some(commit) = commits.find_commit(lsn).await?.filter(|_| is_allowed) else {
                 return Ok(Vec::new());
             };
-            let (previous_lsn, start_time, effects) = match records.find_record(&commit).await? {
-                Some(Record::Short(record)) => {
-                    (record.previous_commit_lsn, None, Default::default())
-                }
-                Some(Record::Full(record)) => (
-                    record.previous_commit_lsn,
-                    Some(types::Timestamp(record.start_time)),
-                    record.effects,
-                ),
+            let (previous_lsn, effects) = match records.find_record(&commit).await? {
+                Some(Record::Short(record)) => (record.previous_commit_lsn, Default::default()),
+                Some(Record::Full(record)) => (record.previous_commit_lsn, record.effects),
                 None => return Ok(Vec::new()),
             };
             members.push(ActionCommit {
                 lsn,
                 time: commit.time,
-                start_time,
                 commands: effects.list_commands(),
                 has_ddl: effects.has_ddl,
                 has_bookkeeping_write: effects.has_bookkeeping_write,

@@ -52,12 +52,6 @@ pub fn describe_page(branch: &str, page: EventPage) -> (Vec<HistoryEvent>, Vec<H
     (events, actions)
 }
 
-/// False if one message of a client has started all `commits`, as with `CREATE INDEX CONCURRENTLY`.
-fn may_have_several_clients(commits: &[ActionCommit]) -> bool {
-    let mut pairs = commits.array_windows();
-    pairs.any(|[commit, next]| commit.start_time.is_none() || commit.start_time != next.start_time)
-}
-
 /// `event` is one of its events, and `scope` names their branch and database.
 fn describe_action(
     number: usize,
@@ -78,7 +72,7 @@ fn describe_action(
     let mut schema_commits = action.commits.clone();
     schema_commits.retain(|commit| commit.has_ddl || commit.has_bookkeeping_write);
     let is_ambiguous = !action.is_session_shared
-        && may_have_several_clients(&action.commits)
+        && schema_commits.len() < action.commits.len()
         && event.application_name.as_deref() != Some(DUMP_LOADER_NAME);
     let undo_choices = is_ambiguous.then(|| UndoChoices {
         all_commits: undo.take(),
