@@ -31,6 +31,13 @@ The second column has all changes of this entry and of [the next](fewer-waits.md
 **The cost** is in the last row, and is larger on saturated cores. Unthrottled, the old load finished at once at the misses' expense, and the first 22 s then had 2.0 misses a commit
 and 4,295 commits a second. The new one loaded almost nothing, and had 2.3 and 3,803.
 
+| `recent-promotion` at 4,000 a second on those saturated cores, two alternating runs: share of the source's rate | Second 1 | 2 | 3 | 5 | Mean of 10 |
+|---|---|---|---|---|---|
+| Before | 1%; 2% | 70%; 72% | 92%; 96% | 89%; 92% | 80%; 83% |
+| After | 32%; 31% | 55%; 49% | 46%; 59% | 98%; 90% | 89%; 87% |
+
+So a promoted copy no longer stalls at first, but reaches 90% up to two seconds later. It has not been measured on idle cores.
+
 ## What to load
 
 PostgreSQL's buffers hide repeated reads, so the hottest pages and the accidental ones both have a frequency of 1.
