@@ -130,8 +130,10 @@ pub fn has_progress(server: &crate::Endpoint, database: &str, target: &Target) -
         Ok(server.connect()?.query_flag(&query)?
             && target.endpoint.connect()?.query_flag(FIND_TABLE)?)
     };
-    // An import that is starting can drop the database between the two connections.
-    find_table().or_else(|_| find_table())
+    // An import replaces the database. That can end one session, and refuse the next, which has waited for the rename.
+    find_table()
+        .or_else(|_| find_table())
+        .or_else(|_| find_table())
 }
 
 /// Which holder of the lock a process replaces. It waits for any other.
