@@ -263,7 +263,10 @@ impl Backend {
                 drop(block);
                 if self.request_on_channel(claim) {
                     self.request_reclaim_if_low();
-                    on_wait(take(&mut is_absent));
+                    // A wait that nothing has predicted starts further prefetch.
+                    if is_absent || !self.has_answer(claim) {
+                        on_wait(take(&mut is_absent));
+                    }
                     if self.wait_on_channel(claim, page, start, is_new) {
                         return Ok(());
                     } else if is_cancelled() {

@@ -1,16 +1,18 @@
 //! What a process must know to fetch a block on a page channel, and the counts of such fetches.
 //!
-//! **Invariant:** the host raises the read LSN, and marks a patched or spilled block, before it frees
-//! the block's slot. A process reserves a slot and reads the mark, and then a relay thread reads the LSN.
+//! **Invariant:** the host raises the read LSN, also here, and marks a patched or spilled block, before
+//! it frees the block's slot. A process reserves a slot and reads the mark, and only then is the LSN read.
 
 use crate::{
     BlockCache, BlockKey, bypass::BypassScores, channel_cells::CellTable, memory::hash_to_index,
+    running::LISTED_XID_COUNT_MAX,
 };
 use std::{
     ops::Range,
     sync::atomic::{AtomicU16, AtomicU32, AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
+use types::{EndedTransactions, Lsn};
 
 /// Class `n` has the latencies of `n` significant bits, in microseconds.
 const LATENCY_CLASS_COUNT: usize = 20;
@@ -19,6 +21,14 @@ const MARK_COUNTER_COUNT: usize = 1 << 20;
 
 #[repr(C, align(64))]
 pub(crate) struct ChannelState {
+    read_lsn: AtomicU64,
+    /// Odd while the host changes the next three fields.
+    ended_version: AtomicU64,
+    limit_full_xid: AtomicU64,
+    running_xid_count: AtomicU32,
+    running_xids: [AtomicU32; LISTED_XID_COUNT_MAX],
+    /// Zero while no process may have a channel of its own.
+    direct_timeout_milliseconds: AtomicU32,
     pub counters: ChannelCounters,
     pub bypass: BypassScores,
     /// Indexed by a hash of the block.
@@ -28,6 +38,7 @@ pub(crate) struct ChannelState {
 
 #[repr(C, align(64))]
 pub(crate) struct ChannelCounters {
+    pub direct_page_count: AtomicU32,
     pub fallback_count: AtomicU32,
     pub batched_miss_count: AtomicU32,
     /// For each class, a count in the lower half and the sum of the microseconds in the upper half.
@@ -36,6 +47,8 @@ pub(crate) struct ChannelCounters {
 
 /// What the processes have done on their channels. The host must not trust the values.
 pub struct ChannelReport {
+    /// The pages that no relay thread has seen.
+    pub direct_page_count: u32,
     /// The misses that were requested on a channel, and that the host then had to serve.
     pub fallback_count: u32,
     /// The misses that shared the request of another, and so have no latency of their own.
@@ -53,7 +66,58 @@ impl ChannelCounters {
     }
 }
 
+impl ChannelState {
+    pub fn get_read_lsn(&self) -> Lsn {
+        Lsn(self.read_lsn.load(SeqCst))
+    }
+
+    /// Replaces `ended` with the host's value, or with no transaction while that changes.
+    pub fn load_ended_transactions(&self, ended: &mut EndedTransactions) {
+        let version = self.ended_version.load(SeqCst);
+        let xids = self.running_xids.iter().map(|xid| xid.load(SeqCst));
+        ended.running_xids.clear();
+        let xid_count = self.running_xid_count.load(SeqCst) as usize;
+        ended.running_xids.extend(xids.take(xid_count));
+        ended.limit_full_xid = self.limit_full_xid.load(SeqCst);
+        if version % 2 == 1 || self.ended_version.load(SeqCst) != version {
+            *ended = EndedTransactions::default();
+        }
+    }
+
+    pub fn get_direct_timeout(&self) -> Option<Duration> {
+        let milliseconds = self.direct_timeout_milliseconds.load(SeqCst);
+        (milliseconds > 0).then(|| Duration::from_millis(milliseconds.into()))
+    }
+}
+
 impl BlockCache {
+    /// Calls must not overlap. `ended` comes from `RunningTransactions::list_ended`.
+    pub fn publish_position(&self, read_lsn: Lsn, ended: &EndedTransactions) {
+        let state = &self.get_header().channels;
+        let xid_count = ended.running_xids.len();
+        assert!(
+            xid_count <= LISTED_XID_COUNT_MAX,
+            "{xid_count} running_xids"
+        );
+        state.read_lsn.fetch_max(read_lsn.0, SeqCst);
+        state.ended_version.fetch_add(1, SeqCst);
+        state.limit_full_xid.store(ended.limit_full_xid, SeqCst);
+        state.running_xid_count.store(xid_count as u32, SeqCst);
+        for (cell, xid) in state.running_xids.iter().zip(&ended.running_xids) {
+            cell.store(*xid, SeqCst);
+        }
+        state.ended_version.fetch_add(1, SeqCst);
+    }
+
+    /// Lets processes have channels of their own, on which they wait for `timeout`, or with `None` not.
+    pub fn set_direct_timeout(&self, timeout: Option<Duration>) {
+        let milliseconds = timeout.map_or(0, |timeout| timeout.as_millis().max(1) as u32);
+        let state = &self.get_header().channels;
+        state
+            .direct_timeout_milliseconds
+            .store(milliseconds, SeqCst);
+    }
+
     /// Returns the counts since the previous call.
     pub fn take_channel_report(&self) -> ChannelReport {
         let counters = &self.get_header().channels.counters;
@@ -63,6 +127,7 @@ impl BlockCache {
             Some((value as u32, mean))
         };
         ChannelReport {
+            direct_page_count: counters.direct_page_count.swap(0, SeqCst),
             batched_miss_count: counters.batched_miss_count.swap(0, SeqCst),
             fallback_count: counters.fallback_count.swap(0, SeqCst),
             miss_latencies: Vec::from_iter(counters.miss_latencies.iter().filter_map(take_class)),

@@ -1,4 +1,4 @@
-//! A process's misses that the host's relay threads send on page channels.
+//! A process's misses on page channels: on its own, or else through the host's relay threads.
 //!
 //! A slot that is requested on a channel is `UNATTENDED`: nobody is obliged to fill it. Whoever reads
 //! its block fetches it again, and the sweep may free it, so no process waits for another's request.
@@ -9,9 +9,10 @@ mod tests;
 
 use crate::{
     Backend, BlockKey, CellRequest, Page, Pin, Priority, SlotSnapshot, Wait,
+    direct_channel::DirectChannel,
     slots::{HAS_WAITER, REFERENCED, REQUESTED, UNATTENDED},
 };
-use page_channel::Reply;
+use page_channel::{BLOCK_COUNT_MAX, Reply};
 use std::{
     collections::VecDeque,
     os::fd::OwnedFd,
@@ -22,13 +23,21 @@ use types::{FileId, PAGE_BYTES};
 
 /// A relay thread declines a late block sooner, so this passes only if that thread has stopped.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(if cfg!(test) { 60_000 } else { 500 });
-/// Of one process's unanswered requests, and of its held pages.
-const BLOCK_COUNT_MAX: usize = 16;
 /// One in this many pages of a bypassing file is cached, so that those that are only read get in.
 const BYPASS_SAMPLE_INTERVAL: u32 = 8;
 
+/// A reserved slot, whose block the page service has in its latest version.
+#[derive(Clone, Copy)]
+struct RoutedBlock {
+    claim: SlotSnapshot,
+    address: (FileId, u32),
+    relay_index: usize,
+}
+
 #[derive(Default)]
 struct Requests {
+    direct: DirectChannel,
+    /// The requests to relay threads.
     pending: Vec<(SlotSnapshot, CellRequest)>,
     /// Prefetched pages that bypass the cache. Each is valid while its slot is unchanged.
     held_pages: VecDeque<(SlotSnapshot, Box<Page>)>,
@@ -77,60 +86,125 @@ impl Backend {
         requests.expect("a panic ends the process")
     }
 
-    /// Returns the relay thread for `key`, if the page service has its latest version. The slot of
-    /// `key` must be reserved.
-    fn select_relay(&self, requests: &mut Requests, key: BlockKey) -> Option<usize> {
-        let name = self.cache.get_file_name(key.get_file())?;
-        let address = (name.file, name.get_first_block() + key.get_block());
+    /// Returns `None` if only the host's calls can serve the block.
+    fn route_block(&self, requests: &mut Requests, claim: SlotSnapshot) -> Option<RoutedBlock> {
+        let name = self.cache.get_file_name(claim.key.get_file())?;
+        let address = (name.file, name.get_first_block() + claim.key.get_block());
         let process_id = *requests.process_id.get_or_insert_with(std::process::id);
         let relay_index = self.cache.get_cells().select_relay(address, process_id)?;
         let is_logged = matches!(name.file, FileId::Relation(..))
             && name.transient_id.is_none()
             && self.cache.is_unlogged(name) == Ok(false);
-        (is_logged && !self.cache.is_block_marked(key)).then_some(relay_index)
+        (is_logged && !self.cache.is_block_marked(claim.key)).then_some(RoutedBlock {
+            claim,
+            address,
+            relay_index,
+        })
     }
 
-    /// Returns false if no cell is free. Otherwise the caller must call `wake_relay`.
-    fn submit_request(&self, requests: &mut Requests, claim: SlotSnapshot, relay: usize) -> bool {
-        if requests.pending.len() == BLOCK_COUNT_MAX {
-            // The host frees its cell.
-            requests.pending.remove(0);
+    /// Returns the slots of those of `blocks` for which no cell is free.
+    fn send_requests(&self, requests: &mut Requests, blocks: &[RoutedBlock]) -> Vec<SlotSnapshot> {
+        let (cells, mut refused) = (self.cache.get_cells(), Vec::new());
+        let addresses = blocks.iter().map(|block| (block.claim, block.address));
+        if blocks.is_empty() || requests.direct.send_request(self, addresses) {
+            return refused;
         }
-        let request = self.cache.get_cells().submit_request(claim.key, relay);
-        requests.pending.extend(request.map(|it| (claim, it)));
-        request.is_some()
-    }
-
-    fn wake_relay(&self, relay_index: usize) {
-        if self.cache.get_cells().is_relay_sleeping(relay_index) {
-            // After a failure the wait for the answer times out, and the host serves the block.
-            let _ = rustix::io::write(&self.channels.wakeups[relay_index], &1_u64.to_ne_bytes());
+        self.store_direct_replies(requests);
+        for group in blocks.chunk_by(|left, right| left.relay_index == right.relay_index) {
+            let relay_index = group[0].relay_index;
+            for RoutedBlock { claim, .. } in group {
+                if requests.pending.len() == BLOCK_COUNT_MAX {
+                    // The host frees its cell.
+                    requests.pending.remove(0);
+                }
+                match cells.submit_request(claim.key, relay_index) {
+                    Some(request) => requests.pending.push((*claim, request)),
+                    None => refused.push(*claim),
+                }
+            }
+            if cells.is_relay_sleeping(relay_index) {
+                // After a failure the wait for the answer times out, and the host serves the block.
+                let wakeup = &self.channels.wakeups[relay_index];
+                let _ = rustix::io::write(wakeup, &1_u64.to_ne_bytes());
+            }
         }
+        refused
     }
 
-    /// Returns `None` if the answer has no page, and otherwise whether `page` bypasses the cache.
-    fn take_answer(&self, requests: &mut Requests, index: usize, page: &mut Page) -> Option<bool> {
-        let (claim, request) = requests.pending.remove(index);
+    /// Ends the request with this index in `pending`, and returns its page if that has arrived.
+    fn take_relayed_page(&self, requests: &mut Requests, index: usize) -> Option<Box<Page>> {
+        let (_, request) = requests.pending.remove(index);
         let entry = (self.cache.get_cells()).take_entry(request, &mut requests.entry_buffer)?;
-        Reply(entry).take_page(page).ok()?.then_some(())?;
+        let mut page = Box::new([0; PAGE_BYTES]);
+        Reply(entry).take_page(&mut page).ok()?.then_some(page)
+    }
+
+    /// Returns whether the fetched page bypasses the cache.
+    fn record_fetch(&self, requests: &mut Requests, claim: SlotSnapshot, page: &Page) -> bool {
         requests.fetch_count = (requests.fetch_count + 1) % BYPASS_SAMPLE_INTERVAL;
         let scores = &self.cache.get_header().channels.bypass;
         let is_bypassing = scores.record_fetch(claim.key.get_file()) && requests.fetch_count != 0;
         // An insertion writes the leaf, and only reads the pages above it.
-        Some(is_bypassing && !crate::page_kind::is_btree_inner_page(page))
+        is_bypassing && !crate::page_kind::is_btree_inner_page(page)
     }
 
-    /// Stores the prefetched pages that have arrived, and passes the declined ones to the host.
+    /// Stores a page for which no read waits, or passes a declined block to the host.
+    fn store_answer(&self, requests: &mut Requests, claim: SlotSnapshot, page: Option<Box<Page>>) {
+        match page {
+            Some(page) if self.record_fetch(requests, claim, &page) => {
+                requests.hold_page(claim, page)
+            }
+            Some(page) => drop(self.fill_slot(claim, &page, false)),
+            None => self.pass_to_host(claim),
+        }
+    }
+
+    fn store_direct_replies(&self, requests: &mut Requests) {
+        while let Some(answers) = requests.direct.receive_reply(self, false) {
+            for (claim, page) in answers {
+                self.store_answer(requests, claim, page);
+            }
+        }
+    }
+
     fn store_answers(&self, requests: &mut Requests) {
         let is_answered = |(_, request): &(_, _)| !self.cache.get_cells().is_pending(*request);
         while let Some(index) = requests.pending.iter().position(is_answered) {
-            let (claim, mut page) = (requests.pending[index].0, Box::new([0; PAGE_BYTES]));
-            match self.take_answer(requests, index, &mut page) {
-                Some(true) => requests.hold_page(claim, page),
-                Some(false) => drop(self.fill_slot(claim, &page, false)),
-                None => self.pass_to_host(claim),
+            let claim = requests.pending[index].0;
+            let page = self.take_relayed_page(requests, index);
+            self.store_answer(requests, claim, page);
+        }
+    }
+
+    /// Returns the page of `claim`, unless that has failed, and whether this process had to wait for it.
+    /// With `is_miss`, the request is too recent to have an answer.
+    fn wait_for_page(
+        &self,
+        requests: &mut Requests,
+        claim: SlotSnapshot,
+        is_miss: bool,
+    ) -> (Option<Box<Page>>, bool) {
+        if let Some(index) = requests.find_pending(claim) {
+            let (cells, request) = (self.cache.get_cells(), requests.pending[index].1);
+            let must_wait = is_miss || cells.is_pending(request);
+            if must_wait {
+                cells.wait_for_answer(request, ANSWER_TIMEOUT);
+            }
+            return (self.take_relayed_page(requests, index), must_wait);
+        }
+        let (mut expected_page, mut must_wait) = (None, is_miss);
+        while requests.direct.is_awaiting(claim) {
+            let answers = requests.direct.receive_reply(self, must_wait);
+            must_wait |= answers.is_none();
+            for (other, page) in answers.into_iter().flatten() {
+                if other == claim {
+                    expected_page = page;
+                } else {
+                    self.store_answer(requests, other, page);
+                }
             }
         }
+        (expected_page, must_wait)
     }
 
     /// Lets a prediction use the pages of earlier ones.
@@ -169,12 +243,20 @@ impl Backend {
     /// answer is due.
     pub(crate) fn request_on_channel(&self, claim: SlotSnapshot) -> bool {
         let requests = &mut *self.lock_requests();
-        if requests.find_pending(claim).is_some() || requests.find_held_page(claim).is_some() {
-            return true;
-        }
-        let relay_index = self.select_relay(requests, claim.key);
-        let relay_index = relay_index.filter(|index| self.submit_request(requests, claim, *index));
-        relay_index.map(|index| self.wake_relay(index)).is_some()
+        requests.find_pending(claim).is_some()
+            || requests.find_held_page(claim).is_some()
+            || requests.direct.is_awaiting(claim)
+            || (self.route_block(requests, claim))
+                .is_some_and(|block| self.send_requests(requests, &[block]).is_empty())
+    }
+
+    /// Whether this process has the answer to `claim`, as after a prefetch.
+    pub(crate) fn has_answer(&self, claim: SlotSnapshot) -> bool {
+        let requests = self.lock_requests();
+        let is_answered =
+            |index: usize| !self.cache.get_cells().is_pending(requests.pending[index].1);
+        requests.find_held_page(claim).is_some()
+            || requests.find_pending(claim).is_some_and(is_answered)
     }
 
     /// Waits for the answer to `claim`, and returns whether `page` has the block. Returns early at a
@@ -193,20 +275,18 @@ impl Backend {
             *page = *held_page;
             return self.release_slot(claim);
         }
-        let Some(index) = requests.find_pending(claim) else {
-            return false;
-        };
-        let (cells, request) = (self.cache.get_cells(), requests.pending[index].1);
-        // The answer to a prefetch may have arrived, and the read then does not count as waiting.
-        if is_miss || cells.is_pending(request) {
+        let (fetched_page, has_waited) = self.wait_for_page(requests, claim, is_miss);
+        if has_waited {
             header.misses.count_waiting_read();
-            cells.wait_for_answer(request, ANSWER_TIMEOUT);
         }
-        let is_served = match self.take_answer(requests, index, page) {
-            Some(true) => self.release_slot(claim),
-            Some(false) => self.fill_slot(claim, page, true),
-            None => false,
-        };
+        let is_served = fetched_page.is_some_and(|fetched_page| {
+            *page = *fetched_page;
+            if self.record_fetch(requests, claim, page) {
+                self.release_slot(claim)
+            } else {
+                self.fill_slot(claim, page, true)
+            }
+        });
         self.store_answers(requests);
         let (latency, counters) = (
             header.misses.record_wait(Wait::Page, start),
@@ -230,30 +310,25 @@ impl Backend {
                 let slot = block.get_slot()?;
                 let claim = block.take_snapshot(key, slot);
                 drop(block);
-                let relay_index = self.select_relay(requests, key)?;
+                let routed_block = self.route_block(requests, claim)?;
                 let (_block, slot) = self.retry_on_timeout(|| self.cache.lock_unchanged(claim))?;
                 (slot.has_flag(REQUESTED) && !slot.has_flag(HAS_WAITER)).then(|| {
                     slot.flags.fetch_or(UNATTENDED | REFERENCED, Relaxed);
-                    (relay_index, claim)
+                    routed_block
                 })
             };
             let entry = (routed.len() < BLOCK_COUNT_MAX).then(route).flatten();
             entry.map(|entry| routed.push(entry)).is_none()
         });
         requests.batched_miss = Some(miss);
-        let others = routed.iter().filter(|(_, claim)| claim.key != miss);
+        let others = routed.iter().filter(|block| block.claim.key != miss);
         let counters = &self.cache.get_header().channels.counters;
         counters
             .batched_miss_count
             .fetch_add(others.count() as u32, Relaxed);
-        routed.sort_by_key(|(relay_index, _)| *relay_index);
-        for group in routed.chunk_by(|left, right| left.0 == right.0) {
-            for (relay_index, claim) in group {
-                if !self.submit_request(requests, *claim, *relay_index) {
-                    self.pass_to_host(*claim);
-                }
-            }
-            self.wake_relay(group[0].0);
+        routed.sort_by_key(|block| block.relay_index);
+        for claim in self.send_requests(requests, &routed) {
+            self.pass_to_host(claim);
         }
         self.request_reclaim_if_low();
     }

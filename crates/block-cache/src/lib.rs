@@ -16,6 +16,7 @@ mod bypass;
 mod channel_cells;
 mod channel_state;
 mod channels;
+mod direct_channel;
 mod files;
 mod follower;
 mod hints;

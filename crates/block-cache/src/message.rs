@@ -44,6 +44,9 @@ pub enum ToHost {
         /// Sampled before `end_lsn`.
         running: RunningTransactions,
     },
+    /// Asks for a page channel of the process's own. A socket is attached, on which the host sends the
+    /// connection with its `Option<ChannelKey>`, or which it closes to refuse.
+    OpenChannel,
 }
 
 /// Only the barrier worker reads from PostgreSQL's end of the socket.

@@ -6,7 +6,7 @@ use types::{EndedTransactions, FIRST_NORMAL_XID};
 
 const RANGE_COUNT_MAX: usize = 20;
 /// Bounds `EndedTransactions::running_xids`.
-const LISTED_XID_COUNT_MAX: usize = 32;
+pub(crate) const LISTED_XID_COUNT_MAX: usize = 32;
 const LONG_TRANSACTION_AGE_MIN: u64 = 1024;
 
 /// A superset of the transactions and subtransactions that could still run a command at one moment.

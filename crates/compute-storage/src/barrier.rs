@@ -142,6 +142,7 @@ pub async fn run_barrier(compute: Arc<ComputeFiles>, barrier: Barrier) {
             .pages
             .advance_position(end_lsn, running.list_ended())
             .await;
+        compute.publish_position();
         if barrier != Barrier::Log {
             compute.cache.set_settled_lsn(start_lsn);
         }

@@ -225,6 +225,8 @@ impl BootRequest {
             fetch_notice: Default::default(),
             miss_notice: Default::default(),
             channel_notice: Default::default(),
+            channel_permits: crate::channels::create_permits(options.page_channels),
+            direct_route: Default::default(),
             relay_wakeups: crate::channels::create_wakeups()?,
             reclaim_request: Default::default(),
             spill_notice: Default::default(),

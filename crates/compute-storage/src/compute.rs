@@ -7,8 +7,15 @@ use block_cache::{
 use futures::FutureExt;
 use page_reader::PageReader;
 use parking_lot::Mutex;
-use std::{io, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
+    io::Interest,
     net::UnixDatagram,
     sync::{Notify, Semaphore},
 };
@@ -35,6 +42,9 @@ pub struct ComputeFiles {
     pub channel_notice: Notify,
     /// The eventfds of `RELAY_WAKEUP_VARIABLES`.
     pub relay_wakeups: Vec<OwnedFd>,
+    pub channel_permits: Arc<Semaphore>,
+    /// The page node to which processes may have channels of their own.
+    pub direct_route: tokio::sync::watch::Sender<Option<page_channel::Route>>,
     /// Gains a permit for each miss, which the load of the working set consumes.
     pub miss_count: std::sync::atomic::AtomicU64,
     pub miss_credits: Semaphore,
@@ -126,7 +136,7 @@ impl ComputeFiles {
         let mut queue = FetchQueue::new(self);
         loop {
             self.socket.readable().await?;
-            while let Some(message) = self.try_receive_message()? {
+            while let Some((message, attached_socket)) = self.try_receive_message()? {
                 match message {
                     ToHost::Fetch {
                         file,
@@ -136,6 +146,11 @@ impl ComputeFiles {
                     ToHost::Misses => self.miss_notice.notify_one(),
                     ToHost::Prefetch { file, blocks } => queue.add_hints(file, &blocks).await,
                     ToHost::Reclaim => self.reclaim_request.notify_one(),
+                    ToHost::OpenChannel => {
+                        if let Some(control) = attached_socket {
+                            self.open_direct_channel(control);
+                        }
+                    }
                     ToHost::BarrierPassed {
                         barrier,
                         period,
@@ -159,14 +174,13 @@ impl ComputeFiles {
         self.socket.send(bytes).await.map(drop)
     }
 
-    fn try_receive_message(&self) -> io::Result<Option<ToHost>> {
-        let mut buffer = [0; MESSAGE_BYTES_MAX];
-        let length = match self.socket.try_recv(&mut buffer) {
+    fn try_receive_message(&self) -> io::Result<Option<(ToHost, Option<OwnedFd>)>> {
+        let receive = || client_handoff::receive_message(self.socket.as_fd());
+        let (bytes, mut sockets) = match self.socket.try_io(Interest::READABLE, receive) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
             result => result?,
         };
-        postcard::from_bytes(&buffer[..length])
-            .map(Some)
-            .map_err(io::Error::other)
+        let message = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        Ok(Some((message, sockets.pop())))
     }
 }

@@ -1,8 +1,9 @@
-//! A *page channel*: a connection on which a compute host reads one compute's misses from one thread
-//! of a page node (journal/shared-channels.md).
+//! A *page channel*: a connection on which one compute's misses go to one thread of a page node
+//! (journal/shared-channels.md).
 //!
-//! The host opens an authenticated stream and sends a [`Grant`]. The page node then serves nothing on
-//! it but that grant.
+//! The host opens an authenticated stream and sends a [`Grant`]. It then gives the socket and its
+//! [`ChannelKey`] to a relay thread, or to a PostgreSQL process. The connection is that process's only
+//! credential: the page node serves nothing on it but the grant, and the host can shut it down.
 
 mod link;
 #[cfg(test)]
@@ -40,6 +41,9 @@ pub struct Grant {
     pub lsns: RangeInclusive<Lsn>,
     /// Present exactly if the stream uses TLS.
     pub key: Option<ChannelKey>,
+    /// Allows `PageEncoding::Zstd`, which is smaller and slower than the others.
+    #[serde(default)]
+    pub prefers_zstd: bool,
 }
 
 /// The shards of a branch that one page node serves.
@@ -112,6 +116,11 @@ impl<'a> Reply<'a> {
     }
 }
 
+/// Returns the frame of a result of [`Reply::take_entry`], if that has `PageEncoding::Zstd`.
+pub fn find_zstd_frame(entry: &[u8]) -> Option<&[u8]> {
+    (entry[0] == PageEncoding::Zstd as u8).then(|| &entry[ENTRY_HEADER_BYTES..])
+}
+
 /// Appends an entry of a [`Reply`] to `body`. `append_page` appends nothing if it returns `None`.
 pub fn append_entry(
     body: &mut Vec<u8>,
@@ -125,7 +134,7 @@ pub fn append_entry(
     }
 }
 
-/// A compute host's end. Replies arrive in the order of the requests. After any error but
+/// A compute's end. Replies arrive in the order of the requests. After any error but
 /// `WouldBlock` and `Interrupted` of a receive, the channel must be dropped.
 pub struct ClientEnd(Link);
 

@@ -114,6 +114,7 @@ fn a_grant_permits_only_its_lsns_and_shards() {
         },
         lsns: Lsn(100)..=Lsn(200),
         key: Some(KEY),
+        prefers_zstd: false,
     };
     let (mut client, peer) = create_client(Some(&KEY));
     let mut server = ServerEnd::new(peer.into(), Some(&KEY), Duration::from_secs(60)).unwrap();

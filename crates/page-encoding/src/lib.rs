@@ -20,6 +20,9 @@ pub enum PageEncoding {
     /// The length of an LZ4 block, that block, and the ranges in which the page differs from its
     /// content. A range is an offset, a length and the bytes. Numbers have two bytes.
     PatchedLz4,
+    /// One zstd frame. Only a compute host asks for it and decodes it, so [`decode_page`] refuses it,
+    /// and PostgreSQL's processes need no such decoder.
+    Zstd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,7 +34,7 @@ pub struct DecodeError {
 
 impl PageEncoding {
     pub fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Plain, Self::Lz4, Self::PatchedLz4]
+        [Self::Plain, Self::Lz4, Self::PatchedLz4, Self::Zstd]
             .get(usize::from(byte))
             .copied()
     }
@@ -112,6 +115,7 @@ pub fn decode_page(
         PageEncoding::Plain => bytes.as_array().map(|bytes| *page = *bytes),
         PageEncoding::Lz4 => decompress_block(bytes, page),
         PageEncoding::PatchedLz4 => decode_patched_image(bytes, page),
+        PageEncoding::Zstd => None,
     };
     let byte_count = bytes.len();
     result.ok_or(DecodeError {

@@ -1,6 +1,6 @@
 //! Serves each page channel on a thread of its own, and divides those threads between tenants.
 //!
-//! A tenant's processes choose a channel's blocks. It gets only what the grant permits, and only pages that
+//! A channel's client may be a tenant's process. It gets only what the grant permits, and only pages that
 //! this node has at hand: nothing that it sends starts a download or makes a thread wait for ingest.
 
 use crate::branch::BranchLease;
@@ -225,6 +225,7 @@ impl Session {
             hints: Some(hints),
             // Only a connection within one machine is not encrypted.
             should_compress: self.grant.key.is_some(),
+            prefers_zstd: self.grant.prefers_zstd,
             may_block,
         };
         branch.read_local_page(&read, body)

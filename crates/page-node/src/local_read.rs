@@ -3,6 +3,7 @@
 use crate::branch::Branch;
 use crate::hint_bits::add_cached_hints;
 use page_encoding::{PageEncoding, compress_page, patch_image};
+use rpc::compression::{SMALLEST_PAGE_LEVEL, compress_body};
 use rpc::page::HintRequest;
 use std::sync::{Arc, LazyLock};
 use types::{FileId, Lsn, PAGE_BYTES};
@@ -16,6 +17,7 @@ pub(crate) struct LocalRead<'a> {
     pub lsn: Lsn,
     pub hints: Option<&'a HintRequest>,
     pub should_compress: bool,
+    pub prefers_zstd: bool,
     /// Whether to wait for the local disk. A read without it starts the disk's reads.
     pub may_block: bool,
 }
@@ -42,6 +44,12 @@ impl Branch {
         };
         if let Some(request) = read.hints {
             add_cached_hints(self, read.lsn, request, read.file, &mut page);
+        }
+        if read.prefers_zstd
+            && let Some(frame) = compress_body(&page, SMALLEST_PAGE_LEVEL)
+        {
+            output.extend_from_slice(&frame);
+            return Some(PageEncoding::Zstd);
         }
         if !read.should_compress {
             output.extend_from_slice(&page);

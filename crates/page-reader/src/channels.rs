@@ -71,18 +71,27 @@ impl PageReader {
         request.lsn = (self.position).choose_request_lsn(request.blocks.iter().copied());
     }
 
-    /// Returns a connection on which the page node serves only this compute's reads of `route`.
-    pub async fn open_channel(&self, route: &Route) -> rpc::Result<(OwnedFd, Option<ChannelKey>)> {
+    /// Returns a connection on which the page node serves only this compute's reads of `route`. Its
+    /// pages may have `PageEncoding::Zstd` if the round trip takes at least `zstd_round_trip_min`.
+    pub async fn open_channel(
+        &self,
+        route: &Route,
+        zstd_round_trip_min: Duration,
+    ) -> rpc::Result<(OwnedFd, Option<ChannelKey>)> {
+        let convert_error = |error: std::io::Error| ErrorKind::Unavailable.with_message(error);
         let mut stream = self.clients.small.open_stream(&route.address).await?;
         let last_lsn = match self.position.policy {
             ReadPolicy::Writer | ReadPolicy::Follower => Lsn(u64::MAX),
             ReadPolicy::Fixed => self.position.boot_lsn,
         };
+        let round_trip =
+            rpc::tcp_options::read_lowest_round_trip(get_socket(&stream)).map_err(convert_error)?;
         let grant = Grant {
             branch: self.key,
             route: route.clone(),
             lsns: self.position.boot_lsn..=last_lsn,
             key: matches!(stream, rpc::Stream::Right(_)).then(|| ChannelKey(rand::random())),
+            prefers_zstd: round_trip >= zstd_round_trip_min,
         };
         write_value(&mut stream, &grant).await?;
         let answer = tokio::time::timeout(GRANT_TIMEOUT, read_value(&mut stream)).await;
@@ -92,7 +101,7 @@ impl PageReader {
             );
         }
         let socket = get_socket(&stream).as_fd().try_clone_to_owned();
-        let socket = socket.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+        let socket = socket.map_err(convert_error)?;
         Ok((socket, grant.key))
     }
 }

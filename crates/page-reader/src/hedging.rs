@@ -307,6 +307,7 @@ mod tests {
                 (Err(Superseded), 2),
             ),
             (ThrottledRead, (900, None), HEALTHY, (Ok(Owner), 900)),
+            (Barrier, (60, None), HEALTHY, (Ok(Owner), 60)),
             (ThrottledRead, PAUSED, HEALTHY, (Ok(Standby), 26)),
         ] {
             let outcome = run_call(&Hedger::default(), kind, owner, standby).await;

@@ -6,7 +6,9 @@ use std::cell::RefCell;
 use zstd::zstd_safe::{self, CCtx, CParameter, DCtx};
 
 /// The first level without entropy coding of literals, which would double the time for one page.
-const LEVEL: i32 = -1;
+pub(crate) const FAST_LEVEL: i32 = -1;
+/// Makes a page 7% smaller than `FAST_LEVEL` does, and higher levels no smaller.
+pub const SMALLEST_PAGE_LEVEL: i32 = 1;
 const BODY_BYTES_MIN: usize = 1 << 10;
 
 thread_local! {
@@ -16,31 +18,30 @@ thread_local! {
 
 fn create_compressor() -> CCtx<'static> {
     let mut context = CCtx::create();
-    for parameter in [
-        CParameter::CompressionLevel(LEVEL),
-        CParameter::ChecksumFlag(true),
-    ] {
-        context
-            .set_parameter(parameter)
-            .expect("the parameter must be valid");
-    }
+    let parameter = CParameter::ChecksumFlag(true);
+    context
+        .set_parameter(parameter)
+        .expect("the parameter must be valid");
     context
 }
 
 /// Returns `None` if that saves less than an eighth.
-pub(crate) fn compress_body(body: &[u8]) -> Option<Bytes> {
+pub fn compress_body(body: &[u8], level: i32) -> Option<Bytes> {
     if body.len() < BODY_BYTES_MIN {
         return None;
     }
     let mut output = Vec::with_capacity(body.len() - body.len() / 8);
     COMPRESSOR
-        .with_borrow_mut(|context| context.compress2(&mut output, body))
+        .with_borrow_mut(|context| {
+            context.set_parameter(CParameter::CompressionLevel(level))?;
+            context.compress2(&mut output, body)
+        })
         .ok()?;
     // A queued response must occupy no more than its reservation, which is its length.
     Some(output.into_boxed_slice().into())
 }
 
-pub(crate) fn decompress_body(compressed: &[u8], length_max: usize) -> Result<Bytes> {
+pub fn decompress_body(compressed: &[u8], length_max: usize) -> Result<Bytes> {
     let build_error =
         |reason| ErrorKind::Corrupt.with_message(format!("cannot decompress a response: {reason}"));
     let length = zstd_safe::get_frame_content_size(compressed).ok().flatten();
@@ -63,9 +64,9 @@ mod tests {
     fn returns_the_body_or_an_error() {
         let mut body = vec![0; 2048];
         StdRng::seed_from_u64(1).fill(&mut body[..]);
-        assert_eq!(compress_body(&body), None);
+        assert_eq!(compress_body(&body, FAST_LEVEL), None);
         body[1024..].fill(0);
-        let compressed = compress_body(&body).unwrap();
+        let compressed = compress_body(&body, FAST_LEVEL).unwrap();
         assert_eq!(decompress_body(&compressed, body.len()).unwrap(), body);
         assert!(decompress_body(&compressed, body.len() - 1).is_err());
         for bit_index in 0..compressed.len() * 8 {

@@ -5,7 +5,7 @@
 
 pub mod backup;
 mod client;
-mod compression;
+pub mod compression;
 pub mod compute;
 pub mod controller;
 mod credentials;
@@ -28,7 +28,7 @@ mod response_memory;
 mod server;
 pub mod statistics;
 pub mod succession;
-mod tcp_options;
+pub mod tcp_options;
 pub mod traces;
 pub mod traffic;
 mod wire;

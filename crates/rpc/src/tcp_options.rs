@@ -28,7 +28,7 @@ pub(crate) fn clamp_receive_window(socket: &impl AsRawFd, byte_count: usize) -> 
     set_option(socket, libc::TCP_WINDOW_CLAMP, value)
 }
 
-pub(crate) fn read_lowest_round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
+pub fn read_lowest_round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
     let microseconds = read_tcp_info(socket)?.tcpi_min_rtt;
     Ok(Duration::from_micros(microseconds.into()))
 }

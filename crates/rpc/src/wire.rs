@@ -68,7 +68,7 @@ impl OutgoingMessage {
     pub fn compress_pages(self, call_id: u64) -> Result<Self> {
         let kind = self.kind;
         if kind == TrafficKind::PageReads
-            && let Some(body) = compression::compress_body(&self.body)
+            && let Some(body) = compression::compress_body(&self.body, compression::FAST_LEVEL)
         {
             return Self::new(call_id, COMPRESSED_LABEL, body)
                 .map(|message| Self { kind, ..message });

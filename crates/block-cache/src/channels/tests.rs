@@ -1,11 +1,12 @@
-//! A backend whose host and relay thread are the test.
+//! A backend whose host, relay thread and page node are the test.
 
 use crate::tests::{Fixture, build_page, create_channels, create_fixture, read_page, write_page};
 use crate::*;
+use page_channel::{ChannelKey, Request, ServerEnd};
 use page_encoding::PageEncoding;
 use rustix::net::RecvFlags;
-use std::thread;
-use types::PAGE_BYTES;
+use std::{os::fd::AsFd, os::unix::net::UnixStream, thread, time::Duration};
+use types::{EndedTransactions, Lsn, PAGE_BYTES};
 
 const HOST_VALUE: u8 = 0xEE;
 
@@ -36,12 +37,16 @@ impl Scene {
         })
     }
 
-    fn prefetch_blocks(&self, blocks: &[u32]) -> Requests {
+    fn send_batch(&self, blocks: &[u32]) {
         let mut batch = HintBatch::new(&self.fixture.backend);
         for block in blocks {
             batch.request_block(BlockKey::new(self.file, *block), None);
         }
         batch.send_with_miss(BlockKey::new(self.file, blocks[0]));
+    }
+
+    fn prefetch_blocks(&self, blocks: &[u32]) -> Requests {
+        self.send_batch(blocks);
         receive_requests(&self.fixture)
     }
 }
@@ -78,16 +83,19 @@ fn serve_from_host(fixture: &Fixture, key: BlockKey) {
 }
 
 /// A page's value is its block number. Blocks from 50 on are declined.
+fn append_page(block: u32, body: &mut Vec<u8>) -> Option<PageEncoding> {
+    (block < 50).then(|| {
+        body.extend(build_page(1, block as u8));
+        PageEncoding::Plain
+    })
+}
+
 fn answer_requests(fixture: &Fixture, requests: &[(CellRequest, u32)]) {
     for &(cell, block) in requests {
-        let mut entry = Vec::new();
-        if block < 50 {
-            page_channel::append_entry(&mut entry, |body| {
-                body.extend(build_page(1, block as u8));
-                Some(PageEncoding::Plain)
-            });
-        }
-        fixture.host.answer_request(cell, &entry);
+        let mut reply = Vec::new();
+        page_channel::append_entry(&mut reply, |body| append_page(block, body));
+        let entry = page_channel::Reply(&reply).take_entry().unwrap();
+        fixture.host.answer_request(cell, entry.unwrap_or_default());
     }
 }
 
@@ -221,4 +229,90 @@ fn pages_of_a_file_that_is_rewritten_bypass_the_cache_unless_they_change() {
         [28, 29].map(|block| scene.read_value(block, |_, _| {})),
         [28, 29]
     );
+}
+
+/// Returns the page node's end of a channel that the backend has received.
+fn open_direct_channel(scene: &Scene) -> ServerEnd {
+    let (host, timeout) = (&scene.fixture.host, Duration::from_secs(60));
+    host.set_prefetch_forced(true);
+    host.set_direct_timeout(Some(timeout));
+    (40..44).for_each(|block| assert_eq!(scene.read_value(block, serve_from_channel), block as u8));
+    let (bytes, control) =
+        client_handoff::receive_message(scene.fixture.host_socket.as_fd()).unwrap();
+    assert_eq!(postcard::from_bytes(&bytes), Ok(ToHost::OpenChannel));
+    let (socket, server) = UnixStream::pair().unwrap();
+    let offer = postcard::to_stdvec(&None::<ChannelKey>).unwrap();
+    client_handoff::send_message(control[0].as_fd(), &offer, &[socket.as_fd()]).unwrap();
+    ServerEnd::new(server.into(), None, timeout).unwrap()
+}
+
+fn serve_directly(server: &mut ServerEnd) -> Request {
+    let request = server.receive_request().unwrap();
+    let append_page = |(_, block), body: &mut _| append_page(block, body);
+    server.send_reply(&request.blocks, append_page).unwrap();
+    request
+}
+
+#[test]
+fn a_direct_channel_uses_the_published_position_and_one_exchange_for_predicted_blocks() {
+    let scene = Scene::start();
+    let mut server = open_direct_channel(&scene);
+    let ended = EndedTransactions {
+        limit_full_xid: 900,
+        running_xids: vec![5, 7],
+    };
+    scene.fixture.host.publish_position(Lsn(300), &ended);
+    scene.send_batch(&[4, 8]);
+    let request = serve_directly(&mut server);
+    assert_eq!((request.lsn, request.ended), (Lsn(300), ended));
+    assert_eq!(
+        [8, 4].map(|block| scene.read_value(block, |_, _| {})),
+        [8, 4]
+    );
+    assert_eq!(
+        scene.fixture.host.take_channel_report().direct_page_count,
+        2
+    );
+    let value = scene.read_value(50, |fixture, key| {
+        serve_directly(&mut server);
+        serve_from_host(fixture, key);
+    });
+    assert_eq!(value, HOST_VALUE);
+    drop(server);
+    assert_eq!(scene.read_value(3, serve_from_channel), 3);
+}
+
+#[test]
+fn a_late_direct_reply_replaces_no_newer_page_and_answers_no_other_request() {
+    let scene = Scene::start();
+    let (host, mut server) = (&scene.fixture.host, open_direct_channel(&scene));
+    host.set_direct_timeout(Some(Duration::from_millis(1)));
+    assert_eq!(scene.read_value(1, serve_from_host), HOST_VALUE);
+    write_page(
+        &scene.fixture.backend,
+        BlockKey::new(scene.file, 1),
+        &build_page(2000, 77),
+    );
+    serve_directly(&mut server);
+    host.set_direct_timeout(Some(Duration::from_secs(60)));
+    assert_eq!(scene.read_value(2, serve_from_channel), 2);
+    assert_eq!(
+        scene.read_value(3, |_, _| drop(serve_directly(&mut server))),
+        3
+    );
+    assert_eq!(scene.read_value(1, |_, _| {}), 77);
+}
+
+#[test]
+fn a_read_whose_answer_has_arrived_reports_no_wait() {
+    let scene = Scene::start();
+    answer_requests(&scene.fixture, &scene.prefetch_blocks(&[4, 8]));
+    let (key, mut page) = (BlockKey::new(scene.file, 8), [0; PAGE_BYTES]);
+    let on_wait = |_| panic!("the read must not wait");
+    (scene
+        .fixture
+        .backend
+        .read_block(key, &mut page, || false, on_wait))
+    .unwrap();
+    assert_eq!(page, build_page(1, 8));
 }

@@ -1,5 +1,6 @@
-//! Runs relay threads while a compute misses often, and tells them which page nodes to use.
+//! Runs relay threads while a compute misses often, and decides which page nodes get its channels.
 
+mod direct;
 mod node;
 mod relay;
 mod schedule;
@@ -15,7 +16,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, TryAcquireError};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// One compute may have this fraction of the host's channels.
@@ -28,6 +29,11 @@ const MISS_INTERVAL: Duration = Duration::from_secs(4);
 /// A further thread starts at this rate for each running one, which keeps that about a third busy.
 const MISSES_PER_SECOND_PER_RELAY: f64 = 15_000.0;
 const CORES_PER_RELAY: usize = 4;
+
+pub fn create_permits(host_channel_count_max: u16) -> Arc<Semaphore> {
+    let permit_count = usize::from(host_channel_count_max).div_ceil(COMPUTE_SHARE_DIVISOR);
+    Arc::new(Semaphore::new(permit_count))
+}
 
 fn create_wakeup() -> io::Result<OwnedFd> {
     Ok(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)
@@ -61,19 +67,16 @@ pub async fn run_channels(compute: Arc<ComputeFiles>) {
     if compute.pages.position.policy == ReadPolicy::Writer {
         compute.cache.allow_bypass();
     }
-    let channel_count_max = usize::from(compute.host.options.page_channels);
-    if channel_count_max == 0 {
+    if compute.host.options.page_channels == 0 {
         return;
     }
-    let permit_count = channel_count_max.div_ceil(COMPUTE_SHARE_DIVISOR);
-    let permits = Arc::new(Semaphore::new(permit_count));
     loop {
         let (start_count, start_time) = (compute.miss_count.load(Relaxed), Instant::now());
         while !compute.has_many_misses(start_count) && start_time.elapsed() < MISS_INTERVAL {
             compute.channel_notice.notified().await;
         }
         if compute.has_many_misses(start_count)
-            && let Err(error) = run_relays(&compute, &permits).await
+            && let Err(error) = run_relays(&compute).await
         {
             tracing::warn!(branch = %compute.pages.key, %error, "cannot run a relay thread");
             tokio::time::sleep(MISS_INTERVAL).await;
@@ -82,10 +85,11 @@ pub async fn run_channels(compute: Arc<ComputeFiles>) {
 }
 
 /// Returns once the compute rarely misses, and its relay threads have ended.
-async fn run_relays(compute: &Arc<ComputeFiles>, permits: &Arc<Semaphore>) -> io::Result<()> {
+async fn run_relays(compute: &Arc<ComputeFiles>) -> io::Result<()> {
     let mut relays = Vec::new();
-    let result = supervise_relays(compute, permits, &mut relays).await;
+    let result = supervise_relays(compute, &mut relays).await;
     compute.cache.publish_relays(&[]);
+    compute.allow_direct_channels(&[]);
     // A process may just have chosen a thread.
     tokio::time::sleep(CHECK_INTERVAL).await;
     for relay in relays {
@@ -97,7 +101,6 @@ async fn run_relays(compute: &Arc<ComputeFiles>, permits: &Arc<Semaphore>) -> io
 
 async fn supervise_relays(
     compute: &Arc<ComputeFiles>,
-    permits: &Arc<Semaphore>,
     relays: &mut Vec<RelayHandle>,
 ) -> io::Result<()> {
     let count_misses = || (compute.miss_count.load(Relaxed), Instant::now());
@@ -107,10 +110,11 @@ async fn supervise_relays(
         if misses_per_second >= MISSES_PER_SECOND_PER_RELAY * relays.len() as f64
             && relays.len() < compute.host.relay_count_max
         {
-            relays.push(RelayHandle::start(compute, relays.len(), permits)?);
+            relays.push(RelayHandle::start(compute, relays.len())?);
         }
         let nodes = compute.pages.plan_channels();
         let masks = assign_relays(&nodes, relays.len());
+        compute.allow_direct_channels(&nodes);
         let nodes = Arc::<[_]>::from(nodes);
         for relay in &*relays {
             relay.send_plan(nodes.clone(), relays.len())?;
@@ -119,9 +123,10 @@ async fn supervise_relays(
         let (previous_count, previous_time) = count_misses();
         tokio::time::sleep(CHECK_INTERVAL).await;
         answered_cells = compute.cache.free_abandoned_cells(&answered_cells);
-        compute.report_channel_use();
+        let direct_count = compute.report_channel_use();
         let (count, time) = count_misses();
-        misses_per_second = (count - previous_count) as f64 / (time - previous_time).as_secs_f64();
+        let relayed_count = (count - previous_count).saturating_sub(direct_count);
+        misses_per_second = relayed_count as f64 / (time - previous_time).as_secs_f64();
         if compute.has_many_misses(interval_start.0) {
             interval_start = (count, time);
         } else if time - interval_start.1 > MISS_INTERVAL {
@@ -135,12 +140,33 @@ pub fn get_relay_count_max(core_count: usize) -> usize {
 }
 
 impl ComputeFiles {
+    fn acquire_channel_permits(&self) -> Result<[OwnedSemaphorePermit; 2], TryAcquireError> {
+        Ok([
+            self.channel_permits.clone().try_acquire_owned()?,
+            self.host.channel_permits.clone().try_acquire_owned()?,
+        ])
+    }
+
+    /// Lets processes have channels of their own, if one of `nodes` serves every shard.
+    fn allow_direct_channels(&self, nodes: &[ChannelNode]) {
+        let serves_all =
+            |it: &&ChannelNode| it.preferred_shards.len() == usize::from(it.route.shards[0].count);
+        let node = nodes.iter().find(serves_all);
+        let route = node.map(|node| node.route.clone());
+        // A read below the horizon raises the read LSN without a barrier.
+        self.publish_position();
+        self.direct_route
+            .send_if_modified(|current| std::mem::replace(current, route.clone()) != route);
+        self.cache.set_direct_timeout(node.map(|node| node.timeout));
+    }
+
     fn has_many_misses(&self, start_count: u64) -> bool {
         let is_forced = self.host.options.continuous_eviction;
         self.miss_count.load(Relaxed) - start_count >= if is_forced { 1 } else { MISS_COUNT_MIN }
     }
 
-    fn report_channel_use(&self) {
+    /// Returns the number of pages that processes have received on their own channels.
+    fn report_channel_use(&self) -> u64 {
         let report = self.cache.take_channel_report();
         let mut miss_count = report.batched_miss_count.min(REPORTED_MISS_COUNT_MAX) as usize;
         for (count, latency) in report.miss_latencies {
@@ -151,5 +177,7 @@ impl ComputeFiles {
         self.record_misses(miss_count);
         metrics::counter!("bunting_compute_channel_fallbacks_total")
             .increment(report.fallback_count.into());
+        node::count_pages(report.direct_page_count.into());
+        report.direct_page_count.into()
     }
 }

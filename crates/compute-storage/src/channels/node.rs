@@ -4,8 +4,10 @@ use super::schedule::{Action, Schedule};
 use crate::compute::ComputeFiles;
 use block_cache::{CELL_COUNT, CellRequest};
 use metrics::{Counter, counter};
-use page_channel::{ClientEnd, Request, Route};
+use page_channel::{ClientEnd, ENTRY_BYTES_MAX, Request, Route, append_entry, find_zstd_frame};
+use page_encoding::PageEncoding;
 use std::{
+    borrow::Cow,
     collections::VecDeque,
     io,
     os::fd::{AsFd, AsRawFd, RawFd},
@@ -13,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::OwnedSemaphorePermit;
-use types::FileId;
+use types::{FileId, PAGE_BYTES};
 
 /// A channel is opened once misses have lacked one this often in `OPENING_INTERVAL`. Opening it takes
 /// about as much CPU time as they would have saved.
@@ -46,6 +48,13 @@ pub enum DeclineReason {
     Closed,
 }
 
+pub fn count_pages(page_count: u64) {
+    COUNTERS
+        .pages
+        .iter()
+        .for_each(|it| it.increment(page_count));
+}
+
 /// Makes the processes of `cells` ask the host.
 pub fn decline_cells(
     compute: &ComputeFiles,
@@ -56,6 +65,20 @@ pub fn decline_cells(
         COUNTERS.declines[reason as usize].increment(1);
         compute.cache.answer_request(cell, &[]);
     }
+}
+
+/// Returns an entry that a process can decode.
+fn decode_zstd_entry(entry: &[u8]) -> io::Result<Cow<'_, [u8]>> {
+    let Some(frame) = find_zstd_frame(entry) else {
+        return Ok(entry.into());
+    };
+    let page = rpc::compression::decompress_body(frame, PAGE_BYTES).map_err(io::Error::other)?;
+    let mut plain_entry = Vec::with_capacity(ENTRY_BYTES_MAX);
+    append_entry(&mut plain_entry, |body| {
+        body.extend_from_slice(&page);
+        Some(PageEncoding::Plain)
+    });
+    Ok(plain_entry.into())
 }
 
 pub struct Channel {
@@ -89,8 +112,10 @@ impl Channel {
         while let Some(&cell) = self.cells.front() {
             match reply.take_entry()? {
                 Some(entry) => {
-                    COUNTERS.pages.iter().for_each(|it| it.increment(1));
-                    compute.cache.answer_request(cell, entry);
+                    count_pages(1);
+                    compute
+                        .cache
+                        .answer_request(cell, &decode_zstd_entry(entry)?);
                 }
                 None => decline_cells(compute, [cell], DeclineReason::PageNode),
             }

@@ -1,6 +1,6 @@
 //! A relay thread: passes a compute's misses from shared memory to page channels, and the replies back.
 //!
-//! It neither decodes a page nor takes a lock of the cache, so no process can delay it.
+//! It takes no lock of the cache, so no process can delay it.
 
 use super::node::{Channel, DeclineReason, Node, decline_cells};
 use crate::compute::ComputeFiles;
@@ -21,10 +21,12 @@ use std::{
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use types::ShardId;
 
 const EVENT_COUNT_MAX: usize = 64;
+/// Compared with LZ4, zstd saves a sixth of the bytes for 40 µs, which is then little of a miss's time.
+const ZSTD_ROUND_TRIP_MIN: Duration = Duration::from_micros(500);
 
 /// The upper half of an event's data, whose lower half is the socket. Zero stands for an eventfd.
 type NodeId = u32;
@@ -66,12 +68,7 @@ impl Drop for RelayHandle {
 }
 
 impl RelayHandle {
-    /// `permits` bound the compute's channels.
-    pub fn start(
-        compute: &Arc<ComputeFiles>,
-        relay_index: usize,
-        permits: &Arc<Semaphore>,
-    ) -> io::Result<Self> {
+    pub fn start(compute: &Arc<ComputeFiles>, relay_index: usize) -> io::Result<Self> {
         let poller = epoll::create(CreateFlags::CLOEXEC)?;
         let wakeup = Arc::new(super::create_wakeup()?);
         for eventfd in [&wakeup, &compute.relay_wakeups[relay_index]] {
@@ -88,7 +85,6 @@ impl RelayHandle {
         let relay = Relay {
             relay_index,
             commands: commands.clone(),
-            permits: permits.clone(),
             poller,
             nodes: BTreeMap::new(),
             last_node_id: 0,
@@ -119,7 +115,6 @@ impl RelayHandle {
 struct Relay {
     relay_index: usize,
     commands: CommandSender,
-    permits: Arc<Semaphore>,
     poller: OwnedFd,
     nodes: BTreeMap<NodeId, Node>,
     last_node_id: NodeId,
@@ -195,15 +190,14 @@ impl Relay {
         let node = self.nodes.get_mut(&node_id)?;
         let deadline = node.dispatch_misses(now);
         if node.start_opening() {
-            let (commands, permits) = (self.commands.clone(), self.permits.clone());
+            let commands = self.commands.clone();
             let route = node.route.clone();
             self.commands.compute.spawn_task(|compute| async move {
                 let open = async {
-                    let permits = [
-                        permits.try_acquire_owned()?,
-                        compute.host.channel_permits.clone().try_acquire_owned()?,
-                    ];
-                    let (socket, key) = compute.pages.open_channel(&route).await?;
+                    let permits = compute.acquire_channel_permits()?;
+                    let is_forced = compute.host.options.continuous_eviction;
+ let round_trip_min = ZSTD_ROUND_TRIP_MIN * u32::from(!is_forced);
+ let (socket, key) = compute.pages.open_channel(&route, round_trip_min).await?;
                     anyhow::Ok(Channel::new(ClientEnd::new(socket, key.as_ref())?, permits))
                 };
                 let channel = open.await.inspect_err(|error| {

@@ -36,6 +36,7 @@ impl Channels {
                 },
                 lsns: reader.lsn..=reader.lsn,
                 key: matches!(stream, rpc::Stream::Right(_)).then(|| ChannelKey(rand::random())),
+                prefers_zstd: false,
             };
             write_value(&mut stream, &grant).await?;
             let is_accepted: bool = timeout(REPLY_TIMEOUT, read_value(&mut stream)).await??;
