@@ -65,6 +65,23 @@ on one cluster, so each run has more history than the one before. The probe is a
 - Runs 5 and 6 began with a cold kernel cache, and run 5 took 30 s to clear that backlog. Its later periods had 12 to 16 ms, apart from two of 127 and 375. So it is a weak control, and the small program is the better one.
 - Run 6 reached only 11,340 commits a second, with 3.3 ms for each page wait and up to 980 MB of writes a second. Probably its disk of 56 GB was too small for the cache, which then evicted and downloaded. It led to the commit after evictions, and was not repeated.
 
+## With the page node's index leaves in memory
+
+One run of f82d544d for 400 s, with 50 restores, on a new cluster. That commit has other changes to the page node and the miss path too. An earlier attempt, which also was to compare a page node that has its own disk, failed in the measuring script.
+
+| Measure | Result | Target |
+|---|---|---|
+| Commit p50; p99; maximum, ms | 2.9; 16; 157 | A p99 of 10, **missed** |
+| Worst 10 s, ms | 84. Another period had 68, and 14 of 40 were above 10 | 50, **missed** |
+| Slowest probe, ms | 18 | |
+| Page node's cores in each 30 s | 4 to 6, with no trend | |
+| Restore p50; p99, ms | 100; 196 | |
+
+**The two worst periods are not the disk's.** Their slowest probes took 8 and 6 ms. Their median latency rose to 4.6 and 4.9 ms, the page node reached 8 and 9 cores, of which at most 3 were flushes and compaction,
+and the machine 25. That is where [its rate stops](quorum-wait.md), and the mean is already 19. What the page node's other threads do then was not profiled.
+
+Five more runs of the scattered holes, in 512 MiB, gave slowest writes of 25 to 49 ms without the commits, and 2.2; 3.0; 15; 3.8; 3.0 with them.
+
 ## What remains
 
 - The kernel writes a compute's dirty cache back at once, every 30 s by default and every 600 s on this machine. The compute rewrites its whole cache within seconds, so writing ahead would not leave fewer dirty pages. Its effect on commits was not measured.
