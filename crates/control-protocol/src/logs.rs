@@ -23,6 +23,7 @@ const WRITES_PER_ARCHIVE: u32 = 5;
 const SLOW_WRITE_DURATION_MIN: Duration = Duration::from_secs(2);
 const SLOW_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(32);
 const ARCHIVE_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After this time, a caller that can read the archive instead does so.
 const ARCHIVED_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(60);
 const NO_QUORUM: &str = "fewer than two of its log nodes answered";
@@ -165,6 +166,15 @@ pub async fn get_archived_position(
     tenant: &TenantRecord,
     branch: &BranchRecord,
 ) -> Result<ArchiveEnd> {
+    request_archived_position(environment, tenant, branch, QUORUM_TIMEOUT).await
+}
+
+async fn request_archived_position(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    timeout: Duration,
+) -> Result<ArchiveEnd> {
     if is_quorum_destroyed(environment, branch) {
         return read_archive_end(environment, tenant, branch).await;
     }
@@ -175,7 +185,7 @@ pub async fn get_archived_position(
         ..
     } = run_with_timeout(
         environment,
-        ARCHIVED_POSITION_TIMEOUT,
+        timeout,
         NO_QUORUM,
         environment.get_archived(&spec),
     )
@@ -244,7 +254,8 @@ pub async fn get_archived_end(
         let end = read_archive_end(environment, tenant, branch).await?;
         return Ok((end.lsn, end.max_commit_time.max(initial_time)));
     }
-    let end = match get_archived_position(environment, tenant, branch).await {
+    let request = request_archived_position(environment, tenant, branch, ARCHIVED_POSITION_TIMEOUT);
+    let end = match request.await {
         Ok(end) => end,
         Err(_) => read_archive_end(environment, tenant, branch).await?,
     };

@@ -145,3 +145,23 @@ async fn verify_beside_a_purge_counts_no_damage() {
         0.0
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_waits_for_a_log_quorum_as_long_as_other_commands() {
+    let cluster = configure_cleanup(Duration::from_secs(3600)).start().await;
+    Database::create(&cluster, 10, 1).await;
+    for name in &LOG_NODES[..2] {
+        cluster.pause_node(name);
+    }
+    let failure = cluster.expect_failure(&["verify", "ledger"]).await;
+    assert_eq!(failure.get_code(), "unavailable");
+    let message = failure.get_message();
+    assert!(!message.contains("within 1s"), "{message}");
+    for name in &LOG_NODES[..2] {
+        cluster.resume_node(name);
+    }
+    wait_until("verify succeeds", async || {
+        cluster.try_run(&["verify", "ledger"]).await.is_ok()
+    })
+    .await;
+}

@@ -27,7 +27,7 @@ const PASSED_FUNCTIONS: &[&str] = &[
     // Processes, signals, time and accounts.
     "abort assert_fail backtrace* clock_gettime cxa_* dlclose dlerror dlopen dlsym environ
      errno_location exit getauxval getegid getenv geteuid getgrnam getopt getpid getppid getpw*
-     getrlimit getrusage gettimeofday getuid gnu_get_libc_version kill libc_start_main localtime*
+     getrlimit getrusage gettimeofday getuid gnu_get_libc_version libc_start_main localtime*
      gmtime_r longjmp nanosleep sysconf
      sem_close sem_destroy sem_init sem_open sem_post sem_trywait sem_unlink
      optarg opterr optind raise setenv setitimer setsid sigaction sigaddset sigdelset

@@ -151,10 +151,11 @@ fn is_cancel_connection(received: &[u8]) -> bool {
 
 /// For a cancel request, PostgreSQL 15 signals the backend and then its process group, of which the
 /// backend is the leader. A backend that runs between the two would be cancelled twice.
-#[cfg(not(feature = "v18"))]
+/// Every version's shim exports this, because the host checks all against one list of functions.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn kill(process_id: libc::pid_t, signal: c_int) -> c_int {
-    if signal == libc::SIGINT && process_id > 0 && IS_CANCEL.get() == Some(&true) {
+    let is_cancel = signal == libc::SIGINT && IS_CANCEL.get() == Some(&true);
+    if cfg!(not(feature = "v18")) && is_cancel && process_id > 0 {
         return 0;
     }
     // SAFETY: the arguments are the caller's.
