@@ -3,6 +3,7 @@
 use crate::*;
 use test_cluster::{query_i64, wait_until};
 
+const DIRECT_ATTEMPTS_METRIC: &str = "direct_channel_attempts_total";
 const ROW_COUNT: u64 = 16 * PAYLOAD_ROWS_PER_MEBIBYTE;
 
 /// Each lookup is a statement of its own, so no prefetch predicts its page.
@@ -111,6 +112,7 @@ async fn check_faults(shard_count: u8) {
 async fn sessions_share_the_channels_to_each_page_node() {
     const SESSION_COUNT: usize = 16;
     let (cluster, main, client, nodes) = start_tenant(4).await;
+    let earlier_direct_count = read_compute_metric(&cluster, DIRECT_ATTEMPTS_METRIC).await;
     let mut sessions = vec![client];
     while sessions.len() < SESSION_COUNT {
         let session = main.connect_client().await;
@@ -118,8 +120,12 @@ async fn sessions_share_the_channels_to_each_page_node() {
         sessions.push(session);
     }
     let channel_count = count_channels(&cluster, nodes).await;
+    // After a failover or lost races, one node serves every shard, and sessions get their own channels.
+    let direct_count =
+        read_compute_metric(&cluster, DIRECT_ATTEMPTS_METRIC).await - earlier_direct_count;
+    println!("{channel_count} channels, {direct_count} direct");
     assert!(
-        channel_count < SESSION_COUNT as f64,
-        "{channel_count} channels"
+        channel_count - direct_count < SESSION_COUNT as f64,
+        "{channel_count} channels, of which at most {direct_count} are direct"
     );
 }

@@ -34,6 +34,7 @@ impl ComputeFiles {
         let (Some(route), Ok(permits)) = (route, self.acquire_channel_permits()) else {
             return;
         };
+        metrics::counter!("bunting_compute_direct_channel_attempts_total").increment(1);
         self.spawn_task(|compute| async move {
             if let Err(error) = compute.grant_channel(route, control).await {
                 tracing::debug!(branch = %compute.pages.key, %error, "cannot open a page channel");

@@ -62,6 +62,13 @@ fn assign_relays(nodes: &[ChannelNode], relay_count: usize) -> Vec<u8> {
     masks
 }
 
+/// Returns the node to which the misses of every shard go, if there is one.
+fn find_direct_node(nodes: &[ChannelNode]) -> Option<&ChannelNode> {
+    let serves_all =
+        |it: &&ChannelNode| it.preferred_shards.len() == usize::from(it.route.shards[0].count);
+    nodes.iter().find(serves_all)
+}
+
 /// Has no timer and no thread while the compute rarely misses.
 pub async fn run_channels(compute: Arc<ComputeFiles>) {
     if compute.pages.position.policy == ReadPolicy::Writer {
@@ -149,9 +156,7 @@ impl ComputeFiles {
 
     /// Lets processes have channels of their own, if one of `nodes` serves every shard.
     fn allow_direct_channels(&self, nodes: &[ChannelNode]) {
-        let serves_all =
-            |it: &&ChannelNode| it.preferred_shards.len() == usize::from(it.route.shards[0].count);
-        let node = nodes.iter().find(serves_all);
+        let node = find_direct_node(nodes);
         let route = node.map(|node| node.route.clone());
         // A read below the horizon raises the read LSN without a barrier.
         self.publish_position();
@@ -179,5 +184,40 @@ impl ComputeFiles {
             .increment(report.fallback_count.into());
         node::count_pages(report.direct_page_count.into());
         report.direct_page_count.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use page_channel::Route;
+    use types::ShardId;
+
+    #[test]
+    fn only_a_node_that_is_preferred_for_every_shard_gets_direct_channels() {
+        let shards = [0, 1].map(|index| ShardId { index, count: 2 });
+        // Each node is a replica of both shards.
+        let build_node = |address: &str, preferred_shards: &[ShardId]| ChannelNode {
+            route: Route {
+                address: address.into(),
+                shards: shards.into(),
+                first_shard_address: String::new(),
+            },
+            preferred_shards: preferred_shards.into(),
+            timeout: Duration::ZERO,
+        };
+        for (first, second, expected) in [
+            (0..1, 1..2, None),
+            (0..1, 0..0, None),
+            (0..2, 0..0, Some("first")),
+            (0..0, 0..2, Some("second")),
+        ] {
+            let nodes = [
+                build_node("first", &shards[first]),
+                build_node("second", &shards[second]),
+            ];
+            let actual = find_direct_node(&nodes).map(|node| &*node.route.address);
+            assert_eq!(actual, expected, "{nodes:?}");
+        }
     }
 }
