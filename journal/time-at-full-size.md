@@ -8,6 +8,7 @@ One machine cannot answer these, because its loopback has no latency and costs l
 |---|---|
 | How many single pages a second can a compute host of 8 cores get from 64 nodes, at what CPU time, and does that depend on the number of connections? Which pages cross the link? | One compute host, 64 page nodes of one core, and 200 GB with a cache of 0.8% |
 | What is the rate at 2 TB, and what do faults cost there? | The 125 machines of the earlier run |
+| Do 30 minutes at 15,000 commits a second have stalls? | One otherwise idle machine of 32 cores. Its disk and memory hold a tenant of 6 GB, not of 20 |
 
 The machines are virtual, and user-space tunnels connect them. The least round trip is 2.1 ms. Speeds vary between runs, and
 some machines lose up to half of their CPU time to other guests.
