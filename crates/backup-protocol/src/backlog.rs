@@ -57,6 +57,10 @@ impl<K: Eq + Hash, V: Copy + Ord> Backlog<K, V> {
         });
     }
 
+    pub fn contains_key(&self, key: &K) -> bool {
+        self.targets.contains_key(key)
+    }
+
     pub fn iter_keys(&self) -> impl Iterator<Item = &K> {
         self.targets.keys()
     }

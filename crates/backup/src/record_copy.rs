@@ -70,6 +70,11 @@ impl Backup {
         };
         let slots = *self.slots.lock();
         if read.tenant.is_some_and(|id| !slots.contains_tenant(id)) {
+            // A recovery would still find this node's previous tenant of that name, without its last commits.
+            ensure!(
+                previous.is_none_or(|it| !slots.contains_tenant(it.id)),
+                NotReady(format!("another backup node has not replaced {key}"))
+            );
             return Ok(read);
         }
         let mut tenant = None;

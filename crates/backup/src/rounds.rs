@@ -1,6 +1,6 @@
 //! Twice a second, asks the log nodes what the backup lacks, and stores how far it is complete.
 
-use crate::{Backup, jobs::Job, log_copy::Log};
+use crate::{Backup, jobs::Job, log_copy::Log, record_copy::TENANT_PREFIX};
 use backup_protocol::{
     backlog::Backlog, order, poll_time::choose_poll_time, record_barrier::RecordBarrier,
 };
@@ -315,6 +315,13 @@ impl Backup {
         record.is_some_and(|it| order::find_needed_branch(&it, key.branch).is_some())
     }
 
+    /// Returns whether the log nodes have had a later record of the tenant of `key` than the backup has.
+    fn is_record_behind(&self, records: &Backlog<String, u64>, key: BranchKey) -> bool {
+        let tenant = self.tenants.lock().get(&key.tenant).cloned();
+        let record_key = tenant.map(|it| format!("{TENANT_PREFIX}{}", it.record.lock().name));
+        record_key.is_some_and(|it| records.contains_key(&it))
+    }
+
     /// `swept_at` is the start of a sweep that had ended before this round's poll, if that is complete.
     fn update_record_barrier(
         &self,
@@ -356,6 +363,10 @@ impl Backup {
         if is_poll_complete {
             rounds.logs.limit_targets(|key| {
                 let end_lsn = end_lsns.get(key).copied().unwrap_or_default();
+                // After a purge, the log nodes stop reporting acknowledged commits too.
+                if self.is_record_behind(&rounds.records, *key) {
+                    return Lsn::MAX;
+                }
                 let log = self.find_log(*key);
                 log.map_or(Lsn::MAX, |log| log.state.lock().archived_lsn.max(end_lsn))
             });

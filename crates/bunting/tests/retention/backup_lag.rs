@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use jiff::SignedDuration;
 use local_s3::{FaultRule, Method};
-use test_cluster::{TestClock, TestCluster, get_current_time, wait_for_value, wait_until};
+use test_cluster::{
+    TestClock, TestCluster, get_current_time, query_i64, wait_for_value, wait_until,
+};
 
 use crate::backup::connect_backup_admin;
 use crate::disasters::{
@@ -186,6 +188,18 @@ async fn time_advances_beside_a_tail_that_has_lost_its_quorum() {
     assert!(parse_time(&interval["start"]) < time, "{interval}");
 }
 
+/// Purges tenant `shop`, and waits until its name is free.
+async fn purge_tenant(cluster: &TestCluster) {
+    (cluster.run_command(&["tenant", "delete", "shop", "--purge"])).await;
+    let (primary, key) = (cluster.connect_object_store(), "catalog/tenants/shop");
+    wait_until("a tombstone replaces the record", async || {
+        let object = primary.get_object(key).await.unwrap().unwrap();
+        let catalog = catalog::Catalog::new(&primary);
+        catalog.decode_tenant(key, &object.bytes).is_none()
+    })
+    .await;
+}
+
 /// Creates and purges a tenant while the backup bucket denies each `method` request for its record.
 async fn purge_uncopied_tenant(method: Method) -> TestCluster {
     let builder = TestCluster::builder().with_arguments(["--backup"]);
@@ -209,14 +223,7 @@ async fn purge_uncopied_tenant(method: Method) -> TestCluster {
     }
     // The node then reads no version of the record between the deletion and the tombstone.
     cluster.pause_node("backup-1");
-    (cluster.run_command(&["tenant", "delete", "shop", "--purge"])).await;
-    let primary = cluster.connect_object_store();
-    wait_until("a tombstone replaces the record", async || {
-        let object = primary.get_object(key).await.unwrap().unwrap();
-        let catalog = catalog::Catalog::new(&primary);
-        catalog.decode_tenant(key, &object.bytes).is_none()
-    })
-    .await;
+    purge_tenant(&cluster).await;
     admin.clear_faults().await.unwrap();
     cluster
 }
@@ -242,6 +249,57 @@ async fn time_passes_a_purged_log_although_some_record_is_always_being_copied() 
 async fn time_passes_a_tenant_that_was_purged_before_its_first_copy_had_ended() {
     let cluster = purge_uncopied_tenant(Method::Put).await;
     cluster.resume_node("backup-1");
+    crate::backup::wait_for_backup(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_passes_no_missing_commit_of_a_purged_tenant_whose_record_the_backup_still_has() {
+    let builder = TestCluster::builder().with_arguments(["--backup"]);
+    let builder = builder.with_environment("BUNTING_BACKUP_LAYER_INTERVAL", "1s");
+    let cluster = builder.start().await;
+    cluster.run_command(&["node", "add", "backup-node"]).await;
+    let main = create_tenant(&cluster, "shop").await;
+    let client = main.connect_client().await;
+    crate::backup::wait_for_backup(&cluster).await;
+    let primary = catalog::Catalog::new(&cluster.connect_object_store());
+    let record = primary.read_stored_tenant("shop").await.unwrap();
+    let key = record.get_key(record.find_live_branch("main").unwrap());
+    let archive = log_archive::Archive::new(crate::backup::connect_backup(&cluster), key);
+    let admin = connect_backup_admin(&cluster);
+    for prefix in ["catalog/tenants/", "catalog/deleting/"] {
+        let denial = FaultRule {
+            method: Some(Method::Put),
+            prefix: Some(prefix.to_owned()),
+            denial_rate: 1.0,
+            ..FaultRule::default()
+        };
+        admin.inject_faults(&denial).await.unwrap();
+    }
+    let sql =
+        "INSERT INTO items (name) VALUES ('last') RETURNING pg_current_wal_insert_lsn() - '0/0'";
+    let lsn = types::Lsn(query_i64(&client, sql).await as u64);
+    let committed_at = get_current_time();
+    // Each reply follows two rounds of the backup nodes.
+    let check_time = async |reply_count| {
+        for _ in 0..reply_count {
+            let status = cluster.run_command(&["backup", "status"]).await;
+            let time = parse_time(&status["complete_until"]);
+            let has_commit = archive.find_contiguous_end(lsn).await.unwrap() > lsn;
+            assert!(time < committed_at || has_commit, "{status}");
+        }
+    };
+    check_time(1).await;
+
+    // The name passes to a tenant that the other node copies.
+    let slots = backup_protocol::order::assign_slots("backup-1", &["backup-2"]);
+    let mut id = record.id;
+    while slots.contains_tenant(id) == slots.contains_tenant(record.id) {
+        purge_tenant(&cluster).await;
+        cluster.create_tenant("shop").await;
+        id = primary.read_stored_tenant("shop").await.unwrap().id;
+    }
+    check_time(10).await;
+    admin.clear_faults().await.unwrap();
     crate::backup::wait_for_backup(&cluster).await;
 }
 
