@@ -87,12 +87,14 @@ pub fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
     ]
 }
 
-/// Returns once the process has printed a line that starts with `expected`.
 pub async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
+    start_command(cluster, &list_arguments(url, "--follow"), expected).await
+}
+
+/// Returns once the process has printed a line that starts with `expected`.
+async fn start_command(cluster: &TestCluster, arguments: &[&str], expected: &str) -> Child {
     let mut command = cluster.build_command();
-    command
-        .args(list_arguments(url, "--follow"))
-        .stderr(Stdio::piped());
+    command.args(arguments).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     loop {
@@ -449,22 +451,23 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
         .run_command(&["branch", "unprotect", "shop", "main"])
         .await;
     let arguments = ["tenant", "import", "second", "--from", &main.url];
-    let mut command = cluster.build_command();
-    let mut follower = command.args(arguments).arg("--follow").spawn().unwrap();
-    let (client, mut last_id) = (main.connect_client().await, 0);
-    let cut_over = [&arguments[..], &["--cut-over"]].concat();
-    let mut second = None;
-    wait_until("the cut-over succeeds", async || {
-        assert!(follower.try_wait().unwrap().is_none());
-        last_id = query_i64(&client, insertion).await;
-        match cluster.try_run(&cut_over).await {
-            Err(failure) => assert_eq!(failure.get_code(), "not_found", "{failure:?}"),
-            Ok(branch) => second = Some(Branch::from(branch)),
+    let [follow, cut_over] = ["--follow", "--cut-over"].map(|it| [&arguments[..], &[it]].concat());
+    let failure = cluster.expect_failure(&cut_over).await;
+    assert_eq!(failure.get_code(), "not_found", "{failure:?}");
+    let client = main.connect_client().await;
+    // The source takes writes during the initial copy.
+    let mut start = std::pin::pin!(start_command(&cluster, &follow, "Following"));
+    let mut follower = loop {
+        query_i64(&client, insertion).await;
+        let interval = std::time::Duration::from_millis(100);
+        if let Ok(follower) = tokio::time::timeout(interval, &mut start).await {
+            break follower;
         }
-        second.is_some()
-    })
-    .await;
-    let copy = second.unwrap().connect_client().await;
+    };
+    let last_id = query_i64(&client, insertion).await;
+    assert!(follower.try_wait().unwrap().is_none());
+    let second = Branch::from(cluster.run_command(&cut_over).await);
+    let copy = second.connect_client().await;
     assert_eq!(
         query_i64(&copy, "SELECT max(id) FROM orders").await,
         last_id
