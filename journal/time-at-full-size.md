@@ -61,3 +61,79 @@ node answered in 0.3 ms. In a steady state 1.1 pages were fetched for each miss.
 
 **My wrong guess** was that the sessions without a wait event were short of CPU time. They were waiting out the compute host's clock, which was 14 ms behind.
 Later runs set the clocks first, as the deployment guide requires.
+
+## Single changes at 200 GB
+
+A second cluster of that kind ran two builds. Its compute host lost between 2 and 36% of its CPU time to other guests, and the rate followed that
+more than any variant. So only the counts can be compared.
+
+| Build; clients | Stolen | Commits a second | Pages fetched; waits, for each commit | Packets a commit |
+|---|---|---|---|---|
+| [Shared channels](shared-channels.md); 384 | 2% | 4,385 | 7.0; 3.5 | 11.5, against 18 |
+| The same; 96 | 4%, and 19% | 2,883, and 2,131 | 6.4; 3.3 | 16, against 19 |
+| With one request in flight for each node, instead of two | 27% | 1,806 | 6.5; 3.3 | 16 |
+| With eight | 36% | 1,734 | 6.6; 3.3 | 15 |
+| The cache's new ranking and loads, on the old channels; 96 | Not recorded | 1,187 to 2,804 in 10 s | 5.0; 3.8 falling to 2.8 in 100 s | |
+
+Shared channels moved the limit from packets to bytes: 161 MB/s arrived. That showed two more faults. A prediction of foreign-key checks
+fetched 1.5 pages a commit that nobody read, and channels sent LZ4, at 5.2 kB a page. Both were fixed before the next run.
+
+## After: 2 TB on 125 machines, commit a9c7ee8e
+
+[The docs](../docs/performance/size.md) list the machines. The run took 33 minutes and about 125 core-hours. This cluster's link was slower: the C program got 17,600 pages a second with
+96 in flight, and 24,400 with 384. The rows are in the order of the runs, on one compute.
+
+| Offered; clients | Commits a second | 5115433b | The limit | Commit p50; p99, ms | Pages; waits, for each commit | A wait, ms | Sessions wait for pages; the quorum; the client |
+|---|---|---|---|---|---|---|---|
+| 1,000; 96, the first minute | 1,000 | 1,000 | | 41; 172 | 7.6; 4.3 | 8.3 | 35%; 7%; 58% |
+| Unlimited; 384, the next 90 s | 2,966 | 1,824 | | 123; 251 | 5.4; 3.6 | 26 | 75%; 12%; 5% |
+| Unlimited; 96 | 2,360 | 2,032 | | 39; 91 | 5.0; 3.3 | 8.2 | 68%; 18%; 11% |
+| Unlimited; 384, beside a profiler | 4,338 | | | 87; 159 | 4.6; 2.9 | 22 | 72%; 18%; 9% |
+| 2,500; 192, with restores | 2,502 | | | 32; 102 | 5.0; 2.8 | 8.0 | 28%; 9%; 61% |
+| Unlimited; 96 | 2,595 | | 4,300 | 35; 84 | 4.4; 2.8 | 7.5 | 60%; 18%; 20% |
+| Unlimited; 384 | **4,787** | | 6,100 | 78; 155 | 4.5; 2.9 | 20 | 72%; 17%; 9% |
+| 3,800; 384, with restores | 3,808 | | | 69; 248 | 4.9; 2.9 | 15 | 44%; 11%; 44% |
+
+**The comparison with 5115433b is not like for like.** It ran on another day's machines, whose clocks differed by up to 37 ms, and restarted the compute before each
+run. The second row is the nearest to that. These clocks were set at the start, and the compute host's again after it had drifted by 7 ms. The compute was moved beside its URL's proxy.
+
+The limit with 384 clients is the host's 8 cores over the measured 1.3 ms a commit. The link's 24,400 single pages would allow 5,500, but a request now has three pages. With 96 it is
+96 clients over 22 ms: 2.8 waits of 5.5 ms, 4.5 ms for the quorum and 2.5 for the client. Both rates are within twice their limit.
+
+| At 4,787 a second | User | Kernel | Idle | Stolen | Disk busy | MB; packets a second, in and out |
+|---|---|---|---|---|---|---|
+| Compute host | 44% | 35% | 20% | 0% | 29% | 117; 36,400 |
+| The median page node | 4% | 6% | 89% | 1% | 3% | 1.5; 460 |
+| The page node at 90%, for each column | 4% | 9% | 91% | 9% | 5% | 1.7; 470 |
+| The highest, for each column | 23% | 36% | 96% | 44% | 12% | 105; 3,900 |
+| A log node | 7% | 13% | 78% | 0% | 10% | 13; 4,200 |
+| The client | 5% | 11% | 84% | 0% | 0% | 11; 14,600 |
+
+The busiest page node was downloading at 100 MB/s, presumably as a new standby after a missed ping. On the compute host PostgreSQL took 3.7 cores, the host's process 1.0
+and the tunnel 0.55. A commit takes 7.6 packets. Six in ten page reads waited for a disk, and channels carried 99% of the pages.
+
+| Phase | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|
+| Generating 64 shards | 288 s | 311 s | 355 s | Not examined. The shards are equal, and the machines' stolen time is not |
+| Analyzing, and writing the history | | | 415 s | One compute does it |
+
+| Event, beside 500 commits a second | Commit p99, s: 5115433b; now | Slowest restore, s: 5115433b; now |
+|---|---|---|
+| A page node is destroyed. Whether it had a standby was not checked; 60 of 64 had none | 0.9; 0.11 | 1.0; 0.3 |
+| The compute host is killed | 1.7; 0.9 | 1.0; 0.8 |
+| A log node is destroyed | 0.5; 0.08 | 0.9; 0.5 |
+| All page nodes are killed, and restart 5 s later | 58; 8.3 | 21; 7.3 |
+
+Afterwards the 64 shards were on 64 nodes. The compute's restart at full load gave these rates for each second, from its request on:
+2,826, 36, 0, 0, 157, 281, 1,279, 1,526, 2,522, and then about 2,300 until second 35, and 3,000 after it.
+
+## What stands in the way
+
+| Gap | The measurement |
+|---|---|
+| 5,000 with 384 clients | The compute host is 80% busy, and its one tunnel thread shares those cores. A page waits 20 ms, although the page nodes are idle |
+| 5,000 with 96 clients | That needs 19 ms a commit. 2.8 waits at the link's own 5.5 ms, the quorum and the client already take 22 |
+| The quorum takes 6.5 ms with 96 clients | The round trip is 2.1 ms and a journal write 0.3 ms. The log shares the tunnel's queue with pages; that was not separated |
+| Restores at 80% of the rate | 120 ms for the request, 180 for the connection and 102 for the query, against 76, 119 and 100 at half of the rate. A copy on the same host shares its link |
+| One stall of 3.3 s while the cache filled | That run alone had waits in `DataFileWrite` and `CheckpointerComm`, and the host wrote 150 to 190 MB/s to its disk. The cause is not established |
+| A restart costs a quarter of the rate for over a minute | The load of the working set yields to misses, which saturate the link |
