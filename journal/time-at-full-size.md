@@ -136,4 +136,4 @@ Afterwards the 64 shards were on 64 nodes. The compute's restart at full load ga
 | The quorum takes 6.5 ms with 96 clients | The round trip is 2.1 ms and a journal write 0.3 ms. The log shares the tunnel's queue with pages; that was not separated |
 | Restores at 80% of the rate | 120 ms for the request, 180 for the connection and 102 for the query, against 76, 119 and 100 at half of the rate. A copy on the same host shares its link |
 | One stall of 3.3 s while the cache filled | That run alone had waits in `DataFileWrite` and `CheckpointerComm`, and the host wrote 150 to 190 MB/s to its disk. The cause is not established |
-| A restart costs a quarter of the rate for over a minute | The load of the working set yields to misses, which saturate the link |
+| A restart still costs a quarter of the rate after 50 s | The cache refills through the saturated link |
