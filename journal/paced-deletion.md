@@ -84,5 +84,5 @@ Five more runs of the scattered holes, in 512 MiB, gave slowest writes of 25 to 
 
 ## What remains
 
-- The kernel writes a compute's dirty cache back at once, every 30 s by default and every 600 s on this machine. The compute rewrites its whole cache within seconds, so writing ahead would not leave fewer dirty pages. Its effect on commits was not measured.
+- The kernel writes a compute's dirty cache back at once, every 30 s by default and every 600 s on the measured machine. The compute rewrites its whole cache within seconds, so writing ahead would not leave fewer dirty pages. Its effect on commits was not measured.
 - Files of up to 4 MiB, PostgreSQL's temporary files, and whatever is pending when a process ends, are freed at once.

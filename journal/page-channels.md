@@ -1,6 +1,6 @@
 # A miss in one exchange
 
-These channels now serve only a tenant with one page node. [Shared channels](shared-channels.md) serve the others.
+These channels now serve only a tenant whose shards are all on one page node. [Shared channels](shared-channels.md) serve the others.
 
 **Problem.** With every page cached, the dense tenant committed twice as fast as with a cache of a twentieth
 (22,000 against 10,500 tps on 16 cores). A miss took 228 µs of CPU time: 86 in the backend, 47 in the compute host, 74 in

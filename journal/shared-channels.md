@@ -4,7 +4,7 @@
 host had up to 1,658 connections. On one machine with four nodes, where no limit is reached, channels still carried only a quarter.
 
 *One machine* below means `bench dense --phase commits` at 2 GB with a cache of 3%, 96 clients and encryption, for 8 s, on 12 cores of a 32-core
-virtual machine whose load average was 110 to 220 from other work. Counts are reliable. One binary's rate varied by half, and its CPU time by 40%.
+virtual machine whose load average was 110 to 220. Counts are reliable. One binary's rate varied by half, and its CPU time by 40%.
 *Real machines* means 200 GB on 64 page nodes with a compute host of 8 cores, a round trip of 2.1 ms through a user-space tunnel, and single runs.
 
 ## Why channels fell away with four nodes

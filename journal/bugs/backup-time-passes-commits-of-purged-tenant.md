@@ -13,3 +13,6 @@ After a loss of the region, the purged tenant was back, and had none of 65 rows 
 **Cost.** After a name has passed to another node's tenant, the time can wait for one more retry of the record's copy, which is at most 5 s.
 
 **Test.** `time_passes_no_missing_commit_of_a_purged_tenant_whose_record_the_backup_still_has`.
+
+**Not reproduced.** Another independent model noted that a poll asks for the logs and the records at once. A list of records from before a purge, with logs
+from after it, would still lower the targets.

@@ -5,4 +5,5 @@
 **Probable cause.** The search for the import's progress made two attempts. The rename can end the first one's session, and then refuse the second, which has waited for its lock.
 This is inferred: 16 complete copies beside six polling clients did not reproduce it.
 
-**Fix.** A third attempt. The test is unchanged, and no test forces this order.
+**Fix.** A third attempt. No test forces this order, so it stays in the known issues. The guide's test no longer races with the rename: it cuts over
+before the tenant exists, to a tenant without an import's progress, and once the import follows.

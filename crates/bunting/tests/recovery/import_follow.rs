@@ -452,8 +452,13 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
         .await;
     let arguments = ["tenant", "import", "second", "--from", &main.url];
     let [follow, cut_over] = ["--follow", "--cut-over"].map(|it| [&arguments[..], &[it]].concat());
-    let failure = cluster.expect_failure(&cut_over).await;
-    assert_eq!(failure.get_code(), "not_found", "{failure:?}");
+    // As during an initial copy, the tenant `empty` exists and has no import's progress.
+    cluster.create_tenant("empty").await;
+    for tenant in ["second", "empty"] {
+        let early_cut_over = [&["tenant", "import", tenant], &cut_over[3..]].concat();
+        let failure = cluster.expect_failure(&early_cut_over).await;
+        assert_eq!(failure.get_code(), "not_found", "{failure:?}");
+    }
     let client = main.connect_client().await;
     // The source takes writes during the initial copy.
     let mut start = std::pin::pin!(start_command(&cluster, &follow, "Following"));
