@@ -82,7 +82,22 @@ and the machine 25. That is where [its rate stops](quorum-wait.md), and the mean
 
 Five more runs of the scattered holes, in 512 MiB, gave slowest writes of 25 to 49 ms without the commits, and 2.2; 3.0; 15; 3.8; 3.0 with them.
 
+## Before and after
+
+One run of 7accdff1, a release build, on a new cluster that was restarted after its load. The earlier version was not run beside it: its column is run 1 above,
+on another machine and without LTO.
+
+| Measure | 26e5bcab, 180 s | 7accdff1, 260 s | Target, for 30 minutes |
+|---|---|---|---|
+| Commit p99, ms | 49 | 9.9 | 10 |
+| Worst 10 s, ms | 518 | 25 | 50 |
+| Page node's cores | 5.4 | 5.4, 5.2, 5.6 and 5.0, by minute | No more than 1.2 times the first |
+| Object store at the start and after each minute, GiB | | 25, 29, 33, 27 and 16 | |
+
+Cleanup kept up in this run. On the cluster of runs 1 to 6, which was restarted between them, the store had grown to 79 GB after 16 minutes of load, and that is not explained.
+
 ## What remains
 
+- No run of 30 minutes was made, and the stalls of over a second had come in a run of 15.
 - The kernel writes a compute's dirty cache back at once, every 30 s by default and every 600 s on the measured machine. The compute rewrites its whole cache within seconds, so writing ahead would not leave fewer dirty pages. Its effect on commits was not measured.
 - Files of up to 4 MiB, PostgreSQL's temporary files, and whatever is pending when a process ends, are freed at once.

@@ -71,9 +71,35 @@ Without that priority, the relay threads lost both pairs by more: 4,259 and 4,17
 backends. The rates overlap, but the relay costs about 15 µs a page and two wake-ups, and with one node the connections grow only with the backends.
 So a tenant with one page node keeps its direct channels, and relay threads serve its short sessions.
 
+## Before and after on 32 cores
+
+Release builds of 613f9449 and 7accdff1 took turns on a virtual machine that ran nothing else, by [the manual's method](../docs/performance/dense.md#many-shards).
+The later commit has other changes to the miss path and the page node too. The machine's cores waited for their host for 1,054; 378; 310 s in the rounds before, and for 323; 303; 26 s in those after,
+beside about 2,300 s of CPU time each. That favours the later commit, so the counts say more than the rates.
+
+| Case | Measure | 613f9449 | 7accdff1 |
+|---|---|---|---|
+| 4 GB, 1 shard | Commits a second | 11,248; 14,348; 10,079 | 13,059; 13,648; 12,616 |
+| | p99, ms | 29; 21; 28 | 27; 31; 34 |
+| | Host CPU µs a commit | 91; 81; 91 | 90; 109; 137 |
+| 4 GB, 64 shards on 4 nodes | Commits a second | 2,256; 4,567; 7,957 | 10,818; 9,099; 12,568 |
+| | As a share of one shard's | 0.20; 0.32; 0.79 | 0.83; 0.67; 1.00 |
+| | p99, ms | 144; 77; 44 | 32; 35; 31 |
+| | Misses a commit | 4.4; 4.3; 4.3 | 4.3; 4.3; 4.3 |
+| | Channel pages, of those fetched, with the warm-up | 20%; 36%; 42% | 97%; 97%; 94% |
+| | Host CPU µs a commit | 857; 527; 392 | 281; 272; 275 |
+| | Page nodes' CPU µs a commit | 4,867; 3,073; 1,635 | 873; 1,085; 665 |
+| 20 GB, 1 shard | Commits a second | 8,107; 22,292; 14,423 | 10,250; 19,118; 22,763 |
+| | p99, ms | 39; 11; 21 | 26; 13; 10 |
+| | CPU µs a commit | 1,772; 1,108; 1,237 | 1,614; 1,175; 1,031 |
+| | Misses; waits in series, median | 2.7; 2.0 | 2.9; 1.7 |
+
+All six runs with 384 clients failed, because the tenant had the default of 256 connections. They were repeated for 7accdff1 alone.
+
 ## What remains
 
-- The ratio of 64 shards to one was not measured on a quiet machine.
+- The ratio of 64 shards to one has a median of 0.83, against a target of 0.9, and was not measured on a quiet machine.
+- On one machine, 384 clients reach 0.50; 0.48; 0.43 of the rate of 96. The cache has 64 MB and the shared buffers 16 MiB there. This was not profiled.
 - Spec renewals and status polls were not changed. By calculation they are under 200 calls a second with 64 shards.
 - A plan's prefetch still uses the host's calls, on connections that are mostly idle.
 - With 96 clients the rate is bound by latency: 3.5 waits for pages in series, and the quorum.
