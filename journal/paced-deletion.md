@@ -96,8 +96,23 @@ on another machine and without LTO.
 
 Cleanup kept up in this run. On the cluster of runs 1 to 6, which was restarted between them, the store had grown to 79 GB after 16 minutes of load, and that is not explained.
 
+## Thirty minutes
+
+The only idle machine had 32 cores, 64 GiB of memory and about 20 GB of free disk, so the tenant had 6 GB. A first attempt fell behind after 80 s, while up to 11 cores were stolen,
+and was stopped. The second, on another machine, kept the rate for 7 minutes, with a p99 of 4 to 460 ms in each 10 s, and fell behind for good after 15.
+[The manual](../docs/performance/dense.md#a-long-run) has its figures. The object store grew from 6 to 48 GiB, its limit, although the window was 2 minutes.
+
+| After 17 minutes | Value |
+|---|---|
+| The page node's channel threads; its background threads | 6.1 cores; 1.2 |
+| Page reads that the table of pages served | 58% |
+| Layers; versions, for each other read | 21; 97 |
+| Layers written by flushes; merges; summaries | 19; 102; 20 MB/s |
+| Layers in the store; the oldest | 29 GB; over 12 minutes |
+
+So reads replay ever longer chains, and summaries lag the window by 10 minutes. That compaction falls behind is inferred from these figures, and the full disk may contribute. It is not fixed.
+
 ## What remains
 
-- No run of 30 minutes was made, and the stalls of over a second had come in a run of 15.
 - The kernel writes a compute's dirty cache back at once, every 30 s by default and every 600 s on the measured machine. The compute rewrites its whole cache within seconds, so writing ahead would not leave fewer dirty pages. Its effect on commits was not measured.
 - Files of up to 4 MiB, PostgreSQL's temporary files, and whatever is pending when a process ends, are freed at once.

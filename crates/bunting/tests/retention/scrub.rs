@@ -17,6 +17,17 @@ async fn wait_for_pass(cluster: &TestCluster) -> Value {
     .await
 }
 
+/// Returns a log object whose loss is a gap of its own: it does not touch the first, and none overlaps it.
+async fn find_separate_log_key(cluster: &TestCluster, database: &Database) -> Option<String> {
+    let ranges = database.list_log_ranges(cluster).await;
+    let first_end = ranges.iter().map(|(_, end)| *end).min()?;
+    let (start, end) = ranges.iter().copied().find(|&(start, end)| {
+        let overlapping = ranges.iter().filter(|it| it.0 < end && start < it.1);
+        start > first_end && overlapping.count() == 1
+    })?;
+    Some(format!("log/{}/{end:016x}-{start:016x}", database.infix))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn scrubber_repairs_each_kind_of_object_and_lists_the_rest() {
     let cluster = TestCluster::builder()
@@ -26,7 +37,11 @@ async fn scrubber_repairs_each_kind_of_object_and_lists_the_rest() {
         .start()
         .await;
     let database = Database::create(&cluster, 2000, 4).await;
-    database.write_log(3.0 * MEGABYTE).await;
+    wait_for_value("the log has a separate object", LONG_TIMEOUT, async || {
+        database.write_log(3.0 * MEGABYTE).await;
+        find_separate_log_key(&cluster, &database).await
+    })
+    .await;
     cluster.suspend_compute(&database.branch).await;
     let status = wait_for_pass(&cluster).await;
     assert_eq!(status["problems"], serde_json::json!([]));
@@ -44,7 +59,7 @@ async fn scrubber_repairs_each_kind_of_object_and_lists_the_rest() {
     for object in [layer, &log[0], &manifests[0], &templates[0]] {
         flip_bit(&cluster, &object.key);
     }
-    let lost_key = &log[log.len() / 2].key;
+    let lost_key = &find_separate_log_key(&cluster, &database).await.unwrap();
     cluster
         .connect_object_store()
         .delete_object(lost_key)
