@@ -6,6 +6,6 @@
 channel to that node. With 64 nodes, a channel for each backend and node also reached the limits.
 
 **Fix.** Barriers are hedged after 100 ms, a grant no longer depends on which replica is preferred, and backends share their channels
-([shared-channels.md](../shared-channels.md)).
+([shared-channels.md](../../journal/shared-channels.md)).
 
 **Tests.** `sessions_share_the_channels_to_each_page_node`, and the barrier's case of `returns_the_first_answer_or_the_error_that_matters`.
