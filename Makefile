@@ -17,10 +17,10 @@ RUNNABLE_TESTS = $(if $(or $(and $(BUNTING_TEST_EARLIER_BINARY),$(BUNTING_TEST_P
 # The integration tests that start no cluster. Naming them spares `check` the build of the others.
 CHECK_TARGETS := $(foreach path,$(filter-out crates/bunting/%,$(wildcard crates/*/tests/*.rs crates/*/tests/*/main.rs)), \
 	--test $(basename $(notdir $(path:/main.rs=))))
-THREAD_COUNT := $(or $(NEXTEST_TEST_THREADS),$(shell nproc))
-IS_PARALLEL := $(shell test $(THREAD_COUNT) -ge 16 && echo true)
-# Beside the pass on 15, this share makes both end together.
-THREAD_COUNT_18 := $(if $(IS_PARALLEL),$(shell expr $(THREAD_COUNT) / 2),$(THREAD_COUNT))
+CORE_COUNT := $(shell nproc)
+IS_PARALLEL := $(shell test $(CORE_COUNT) -ge 16 && echo true)
+# The longest tests use more cores than they count as, so a quarter of the cores stays unassigned (journal/test-loop.md).
+export NEXTEST_TEST_THREADS ?= $(shell expr $(CORE_COUNT) - $(CORE_COUNT) / 4)
 CONSOLE := crates/controller/console
 export PATH := $(TOOLS)/bin:$(TOOLS)/prometheus/usr/bin:$(TOOLS)/postgresql/usr/lib/postgresql/15/bin:$(PATH)
 FAKETIME := usr/lib/$(shell uname -m)-linux-gnu/faketime/libfaketime.so.1
@@ -53,7 +53,8 @@ check: postgresql nextest
 		-E 'not (package(bunting) & kind(test))'
 
 test:
-	$(MAKE) --no-print-directory --keep-going $(if $(IS_PARALLEL),--jobs) test-on-15 test-on-18 test-documentation
+	$(MAKE) --no-print-directory $(if $(IS_PARALLEL),--jobs) test-setup
+	$(MAKE) --no-print-directory --keep-going --jobs=1 --assume-old=test-setup test-documentation test-on-15 test-on-18
 
 test-tools: postgresql postgresql-18 nextest faketime chromium prometheus
 
@@ -74,11 +75,8 @@ test-setup: test-tools test-binaries earlier-release previous-release
 test-on-15: test-setup
 	cargo nextest run --workspace --locked -E '$(RUNNABLE_TESTS)'
 
-# Its output is printed at its end, so that it does not mix with that of the pass on 15.
 test-on-18: test-setup
-	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked --profile beside-15 --test-threads $(THREAD_COUNT_18) \
-		-E '($(REPEATED_TESTS)) & $(RUNNABLE_TESTS)' >$(TARGET)/test-on-18.log 2>&1; \
-		status=$$?; cat $(TARGET)/test-on-18.log; exit $$status
+	BUNTING_TEST_POSTGRES_VERSION=18 cargo nextest run --workspace --locked -E '($(REPEATED_TESTS)) & $(RUNNABLE_TESTS)'
 
 test-documentation: test-binaries
 	cargo test --workspace --locked --doc
