@@ -10,6 +10,8 @@ fn run_fault_test(arguments: &[&str]) -> Value {
 }
 
 fn run_dense_fault_test(row_count: u32, arguments: &[&str]) -> Value {
+    // The output of a failed test must end with the cause, which a backtrace would follow.
+    std::panic::set_hook(Box::new(|panic| eprintln!("{panic}")));
     let output = Command::new(test_cluster::get_binary_path())
         .args(["--json", "fault-test", "--tenants=2", "--rate=200"])
         .arg(format!(
@@ -21,13 +23,24 @@ fn run_dense_fault_test(row_count: u32, arguments: &[&str]) -> Value {
         .stderr(Stdio::inherit())
         .output()
         .unwrap();
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let message = report["error"]["message"].as_str().unwrap_or_default();
-    assert!(output.status.success(), "{message}");
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|error| panic!("no report after {}: {error}", output.status));
+    if !output.status.success() {
+        let message = report["error"]["message"].as_str().unwrap_or_default();
+        eprintln!("{message}");
+        panic!("{}\n{}", output.status, summarize_violations(message));
+    }
     for name in ["acknowledged_commit", "full_read", "restore", "refusal"] {
         assert_ne!(get_count(&report, name), 0, "no {name} in {report}");
     }
     report
+}
+
+/// Returns each violated promise in `message` with its earliest example.
+fn summarize_violations(message: &str) -> String {
+    let pairs = message.lines().zip(message.lines().skip(1));
+    let violations = pairs.filter(|(line, _)| line.starts_with("VIOLATED"));
+    Vec::from_iter(violations.map(|(promise, example)| format!("{promise}:{example}"))).join("\n")
 }
 
 fn get_count(report: &Value, name: &str) -> u64 {

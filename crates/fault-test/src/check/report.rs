@@ -142,6 +142,7 @@ impl Report {
     pub(super) fn add_violation(&mut self, promise: Promise, time: Time, message: String) {
         let violations = self.violations.entry(promise).or_default();
         violations.count += 1;
+        let message = message.replace('\n', " ");
         violations
             .examples
             .push(format!("{} {message}", format_time(time)));

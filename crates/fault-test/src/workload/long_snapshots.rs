@@ -15,9 +15,11 @@ const REBUILD_STATEMENTS: [&str; 3] = [
     "REINDEX INDEX versions_version",
     "VACUUM FULL versions",
 ];
-/// An interrupted `REINDEX CONCURRENTLY` leaves an invalid index.
+/// An interrupted `REINDEX CONCURRENTLY` leaves an invalid index. An abandoned request may still rename or drop it, so
+/// the name must come from the query's snapshot: `regclass` prints the current name, or the OID of a dropped index.
 const DROP_INVALID_INDEXES: &str = "DO $$ DECLARE name text; BEGIN
-    FOR name IN SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'versions'::regclass AND NOT indisvalid
+    FOR name IN SELECT relname FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
+        WHERE indrelid = 'versions'::regclass AND NOT indisvalid
     LOOP EXECUTE 'DROP INDEX IF EXISTS ' || name; END LOOP; END $$";
 
 pub fn format_creation() -> String {

@@ -22,6 +22,8 @@ const ACCOUNT_COUNT: u32 = 2000;
 const REBUILT_ROW_COUNT: i64 = 1000;
 /// A transaction deletes most rows of the one this many before it in its chain.
 const DELETION_DISTANCE: u32 = 200;
+/// The record of an error holds this many words of its statement.
+const RECORDED_WORD_COUNT: usize = 8;
 
 /// The lock timeout frees a backend whose client has abandoned it.
 const SESSION_SETTINGS: &str = "SET lock_timeout = '2s'; SET enable_seqscan = off; SET jit = off";
@@ -107,7 +109,8 @@ impl Session {
         session.execute_sql(SESSION_SETTINGS).await?;
         if session.records_lookups && session.branch.name == "main" {
             let result = session.client.query_one(READ_IDENTITY, &[]).await;
-            let row = result.inspect_err(|error| record_error(&session.branch, error))?;
+            let row =
+                result.inspect_err(|error| session.record_statement_error(READ_IDENTITY, error))?;
             session.branch_id = row.try_get(0)?;
         }
         Ok(session)
@@ -127,6 +130,12 @@ impl Session {
         }
     }
 
+    fn record_statement_error(&self, sql: &str, error: &tokio_postgres::Error) {
+        let words = Vec::from_iter(sql.split_whitespace().take(RECORDED_WORD_COUNT));
+        let request = format!("{:?} request `{}`", self.read_kind, words.join(" "));
+        record_error(&self.branch, &request, error);
+    }
+
     pub async fn execute_sql(&self, sql: &str) -> anyhow::Result<()> {
         self.query_integers(sql).await.map(drop)
     }
@@ -135,7 +144,7 @@ impl Session {
     pub async fn query_integers(&self, sql: &str) -> anyhow::Result<Vec<i64>> {
         let result = self.client.simple_query(sql).await;
         let mut integers = Vec::new();
-        for message in result.inspect_err(|error| record_error(&self.branch, error))? {
+        for message in result.inspect_err(|error| self.record_statement_error(sql, error))? {
             if let SimpleQueryMessage::Row(row) = message {
                 let columns = (0..row.len()).filter_map(|index| row.get(index));
                 for text in columns.flat_map(str::split_whitespace) {
@@ -470,11 +479,11 @@ fn record_connection(
         (Some(_), Some(error)) if error.code() == Some(&SqlState::INVALID_CATALOG_NAME) => {
             recorder.record_lookup(branch.get_name_key(), None, start);
         }
-        (_, Some(error)) => record_error(branch, error),
+        (_, Some(error)) => record_error(branch, "a login", error),
     }
 }
 
-fn record_error(branch: &Branch, error: &tokio_postgres::Error) {
+fn record_error(branch: &Branch, request: &str, error: &tokio_postgres::Error) {
     // Maintenance statements time out on their locks by design.
     let error = error.as_db_error();
     if let Some(error) = error.filter(|error| *error.code() != SqlState::LOCK_NOT_AVAILABLE) {
@@ -482,7 +491,7 @@ fn record_error(branch: &Branch, error: &tokio_postgres::Error) {
             branch: branch.id.clone(),
             time: get_time(),
             sqlstate: error.code().code().to_owned(),
-            message: error.message().to_owned(),
+            message: format!("{}, in {request}", error.message()),
         });
     }
 }
