@@ -247,6 +247,33 @@ async fn a_prepared_statement_leaves_an_index_that_is_being_dropped() {
 }
 
 #[tokio::test]
+async fn an_index_that_is_dropped_during_planning_is_a_conflict() {
+    let schema = "CREATE TABLE items AS SELECT generate_series(1, 100) id;
+        CREATE INDEX locked_index ON items (id); CREATE INDEX dropped_index ON items (id)";
+    let (_cluster, main, url) = start_cluster(schema).await;
+    let holder = main.connect_client().await;
+    // This locks only the index, which the planner opens first. The later commit flushes the lock's record.
+    let lock = "BEGIN; ALTER INDEX locked_index SET TABLESPACE pg_default";
+    query_rows(&holder, lock).await;
+    run_sql(&main, "CREATE TABLE other ()").await;
+    let (replica, observer) = (connect_client(&url).await, connect_client(&url).await);
+    let drop_index = async {
+        let is_waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        wait_until("the planner waits", async || {
+            query_i64(&observer, is_waiting).await == 1
+        })
+        .await;
+        run_sql(&main, "DROP INDEX CONCURRENTLY dropped_index").await;
+        query_rows(&holder, "COMMIT").await;
+    };
+    let count = "SELECT count(*) FROM items";
+    tokio::join!(
+        assert_result_or_conflict(&replica, count, "100", "a concurrent drop"),
+        drop_index
+    );
+}
+
+#[tokio::test]
 async fn the_writer_has_each_commit_that_a_replica_has_shown() {
     let (cluster, main, url) = start_cluster("CREATE TABLE counter AS SELECT 0 AS value").await;
     let read = "SELECT value FROM counter";

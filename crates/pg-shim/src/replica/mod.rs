@@ -2,6 +2,7 @@
 //! wait for a read index.
 
 mod catalog_changes;
+mod dropped_indexes;
 mod filter;
 mod horizons;
 mod reads;
@@ -21,6 +22,7 @@ use types::{FileId, Fork};
 pub fn install_hooks() {
     if get_follower().is_some() {
         catalog_changes::create_shared_state();
+        dropped_indexes::install_hooks();
         redo::install_hooks();
         reads::install_hooks();
         snapshots::install_hooks();

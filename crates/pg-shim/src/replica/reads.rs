@@ -88,6 +88,7 @@ pub fn wait_for_read_index(socket: c_int, input: &[u8]) -> Result<(), SessionEnd
     // A transaction accepts invalidations only at its start and with each new lock. `secure_read` checks
     // this flag when `recv` has returned.
     let count = get_invalidation_count();
+    super::dropped_indexes::record_input(count);
     // SAFETY: only this process and its signal handlers use these variables.
     unsafe {
         if IsTransactionOrTransactionBlock() && ACCEPTED_INVALIDATION_COUNT.replace(count) != count

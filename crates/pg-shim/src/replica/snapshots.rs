@@ -16,7 +16,7 @@ use std::{
     ptr::null_mut,
 };
 
-const CONFLICT: Report = Report {
+pub const CONFLICT: Report = Report {
     level: Level::Error,
     sqlstate: *b"40001",
     message: c"canceling statement because the writer has replaced a table or an index since the snapshot was taken",
