@@ -30,6 +30,7 @@ mod update;
 mod upgrades;
 mod version_1;
 mod version_2;
+mod write_pauses;
 
 pub use access::{Authority, PasswordSeed, TokenHash, TokenScope};
 pub use activity::Activation;

@@ -8,6 +8,7 @@ use crate::{
     stored::{self, Entry},
     update::UpdateQueues,
     version_1, version_2,
+    write_pauses::WriteSeries,
 };
 use boot_clock::BootInstant;
 use futures::future::{Either, select, try_join_all};
@@ -28,6 +29,7 @@ const LAST_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const VERSION_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The cache's capacity, in branches.
 const CACHED_BRANCHES_MAX: u64 = 500_000;
+const WRITTEN_TENANTS_MAX: usize = 4096;
 const DELETING_PREFIX: &str = "catalog/deleting/";
 const DELETED_PREFIX: &str = "catalog/deleted/";
 
@@ -129,6 +131,8 @@ pub struct Catalog {
     pub(crate) suggested_heads: SuggestedHeads,
     pub(crate) objects: ObjectClient,
     pub(crate) update_queues: UpdateQueues,
+    /// The latest writes of this process, by tenant name.
+    pub(crate) write_series: Cache<String, WriteSeries>,
     /// The newest cluster record that this process has read or written.
     pub(crate) observed_cluster: parking_lot::Mutex<ClusterRecord>,
     /// Set by `track_versions`.
@@ -153,6 +157,7 @@ impl Catalog {
             format,
             objects: objects.with_slow_writes(STORE_TIMEOUT),
             update_queues: UpdateQueues::default(),
+            write_series: Cache::new(WRITTEN_TENANTS_MAX),
             suggested_heads: SuggestedHeads::default(),
             observed_cluster: Default::default(),
             pending_versions: OnceLock::new(),

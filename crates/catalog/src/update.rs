@@ -5,6 +5,7 @@ use crate::{
     Catalog, Error, Refusal, TenantRecord,
     store::{STORE_TIMEOUT, Snapshot, refuse_unknown_tenant},
     stored::Entry,
+    write_pauses::WriteSeries,
 };
 use boot_clock::BootInstant;
 use object_client::CasOutcome;
@@ -14,7 +15,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 use types::TenantId;
 
 const READ_BACK_INTERVAL: Duration = Duration::from_millis(1500);
@@ -100,7 +101,14 @@ impl Catalog {
     }
 
     async fn write_queued_updates(self: Arc<Self>, name: String) {
-        while let Some(updates) = self.take_queued_updates(&name) {
+        loop {
+            if let Some(start) = (self.write_series.get(&name)).and_then(|it| it.find_next_start())
+            {
+                tokio::time::sleep_until(start).await;
+            }
+            let Some(updates) = self.take_queued_updates(&name) else {
+                return;
+            };
             // A panic must not end this task, because no other would take over the queue.
             let outcomes = tasks::catch_panic("an update", self.write_updates(&name, &updates))
                 .await
@@ -158,6 +166,7 @@ impl Catalog {
         // An attempt whose outcome is unknown can still take effect while the record has this version.
         let mut unsettled_version = None;
         loop {
+            let attempt_start = Instant::now();
             let apply = || apply_updates(name, &snapshot, updates, &deletion_refusal);
             let (mut record, results) = apply()?;
             let current = snapshot.get_stored_tenant(name)?;
@@ -177,7 +186,13 @@ impl Catalog {
                     () = self.wait_until_stored(&record) => return Ok((record.clone(), results)),
                 };
                 match outcome {
-                    CasOutcome::Written(_) => return Ok((record, results)),
+                    CasOutcome::Written(_) => {
+                        let previous = self.write_series.get(name);
+                        let series =
+                            WriteSeries::add_write(previous, attempt_start, Instant::now());
+                        self.write_series.insert(name.to_owned(), series);
+                        return Ok((record, results));
+                    }
                     CasOutcome::Indeterminate => {
                         deletion_refusal = Refusal::DeletedDuringWrite;
                         unsettled_version = Some(current.version);

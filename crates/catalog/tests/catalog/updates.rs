@@ -1,9 +1,13 @@
 //! The queue of changes to one tenant's record.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use catalog::{Catalog, Error};
 use object_client::ObjectClient;
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
 
 use crate::records::build_tenant;
 
@@ -22,6 +26,45 @@ async fn change_that_panics_does_not_block_later_changes() {
     });
     let updated = tokio::time::timeout(Duration::from_secs(10), update).await;
     assert_eq!(updated.unwrap().unwrap().token_generation, 0);
+}
+
+/// The clock is simulated.
+#[tokio::test(start_paused = true)]
+async fn continuous_writes_leave_time_for_another_controller() {
+    for write_milliseconds in [5, 40, 200] {
+        let config = ThrottleConfig {
+            wait_get_per_call: Duration::from_millis(write_milliseconds * 3 / 4),
+            wait_put_per_call: Duration::from_millis(write_milliseconds),
+            ..Default::default()
+        };
+        let store = ThrottledStore::new(InMemory::new(), config);
+        let objects = ObjectClient::from_store(Arc::new(store));
+        let [busy, other] = [(); 2].map(|()| Catalog::new(&objects));
+        let tenant = busy
+            .create_tenant(build_tenant("live", false))
+            .await
+            .unwrap();
+        let write_continuously = async {
+            loop {
+                busy.wait_for_writes(&tenant).await.unwrap();
+            }
+        };
+        let write_occasionally = async {
+            for _ in 0..5 {
+                tokio::time::sleep(Duration::from_millis(333)).await;
+                let write = other.wait_for_writes(&tenant);
+                let result = tokio::time::timeout(Duration::from_secs(4), write).await;
+                result
+                    .expect("the other controller must not starve")
+                    .unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = write_continuously => {}
+            () = write_occasionally => {}
+        }
+    }
 }
 
 #[tokio::test]
