@@ -2,8 +2,12 @@
 
 **Found by** `guide_moves_a_database_in_and_out_and_another_tenant_follows_it`, which failed once under load with "cannot connect to the tenant" instead of `not_found`.
 
-**Probable cause.** The search for the import's progress made two attempts. The rename can end the first one's session, and then refuse the second, which has waited for its lock.
-This is inferred: 16 complete copies beside six polling clients did not reproduce it.
+**Cause.** The search for the import's progress connected to the database that the copy replaces. Each attempt to rename it ends its sessions, and the last one refuses those
+that have waited for its lock. This is inferred: 16 complete copies beside six polling clients did not reproduce the race.
 
-**Fix.** A third attempt. No test forces this order, so it stays in the known issues. The guide's test no longer races with the rename: it cuts over
-before the tenant exists, to a tenant without an import's progress, and once the import follows.
+**Failed attempt.** A third try, although the rename has up to ten. The guide's test had stopped racing with it.
+
+**Fix.** The search opens no session there while the staging database exists and its importing process has a session. That also keeps it from delaying the rename.
+The staging database alone proves nothing, because a killed import leaves it behind.
+
+**Tests.** `cut_over_during_the_initial_copy_needs_no_session_of_the_replaced_database`. The guide's test races with the rename again.

@@ -122,18 +122,27 @@ pub fn create_progress(target: &Connection, plan: &Plan, lsn: Lsn) -> Result<()>
     Ok(())
 }
 
-/// `server` is another database of the target's server.
-pub fn has_progress(server: &crate::Endpoint, database: &str, target: &Target) -> Result<bool> {
-    let name = quote_literal(database);
-    let query = format!("SELECT EXISTS (SELECT FROM pg_database WHERE datname = {name})");
+/// `server` is another database of the target's server. `staging_name` is the name of the import's
+/// unfinished copy, and the `application_name` of a session that lasts as long as its process copies.
+pub fn has_progress(
+    server: &crate::Endpoint,
+    database: &str,
+    staging_name: &str,
+    target: &Target,
+) -> Result<bool> {
+    let [name, staging_name] = [database, staging_name].map(quote_literal);
+    // The copy's rename ends and refuses the sessions of `database`, so none is opened before it.
+    let may_have_progress = format!(
+        "SELECT EXISTS (SELECT FROM pg_database WHERE datname = {name})
+         AND NOT (EXISTS (SELECT FROM pg_database WHERE datname = {staging_name})
+           AND EXISTS (SELECT FROM pg_stat_activity WHERE application_name = {staging_name}))"
+    );
     let find_table = || -> Result<bool> {
-        Ok(server.connect()?.query_flag(&query)?
+        Ok(server.connect()?.query_flag(&may_have_progress)?
             && target.endpoint.connect()?.query_flag(FIND_TABLE)?)
     };
-    // An import replaces the database. That can end one session, and refuse the next, which has waited for the rename.
-    find_table()
-        .or_else(|_| find_table())
-        .or_else(|_| find_table())
+    // A whole copy can run between the two queries.
+    find_table().or_else(|_| find_table())
 }
 
 /// Which holder of the lock a process replaces. It waits for any other.

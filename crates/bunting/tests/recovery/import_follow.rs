@@ -87,14 +87,12 @@ pub fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
     ]
 }
 
-pub async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
-    start_command(cluster, &list_arguments(url, "--follow"), expected).await
-}
-
 /// Returns once the process has printed a line that starts with `expected`.
-async fn start_command(cluster: &TestCluster, arguments: &[&str], expected: &str) -> Child {
+pub async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
     let mut command = cluster.build_command();
-    command.args(arguments).stderr(Stdio::piped());
+    command
+        .args(list_arguments(url, "--follow"))
+        .stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     loop {
@@ -459,20 +457,20 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
         let failure = cluster.expect_failure(&early_cut_over).await;
         assert_eq!(failure.get_code(), "not_found", "{failure:?}");
     }
-    let client = main.connect_client().await;
-    // The source takes writes during the initial copy.
-    let mut start = std::pin::pin!(start_command(&cluster, &follow, "Following"));
-    let mut follower = loop {
-        query_i64(&client, insertion).await;
-        let interval = std::time::Duration::from_millis(100);
-        if let Ok(follower) = tokio::time::timeout(interval, &mut start).await {
-            break follower;
+    let mut follower = cluster.build_command().args(follow).spawn().unwrap();
+    let (client, mut last_id) = (main.connect_client().await, 0);
+    let mut second = None;
+    wait_until("the cut-over succeeds", async || {
+        assert!(follower.try_wait().unwrap().is_none());
+        last_id = query_i64(&client, insertion).await;
+        match cluster.try_run(&cut_over).await {
+            Err(failure) => assert_eq!(failure.get_code(), "not_found", "{failure:?}"),
+            Ok(branch) => second = Some(Branch::from(branch)),
         }
-    };
-    let last_id = query_i64(&client, insertion).await;
-    assert!(follower.try_wait().unwrap().is_none());
-    let second = Branch::from(cluster.run_command(&cut_over).await);
-    let copy = second.connect_client().await;
+        second.is_some()
+    })
+    .await;
+    let copy = second.unwrap().connect_client().await;
     assert_eq!(
         query_i64(&copy, "SELECT max(id) FROM orders").await,
         last_id
@@ -520,5 +518,46 @@ async fn follows_a_branch_that_restarts_with_every_commit_confirmed() {
             .run_command(&["compute", "restart", "source", "main"])
             .await;
     }
+    follower.kill().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cut_over_during_the_initial_copy_needs_no_session_of_the_replaced_database() {
+    let (_server, url) = start_source(
+        "wal_level = logical",
+        "CREATE TABLE items (id int PRIMARY KEY)",
+    );
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let target = main.connect_client().await;
+    // The creation of the import's slot waits for this transaction.
+    let source = connect_client(&url).await;
+    query_rows(&source, "BEGIN; SELECT txid_current()").await;
+    let mut command = cluster.build_command();
+    let mut follower = command
+        .args(list_arguments(&url, "--follow"))
+        .spawn()
+        .unwrap();
+    wait_until("the import has created its database", async || {
+        assert!(follower.try_wait().unwrap().is_none());
+        query_i64(
+            &target,
+            "SELECT count(*) FROM pg_database WHERE datname ^@ 'import_'",
+        )
+        .await
+            == 1
+    })
+    .await;
+    // The database refuses sessions, as it does during its rename.
+    let name = query_text(&target, "SELECT current_database()").await;
+    query_rows(
+        &target,
+        &format!("ALTER DATABASE {name} CONNECTION LIMIT 0"),
+    )
+    .await;
+    let failure = cluster
+        .expect_failure(&list_arguments(&url, "--cut-over"))
+        .await;
+    assert_eq!(failure.get_code(), "not_found", "{failure:?}");
     follower.kill().await.unwrap();
 }

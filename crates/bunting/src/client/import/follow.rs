@@ -183,11 +183,13 @@ impl Follower {
             result => result?,
         };
         let name = options.get_database().to_owned();
-        let database = TargetDatabase::new(&branch, &name, None)?;
+        let database = TargetDatabase::new(&branch, &name, Some(self.get_staging_id()))?;
+        let staging_name = database.get_staging_name().to_owned();
         let server = build_endpoint("the tenant", &database.format_url(MAINTENANCE_DATABASE));
         let target = build_target(&branch, &database.format_url(&name));
         let find = move || {
-            Ok(pg_follow::has_progress(&server, &name, &target)?.then_some((branch, target)))
+            let has_progress = pg_follow::has_progress(&server, &name, &staging_name, &target)?;
+            Ok(has_progress.then_some((branch, target)))
         };
         run_on_thread(find).await
     }

@@ -134,6 +134,10 @@ impl TargetDatabase {
         })
     }
 
+    pub fn get_staging_name(&self) -> &str {
+        &self.staging_name
+    }
+
     /// Returns the staging database's URL. Fails unless the target is missing or empty.
     pub async fn create_staging_database(
         &mut self,
