@@ -105,6 +105,13 @@ impl Endpoint {
         if written_verifier.as_ref() != Some(&verifier) {
             self.directory
                 .write_file(OWNER_VERIFIER_FILE, &verifier)
+                // All verifiers of a branch have one length. A login that reads parts of two fails.
+                .or_else(|error| {
+                    let result = self
+                        .directory
+                        .overwrite_file(OWNER_VERIFIER_FILE, &verifier);
+                    result.map_err(|_| error)
+                })
                 .map_err(|error| {
                     ErrorKind::Unavailable
                         .with_message(format!("cannot write the owner's verifier: {error}"))

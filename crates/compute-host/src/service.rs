@@ -36,18 +36,18 @@ pub fn create_router(host: &Arc<Host>) -> Router {
             Ok(host.start_compute(request.spec).await?.get_status().clone())
         })
         .add_route(host.clone(), |host, request: UpdateCompute| async move {
+            let mut stored = Ok(());
             if request.is_rotation {
                 let (host, spec) = (host.clone(), request.spec.clone());
                 let store = tokio::task::spawn_blocking(move || {
                     host.verifiers
                         .store_verifier(spec.branch.log.key, &OwnerVerifier::from_spec(&spec))
                 });
-                store
-                    .await
-                    .unwrap_or_else(|error| Err(error.into()))
-                    .map_err(|error| ErrorKind::Internal.with_message(error))?;
+                stored = store.await.unwrap_or_else(|error| Err(error.into()));
             }
-            host.update_compute(&request.spec).await
+            // The catalog has the new password already, so a running compute needs it in any case.
+            host.update_compute(&request.spec).await?;
+            stored.map_err(|error| ErrorKind::Internal.with_message(error))
         })
         .add_route(host.clone(), |host, request: StopCompute| async move {
             host.stop_compute(request).await

@@ -41,10 +41,10 @@ pub enum SessionPolicy {
 
 /// The move of a compute, which applies only if it still has `generation`.
 #[derive(Clone)]
-struct Move<T> {
+pub(crate) struct Move<T> {
     subject: T,
     generation: u32,
-    target: NodeAddress,
+    pub target: NodeAddress,
 }
 
 pub struct HandOverPlan {
@@ -74,7 +74,7 @@ pub fn predict_compute_hosts(
     writer.into_iter().chain(successors).collect()
 }
 
-fn plan_compute_move(
+pub(crate) fn plan_compute_move(
     topology: &Topology,
     tenant: TenantId,
     branch: &BranchRecord,

@@ -19,6 +19,7 @@ pub mod deleted_logs;
 mod earlier_hosts;
 mod environment;
 pub mod error;
+pub mod evacuation;
 pub mod fences;
 pub mod fork;
 pub mod log_balance;

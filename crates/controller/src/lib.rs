@@ -220,6 +220,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
             balancing::return_shards(controller.clone()),
         );
         tasks::spawn_critical_loop("shedding", shedding::shed_computes(controller.clone()));
+        tasks::spawn_critical_loop("evacuation", shedding::evacuate_hosts(controller.clone()));
         tasks::spawn_critical_loop("repair", repair::watch_topology(controller.clone()));
         let lag_gauge = backup_status::update_lag_gauge(controller.node.clone());
         tasks::spawn_critical_loop("the backup's lag", lag_gauge);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rpc::controller::BranchSelector;
-use test_cluster::{query_i64, wait_until};
+use test_cluster::{Branch, TestCluster, query_i64, try_connect, wait_until};
 
 use crate::internal_api::{create_client, get_spec};
 use crate::partial_failures::{CONNECTIVITY_FILE_NAME, cut_off_node, restart_with_io_faults};
@@ -47,6 +47,47 @@ async fn page_node_and_controller_without_the_store_count_as_down() {
     assert_ne!(workload.get_page_node().await, page_node);
 }
 
+/// The host can still use the files and directories that it has opened.
+fn prevent_new_files(cluster: &TestCluster, host: &str) {
+    for name in ["computes", "verifiers"] {
+        let directory = cluster.get_node(host).data_dir.join(name);
+        std::fs::rename(&directory, directory.with_extension("lost")).unwrap();
+        std::fs::write(&directory, "").unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_compute_leaves_a_host_with_an_unusable_disk() {
+    let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
+    let (cluster, main) = (&workload.cluster, &workload.main);
+    let _session = main.connect_client().await;
+    let host = workload.get_compute_host().await;
+    prevent_new_files(cluster, &host);
+    wait_until("another host runs the compute", async || {
+        let branch = cluster.show_branch(main).await;
+        branch["compute"]["host"]
+            .as_str()
+            .is_some_and(|it| it != host)
+    })
+    .await;
+    workload.check_branch().await;
+    workload.check_new_commits().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_password_connects_after_a_rotation_has_failed_on_an_unusable_disk() {
+    let cluster = TestCluster::start().await;
+    let previous = cluster.create_tenant("shop").await;
+    let _session = previous.connect_client().await;
+    prevent_new_files(&cluster, "compute-1");
+    cluster
+        .expect_failure(&["tenant", "rotate-password", "shop"])
+        .await;
+    let current = Branch::from(cluster.show_branch(&previous).await);
+    current.wait_for_connection().await;
+    assert!(try_connect(&previous.url).await.is_err());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn suspended_branch_leaves_a_host_with_an_unusable_disk() {
     let workload = Workload::start(configure_cluster("--compute-hosts 2")).await;
@@ -59,9 +100,7 @@ async fn suspended_branch_leaves_a_host_with_an_unusable_disk() {
         .unwrap();
     let host = workload.get_compute_host().await;
     cluster.suspend_compute(main).await;
-    let directory = cluster.get_node(&host).data_dir.join("computes");
-    std::fs::rename(&directory, directory.with_extension("lost")).unwrap();
-    std::fs::write(&directory, "").unwrap();
+    prevent_new_files(cluster, &host);
 
     let client = main.wait_for_connection().await;
     assert_eq!(query_i64(&client, "SELECT count(*) FROM items").await, 100);

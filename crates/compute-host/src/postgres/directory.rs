@@ -66,6 +66,15 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// Changes the start of the existing file `name` in place, which needs no space on ext4 and XFS.
+    /// The server owns the directory, so `name` may have become a link or a pipe.
+    pub fn overwrite_file(&self, name: &str, contents: &str) -> io::Result<()> {
+        use rustix::fs::{Mode, OFlags};
+        let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = rustix::fs::openat(&self.handle, name, flags, Mode::empty())?;
+        io::Write::write_all(&mut std::fs::File::from(file), contents.as_bytes())
+    }
+
     /// Returns a command that runs as the directory's owner, with `PGDATA` naming the directory.
     pub fn create_command(&self, program: PathBuf) -> io::Result<Command> {
         let mut command = Command::new(program, self.get_owner_id());
