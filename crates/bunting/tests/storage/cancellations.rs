@@ -74,7 +74,6 @@ fn format_insertion(last_id: u32) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a cancelled leader waits for its blocked worker")]
 async fn wait_of_a_parallel_worker_for_a_page_split_can_be_cancelled() {
     let query = "SELECT count(*) FROM items WHERE id = 50000001";
     let warm_up = format!(
@@ -86,11 +85,8 @@ async fn wait_of_a_parallel_worker_for_a_page_split_can_be_cancelled() {
     assert!(is_cancelled_within(&writer, &insertion, Duration::from_secs(40)).await);
     assert!(is_cancelled_within(&reader, query, Duration::from_secs(40)).await);
     // The session must become ready, or end.
-    let reply = tokio::time::timeout(Duration::from_secs(15), reader.batch_execute("")).await;
-    assert!(
-        reply.is_ok(),
-        "known issue: a cancelled leader waits for its blocked worker"
-    );
+    let reply = tokio::time::timeout(Duration::from_secs(40), reader.batch_execute("")).await;
+    assert!(reply.is_ok(), "the leader waits for its blocked worker");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use std::{
 
 /// The minimum duration of such a wait, so that the restart of a node ends no session.
 pub const CANCELLATION_DELAY: Duration = Duration::from_secs(5);
+const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
 const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 thread_local! {
@@ -17,6 +18,8 @@ thread_local! {
     static IS_COMMITTING: Cell<bool> = const { Cell::new(false) };
     /// Whether the process has written a commit record since its latest output.
     static HAS_COMMITTED: Cell<bool> = const { Cell::new(false) };
+    /// When the process reported a cancellation, if no input has followed.
+    static CANCELLED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 pub fn install_hooks() {
@@ -72,6 +75,38 @@ unsafe extern "C" fn sem_wait(semaphore: *mut libc::sem_t) -> c_int {
             check_uninterruptible_wait(start);
         }
     }
+}
+
+pub fn record_cancellation() {
+    CANCELLED_AT.set(Some(Instant::now()));
+}
+
+pub fn record_input() {
+    CANCELLED_AT.set(None);
+}
+
+/// `sleep` is `epoll_wait` with a timeout in milliseconds. The abort of a parallel query waits there for
+/// its workers' exit, with interrupts held, and a worker may wait for a page or its lock.
+pub fn run_sleep(timeout: c_int, sleep: impl Fn(c_int) -> c_int) -> c_int {
+    // SAFETY: reads variables of this process. `MyProc` is null or this process's entry.
+    let is_aborting_leader = || unsafe {
+        (MyProc.as_ref()).is_some_and(|entry| {
+            entry.lockGroupLeader == MyProc
+                && entry.wait_event_info & WAIT_CLASS_MASK != PG_WAIT_CLIENT
+        }) && InterruptHoldoffCount > 0
+            && !IsTransactionState()
+    };
+    if let Some(start) = CANCELLED_AT.get()
+        && timeout < 0
+        && is_aborting_leader()
+    {
+        let remaining = CANCELLATION_DELAY.saturating_sub(start.elapsed());
+        match sleep(remaining.as_millis() as c_int) {
+            0 => crate::client::end_cancelled_session(),
+            result => return result,
+        }
+    }
+    sleep(timeout)
 }
 
 pub fn record_output() {

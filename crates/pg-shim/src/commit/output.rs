@@ -75,6 +75,7 @@ fn record_input(input: &[u8], origin: InputOrigin) {
 pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<(), SessionEnd> {
     crate::invalidations::record_current_caches();
     record_input(input, origin);
+    super::cancellation::record_input();
     crate::decoding::select_candidate(input);
     // SAFETY: only this process and its signal handlers use the variable.
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
@@ -146,6 +147,7 @@ pub fn record_durable_commit() {
 pub fn record_message(message: &ErrorData) {
     if message.sqlerrcode == pack_sqlstate(*b"57014") {
         HAS_CANCELLATION_ERROR.set(true);
+        super::cancellation::record_cancellation();
         crate::invalidations::record_interruption();
     }
 }

@@ -15,7 +15,9 @@
 //!
 //! [`early_release`] moves the wait of a contended commit behind the release of its locks.
 
-use super::{early_release, get_channel, get_waiter_index, output, pacing, row_waits, wal};
+use super::{
+    cancellation, early_release, get_channel, get_waiter_index, output, pacing, row_waits, wal,
+};
 use crate::abi::{
     ErrorData, GetTopTransactionIdIfAny, MyLatch, MyProc, MyProcPort, RESOURCE_RELEASE_AFTER_LOCKS,
     RegisterResourceReleaseCallback, RegisterXactCallback, ResourceReleasePhase,
@@ -117,7 +119,7 @@ unsafe extern "C" fn epoll_wait(
         ) -> c_int)
     };
     let result = match get_channel() {
-        Some(_) => row_waits::run_sleep(timeout, sleep),
+        Some(_) => row_waits::run_sleep(timeout, |timeout| cancellation::run_sleep(timeout, sleep)),
         None => sleep(timeout),
     };
     crate::invalidations::record_pending_cancel();
