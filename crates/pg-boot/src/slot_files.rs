@@ -7,19 +7,20 @@ use pg_abi::{MajorVersion, with_version};
 use pg_wal::{Encoder, NewRecord, ResourceManager};
 use slots::{Change, Slot, SlotTable};
 use std::{mem::offset_of, os::unix::fs::FileExt};
-use types::{ComputeSpec, FIRST_NORMAL_XID, Timestamp, boot::BootState};
+use types::{ComputeSpec, FIRST_NORMAL_XID, Lsn, Timestamp, boot::BootState};
 
 const SLOT_FILE_MAGIC: u32 = 0x0105_1CA1;
 
 #[derive(Default)]
 pub struct BootSlots {
     table: SlotTable,
+    last_commit_lsn: Lsn,
     /// The log between the previous writer's end and the boot checkpoint, in the same frame.
     pub wal: Vec<u8>,
 }
 
 impl BootSlots {
-    /// A slot whose consumer has confirmed every commit restarts at `checkpoint`, where no transaction
+    /// A slot that has passed every commit restarts at `checkpoint`, where no transaction
     /// runs. It then needs none of the earlier log, which the horizon of an idle branch may have passed.
     /// Its confirmed position stays, because a consumer takes a later one for another client's.
     pub fn build(
@@ -30,13 +31,16 @@ impl BootSlots {
         let mut table = SlotTable::decode(&state.slots).context("the slot table is invalid")?;
         let previous_event_id = table.event_id;
         table.select_branch(spec.branch.log.key.branch, &spec.lost_slots);
-        let is_current =
-            |slot: &&mut Slot| slot.is_valid() && slot.confirmed_lsn >= state.last_commit_lsn;
+        let last_commit_lsn = state.last_commit_lsn;
+        let is_current = |slot: &&mut Slot| {
+            slot.is_valid() && slot.confirmed_lsn.max(slot.restart_lsn) >= last_commit_lsn
+        };
         let is_new_event = table.event_id != previous_event_id && table.event_id != 0;
         let current_slots = Vec::from_iter(table.slots.values_mut().filter(is_current));
         if current_slots.is_empty() && !is_new_event {
             return Ok(Self {
                 table,
+                last_commit_lsn,
                 wal: Vec::new(),
             });
         }
@@ -67,7 +71,11 @@ impl BootSlots {
             ..state.clone()
         };
         *checkpoint = BootCheckpoint::build(&state, encoder.boundary, Timestamp::now())?;
-        Ok(Self { table, wal })
+        Ok(Self {
+            table,
+            last_commit_lsn,
+            wal,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -79,6 +87,8 @@ impl BootSlots {
         directory: &DataDirectory,
         version: MajorVersion,
     ) -> anyhow::Result<()> {
+        let last_commit = self.last_commit_lsn.0.to_string();
+        directory.write_file(slots::LAST_COMMIT_FILE, last_commit.as_bytes())?;
         for (name, slot) in &self.table.slots {
             directory.create_directory(&format!("pg_replslot/{name}"))?;
             let state = encode_slot_file(version, name, slot);

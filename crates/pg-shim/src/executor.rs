@@ -44,6 +44,9 @@ unsafe extern "C" fn check_permissions(
             crate::verifiers::check_columns(request);
             let is_read = request.requiredPerms & !(ACL_SELECT as AclMode) == 0;
             crate::collations::check_relation(request.relid, is_read);
+            if !is_read {
+                crate::decoding::record_row_write();
+            }
         }
     }
     true

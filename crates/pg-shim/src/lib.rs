@@ -28,6 +28,7 @@ mod closed_databases;
 mod collations;
 mod commit;
 mod confined_transactions;
+mod constants;
 mod decoding;
 mod executor;
 mod extensions;

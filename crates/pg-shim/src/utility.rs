@@ -28,6 +28,7 @@ unsafe extern "C" fn process_utility(
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
         crate::commit::deliver_deferred_cancel();
+        crate::decoding::record_command((*(*statement).utilityStmt).type_);
         self_test::run_if_requested(statement, text);
         let statement = crate::unlogged::prepare_command(statement, text);
         let adds_members = service_role::check_command((*statement).utilityStmt, context);

@@ -20,6 +20,8 @@ pub const DECODING_VARIABLE: &str = "BUNTING_LOGICAL_DECODING";
 pub const LOG_SOCKET_FILE: &str = "committed_log";
 /// The file in the data directory that holds the LSN of the branch's horizon, in decimal.
 pub const HORIZON_FILE: &str = "log_horizon";
+/// The file in the data directory that holds the end of the last commit before the start, in decimal.
+pub const LAST_COMMIT_FILE: &str = "last_commit";
 
 /// Returns the path of the decoder's snapshot at `lsn`, relative to the data directory.
 pub fn format_snapshot_path(lsn: types::Lsn) -> String {

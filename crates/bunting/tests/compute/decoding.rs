@@ -323,6 +323,47 @@ async fn one_confirmation_moves_the_restart_position_past_its_batch() {
     }
 }
 
+/// A clean stop advances each slot that can advance.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_slot_passes_an_analysis_and_no_change() {
+    const READ: &str = "FROM pg_logical_slot_get_changes('feed', NULL, NULL)";
+    let builder =
+        TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", "autovacuum=off");
+    let cluster = builder.start().await;
+    let (main, mut client) = create_publisher(&cluster).await;
+    let setup = [
+        "CREATE FUNCTION add_item() RETURNS int LANGUAGE sql AS 'INSERT INTO public.items VALUES (random() * 2e9) RETURNING 1'",
+        "CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.add_item(); END'",
+        "CREATE TABLE writers AS SELECT 1 AS id; CREATE INDEX ON writers (get_key(id))",
+        CREATE_SLOT,
+    ];
+    run_statements(&client, &setup).await;
+    for statement in [
+        "ANALYZE writers",
+        "CREATE TABLE copies AS SELECT 1",
+        "DELETE FROM copies",
+        "TRUNCATE copies",
+        "DO $$BEGIN COMMIT; PERFORM add_item(); COMMIT; END$$",
+    ] {
+        run_statements(&client, &[statement, "ANALYZE items"]).await;
+        // The second server has not seen the commit.
+        for _ in 0..2 {
+            cluster.suspend_compute(&main).await;
+            client = main.connect_client().await;
+        }
+        let query = format!("SELECT count(*) > 0 {READ} WHERE data LIKE 'table%'");
+        assert_eq!(query_text(&client, &query).await, "t", "{statement}");
+    }
+    run_statements(&client, &["ANALYZE items"]).await;
+    cluster.suspend_compute(&main).await;
+    let client = main.connect_client().await;
+    let is_ordered = "SELECT restart_lsn <= confirmed_flush_lsn FROM pg_replication_slots";
+    assert_eq!(query_text(&client, is_ordered).await, "t");
+    run_statements(&client, &["INSERT INTO items VALUES (-1)"]).await;
+    let query = format!("SELECT string_agg(split_part(data, ' ', 1), ' ') {READ}");
+    assert_eq!(query_text(&client, &query).await, "BEGIN table COMMIT");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_change_or_position_is_sent_before_its_quorum() {
     let cluster = TestCluster::start().await;

@@ -55,6 +55,13 @@ async fn only_a_slot_with_unread_commits_expires_with_its_log() {
     let database = create_slots(&cluster, "current,late").await;
     let branch = &database.branch;
     assert_eq!(count_changes(branch, "current").await, 300_000);
+    let analysis = "ANALYZE staging";
+    branch
+        .connect_client()
+        .await
+        .batch_execute(analysis)
+        .await
+        .unwrap();
     let load_lsn = read_flushed_lsn(&branch.connect_client().await).await - (16 << 20);
     cluster.suspend_compute(branch).await;
     wait_for_value("the load's log is deleted", LONG_TIMEOUT, async || {

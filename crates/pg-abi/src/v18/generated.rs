@@ -1031,6 +1031,7 @@ pub const F_PG_COLLATION_ACTUAL_VERSION: u32 = 3448;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL: u32 = 3577;
 pub const F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL: u32 = 3578;
 pub const F_PG_CREATE_PHYSICAL_REPLICATION_SLOT: u32 = 3779;
+pub const F_PG_GET_REPLICATION_SLOTS: u32 = 3781;
 pub const F_REGCOLLATIONIN: u32 = 4193;
 pub const F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL: u32 = 4220;
 pub const F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME: u32 = 4221;
@@ -8046,6 +8047,16 @@ pub struct catclist {
     pub my_cache: *mut CatCache,
     pub members: __IncompleteArrayField<*mut CatCTup>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FmgrBuiltin {
+    pub foid: Oid,
+    pub nargs: ffi::c_short,
+    pub strict: bool,
+    pub retset: bool,
+    pub funcName: *const ffi::c_char,
+    pub func: PGFunction,
+}
 pub const PGC_BOOL: config_type = 0;
 pub const PGC_INT: config_type = 1;
 pub const PGC_REAL: config_type = 2;
@@ -8733,6 +8744,17 @@ unsafe extern "C" {
     pub static mut pgWalUsage: WalUsage;
     pub fn InstrStartNode(instr: *mut Instrumentation);
     pub fn InstrStopNode(instr: *mut Instrumentation, nTuples: f64);
+    pub fn tuplestore_begin_heap(
+        randomAccess: bool,
+        interXact: bool,
+        maxKBytes: ffi::c_int,
+    ) -> *mut Tuplestorestate;
+    pub fn tuplestore_putvalues(
+        state: *mut Tuplestorestate,
+        tdesc: TupleDesc,
+        values: *const Datum,
+        isnull: *const bool,
+    );
     pub fn tuplestore_alloc_read_pointer(
         state: *mut Tuplestorestate,
         eflags: ffi::c_int,
@@ -8745,6 +8767,7 @@ unsafe extern "C" {
         copy: bool,
         slot: *mut TupleTableSlot,
     ) -> bool;
+    pub fn tuplestore_end(state: *mut Tuplestorestate);
     pub fn RI_FKey_trigger_type(tgfoid: Oid) -> ffi::c_int;
     pub fn CreateQueryDesc(
         plannedstmt: *mut PlannedStmt,
@@ -8821,6 +8844,7 @@ unsafe extern "C" {
     pub static mut MyLatch: *mut Latch;
     pub static mut my_exec_path: [ffi::c_char; 0usize];
     pub static mut MyDatabaseId: Oid;
+    pub static mut work_mem: ffi::c_int;
     pub fn set_stack_base() -> pg_stack_base_t;
     pub fn restore_stack_base(base: pg_stack_base_t);
     pub static mut MyBackendType: BackendType;
@@ -8954,6 +8978,8 @@ unsafe extern "C" {
     );
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn GetCommandLogLevel(parsetree: *mut Node) -> LogStmtLevel;
+    pub static fmgr_builtins: [FmgrBuiltin; 0usize];
+    pub static fmgr_nbuiltins: ffi::c_int;
     pub fn assign_synchronous_commit(newval: ffi::c_int, extra: *mut ffi::c_void);
     pub fn get_guc_variables(num_vars: *mut ffi::c_int) -> *mut *mut config_generic;
     pub fn pg_trigger_depth(fcinfo: FunctionCallInfo) -> Datum;

@@ -5,6 +5,8 @@
 
 mod access;
 mod batching;
+mod change_commits;
+mod idle_slots;
 mod log_stream;
 mod owner_commands;
 mod records;
@@ -12,12 +14,14 @@ mod replies;
 mod restart_candidates;
 mod restart_positions;
 mod shared_slots;
+mod slot_view;
 mod worker;
 
 use std::sync::OnceLock;
 use types::BranchId;
 
 pub use batching::{batch_output, push_output};
+pub use change_commits::{record_command, record_row_write};
 pub use log_stream::{is_decoding, read_log};
 pub use replies::{hold_output, is_streaming};
 pub use restart_candidates::select_candidate;
@@ -30,8 +34,10 @@ pub fn install_hooks() {
     if let Ok(text) = std::env::var(slots::BRANCH_VARIABLE) {
         BRANCH.get_or_init(|| text.parse().expect("the host must pass a branch ID"));
         access::install_hooks();
+        change_commits::install_hooks();
         owner_commands::install_hooks();
         restart_candidates::install_hooks();
+        slot_view::install_hooks();
         worker::register_worker();
     }
 }

@@ -74,6 +74,29 @@ impl SlotCopy {
         unsafe { abi::LWLockAcquire(&raw mut (*slot).io_in_progress_lock, abi::LW_EXCLUSIVE) };
     }
 
+    /// Sets the restart position if no process holds the slot and `is_allowed` accepts its current state.
+    /// PostgreSQL acquires a slot under the same spinlock, so no consumer finds the slot in use.
+    pub fn move_if_free(
+        &self,
+        restart_lsn: u64,
+        is_allowed: impl FnOnce(&ReplicationSlotPersistentData) -> bool,
+    ) -> bool {
+        let slot = self.slot;
+        // SAFETY: the slot is in shared memory.
+        unsafe {
+            lock_fields(slot, || {
+                let is_moved = (*slot).active_pid == 0 && is_allowed(&(*slot).data);
+                if is_moved {
+                    (*slot).data.restart_lsn = restart_lsn;
+                    // The next confirmation would move the slot back to an earlier decoder's proposal.
+                    (*slot).candidate_restart_valid = 0;
+                    (*slot).candidate_restart_lsn = 0;
+                }
+                is_moved
+            })
+        }
+    }
+
     /// Reads the slot again, with its snapshot. The caller holds the slot's I/O lock.
     pub fn read_change(&self) -> std::io::Result<SlotChange> {
         loop {

@@ -1,7 +1,10 @@
-//! The background worker that logs consumers' progress, invalidates the slots that cannot continue,
-//! and ends the consumers before a clean stop.
+//! The background worker that logs consumers' progress, advances idle slots, invalidates those that cannot
+//! continue, and ends the consumers before a clean stop.
 
-use super::shared_slots::{self, SlotCopy, iter_slots};
+use super::{
+    idle_slots::{self, IdleSlots},
+    shared_slots::{self, SlotCopy, iter_slots},
+};
 use crate::abi::{self, *};
 use std::{
     collections::HashMap,
@@ -84,7 +87,7 @@ fn terminate_holders(is_selected: impl Fn(&SlotCopy) -> bool) -> bool {
 }
 
 /// Below the horizon, a connected consumer continues: it needs the log from its own position only.
-unsafe fn invalidate_outdated_slots(xid_age_max: i32) {
+unsafe fn invalidate_outdated_slots(idle_slots: &IdleSlots, xid_age_max: i32) {
     let horizon = std::fs::read_to_string(slots::HORIZON_FILE).ok();
     let horizon_lsn: u64 = horizon.and_then(|text| text.parse().ok()).unwrap_or(0);
     for copy in iter_slots().filter(|copy| copy.data.restart_lsn != 0) {
@@ -93,7 +96,8 @@ unsafe fn invalidate_outdated_slots(xid_age_max: i32) {
             let next_xid = ReadNextFullTransactionId().value as u32;
             let xmin = copy.data.catalog_xmin;
             let is_too_old = xmin != 0 && next_xid.wrapping_sub(xmin) as i32 > xid_age_max;
-            let is_expired = copy.active_pid == 0 && copy.data.restart_lsn < horizon_lsn;
+            let is_expired =
+                copy.active_pid == 0 && idle_slots.get_restart_lsn(&copy) < horizon_lsn;
             // A consumer may reconnect at once, so the slot must be acquired as soon as it is free.
             let is_same_slot =
                 |it: &SlotCopy| it.get_name() == copy.get_name() && it.data.catalog_xmin == xmin;
@@ -113,7 +117,7 @@ unsafe fn invalidate_outdated_slots(xid_age_max: i32) {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn run_slot_worker(_argument: usize) {
-    let mut logger = ProgressLogger::default();
+    let (mut logger, mut idle_slots) = (ProgressLogger::default(), IdleSlots::new());
     // SAFETY: PostgreSQL calls this function in a background worker, where an error ends the process.
     unsafe {
         pqsignal(libc::SIGTERM, Some(SignalHandlerForShutdownRequest));
@@ -122,8 +126,9 @@ unsafe extern "C" fn run_slot_worker(_argument: usize) {
         let xid_age_max = setting.and_then(|text| CStr::from_ptr(text).to_str().ok()?.parse().ok());
         let xid_age_max = xid_age_max.unwrap_or(DEFAULT_XID_AGE_MAX);
         while (&raw const ShutdownRequestPending).read_volatile() == 0 {
-            invalidate_outdated_slots(xid_age_max);
             logger.log_progress();
+            idle_slots.advance_slots(logger.activity_lsn);
+            invalidate_outdated_slots(&idle_slots, xid_age_max);
             let events = (WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH) as c_int;
             WaitLatchOrSocket(
                 MyLatch,
@@ -136,7 +141,15 @@ unsafe extern "C" fn run_slot_worker(_argument: usize) {
         }
         // PostgreSQL would wait until each consumer has confirmed the whole log.
         terminate_holders(|_| true);
+        // The postmaster is ending the other processes, whose transactions can still commit.
+        for _ in 0..RELEASE_POLL_COUNT_MAX {
+            if iter_slots().next().is_none() || idle_slots::find_idle_xid().is_some() {
+                break;
+            }
+            std::thread::sleep(RELEASE_POLL_INTERVAL);
+        }
         logger.log_progress();
+        idle_slots.advance_slots(logger.activity_lsn);
         // After status 0, the postmaster would not replace a worker that only got a stray SIGTERM.
         abi::proc_exit(1);
     }
