@@ -459,18 +459,17 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
     }
     let mut follower = cluster.build_command().args(follow).spawn().unwrap();
     let (client, mut last_id) = (main.connect_client().await, 0);
-    let mut second = None;
-    wait_until("the cut-over succeeds", async || {
+    // This covers the initial copy too.
+    let timeout = std::time::Duration::from_secs(240);
+    let second = test_cluster::wait_for_value("the cut-over succeeds", timeout, async || {
         assert!(follower.try_wait().unwrap().is_none());
         last_id = query_i64(&client, insertion).await;
-        match cluster.try_run(&cut_over).await {
-            Err(failure) => assert_eq!(failure.get_code(), "not_found", "{failure:?}"),
-            Ok(branch) => second = Some(Branch::from(branch)),
-        }
-        second.is_some()
+        let result = cluster.try_run(&cut_over).await;
+        let result = result.map_err(|it| assert_eq!(it.get_code(), "not_found", "{it:?}"));
+        result.ok().map(Branch::from)
     })
     .await;
-    let copy = second.unwrap().connect_client().await;
+    let copy = second.connect_client().await;
     assert_eq!(
         query_i64(&copy, "SELECT max(id) FROM orders").await,
         last_id
