@@ -126,6 +126,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
     let mut service =
         LogService::start(settings, node.client.clone(), node.objects.clone()).await?;
     service.check_address(&node.address.address)?;
+    node.set_copy_check(service.build_copy_check());
     node.update_condition(|condition| condition.incarnation = Some(service.get_incarnation()));
     let failure = tokio::select! {
         result = node.serve_requests(service.build_router(), Some(service.get_disk())) => result.map(|()| None)?,

@@ -154,6 +154,11 @@ impl LogService {
         }
     }
 
+    pub fn build_copy_check(&self) -> node::CopyCheck {
+        let shared = self.shared.clone();
+        Arc::new(move |objects| Box::pin(archive::check_copy(shared.clone(), objects)))
+    }
+
     pub fn build_monitor(&self) -> Monitor {
         Monitor(self.shared.clone())
     }

@@ -42,6 +42,7 @@ pub use resident_memory::{limit_resident_memory, read_memory_limit};
 pub use self_checks::DISK_STALL_SECONDS_MIN;
 pub use silence::wait_for_silence;
 pub use store_claim::StoreClaim;
+pub use store_identity::CopyCheck;
 pub use store_probe::{GetStoreLocation, SetStoreProbe};
 pub use telemetry::{LogFormat, init_logging};
 pub use threads::{RuntimeThread, RuntimeThreads, get_thread_count};
@@ -198,6 +199,18 @@ impl Node {
     /// Returns `None` until the object store is verified.
     pub fn get_store_id(&self) -> Option<StoreId> {
         *self.store_id.borrow()
+    }
+
+    /// Returns at once unless the store's location is new to this node, and no peer is known to use it.
+    pub async fn wait_for_confirmed_store(&self) {
+        let mut confirmation = self.store_gates.is_confirmed.subscribe();
+        // `self` keeps the sender.
+        let _ = confirmation.wait_for(|is_confirmed| *is_confirmed).await;
+    }
+
+    /// A log node must call this, or it accepts no new location of its store.
+    pub fn set_copy_check(&self, check: CopyCheck) {
+        self.store_gates.copy_check.send_replace(Some(check));
     }
 
     /// Sets the number of active branches, which controllers use for placement.

@@ -13,10 +13,12 @@ use crate::{
     store_probe::{Evidence, StoreProber},
 };
 use anyhow::{Context, bail, ensure};
+use futures::future::BoxFuture;
 use object_client::{ObjectClient, ObjectStoreOptions};
 use serde::{Deserialize, Serialize};
 use std::{
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 use tokio::{
@@ -74,11 +76,19 @@ impl VerifiedStore {
     }
 }
 
+/// Reads a store that may be a copy, and fails if that lacks data which this node has relied on.
+pub type CopyCheck =
+    Arc<dyn Fn(ObjectClient) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct StoreGates {
     /// Ignores `write_gate`, so that two starting nodes can compare their stores.
     pub probe_objects: ObjectClient,
     pub is_suspended: watch::Sender<bool>,
+    /// False while the location is new to this node, and none of the nodes registered there has confirmed it.
+    pub is_confirmed: watch::Sender<bool>,
+    /// A log node accepts a new location only once it has set this, and the check has passed.
+    pub copy_check: watch::Sender<Option<CopyCheck>>,
     request_gate: watch::Sender<bool>,
     write_gate: watch::Sender<bool>,
 }
@@ -161,6 +171,8 @@ pub fn connect_store(
     let gates = StoreGates {
         probe_objects,
         is_suspended: watch::Sender::new(false),
+        is_confirmed: watch::Sender::new(known_id.is_some()),
+        copy_check: watch::Sender::new(None),
         request_gate,
         write_gate,
     };
@@ -365,23 +377,40 @@ impl Verification {
                 warned_at = Instant::now();
                 tracing::warn!("waiting for {}: {reason}", self.prober.location);
             }
-            // A whole fleet may be waiting.
-            sleep((started_at.elapsed() / 10).clamp(RETRY_DELAY, BACKGROUND_RETRY_DELAY)).await;
+            sleep(compute_retry_delay(started_at)).await;
         };
         self.format.raise_version(format_version);
         // A restart repeats the comparison for a new location that no peer has confirmed.
-        if is_confirmed || self.expected.is_none() {
+        let needs_peer = !is_confirmed && self.needs_confirmation().await;
+        let accept_store = async || {
             self.remember_store(id).await;
+            self.gates.is_confirmed.send_replace(true);
+        };
+        if !needs_peer {
+            accept_store().await;
         }
         open_gate(id);
         while !is_confirmed {
-            sleep(BACKGROUND_RETRY_DELAY).await;
+            sleep(compute_retry_delay(started_at)).await;
             is_confirmed = self.compare_with_peers().await? == Evidence::SameStore;
-            if is_confirmed && self.expected.is_some() {
-                self.remember_store(id).await;
-            }
+        }
+        if needs_peer {
+            accept_store().await;
         }
         Ok((id, format_version))
+    }
+
+    /// The nodes that are registered in a controller's first store may be down, and use its original.
+    async fn needs_confirmation(&self) -> bool {
+        self.expected.is_some()
+            || self.role == Role::Controller
+                && (self.prober.list_peers().await).is_none_or(|peers| !peers.is_empty())
+    }
+
+    async fn run_copy_check(&self) -> anyhow::Result<()> {
+        let mut checks = self.gates.copy_check.subscribe();
+        let check = checks.wait_for(Option::is_some).await?.clone();
+        check.context("no copy_check is set")?(self.prober.objects.clone()).await
     }
 
     async fn examine_store(&self) -> anyhow::Result<Decision> {
@@ -421,6 +450,13 @@ impl Verification {
                 ));
             }
         };
+        // The operator can still complete the copy.
+        if self.role == Role::LogNode
+            && self.expected.is_some()
+            && let Err(error) = self.run_copy_check().await
+        {
+            return Ok(Decision::Wait(format!("{error:#}")));
+        }
         self.claim.write_claim(objects).await?;
         Ok(Decision::Accept {
             identity,
@@ -448,6 +484,11 @@ impl Verification {
         }
         store.format_version
     }
+}
+
+/// A whole fleet may be waiting.
+fn compute_retry_delay(started_at: Instant) -> Duration {
+    (started_at.elapsed() / 10).clamp(RETRY_DELAY, BACKGROUND_RETRY_DELAY)
 }
 
 fn format_conflict(peer: &str) -> String {

@@ -121,7 +121,7 @@ impl StoreProber {
         results.into_iter().max().unwrap_or(Evidence::NoPeer)
     }
 
-    async fn list_peers(&self) -> Option<Vec<NodeRecord>> {
+    pub async fn list_peers(&self) -> Option<Vec<NodeRecord>> {
         let mut records = self.directory.list_some_nodes().await?;
         records.retain(|record| record.node.address != self.own_address);
         Some(records)

@@ -7,7 +7,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
 use crate::settings::{build_node_command, build_node_command_with_port, expect_exit};
-use crate::support::Database;
+use crate::support::{Database, read_flushed_lsn};
 
 /// Returns a client of the copy, and its URL.
 async fn copy_bucket(cluster: &TestCluster) -> (object_client::ObjectClient, String) {
@@ -61,7 +61,7 @@ fn build_backup_controller(cluster: &TestCluster, backup_url: &str) -> Command {
     let mut command = build_backup_command(cluster, "controller", "controller-1", backup_url);
     command
         .args([
-            "--api-listen=127.0.0.1:0",
+            &format!("--api-listen={}", cluster.get_node("controller-1").address),
             "--proxy-address",
             &cluster.get_node("proxy-1").address.to_string(),
         ])
@@ -106,6 +106,68 @@ async fn controller_refuses_a_backup_while_every_other_node_is_down() {
             .is_some()
     };
     wait_until("the controller recovers from the backup", has_registered).await;
+}
+
+/// Returns once the node that `command` starts has logged `expected`. The node ends with the returned task.
+async fn wait_for_message(command: &mut Command, expected: &str) -> tokio::task::JoinSet<()> {
+    let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(node.stderr.take().unwrap()).lines();
+    let search = async { while !(lines.next_line().await.unwrap().unwrap()).contains(expected) {} };
+    let result = tokio::time::timeout(WAIT_TIMEOUT, search).await;
+    result.unwrap_or_else(|_| panic!("the node has not logged {expected:?}"));
+    let mut task = tokio::task::JoinSet::new();
+    task.spawn(async move {
+        let _node = node;
+        while let Ok(Some(_)) = lines.next_line().await {}
+    });
+    task
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_gets_no_change_until_a_log_node_finds_its_archive_there() {
+    let builder = TestCluster::builder().with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms");
+    let cluster = builder.start().await;
+    let database = Database::create(&cluster, 10, 1).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let tenant = catalog.read_stored_tenant("ledger").await.unwrap();
+    let key = tenant.get_key(tenant.find_live_branch("main").unwrap());
+    let secret = cluster.open_local_cluster().get_cluster_secret().to_owned();
+    let client = rpc::Client::new(rpc::Credentials::from_secret(&secret).unwrap());
+    let log_node = cluster.open_local_cluster();
+    let address = log_node.get_node("log-1").unwrap().get_internal_address();
+    let lsn = types::Lsn(read_flushed_lsn(&database.branch.connect_client().await).await);
+    wait_until("log-1 knows that the log is archived", async || {
+        let request = rpc::log::ArchiveLog { key, lsn };
+        (client.send_request(&address.to_string(), &request).await).is_ok()
+    })
+    .await;
+    for name in "controller-1 compute-1 page-1 log-1 log-2 log-3 proxy-1".split(' ') {
+        cluster.stop_node(name).await;
+    }
+    let (backup, backup_url) = copy_bucket(&cluster).await;
+    backup.delete_prefix("log").await.unwrap();
+    // With an empty data directory, the controller cannot tell the copy from its original.
+    cluster.wipe_node("controller-1");
+    let mut command = build_backup_controller(&cluster, &backup_url);
+    let _controller = command.spawn().unwrap();
+    let mut command = build_backup_command(&cluster, "log-node", "log-1", &backup_url);
+    let _log_node = wait_for_message(&mut command, "an incomplete copy").await;
+    let create_token = async || {
+        let request = cluster.build_api_request("POST", "/v1/tenants/ledger/tokens");
+        request.send().await.unwrap().text().await.unwrap()
+    };
+    let response = create_token().await;
+    assert!(response.contains("no other node confirms"), "{response}");
+
+    let objects = cluster.connect_object_store();
+    for info in database.list_objects(&cluster, "log").await {
+        let object = objects.get_object(&info.key).await.unwrap().unwrap();
+        backup.put_object(&info.key, object.bytes).await.unwrap();
+    }
+    wait_until("the controller accepts a change", async || {
+        create_token().await.contains("token_id")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -400,21 +462,9 @@ async fn node_refuses_a_backup_and_the_bucket_of_another_secret() {
 
     let mut command = build_page_node("foreign");
     command.env("BUNTING_CLUSTER_SECRET", "the secret of another cluster");
-    let mut foreign = command.stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(foreign.stderr.take().unwrap()).lines();
-    let warning = async {
-        while !lines
-            .next_line()
-            .await
-            .unwrap()
-            .unwrap()
-            .contains("another secret")
-        {}
-    };
-    let result = tokio::time::timeout(WAIT_TIMEOUT, warning).await;
+    let mut foreign = wait_for_message(&mut command, "another secret").await;
     assert_eq!(objects.get_object("nodes/foreign").await.unwrap(), None);
-    result.unwrap();
-    foreign.kill().await.unwrap();
+    foreign.shutdown().await;
 
     let (backup, backup_url) = copy_bucket(&cluster).await;
     let alias_url = options.endpoints[0].replace("127.0.0.1", "localhost");

@@ -36,7 +36,10 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use control_protocol::error::Error;
 use error::{HttpError, HttpResult};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
-use tokio::{net::TcpListener, time::Instant};
+use tokio::{
+    net::TcpListener,
+    time::{Instant, timeout},
+};
 use utoipa::{
     OpenApi,
     openapi::{
@@ -51,6 +54,8 @@ pub use audit::wait_for_audit_record;
 
 const HEADER_BYTES_MAX: usize = 32 << 10;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers several comparisons with the nodes that have started together with this controller.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 type State = axum::extract::State<Arc<Controller>>;
@@ -117,6 +122,10 @@ fn build_router(controller: Arc<Controller>) -> axum::Router {
             controller.clone(),
             load_cluster_record,
         ))
+        .route_layer(middleware::map_request_with_state(
+            controller.clone(),
+            require_confirmed_store,
+        ))
         .route_layer(middleware::from_fn_with_state(
             controller.clone(),
             access::authenticate_request,
@@ -143,6 +152,20 @@ async fn load_cluster_record(
 ) -> HttpResult<axum::extract::Request> {
     if controller.cluster.lock().version == 0 {
         controller.cache_cluster_record(controller.catalog.get_cluster().await?);
+    }
+    Ok(request)
+}
+
+/// The other nodes may be down and use the original of this store, which would lack the change.
+async fn require_confirmed_store(
+    axum::extract::State(controller): State,
+    request: Request,
+) -> HttpResult<Request> {
+    let confirmation = controller.node.wait_for_confirmed_store();
+    if !request.method().is_safe() && timeout(CONFIRMATION_TIMEOUT, confirmation).await.is_err() {
+        let message = "no other node confirms that it uses this controller's bucket, which may be a copy; \
+            start one with the same --s3-bucket and --s3-endpoint";
+        return Err(Error::new_unavailable(message).into());
     }
     Ok(request)
 }

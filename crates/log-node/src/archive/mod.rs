@@ -4,10 +4,12 @@
 //! [`log_protocol::ArchiveSchedule`].
 
 mod archiver;
+mod copy_check;
 mod peers;
 mod tails;
 mod upload;
 
+pub use copy_check::check_copy;
 pub use peers::exchange_archived;
 pub use tails::decide_abandoned_tails;
 
