@@ -191,6 +191,8 @@ impl Storage for Controller {
 
     async fn delete_archive_below(&self, key: BranchKey, lsn: Lsn) -> Result<usize> {
         let archive = Archive::new(self.node.objects.clone(), key);
+        // A reingest that has not succeeded leaves these.
+        archive.delete_copies_below(lsn).await?;
         Ok(archive.delete_below(lsn).await?)
     }
 }

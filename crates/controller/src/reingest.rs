@@ -1,6 +1,7 @@
 //! Holds a tenant's cleanup, and rebuilds its layers from the log. `docs/integrity.md` has the steps.
 //!
-//! No layer is dropped before the log that replaces it is verified. A reingest that is interrupted leaves its hold, and is completed by another.
+//! No layer is dropped before the log that replaces it is verified, and has a second copy.
+//! A reingest that is interrupted leaves its hold, and is completed by another.
 
 use crate::{Controller, format_version::require_format, maintenance};
 use api::ErrorCode;
@@ -15,12 +16,13 @@ use control_protocol::{
     records::{is_purging, iter_shards, map_branches},
 };
 use futures::future::try_join_all;
+use log_archive::Archive;
 use rpc::{
     compute::StopMode,
     integrity::{RewindShard, RewoundShard},
     page::{FlushBranch, OpenBranch, WaitForIngest},
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 use types::{BranchId, FormatVersion, Lsn, NodeAddress, ShardId, Timestamp};
 
 /// A rewind lists the layers of a busy week.
@@ -62,7 +64,7 @@ pub async fn reingest_tenant(
     maintenance::schedule_cleanup(controller, name).await;
     let was_held = tenant.cleanup_hold.is_some();
     let tenant = hold_cleanup(controller, &tenant).await?;
-    if let Err(error) = verify_logs(controller, &tenant).await {
+    if let Err(error) = secure_logs(controller, &tenant).await {
         if !was_held {
             release_hold(controller, &tenant).await?;
         }
@@ -90,6 +92,7 @@ pub async fn reingest_tenant(
                 "the tenant serves its new layers, but the backup may still have the earlier ones, which `bunting recover` would bring back; see `bunting backup status`",
             ));
         }
+        delete_log_copies(controller, &rewind.tenant).await?;
         let release = release_hold(controller, &rewind.tenant);
         Ok(api::Reingested {
             tenant: name.to_owned(),
@@ -124,20 +127,57 @@ async fn release_hold(controller: &Controller, tenant: &TenantRecord) -> Result<
     Ok(release.await?)
 }
 
-/// Reads all that a rewind may need again, and repairs what has an intact copy. `tenant` has a hold.
-async fn verify_logs(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
+/// Verifies and copies all that a rewind may need again. `tenant` has a hold.
+async fn secure_logs(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
     let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
-    let results = map_branches(branches, async |branch| {
-        let end_lsn = crate::verify::find_archive_end(controller, tenant, branch).await?;
-        let range = branch.horizon.cut.lsn..end_lsn;
-        let (report, _) = crate::scrub::scrub_log(controller, tenant, branch, range).await?;
-        match report.problems.first() {
-            Some(problem) => Err(Error::new_invalid_value(format!(
-                "branch {}: {problem}. Put that log back, or wait until it has left the retention window",
-                branch.name
-            ))),
-            None => Ok(()),
-        }
+    let mut starts = Vec::from_iter(branches.map(|branch| (branch, branch.horizon.cut.lsn)));
+    // The second pass takes what was archived during the first, which can last for hours.
+    for _ in 0..2 {
+        let start_lsns = HashMap::<_, _>::from_iter(starts.iter().map(|(it, lsn)| (it.id, *lsn)));
+        let results = map_branches(starts.iter().map(|(branch, _)| *branch), async |branch| {
+            let start_lsn = start_lsns[&branch.id];
+            let end_lsn = crate::verify::find_archive_end(controller, tenant, branch).await?;
+            verify_log(controller, tenant, branch, start_lsn..end_lsn).await?;
+            let archive = open_archive(controller, tenant, branch);
+            archive.create_copies(start_lsn..end_lsn).await?;
+            Ok((branch, end_lsn.max(start_lsn)))
+        });
+        starts = results.await.into_iter().collect::<Result<_>>()?;
+    }
+    Ok(())
+}
+
+/// Repairs what has an intact copy.
+async fn verify_log(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    range: Range<Lsn>,
+) -> Result<()> {
+    let (report, _) = crate::scrub::scrub_log(controller, tenant, branch, range).await?;
+    match report.problems.first() {
+        Some(problem) => Err(Error::new_invalid_value(format!(
+            "branch {}: {problem}. Put that log back, or wait until it has left the retention window",
+            branch.name
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn open_archive(controller: &Controller, tenant: &TenantRecord, branch: &BranchRecord) -> Archive {
+    Archive::new(controller.node.objects.clone(), tenant.get_key(branch))
+}
+
+/// Follows the ingest after the rewind that `tenant` shows.
+async fn delete_log_copies(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
+    // A later reingest still needs them, and deletes them itself.
+    let current = controller.get_current_tenant(&tenant.name).await?;
+    if current.reingest_count != tenant.reingest_count {
+        return Ok(());
+    }
+    let results = map_branches(tenant.iter_branches(), async |branch| {
+        let archive = open_archive(controller, tenant, branch);
+        Ok(archive.delete_copies_below(Lsn::MAX).await?)
     });
     results.await.into_iter().collect()
 }

@@ -5,6 +5,7 @@
 //! `docs/formats/archive.md` describes the keys and the encoding.
 
 mod contiguous_end;
+mod copies;
 mod format;
 mod listing;
 mod read;

@@ -17,11 +17,18 @@ pub struct ArchivedObject {
 }
 
 impl ArchivedObject {
+    /// Its key follows those of all objects that end at `end_lsn`.
+    pub(crate) fn new_last_ending_at(end_lsn: Lsn) -> Self {
+        let start_lsn = Lsn::MAX;
+        Self { start_lsn, end_lsn }
+    }
+
+    pub(crate) fn format_name(self) -> String {
+        format!("{:016x}-{:016x}", self.end_lsn.0, self.start_lsn.0)
+    }
+
     pub fn get_key(self, key: BranchKey) -> String {
-        format!(
-            "log/{key}/{:016x}-{:016x}",
-            self.end_lsn.0, self.start_lsn.0
-        )
+        format!("log/{key}/{}", self.format_name())
     }
 
     /// Returns `None` for a key that no uploader writes.
@@ -46,10 +53,7 @@ impl Archive {
         &self,
         lsn: Lsn,
     ) -> impl Stream<Item = Result<Vec<ArchivedObject>>> + Send + use<> {
-        let last_excluded = ArchivedObject {
-            start_lsn: Lsn::MAX,
-            end_lsn: lsn,
-        };
+        let last_excluded = ArchivedObject::new_last_ending_at(lsn);
         let state = (self.clone(), Some(last_excluded.get_key(self.key)));
         stream::try_unfold(state, |(archive, start_after)| async move {
             let Some(start_after) = start_after else {

@@ -6,10 +6,10 @@ use std::{ops::Range, pin::pin};
 use tokio::sync::Semaphore;
 use types::Lsn;
 
-const PARALLEL_READS_MAX: usize = 8;
+pub(crate) const PARALLEL_READS_MAX: usize = 8;
 
 /// Bounds the objects that all verifications of this process hold in memory.
-static READ_PERMITS: Semaphore = Semaphore::const_new(PARALLEL_READS_MAX);
+pub(crate) static READ_PERMITS: Semaphore = Semaphore::const_new(PARALLEL_READS_MAX);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifyReport {

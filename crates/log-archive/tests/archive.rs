@@ -90,6 +90,26 @@ async fn listing_continues_past_one_page_and_ignores_foreign_keys() {
 }
 
 #[tokio::test]
+async fn copies_are_no_part_of_the_archive_and_are_never_damaged_by_it() {
+    let (objects, archive) = build_archive([0..100, 200..300]).await;
+    let middle = upload_range(&archive, 100..200).await;
+    archive.create_copies(Lsn(50)..Lsn(200)).await.unwrap();
+    damage_object(&objects, middle).await;
+    let result = archive.create_copies(Lsn(0)..Lsn(300)).await;
+    assert!(matches!(result, Err(Error::Corrupt { .. })), "{result:?}");
+    objects.delete_object(&middle.get_key(KEY)).await.unwrap();
+    let result = archive.create_copies(Lsn(0)..Lsn(300)).await;
+    assert!(matches!(result, Err(Error::Missing { .. })), "{result:?}");
+    assert_eq!(read_archive(&archive, 0).await.unwrap(), 100);
+
+    archive.delete_copies_below(Lsn(200)).await.unwrap();
+    for (lsn, expected) in [(99, None), (100, Some(middle)), (199, Some(middle))] {
+        let copy = archive.find_copy(Lsn(lsn)).await.unwrap();
+        assert_eq!(copy.map(|(object, _)| object), expected, "{lsn}");
+    }
+}
+
+#[tokio::test]
 async fn damaged_object_is_an_error_unless_others_overlap_it() {
     let (objects, archive) = build_archive([0..100, 200..300]).await;
     let damaged = upload_range(&archive, 100..200).await;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use test_cluster::{Branch, Client, TestCluster, get_current_time, query_i64, wait_until};
+use test_cluster::{
+    Branch, Client, TestCluster, get_current_time, query_i64, wait_for_value, wait_until,
+};
 
 use crate::support::*;
 
@@ -229,8 +231,8 @@ async fn read_durable_lsn(cluster: &TestCluster, database: &Database) -> Option<
     Some(root.get_durable_lsn().0)
 }
 
-/// Returns a branch whose layers cover a damaged log object that has no other copy.
-async fn create_damaged_log() -> (TestCluster, Database) {
+/// Returns a branch whose layers cover a log object that has no other copy, and that object's key.
+async fn create_parked_log() -> (TestCluster, Database, String) {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .with_environment("BUNTING_PARK_AFTER", "300ms")
@@ -249,16 +251,14 @@ async fn create_damaged_log() -> (TestCluster, Database) {
         read_durable_lsn(&cluster, &database).await >= Some(end_lsn)
     })
     .await;
-    crate::damage::flip_bit(
-        &cluster,
-        &database.list_objects(&cluster, "log").await[0].key,
-    );
-    (cluster, database)
+    let key = database.list_objects(&cluster, "log").await.remove(0).key;
+    (cluster, database, key)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
-    let (cluster, database) = create_damaged_log().await;
+    let (cluster, database, key) = create_parked_log().await;
+    crate::damage::flip_bit(&cluster, &key);
     let failure = cluster.expect_failure(&["reingest", "ledger"]).await;
     assert!(
         failure.get_message().contains("layers are unchanged"),
@@ -272,29 +272,34 @@ async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the earlier manifest is not put back")]
-async fn reingest_puts_the_layers_back_if_their_log_is_damaged_after_its_verification() {
-    let (cluster, database) = create_damaged_log().await;
-    let (_, end_lsn) = database.list_log_ranges(&cluster).await[0];
-    // The steps of a reingest that has verified the log before the damage.
-    cluster.run_command(&["tenant", "hold", "ledger"]).await;
-    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
-    let tenant = catalog.read_stored_tenant("ledger").await.unwrap();
-    let branch = tenant.find_live_branch("main").unwrap();
-    let request = rpc::integrity::RewindShard {
-        branches: vec![(tenant.build_branch_spec(branch), branch.horizon.cut)],
-        shard: types::ShardId { index: 0, count: 1 },
-        since: None,
-    };
-    let credentials =
-        rpc::Credentials::from_secret(cluster.open_local_cluster().get_cluster_secret());
-    let client = rpc::Client::new(credentials.unwrap());
-    let address = &tenant.page_shards[0].node.address;
-    client.send_request(address, &request).await.unwrap();
+async fn reingest_repairs_a_log_object_that_is_damaged_after_its_verification() {
+    let (cluster, database, key) = create_parked_log().await;
+    let copy_prefix = format!("log/{}/-copies", database.infix);
+    let list_copies = || list_objects(&cluster, &copy_prefix);
+    // The rewind waits for the end of this fault.
+    let fault = ["--outage", "--method=PUT", "--prefix=manifests/"];
+    cluster.inject_faults(&fault).await;
+    let mut command = cluster.build_command();
+    let _first = command.args(["reingest", "ledger"]).spawn().unwrap();
+    let name = key.rsplit('/').next().unwrap();
+    wait_until("the verified object is copied", async || {
+        list_copies()
+            .await
+            .iter()
+            .any(|copy| copy.key.ends_with(name))
+    })
+    .await;
+    crate::damage::flip_bit(&cluster, &key);
+    cluster.clear_faults().await;
 
-    cluster.expect_failure(&["reingest", "ledger"]).await;
-    assert!(
-        read_durable_lsn(&cluster, &database).await >= Some(end_lsn),
-        "known issue: the earlier manifest is not put back"
-    );
+    wait_for_value("a repetition succeeds", LONG_TIMEOUT, async || {
+        cluster.try_run(&["reingest", "ledger"]).await.ok()
+    })
+    .await;
+    wait_for_value("the copies are deleted", LONG_TIMEOUT, async || {
+        list_copies().await.is_empty().then_some(())
+    })
+    .await;
+    wipe_caches(&cluster).await;
+    database.check_head().await;
 }

@@ -94,7 +94,7 @@ pub async fn scrub_log(
     Ok((report, repair_count))
 }
 
-/// Archives `range` again from a log node that has not trimmed it yet, or else from the backup.
+/// Archives `range` again from a log node that has not trimmed it yet, or else from a reingest's copy or the backup.
 /// Returns whether they had all of it.
 async fn restore_log(
     controller: &Controller,
@@ -119,7 +119,11 @@ async fn restore_log(
     }
     let objects = &controller.node.objects;
     while !range.is_empty() {
-        let Some((object, bytes)) = fetch_backup_log(controller, key, range.start).await else {
+        let copy = match archive.find_copy(range.start).await? {
+            None => fetch_backup_log(controller, key, range.start).await,
+            copy => copy,
+        };
+        let Some((object, bytes)) = copy else {
             return Ok(false);
         };
         objects.put_object(&object.get_key(key), bytes).await?;
