@@ -14,5 +14,4 @@ After a loss of the region, the purged tenant was back, and had none of 65 rows 
 
 **Test.** `time_passes_no_missing_commit_of_a_purged_tenant_whose_record_the_backup_still_has`.
 
-**Not reproduced.** Another independent model noted that a poll asks for the logs and the records at once. A list of records from before a purge, with logs
-from after it, would still lower the targets.
+A poll could still [see the deletion without the record](backup-poll-misses-purge.md).

@@ -20,6 +20,7 @@ mod jobs;
 mod layer_copy;
 mod log_copy;
 mod options;
+mod poll_order;
 mod record_copy;
 mod rounds;
 mod shared_objects;

@@ -1,6 +1,8 @@
 //! Twice a second, asks the log nodes what the backup lacks, and stores how far it is complete.
 
-use crate::{Backup, jobs::Job, log_copy::Log, record_copy::TENANT_PREFIX};
+use crate::{
+    Backup, jobs::Job, log_copy::Log, poll_order::poll_in_order, record_copy::TENANT_PREFIX,
+};
 use backup_protocol::{
     backlog::Backlog, order, poll_time::choose_poll_time, record_barrier::RecordBarrier,
 };
@@ -189,18 +191,17 @@ impl Backup {
     /// Returns whether every acknowledged commit is on a node that has answered.
     async fn poll_log_nodes(&self, rounds: &mut Rounds, slots: SlotSet) -> bool {
         let (previous, own_time, started_at) = (&*rounds, Timestamp::now(), BootInstant::now());
-        let polls = Vec::from_iter(iter_log_nodes(&rounds.nodes).map(|it| async move {
-            let reply = self
-                .poll_log_node(previous, &it.node, slots, started_at)
-                .await;
-            (it.node.name.clone(), reply)
-        }));
-        let polls = join_all(polls).await;
-        let node_count = polls.len();
-        let replies = polls
-            .into_iter()
-            .filter_map(|(name, it)| Some((name, it.ok()?)));
-        rounds.replies = replies.collect();
+        let list_logs = async |node| {
+            let reply = self.exchange_logs(previous, node, slots, started_at);
+            rpc::Result::Ok((node, reply.await?))
+        };
+        let list_records = async |(node, reply): (&types::NodeAddress, PollReply)| {
+            Ok((node.name.clone(), self.exchange_records(node, reply).await?))
+        };
+        let nodes = Vec::from_iter(iter_log_nodes(&previous.nodes).map(|it| &it.node));
+        let node_count = nodes.len();
+        let replies = poll_in_order(nodes, list_logs, list_records).await;
+        rounds.replies = HashMap::from_iter(replies);
         let log_times = rounds.replies.values().map(|reply| reply.clock);
         rounds.clock = choose_poll_time(own_time, log_times.collect()).or(rounds.clock);
         let misses_quorum = |log: &Arc<Log>| {
@@ -214,7 +215,8 @@ impl Backup {
             && (silent_count <= 1 || !self.logs.lock().values().any(misses_quorum))
     }
 
-    async fn poll_log_node(
+    /// The result has the records of the node's previous reply.
+    async fn exchange_logs(
         &self,
         rounds: &Rounds,
         node: &types::NodeAddress,
@@ -223,7 +225,7 @@ impl Backup {
     ) -> rpc::Result<PollReply> {
         let PollReply {
             logs,
-            mut records,
+            records,
             hold_start,
             ..
         } = rounds.replies.get(&node.name).cloned().unwrap_or_default();
@@ -245,28 +247,7 @@ impl Backup {
             None => (self.is_orphan(rounds, log.key)).then_some((log.key, log.end_lsn)),
         };
         let positions = logs.into_iter().filter_map(find_position).collect();
-        records.retain(|kept| self.has_record(&kept.key, kept.version, SlotSet::ALL));
         let (client, address) = (&self.node.client, &node.address);
-        let list_records = async {
-            if let Some(record) = self.destination.claim.replaced_at.map(build_hold_start)
-                && hold_start < Some(record.version)
-                && self.node.format.supports(FormatVersion::V4)
-            {
-                // A node with a full disk needs the releases all the more.
-                let _ = client
-                    .call_with_timeout(address, &KeepRecord(record), CALL_TIMEOUT)
-                    .await;
-            }
-            if !records.is_empty() {
-                let release = ReleaseKeptRecords { records };
-                client
-                    .call_with_timeout(address, &release, CALL_TIMEOUT)
-                    .await?;
-            }
-            client
-                .call_with_timeout(address, &ListKeptRecords, CALL_TIMEOUT)
-                .await
-        };
         let exchange = ExchangeBackedUp { positions };
         let exchange = client.call_with_timeout(address, &exchange, CALL_TIMEOUT);
         let read_clock = async {
@@ -275,10 +256,7 @@ impl Backup {
                 .await?;
             Ok(status.clock - started_at.elapsed())
         };
-        let (mut logs, mut records, clock) = tokio::try_join!(exchange, list_records, read_clock)?;
-        let hold_start = records
-            .extract_if(.., |kept| kept.key == HOLD_START_KEY)
-            .last();
+        let (mut logs, clock) = tokio::try_join!(exchange, read_clock)?;
         logs.retain(|log| slots.contains_tenant(log.key.tenant));
         for log in &mut logs {
             if abandoned.contains(&(log.key, log.generation)) {
@@ -288,9 +266,40 @@ impl Backup {
         Ok(PollReply {
             logs,
             records,
-            hold_start: hold_start.map(|kept| kept.version),
+            hold_start,
             clock,
         })
+    }
+
+    /// Releases the records of `reply` that the backup has, and replaces them by the node's present ones.
+    async fn exchange_records(
+        &self,
+        node: &types::NodeAddress,
+        mut reply: PollReply,
+    ) -> rpc::Result<PollReply> {
+        let (client, address) = (&self.node.client, &node.address);
+        if let Some(record) = self.destination.claim.replaced_at.map(build_hold_start)
+            && reply.hold_start < Some(record.version)
+            && self.node.format.supports(FormatVersion::V4)
+        {
+            // A node with a full disk needs the releases all the more.
+            let _ = client
+                .call_with_timeout(address, &KeepRecord(record), CALL_TIMEOUT)
+                .await;
+        }
+        let mut records = reply.records;
+        records.retain(|kept| self.has_record(&kept.key, kept.version, SlotSet::ALL));
+        if !records.is_empty() {
+            let release = ReleaseKeptRecords { records };
+            client
+                .call_with_timeout(address, &release, CALL_TIMEOUT)
+                .await?;
+        }
+        let listing = client.call_with_timeout(address, &ListKeptRecords, CALL_TIMEOUT);
+        reply.records = listing.await?;
+        let hold_starts = (reply.records).extract_if(.., |kept| kept.key == HOLD_START_KEY);
+        reply.hold_start = hold_starts.last().map(|kept| kept.version);
+        Ok(reply)
     }
 
     pub fn has_lost_quorum(&self, log: &Log, nodes: &[NodeRecord]) -> bool {
