@@ -19,7 +19,7 @@ After its own `VACUUM`, the command tries three times, because an autovacuum's s
 **Cost.** Each table with an index is read twice more. A branch whose rows are updated or deleted during the command is refused, and so is a token of 0.2.0 whose start has dead rows.
 A `REINDEX` without `VACUUM` is refused too, although its index is clean.
 
-**Still open.** Inner index pages keep their bounds until `REINDEX`.
+Inner index pages have [a check of their own](masked-preview-keeps-index-bounds.md).
 
 **Tests.** `token_with_a_start_hides_dead_index_entries`, which was an expected failure, `token_is_refused_while_a_transaction_or_a_protection_keeps_dead_index_entries` and `brin_index_hides_its_former_bounds`.
 The clean branch of `token_of_an_earlier_release_copies_only_a_state_without_former_values` had dead entries, and is now rewritten after its masking.

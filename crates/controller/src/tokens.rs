@@ -51,11 +51,11 @@ async fn find_restricted_scope(
     let source = tenant.find_live_branch(source_name)?;
     let id = source.id;
     let may_write = after.is_none() && source.protection != Protection::ReadOnly;
-    let mut attempt_count = 0;
+    let (mut attempt_count, mut outdated_indexes) = (0, former_values::IndexNames::new());
     loop {
         attempt_count += 1;
         if may_write {
-            former_values::remove_former_values(controller, tenant, id).await?;
+            former_values::remove_former_values(controller, tenant, id, &outdated_indexes).await?;
         }
         let clock = controller.start_clock_for(after.as_slice()).await?;
         let tenant = controller.get_current_tenant(&tenant.name).await?;
@@ -64,8 +64,16 @@ async fn find_restricted_scope(
         match former_values::find_former_value(controller, &tenant, id, start.lsn, may_write)
             .await?
         {
-            Some(value) if value.may_be_transient && attempt_count < VACUUM_COUNT_MAX => {
-                tokio::time::sleep(VACUUM_RETRY_DELAY).await;
+            // Only a check finds the indexes to rebuild, so that takes one more attempt.
+            Some(value)
+                if value.may_be_transient
+                    && attempt_count
+                        < VACUUM_COUNT_MAX + u32::from(!value.outdated_indexes.is_empty()) =>
+            {
+                outdated_indexes = value.outdated_indexes;
+                if outdated_indexes.is_empty() {
+                    tokio::time::sleep(VACUUM_RETRY_DELAY).await;
+                }
             }
             Some(value) => return Err(Error::new_invalid_value(value.description)),
             None => {

@@ -294,6 +294,47 @@ async fn brin_index_hides_its_former_bounds() {
 }
 
 #[tokio::test]
+async fn only_indexes_that_may_have_former_bounds_are_refused_or_rebuilt() {
+    // The keys of the `kept` indexes have NULL values, padding, long headers, duplicates and truncated columns.
+    const SETUP: &str = "
+CREATE TABLE staff WITH (autovacuum_enabled = off) AS
+    SELECT n * 256 AS salary, ARRAY[n] AS tags FROM generate_series(1, 3000) n;
+CREATE INDEX salaries ON staff (salary) INCLUDE (tags);
+CREATE TABLE items (flag bool, amount int8, note text, label name) WITH (autovacuum_enabled = off);
+CREATE INDEX kept_columns ON items (flag, note, amount, label);
+CREATE INDEX kept_names ON items (label, amount) INCLUDE (note);
+CREATE INDEX kept_duplicates ON items (flag);
+INSERT INTO items SELECT nullif(n % 3, 0) = 1, n * 7919 % 1000, repeat('x', n % 5 * 60), n % 700 FROM generate_series(1, 3000) n";
+    // Each new key differs from a former one only in its last byte.
+    const MASKING: &str = "UPDATE staff SET salary = salary + (1 << 24) WHERE salary > 300000";
+    let (cluster, branches) = create_tenant_of_each_version().await;
+    for main in branches {
+        let owner = main.connect_client().await;
+        for sql in [SETUP, MASKING] {
+            execute_sql(&owner, sql).await;
+        }
+        let masked = cluster.create_branch(&main, "masked").await;
+        let owner = masked.connect_client().await;
+        let command = format_token_command(&main.tenant) + " --after now";
+        let arguments = Vec::from_iter(command.split(' '));
+        // `VACUUM` skips a page that another process has pinned.
+        wait_until("only the masked column's index is refused", async || {
+            execute_sql(&owner, "VACUUM (ANALYZE, INDEX_CLEANUP ON)").await;
+            let failure = cluster.expect_failure(&arguments).await;
+            (failure.get_message()).contains("the inner pages of public.salaries in database")
+        })
+        .await;
+        execute_sql(&owner, "CREATE INDEX tagged ON staff USING gin (tags)").await;
+        expect_token_refusal(&cluster, &command, "index public.tagged may hold former").await;
+
+        let sql = "SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class
+            WHERE relkind = 'i' AND oid >= 16384 AND relfilenode <> oid";
+        let preview = connect_to_preview(&cluster, &main.tenant, "").await;
+        assert_eq!(query_text(&preview, sql).await, "salaries tagged");
+    }
+}
+
+#[tokio::test]
 async fn token_with_a_start_hides_dead_index_entries() {
     let (cluster, branches) = create_tenant_of_each_version().await;
     for main in branches {
@@ -310,9 +351,12 @@ async fn token_with_a_start_hides_dead_index_entries() {
         wait_until("the dead rows are removed", async || {
             execute_sql(&owner, "VACUUM (ANALYZE, INDEX_CLEANUP ON) staff").await;
             let arguments = Vec::from_iter(command.split(' '));
-            cluster.try_run(&arguments).await.is_ok()
+            let failure = cluster.expect_failure(&arguments).await;
+            failure.get_message().contains("the inner pages")
         })
         .await;
+        // The former key is still the bound between the two leaves.
+        execute_sql(&owner, "REINDEX INDEX salaries").await;
         check_index_hides_former_key(&cluster, &main.tenant, " --after now").await;
     }
 }

@@ -1,7 +1,10 @@
 //! The values that PostgreSQL keeps after a masking has replaced or deleted their rows: in the planner's
-//! statistics, in dead index entries, as the default of an added column, in large objects and in materialized views.
+//! statistics, in dead index entries and inner index pages,
+//! as the default of an added column, in large objects and in materialized views.
 
 mod indexes;
+
+pub use indexes::IndexNames;
 
 use crate::Controller;
 use crate::promotion::{Server, build_setup, decode_name};
@@ -52,6 +55,8 @@ pub struct FormerValue {
     pub description: String,
     /// Whether a snapshot or a pinned page can have made `VACUUM` skip it, so that a later one may remove it.
     pub may_be_transient: bool,
+    /// The B-trees that `remove_former_values` must rebuild.
+    pub outdated_indexes: IndexNames,
 }
 
 #[derive(Deserialize)]
@@ -104,12 +109,13 @@ async fn run_checks(session: &Session, list_query: &str) -> Result<Vec<String>> 
     Ok(names)
 }
 
-/// Vacuums and analyzes each database of branch `id` that accepts connections, and then deletes the statistics
-/// that this has not replaced. The owner of a table cannot delete them on 15.
+/// Vacuums and analyzes each database of branch `id` that accepts connections, rebuilds indexes, and then deletes
+/// the statistics that this has not replaced. The owner of a table cannot delete them on 15.
 pub async fn remove_former_values(
     controller: &Controller,
     tenant: &Arc<TenantRecord>,
     id: BranchId,
+    outdated_indexes: &IndexNames,
 ) -> Result<()> {
     let setup = build_setup();
     let service = controller.open_live_database(tenant, id, Authority::Tenant, &setup);
@@ -123,6 +129,8 @@ pub async fn remove_former_values(
         // On 15, `ANALYZE` evaluates the expressions of indexes with the session's `search_path`.
         apply_query_settings(&session).await?;
         session.run_statements(REFRESH_TABLES).await?;
+        let names = outdated_indexes.get(&database.name);
+        indexes::rebuild_indexes(&session, names.map_or(&[], Vec::as_slice)).await?;
         let [plain, extended] = ["pg_statistic", "pg_statistic_ext_data"].map(|catalog| {
             format!(
                 "DELETE FROM {catalog} WHERE age(xmin) NOT BETWEEN 0 AND age('{start_xid}'::xid)
@@ -162,14 +170,11 @@ pub async fn find_former_value(
             return Ok(Some(FormerValue {
                 description: format!("in database {name:?}, {description}"),
                 may_be_transient: false,
+                outdated_indexes: IndexNames::new(),
             }));
         }
     }
-    let description = indexes::find_former_key(&server, is_analyzed).await?;
-    Ok(description.map(|description| FormerValue {
-        description,
-        may_be_transient: is_analyzed,
-    }))
+    indexes::find_former_key(&server, is_analyzed).await
 }
 
 async fn check_database(session: &Session, is_analyzed: bool) -> Result<Option<String>> {
