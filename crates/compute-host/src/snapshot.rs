@@ -113,7 +113,35 @@ impl SnapshotServer {
             }
             Ok(())
         };
-        Ok(tokio::try_join!(Self::start(host, spec, lsn, access), test_build)?.0)
+        let check_upgrade = Self::check_upgrade(host, spec, lsn, access);
+        let start = Self::start(host, spec, lsn, access);
+        Ok(tokio::try_join!(start, test_build, check_upgrade)?.0)
+    }
+
+    /// Fails if a standby would use an index that an upgrade by 0.2.0 has outdated, which only a writer can repair.
+    /// It asks another server, because a standby admits no superuser, or no query before it follows the log.
+    async fn check_upgrade(
+        host: &Arc<Host>,
+        spec: &ComputeSpec,
+        lsn: Lsn,
+        access: Access,
+    ) -> rpc::Result<()> {
+        if spec.branch.upgrade.is_none_or(|it| lsn < it.end_lsn) {
+            return Ok(());
+        }
+        let server = Self::start(host, spec, lsn, Access::Writable).await?;
+        match crate::upgrade::has_unrepaired_index(&server.directory).await {
+            Ok(false) => Ok(()),
+            // The replica then wakes the writer, and starts at a later LSN.
+            Ok(true) if access == Access::Replica => {
+                Err(ErrorKind::Superseded.with_message("the writer has not repaired the upgrade"))
+            }
+            Ok(true) => Err(ErrorKind::InvalidRequest.with_message(
+                "at this instant, text search indexes can miss rows, because release 0.2.0 has upgraded \
+                 the branch's PostgreSQL; use `bunting restore`, whose copy rebuilds them",
+            )),
+            Err(error) => Err(ErrorKind::Unavailable.with_message(anyhow::Error::from(error))),
+        }
     }
 
     pub fn get_socket_path(&self) -> PathBuf {

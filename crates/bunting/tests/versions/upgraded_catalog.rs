@@ -3,8 +3,8 @@
 use std::process::Stdio;
 
 use test_cluster::{
-    Branch, Client, ProcessId, Signal, TestCluster, connect_client, query_i64, query_text,
-    wait_until,
+    Branch, Client, ProcessId, Signal, TestCluster, WAIT_TIMEOUT, connect_client, query_i64,
+    query_text, try_connect, wait_for_value, wait_until,
 };
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
@@ -119,6 +119,39 @@ async fn start_repairs_a_branch_that_the_previous_release_has_upgraded() {
         );
         assert_eq!(query_i64(&client, search).await, 1);
         expect_administration(&client).await;
+    }
+}
+
+#[tokio::test]
+async fn replica_and_instant_use_no_unrepaired_index() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    execute_sql(&main.connect_client().await, GRANTS).await;
+    cluster.run_command(&UPGRADE).await;
+    let get_url = async |option: &str| {
+        let arguments = ["branch", "url", "shop", "main", option];
+        let result = cluster.run_command(&arguments).await;
+        result["url"].as_str().unwrap().to_owned()
+    };
+    remove_corrections(&cluster, &main).await;
+    let unrepaired_url = get_url("--at=now").await;
+    let error = try_connect(&unrepaired_url).await.unwrap_err();
+    assert!(format!("{error:?}").contains("can miss rows"), "{error:?}");
+
+    cluster.suspend_compute(&main).await;
+    let search = "SELECT count(*) FROM notes WHERE stem(body) @@ 'add'";
+    for option in ["--replica", "--at=now"] {
+        let url = get_url(option).await;
+        // The rebuild on the writer can end a replica's session.
+        let count_rows = async || {
+            let client = try_connect(&url).await.ok()?;
+            client
+                .batch_execute("SET enable_seqscan = off")
+                .await
+                .ok()?;
+            Some(client.query_one(search, &[]).await.ok()?.get::<_, i64>(0))
+        };
+        let row_count = wait_for_value("the search succeeds", WAIT_TIMEOUT, count_rows).await;
+        assert_eq!(row_count, 1, "{option}");
     }
 }
 

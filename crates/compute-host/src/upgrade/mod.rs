@@ -9,7 +9,7 @@ mod old_directory;
 mod programs;
 mod repair;
 
-pub use repair::repair_upgrade;
+pub use repair::{has_unrepaired_index, repair_upgrade};
 
 use crate::{host::Host, postgres::DataDirectory};
 use anyhow::{Context, ensure};

@@ -13,6 +13,9 @@ use tracing::Instrument;
 pub const CHANGED_INDEXES: &str = include_str!("changed_indexes.sql");
 
 const READ_PROGRESS: &str = "shobj_description(10, 'pg_authid')::jsonb";
+const LIST_OPEN_DATABASES: &str =
+    "SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+const IS_TENANT_DATABASE: &str = "(oid >= 16384 OR datdba <> 10)";
 
 /// The SQLSTATE classes of a lost connection, a rollback, a lack of resources, a shutdown and an I/O error.
 const TRANSIENT_CLASSES: [&str; 5] = ["08", "40", "53", "57", "58"];
@@ -53,6 +56,26 @@ fn log_permanent_error(result: Result<(), Error>, subject: &str) -> Result<(), E
     }
 }
 
+/// Returns whether a query could use a changed index, because `repair_upgrade` has not marked it yet.
+pub async fn has_unrepaired_index(directory: &DataDirectory) -> Result<bool, Error> {
+    let client = connect_to(directory, FALLBACK_DATABASE).await?;
+    let unrepaired = format!(
+        "{LIST_OPEN_DATABASES} AND {IS_TENANT_DATABASE}
+            AND ({READ_PROGRESS} IS NULL OR {READ_PROGRESS} ->> oid::text = 'catalog')"
+    );
+    let valid_indexes = format!(
+        "SELECT relname::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+         WHERE relkind = 'i' AND indisvalid AND indexrelid IN ({CHANGED_INDEXES})"
+    );
+    for database in query_texts(&client, &unrepaired).await? {
+        let client = connect_to(directory, &database).await?;
+        if !query_texts(&client, &valid_indexes).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Returns once no query can use a changed index. Their rebuild continues beside the clients.
 pub async fn repair_upgrade(directory: &Arc<DataDirectory>) -> Result<(), Error> {
     let client = connect_to(directory, FALLBACK_DATABASE).await?;
@@ -60,20 +83,17 @@ pub async fn repair_upgrade(directory: &Arc<DataDirectory>) -> Result<(), Error>
     match &*query_texts(&client, &query).await?.concat() {
         "{}" => return Ok(()),
         "" => {
-            let progress = format_progress_update(
-                "(SELECT jsonb_object_agg(oid, 'catalog') FROM pg_database WHERE oid >= 16384 OR datdba <> 10)",
-            );
+            let progress = format_progress_update(&format!(
+                "(SELECT jsonb_object_agg(oid, 'catalog') FROM pg_database WHERE {IS_TENANT_DATABASE})"
+            ));
             let script = format!("{}; {progress}", include_str!("memberships.sql"));
             log_permanent_error(client.batch_execute(&script).await, "memberships")?;
         }
         _ => {}
     }
     // A database that admits no connections waits for a later start.
-    let format_list = |step: &str| {
-        format!(
-            "SELECT datname::text FROM pg_database WHERE {READ_PROGRESS} ->> oid::text = '{step}' AND datallowconn AND datconnlimit <> -2"
-        )
-    };
+    let format_list =
+        |step: &str| format!("{LIST_OPEN_DATABASES} AND {READ_PROGRESS} ->> oid::text = '{step}'");
     for database in query_texts(&client, &format_list("catalog")).await? {
         log_permanent_error(repair_catalog(directory, &database).await, &database)?;
     }
