@@ -9,7 +9,7 @@
 **Fix.** A job checks its token before each chunk leaves, before an undo's commit, and four times a second to free its locks. The evidence is at most 0.5 s old, and a revocation waits 1 s. The worker asks with `GetBranchSpec`, because a controller of 0.2.0 would fail a new call. Polling alone would let the worker of a paused controller commit.
 The check after every other request uses a record of at most 1 s.
 
-**What remains.** A worker that is paused for over 0.5 s between the check and its `COMMIT` still commits. Only a fence would stop that, and it would end the branch's sessions at every revocation.
+A worker that was paused after its check [still committed](paused-worker-outlasts-token.md).
 
 **Cost.** Up to four reads of the record a second while a token's job runs. Without the object store, a token's request takes 1 s longer.
 

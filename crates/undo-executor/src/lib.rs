@@ -4,6 +4,7 @@
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
 pub mod applied_requests;
+mod commit;
 pub mod conditions;
 mod conflicts;
 mod converted_columns;
@@ -191,19 +192,16 @@ impl Executor<'_> {
         if self.facts.options.packs_ledger {
             transaction.run_statement(PACK_ENTRIES).await?;
         }
-        if let Some(snapshots) = snapshots.filter(|_| result.is_applied) {
-            snapshots.confirm_authority().await?;
-        }
         if mode == UndoMode::Sql {
             transaction.enclose_script(plan_memberships(session).await?);
         }
-        session
-            .run_statements(if result.is_applied {
-                "COMMIT"
-            } else {
-                "ROLLBACK"
-            })
-            .await?;
+        match snapshots {
+            _ if !result.is_applied => session.run_statements("ROLLBACK").await?,
+            Some(snapshots) => {
+                commit::commit_after_check(session, || snapshots.confirm_authority()).await?
+            }
+            None => session.run_statements("COMMIT").await?,
+        }
         if mode == UndoMode::Sql && result.error.is_none() {
             transaction.write_script(script_header, output).await?;
         }
