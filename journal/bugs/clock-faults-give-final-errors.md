@@ -9,4 +9,4 @@
 
 **Rejected.** Changing the log writer's error itself: any other kind means that the writer was fenced, which prevents its restart.
 
-**Unchanged.** In the second case, a new branch's `created_at` has the lagging zone's error. Refusing the branch would stop restores to an absolute time, which are exact without that clock.
+In the second case, a new branch's `created_at` [had the lagging zone's error](creation-time-of-lagging-zone.md).

@@ -12,6 +12,8 @@ pub struct RequestClock {
     pub received_at: Timestamp,
     /// The monotonic time at `received_at`.
     pub origin: Duration,
+    /// If the nodes' clocks disagree, by how much the object store's shows this one to be behind.
+    pub lag: Duration,
 }
 
 impl RequestClock {

@@ -615,7 +615,7 @@ fn plan_branch(
         id,
         operation: request.operation,
         name: request.name.clone().unwrap_or_else(default_name),
-        created_at: request.clock.get_current_time(environment),
+        created_at: request.clock.get_current_time(environment) + request.clock.lag,
         expires_at: request.expires_at,
         source: Some(source),
         parent: Some(parent),

@@ -72,6 +72,7 @@ impl Controller {
         let mut clocks = vec![RequestClock {
             received_at: own_time,
             origin,
+            lag: Duration::ZERO,
         }];
         let mut agreeing_count = 0;
         while let Some(response) = pings.next().await {
@@ -91,6 +92,7 @@ impl Controller {
                 clocks.push(RequestClock {
                     received_at: status.clock,
                     origin: self.get_monotonic_time(),
+                    lag: Duration::ZERO,
                 });
             }
         }
@@ -114,7 +116,17 @@ impl Controller {
             clocks.swap_remove(0);
         }
         clocks.sort_by_key(|clock| clock.received_at);
-        let clock = clocks[(clocks.len() - 1) / 2];
+        let mut clock = clocks[(clocks.len() - 1) / 2];
+        let now = clock.get_current_time(self);
+        if is_disputed
+            && let Some(store_time) = self.node.get_store_time()
+            && store_time > now + CLOCK_SKEW_MAX
+        {
+            // A node's clock that agrees with the store's has a finer resolution.
+            let times = clocks.iter().map(|it| it.get_current_time(self));
+            let times = times.filter(|time| Some(*time) <= self.node.get_store_time_limit());
+            clock.lag = times.fold(store_time, Ord::max).duration_since(now);
+        }
         if !(own_time - CLOCK_SKEW_MAX..=own_time + CLOCK_SKEW_MAX).contains(&clock.received_at) {
             metrics::counter!("bunting_controller_clock_corrections_total").increment(1);
             tracing::warn!(%own_time, log_time = %clock.received_at, "this clock differs from the log nodes' clocks");

@@ -346,6 +346,33 @@ async fn relative_time_is_refused_if_the_only_log_node_is_behind() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn creation_time_follows_the_store_while_the_log_nodes_disagree() {
+    let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
+    create_source(&cluster).await;
+    clock.set_offset(jiff::SignedDuration::from_mins(-10));
+    cluster.stop_node("log-3").await;
+    for node in ["log-1", "controller-1"] {
+        cluster.stop_node(node).await;
+        cluster
+            .start_node_with_environment(node, &clock.get_environment())
+            .await;
+    }
+    // The controller may not have read the store's clock yet.
+    let mut index = 0;
+    wait_until("a new branch has the right creation time", async || {
+        index += 1;
+        let (name, start_time) = (format!("copy-{index}"), get_current_time());
+        let branch = cluster.try_run(&["branch", "create", "shop", &name]).await;
+        branch.is_ok_and(|branch| {
+            let text = branch["created_at"].as_str().unwrap();
+            let error = start_time.duration_since(text.parse().unwrap());
+            error < jiff::SignedDuration::from_mins(1)
+        })
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn present_of_a_lagging_controller_holds_every_acknowledged_commit() {
     let (clock, cluster) = (TestClock::create(), TestCluster::start().await);
     let main = create_source(&cluster).await;

@@ -46,6 +46,7 @@ impl Controller {
             clock: RequestClock {
                 received_at,
                 origin: world.get_time(),
+                lag: std::time::Duration::ZERO,
             },
             authority: Authority::Tenant,
         };
