@@ -19,4 +19,5 @@ They receive the same messages in both. The operator's side in turn cannot tell 
 **Cost.** During an outage, each log node calls its peers four times a second. A listed disk that has returned serves only while it can read the catalog, until a repair pass removes the entry.
 
 **Tests.** In `failover/lost_disks.rs`: `removed_log_nodes_are_not_confirmed_by_a_member_that_restarts_in_an_outage`, `running_log_node_without_the_catalog_learns_of_its_removal_from_a_peer`
-and `log_whose_members_all_resume_in_an_outage_does_not_wait_for_another_node`. The expected failure now also silences the third member.
+and `log_whose_members_all_resume_in_an_outage_does_not_wait_for_another_node`.
+`running_members_that_reach_only_each_other_stop_after_their_removal`, in `log-protocol`, is expected to fail.

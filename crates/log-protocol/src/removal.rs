@@ -190,4 +190,24 @@ mod tests {
         check.restart_check();
         assert_eq!(get_open_logs(&check), [false, false]);
     }
+
+    /// The two receive the same messages as in an outage of the store and of the third member, in which they must serve.
+    #[test]
+    #[should_panic(expected = "known issue: two removed members form a quorum")]
+    fn running_members_that_reach_only_each_other_stop_after_their_removal() {
+        let peers = BTreeSet::from(["other", "third"].map(str::to_owned));
+        let mut checks = [1, 2].map(|disk| RemovalCheck::new(DiskId(disk), Default::default()));
+        for check in &mut checks {
+            check.record_cluster_read(build_report(1, &[]).destroyed);
+        }
+        // Version 2 of the cluster record lists both disks, and reaches neither.
+        for index in [0, 1] {
+            let report = checks[1 - index].report.clone();
+            checks[index].record_report("other", report, &peers);
+        }
+        assert!(
+            !checks.iter().all(|check| check.may_serve_log(peers.iter())),
+            "known issue: two removed members form a quorum"
+        );
+    }
 }

@@ -1,7 +1,10 @@
 //! What the earlier release has logged and recorded, and what its controller reads during an upgrade.
 
 use crate::{run_target_commits, run_transactions, run_undo};
-use test_cluster::{Branch, TestCluster, get_binary_path, get_earlier_binary_path, query_rows};
+use test_cluster::{
+    Branch, TestCluster, get_binary_path, get_earlier_binary_path, get_previous_binary_path,
+    query_rows,
+};
 
 async fn read_rows(branch: &Branch, query: &str) -> String {
     let rows = query_rows(&branch.wait_for_connection().await, query).await;
@@ -68,4 +71,45 @@ async fn each_controller_of_an_upgrade_reads_the_entries_of_the_other() {
         let rows = read_rows(&main, &format!("TABLE {table} ORDER BY 1")).await;
         assert_eq!(rows, "1|10 2|20 3|30", "{table}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the repetition has changed a row")]
+async fn a_host_of_the_previous_release_recognizes_a_keyed_undo_of_the_earliest() {
+    let mut cluster = TestCluster::builder().start_earlier_release().await;
+    let main = cluster.create_tenant("shop").await;
+    run_transactions(&main, "CREATE TABLE users (id int PRIMARY KEY)").await;
+    let since = test_cluster::get_current_time().to_string();
+    run_transactions(&main, "INSERT INTO users VALUES (1)").await;
+    let body = serde_json::json!({"since": since, "until": "now", "mode": "apply"});
+    let send_undo = async |cluster: &TestCluster| {
+        test_cluster::wait_until("the undo has a result", async || {
+            let request = cluster.build_api_request("POST", "/v1/tenants/shop/undo");
+            let branch_id = main.json["branch_id"].as_str().unwrap();
+            let request = request.header("bunting-branch-id", branch_id);
+            let response = request.header("idempotency-key", "key").json(&body).send();
+            let text = response.await.unwrap().text().await.unwrap();
+            text.contains("commit_count")
+        })
+        .await;
+    };
+    send_undo(&cluster).await;
+    run_transactions(&main, "INSERT INTO users VALUES (2)").await;
+    cluster.run_command(&["down"]).await;
+    cluster.set_binary(get_previous_binary_path());
+    cluster.start_all_nodes().await;
+    let objects = cluster.connect_object_store();
+    test_cluster::wait_until("the cluster has format version 3", async || {
+        let identity = node::read_identity(&objects, None, false).await.unwrap();
+        identity.is_some_and(|it| it.format_version == types::FormatVersion::V3)
+    })
+    .await;
+    cluster.set_binary(get_binary_path());
+    cluster.restart_node("controller-1").await;
+    send_undo(&cluster).await;
+    assert_eq!(
+        read_rows(&main, "TABLE users").await,
+        "2",
+        "known issue: the repetition has changed a row"
+    );
 }
