@@ -24,6 +24,9 @@ impl Backup {
     pub async fn run_audits(self: Arc<Self>) {
         loop {
             tokio::time::sleep(self.options.layer_interval).await;
+            if let Err(error) = self.repair_node_records().await {
+                crate::report_failure("audit the node records", &error);
+            }
             if let Err(error) = self.audit_tenants().await {
                 crate::report_failure("audit the backup", &error);
             }

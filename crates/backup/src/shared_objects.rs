@@ -3,6 +3,7 @@
 use crate::Backup;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
+use node::NodeDirectory;
 use std::collections::HashSet;
 use types::template::TEMPLATE_FORMAT;
 
@@ -75,17 +76,41 @@ impl Backup {
         Ok(self.destination.objects.list_objects("nodes").await?.len())
     }
 
+    /// Replaces the backup's node records if one of them is damaged.
+    pub async fn repair_node_records(&self) -> anyhow::Result<()> {
+        let (objects, client) = (self.destination.objects.clone(), self.node.client.clone());
+        let directory = NodeDirectory::new(objects, client);
+        if let Some(key) = directory.list_damaged_keys().await?.first() {
+            tracing::warn!(key, "copying a damaged node record again");
+            self.copy_node_records().await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_node_record(&self, key: &str) -> anyhow::Result<()> {
+        let object = self.primary.get_object(key).await?;
+        match object.filter(|object| NodeDirectory::is_intact_record(&object.bytes)) {
+            Some(object) => self.destination.upload_object(key, object.bytes).await,
+            None => Ok(()),
+        }
+    }
+
     /// Makes the backup's node records those of the known nodes, by which a recovery finds the log nodes.
     pub async fn copy_node_records(&self) -> anyhow::Result<()> {
         let _guard = self.node_records_lock.lock().await;
         let nodes = self.node.directory.get_known_nodes();
         let keys = Vec::from_iter(nodes.iter().map(|it| format!("nodes/{}", it.node.name)));
-        let copies = Vec::from_iter(keys.iter().map(|key| self.copy_if_present(key)));
+        let copies = Vec::from_iter(keys.iter().map(|key| self.copy_node_record(key)));
         let copies = stream::iter(copies).buffer_unordered(CONCURRENT_OBJECTS_MAX);
         copies.try_collect::<()>().await?;
         let stored = self.destination.objects.list_objects("nodes").await?;
-        let removed = stored.into_iter().map(|info| info.key);
-        let removed = Vec::from_iter(removed.filter(|key| !keys.contains(key)));
+        let mut removed = Vec::new();
+        for key in stored.into_iter().map(|info| info.key) {
+            // A node whose record is damaged in the primary may be unknown.
+            if !keys.contains(&key) && self.primary.head_object(&key).await?.is_none() {
+                removed.push(key);
+            }
+        }
         // In an emptied bucket, nodes seem removed.
         let identity = node::read_identity(&self.primary, None, false).await?;
         identity.context("the primary bucket has no identity")?;

@@ -1,7 +1,7 @@
 //! Finds what the backup has lost. The drill, a recovery and a backup node's audit all use this check.
 
 use crate::{
-    Refusal, is_transient, log_end,
+    CONCURRENT_TENANTS_MAX, NodeRecords, Refusal, is_transient, log_end,
     shards::{StoredShards, read_envelope},
     tenant::find_end,
 };
@@ -161,9 +161,12 @@ impl Checker {
     /// Returns the problems that belong to no tenant.
     pub(crate) async fn list_shared_problems(
         &self,
+        node_records: &NodeRecords,
         has_tenants: bool,
     ) -> anyhow::Result<Vec<String>> {
         let mut problems = Vec::from_iter(self.lost_inventories.values().cloned());
+        let damaged_keys = node_records.damaged_keys.iter();
+        problems.extend(damaged_keys.map(|key| format!("object {key} is damaged")));
         match self.catalog.get_cluster().await {
             Err(error @ catalog::Error::Corrupt { .. }) => problems.push(error.to_string()),
             Ok(cluster) if cluster.version == 0 && has_tenants => {
@@ -171,14 +174,11 @@ impl Checker {
             }
             result => drop(result?),
         }
-        for id in self
-            .catalog
-            .list_deleted_tenants()
-            .await?
-            .into_iter()
-            .filter(|_| self.layers.is_some())
-        {
-            match self.catalog.get_deleted_tenant(id).await {
+        let ids = self.catalog.list_deleted_tenants().await?;
+        let reads = stream::iter(ids).map(|id| self.catalog.get_deleted_tenant(id));
+        let mut results = reads.buffered(CONCURRENT_TENANTS_MAX);
+        while let Some(result) = results.next().await {
+            match result {
                 Err(error @ catalog::Error::Corrupt { .. }) => problems.push(error.to_string()),
                 result => drop(result?),
             }

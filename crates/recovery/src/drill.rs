@@ -29,7 +29,7 @@ pub async fn run_drill(
 ) -> anyhow::Result<DrillReport> {
     let objects = objects.with_hedging(false);
     let backup = Backup::read(&objects, cluster_secret).await?;
-    crate::list_node_records(&objects, cluster_secret).await?;
+    let records = crate::NodeRecords::read(&objects, cluster_secret).await?;
     let directory = tempfile::tempdir()?;
     let layers = layers::Store::new(objects.clone(), directory.path(), Default::default())?;
     let checker = Checker::open(&objects, backup.state.clone(), SlotSet::ALL, Some(layers));
@@ -42,7 +42,9 @@ pub async fn run_drill(
     let mut report = DrillReport {
         backup_time: backup.complete_until.to_string(),
         has_inventory: names.is_empty() || !backup.state.inventory_slots.is_empty(),
-        problems: checker.list_shared_problems(!names.is_empty()).await?,
+        problems: checker
+            .list_shared_problems(&records, !names.is_empty())
+            .await?,
         ..DrillReport::default()
     };
     let check = checker.check_tenants(names, CONCURRENT_TENANTS_MAX, |name, findings| {

@@ -117,7 +117,7 @@ impl Plan {
         let credentials = rpc::Credentials::from_secret(cluster_secret)?;
         credentials.set_recovery_epoch(backup.state.primary_epoch.unwrap_or_default());
         let client = rpc::Client::new(credentials);
-        let records = list_node_records(&objects, cluster_secret).await?;
+        let records = NodeRecords::read(&objects, cluster_secret).await?;
         let check_backup = async {
             match (backup_nodes, &state) {
                 (BackupNodes::Unknown, None) => {
@@ -130,7 +130,7 @@ impl Plan {
             match state.as_ref().and_then(|state| state.report.as_ref()) {
                 // The records are those of the recovered cluster, which has another epoch.
                 Some(_) => Ok(()),
-                None => log_nodes::check_secret(&client, &records).await,
+                None => log_nodes::check_secret(&client, &records.intact).await,
             }
         };
         let (log_nodes, (), ()) = tokio::try_join!(
@@ -141,7 +141,7 @@ impl Plan {
         // Once the log nodes' records have replaced the backup's, the check would ask for more than the backup had.
         let damage = match &state {
             Some(state) => state.damage.clone(),
-            None => find_damage(&objects, &backup).await?,
+            None => find_damage(&objects, &backup, &records).await?,
         };
         Ok(Self {
             damage,
@@ -229,7 +229,7 @@ impl Plan {
             unreachable_log_nodes: log_nodes.unreachable.clone(),
             ..Report::default()
         };
-        abandon_purged_logs(&catalog).await?;
+        abandon_purged_logs(&objects, &catalog, skips_damaged).await?;
         if skips_damaged
             && let Err(catalog::Error::Corrupt { key, .. }) = catalog.get_cluster().await
         {
@@ -240,7 +240,9 @@ impl Plan {
             template_keys: list_template_keys(&objects).await?,
             destroyed_disks: catalog.get_cluster().await?.destroyed_disks,
             checker: Checker::open(&objects, backup.state.clone(), SlotSet::ALL, None).await?,
-            node_records: list_node_records(&objects, &self.cluster_secret).await?,
+            node_records: NodeRecords::read(&objects, &self.cluster_secret)
+                .await?
+                .intact,
             damage: state.damage.clone(),
             skips_damaged,
             objects,
@@ -275,14 +277,20 @@ impl Plan {
     }
 }
 
-async fn find_damage(objects: &ObjectClient, backup: &Backup) -> anyhow::Result<Damage> {
+async fn find_damage(
+    objects: &ObjectClient,
+    backup: &Backup,
+    records: &NodeRecords,
+) -> anyhow::Result<Damage> {
     let checker = Checker::open(objects, backup.state.clone(), SlotSet::ALL, None).await?;
     let names = checker.list_tenants().await?;
     let slots = checker.lost_inventories.keys().map(|slot| 1 << slot);
     let mut damage = Damage {
         tenant_names: BTreeSet::new(),
         slots_without_inventory: SlotSet(slots.sum()),
-        problems: checker.list_shared_problems(!names.is_empty()).await?,
+        problems: checker
+            .list_shared_problems(records, !names.is_empty())
+            .await?,
     };
     let add_problems = |name: String, findings: check::Findings| {
         for problem in findings.problems {
@@ -294,16 +302,23 @@ async fn find_damage(objects: &ObjectClient, backup: &Backup) -> anyhow::Result<
     Ok(damage)
 }
 
-async fn list_node_records(
-    objects: &ObjectClient,
-    cluster_secret: &str,
-) -> anyhow::Result<Vec<node::NodeRecord>> {
-    let client = rpc::Client::new(rpc::Credentials::from_secret(cluster_secret)?);
-    let directory = node::NodeDirectory::new(objects.clone(), client);
-    (directory
-        .with_store_timeout(NODE_LISTING_TIMEOUT)
-        .list_current_nodes())
-    .await
+/// The backup's objects under `nodes/`.
+struct NodeRecords {
+    intact: Vec<node::NodeRecord>,
+    damaged_keys: BTreeSet<String>,
+}
+
+impl NodeRecords {
+    async fn read(objects: &ObjectClient, cluster_secret: &str) -> anyhow::Result<Self> {
+        let client = rpc::Client::new(rpc::Credentials::from_secret(cluster_secret)?);
+        let directory = node::NodeDirectory::new(objects.clone(), client);
+        let directory = directory.with_store_timeout(NODE_LISTING_TIMEOUT);
+        let damaged_keys = directory.list_damaged_keys().await?;
+        Ok(Self {
+            intact: directory.get_known_nodes(),
+            damaged_keys,
+        })
+    }
 }
 
 async fn list_template_keys(objects: &ObjectClient) -> anyhow::Result<BTreeSet<String>> {
@@ -384,10 +399,21 @@ impl Report {
     }
 }
 
-/// Lets each purge that has begun continue without the previous log nodes.
-async fn abandon_purged_logs(catalog: &Catalog) -> anyhow::Result<()> {
+/// Lets each purge that has begun continue without the previous log nodes. With `skips_damaged`, one
+/// whose record is damaged is given up, and its tenant's objects remain.
+async fn abandon_purged_logs(
+    objects: &ObjectClient,
+    catalog: &Catalog,
+    skips_damaged: bool,
+) -> anyhow::Result<()> {
     let abandon = async |id| {
-        let Some(deleted) = catalog.get_deleted_tenant(id).await? else {
+        let deleted = match catalog.get_deleted_tenant(id).await {
+            Err(catalog::Error::Corrupt { key, .. }) if skips_damaged => {
+                return Ok(objects.delete_object(&key).await?);
+            }
+            result => result?,
+        };
+        let Some(deleted) = deleted else {
             return Ok(());
         };
         let mut record = TenantRecord::clone(&deleted.record);

@@ -1,6 +1,6 @@
 //! The nodes of the cluster that is being replaced, and the catalog records that its log nodes keep.
 
-use crate::{Refusal, state::Backup};
+use crate::{NodeRecords, Refusal, state::Backup};
 use anyhow::Context;
 use catalog::Catalog;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -31,6 +31,8 @@ pub struct LogNodes {
     silent: Vec<String>,
     /// Whether the nodes have kept all that this backup lacks, and released nothing to another.
     has_hold: bool,
+    /// Each may be that of a log node which was not asked.
+    damaged_record_count: usize,
 }
 
 /// The bucket also accepts each secret from before a rotation, with which running log nodes would count as lost.
@@ -63,7 +65,7 @@ impl LogNodes {
     pub async fn find_survivors(
         client: rpc::Client,
         backup: &Backup,
-        records: &[NodeRecord],
+        records: &NodeRecords,
     ) -> anyhow::Result<Self> {
         let mut nodes = Self {
             client,
@@ -71,12 +73,13 @@ impl LogNodes {
             unreachable: Vec::new(),
             silent: Vec::new(),
             has_hold: true,
+            damaged_record_count: records.damaged_keys.len(),
         };
         let store_id = Some(node::StoreId(backup.state.primary_id));
         let is_same = |left: &NodeRecord, right: &NodeRecord| {
             (&left.node, left.disk) == (&right.node, right.disk)
         };
-        let (mut found, mut visited) = (records.to_vec(), Vec::new());
+        let (mut found, mut visited) = (records.intact.clone(), Vec::new());
         while !found.is_empty() {
             let visited_count = visited.len();
             for record in std::mem::take(&mut found) {
@@ -153,7 +156,7 @@ impl LogNodes {
     pub fn have_all_records(&self) -> bool {
         self.has_hold
             && !self.reachable.is_empty()
-            && self.unreachable.len() <= MISSING_NODE_COUNT_MAX
+            && self.unreachable.len() + self.damaged_record_count <= MISSING_NODE_COUNT_MAX
     }
 
     /// A node that fails now ends the command, because a repetition may get more from it.

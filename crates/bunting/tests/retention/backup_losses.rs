@@ -115,6 +115,48 @@ async fn drill_and_recovery_name_each_lost_object_and_change_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_record_of_a_node_or_a_purge_is_refused_and_can_be_skipped() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    cluster.create_tenant("blog").await;
+    wait_for_backup(&cluster).await;
+    (cluster.run_command(&["tenant", "delete", "blog", "--purge"])).await;
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    for prefix in ["catalog/deleted", "nodes"] {
+        std::fs::write(&list_files(&cluster, prefix)[0], "damaged").unwrap();
+        expect_refusals(&cluster, &format!("object {prefix}/")).await;
+    }
+    (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_node_record_is_replaced_in_the_backup_and_never_copied() {
+    let (cluster, _main) = start_cluster().await;
+    wait_for_backup(&cluster).await;
+    let (primary, backup) = (cluster.connect_object_store(), connect_backup(&cluster));
+    let read_record = async |key| Some(backup.get_object(key).await.unwrap()?.bytes);
+    let keys = ["nodes/proxy-1", "nodes/page-1"];
+    for key in keys {
+        wait_until("the record is copied", async || {
+            read_record(key).await.is_some()
+        })
+        .await;
+    }
+    let expected = [read_record(keys[0]).await, read_record(keys[1]).await];
+    primary.put_object(keys[0], "damaged".into()).await.unwrap();
+    // The second repair starts after the first has handled every record.
+    for _ in 0..2 {
+        backup.put_object(keys[1], "damaged".into()).await.unwrap();
+        let is_repaired = async || read_record(keys[1]).await == expected[1];
+        wait_until("the record is copied again", is_repaired).await;
+    }
+    assert_eq!(read_record(keys[0]).await, expected[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn tenant_whose_layers_are_missing_is_kept_and_rebuilt_from_its_log() {
     let (cluster, main) = start_idle_tenant().await;
     lose_region(&cluster).await;

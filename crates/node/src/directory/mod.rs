@@ -139,12 +139,21 @@ impl NodeDirectory {
 
     /// Returns every node that was registered during the call.
     pub async fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeRecord>> {
-        let _guard = self.refreshed_at.lock().await;
-        self.read_records(Completeness::Exact).await?;
-        if let Some(key) = self.state.lock().damaged_keys.first() {
+        if let Some(key) = self.list_damaged_keys().await?.first() {
             anyhow::bail!("{key} is damaged");
         }
         Ok(self.get_known_nodes())
+    }
+
+    /// After it succeeds, the known nodes include every other one that was registered during the call.
+    pub async fn list_damaged_keys(&self) -> anyhow::Result<BTreeSet<String>> {
+        let _guard = self.refreshed_at.lock().await;
+        self.read_records(Completeness::Exact).await?;
+        Ok(self.state.lock().damaged_keys.clone())
+    }
+
+    pub fn is_intact_record(bytes: &[u8]) -> bool {
+        FORMAT.decode::<NodeRecord>(bytes).is_ok()
     }
 
     /// Returns `None` if the nodes cannot be listed, or if some exist and none is readable.
