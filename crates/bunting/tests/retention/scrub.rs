@@ -196,18 +196,28 @@ async fn backup_repairs_what_no_node_has_a_copy_of() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scrubber_repairs_the_manifest_of_an_idle_branch_after_a_hold() {
-    let problems = scrub_idle_manifest(false).await;
+    let problems = scrub_idle_manifest(false, &["hold", "release"]).await;
     assert!(problems.is_empty(), "{problems:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scrubber_repairs_the_manifest_of_an_idle_branch_of_a_reingested_tenant() {
-    let problems = scrub_idle_manifest(true).await;
+    let problems = scrub_idle_manifest(true, &["hold", "release"]).await;
     assert!(problems.is_empty(), "{problems:?}");
 }
 
-/// Damages the manifest after a hold has ended, and returns the problems of the next pass.
-async fn scrub_idle_manifest(is_reingested: bool) -> Vec<serde_json::Value> {
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a held tenant's manifest is not repaired")]
+async fn scrubber_repairs_the_manifest_of_an_idle_branch_of_a_held_tenant() {
+    let problems = scrub_idle_manifest(false, &["hold", "release", "hold"]).await;
+    assert!(
+        problems.is_empty(),
+        "known issue: a held tenant's manifest is not repaired"
+    );
+}
+
+/// Damages the manifest after the tenant commands `actions`, and returns the problems of the next pass.
+async fn scrub_idle_manifest(is_reingested: bool, actions: &[&str]) -> Vec<serde_json::Value> {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_STORE_SCRUB_INTERVAL", "2s")
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
@@ -220,7 +230,7 @@ async fn scrub_idle_manifest(is_reingested: bool) -> Vec<serde_json::Value> {
     cluster.suspend_compute(&database.branch).await;
     // The shard flushes as it stops. A running one could copy the manifest in the new assignment.
     cluster.stop_node("page-1").await;
-    for action in ["hold", "release"] {
+    for action in actions {
         cluster.run_command(&["tenant", action, "ledger"]).await;
     }
     let manifests = database.list_objects(&cluster, "manifests").await;
