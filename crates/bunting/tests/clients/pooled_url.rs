@@ -410,3 +410,32 @@ async fn login_has_its_own_privileges_and_stays_read_only_no_longer_than_its_dat
     query_rows(&pooled.connect_client().await, sql).await;
     query_rows(&earlier, sql).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_login_becomes_read_only_with_its_database_in_a_new_backend() {
+    let cluster = TestCluster::start().await;
+    let (main, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let (first, second) = (pooled.connect_client().await, pooled.connect_client().await);
+    let setting = "ALTER DATABASE app SET default_transaction_read_only = on";
+    query_rows(&main.connect_client().await, setting).await;
+    let restart = ["compute", "restart", "shop", "main"];
+    cluster.run_command(&restart).await;
+    for client in [&first, &second] {
+        assert_eq!(
+            get_sqlstate(client, "CREATE TABLE orders ()").await,
+            SqlState::READ_ONLY_SQL_TRANSACTION
+        );
+    }
+
+    query_rows(&first, "SET default_transaction_read_only = off").await;
+    query_rows(&first, "ALTER DATABASE app RESET ALL").await;
+    query_rows(&second, "CREATE TABLE orders ()").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_cursor_causes_no_warning() {
+    let cluster = TestCluster::start().await;
+    let (_, pooled) = create_pooled_tenant(&cluster, 1).await;
+    let mut command = build_python_command("python/check_held_cursor.py").await;
+    run_command(command.env("DATABASE_URL", &pooled.url)).await;
+}

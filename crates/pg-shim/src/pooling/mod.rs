@@ -180,7 +180,7 @@ unsafe extern "C" fn put_message(
     // SAFETY: the arguments are PostgreSQL's, and the body of `ReadyForQuery` is the transaction's status.
     unsafe {
         match message_type as u8 {
-            b'Z' if !IS_ACTIVE.replace(true) => settings::record_database_encoding(),
+            b'Z' if !IS_ACTIVE.replace(true) => settings::record_database_settings(),
             b'Z' if *body as u8 == b'I' => run_guarded(|| report_session()),
             b'N' if DROPS_NOTICES.get() => return 0,
             b'1' | b'3' if !statements::handle_completion() => return 0,

@@ -8,6 +8,10 @@ use std::{
     mem, ptr, slice,
 };
 
+unsafe extern "C" {
+    fn AtEOXact_HashTables(is_commit: bool);
+}
+
 thread_local! {
     static IS_PINNED_PERMANENTLY: Cell<bool> = const { Cell::new(false) };
     static MAY_LISTEN: Cell<bool> = const { Cell::new(false) };
@@ -74,14 +78,27 @@ pub unsafe fn record_command(tree: *const Node) {
 ///
 /// Must run inside `run_guarded`, outside a transaction.
 pub unsafe fn is_pinned() -> bool {
-    // SAFETY: as for this function. Only a cursor `WITH HOLD` outlasts its transaction.
+    // SAFETY: as for this function.
     unsafe {
         IS_PINNED_PERMANENTLY.get()
             || holds_session_lock()
-            || !ThereAreNoReadyPortals()
+            || has_held_cursor()
             || is_listening()
             || has_temporary_slot()
             || has_temporary_objects()
+    }
+}
+
+/// Only a cursor `WITH HOLD` outlasts its transaction.
+///
+/// `ThereAreNoReadyPortals` does not end its scan when it finds one. The next commit would warn the client of
+/// that scan, and PostgreSQL raises an error at 100 open scans.
+unsafe fn has_held_cursor() -> bool {
+    // SAFETY: the caller is outside a transaction, so no other scan of a hash table is open.
+    unsafe {
+        let has_cursor = !ThereAreNoReadyPortals();
+        AtEOXact_HashTables(false);
+        has_cursor
     }
 }
 

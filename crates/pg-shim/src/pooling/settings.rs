@@ -52,6 +52,8 @@ static STATE: ProcessLocal<State> = ProcessLocal::new();
 
 thread_local! {
     static MAY_HAVE_CHANGED: Cell<bool> = const { Cell::new(false) };
+    /// Whether the database had a read-only mode at this backend's own login.
+    static HAS_READ_ONLY_LOGIN: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn record_possible_change() {
@@ -108,8 +110,15 @@ pub unsafe fn record_server_settings() {
     STATE.with_borrow_mut(|state| state.server_settings = settings);
 }
 
-/// The default of `client_encoding` is known only after the authentication.
-pub unsafe fn record_database_encoding() {
+fn is_read_only_mode(setting: &Setting) -> bool {
+    *setting.name == *READ_ONLY_NAME && setting.source == PGC_S_DATABASE
+}
+
+/// The default of `client_encoding` and the stored settings are known only after the authentication.
+pub unsafe fn record_database_settings() {
+    // SAFETY: no setting is added.
+    let login_settings = unsafe { read_settings(list_settings(), LOGIN_SOURCES) };
+    HAS_READ_ONLY_LOGIN.set(login_settings.iter().any(is_read_only_mode));
     let setting = Setting {
         name: c"client_encoding".to_owned(),
         // SAFETY: the name is a static string.
@@ -233,20 +242,21 @@ pub unsafe fn start_session(parameters: &[(Bytes, Bytes)]) {
     record_possible_change();
 }
 
-/// An import's cut-over makes its database writable, and ends the backends that would stay read-only. A pooled
-/// session outlives its backend, so it keeps that one setting only while the database does.
-unsafe fn remove_revoked_read_only_mode(login_settings: &mut Vec<Setting>) {
-    let is_read_only_mode =
-        |it: &Setting| *it.name == *READ_ONLY_NAME && it.source == PGC_S_DATABASE;
-    if login_settings.iter().any(is_read_only_mode) {
+/// An import's cut-over makes its target writable and its source read-only, and ends the backends of both so that
+/// their clients reconnect. A pooled session outlives its backend, so it takes that one setting from the database.
+unsafe fn update_read_only_mode(login_settings: &mut Vec<Setting>) {
+    let has_mode = login_settings.iter().any(is_read_only_mode);
+    if has_mode || HAS_READ_ONLY_LOGIN.get() {
         // SAFETY: the caller is in a transaction.
         let stored_settings = unsafe {
             reset_settings(&[]);
             apply_stored_settings();
             read_settings(list_settings(), LOGIN_SOURCES)
         };
-        if !stored_settings.iter().any(is_read_only_mode) {
-            login_settings.retain(|it| !is_read_only_mode(it));
+        match stored_settings.into_iter().find(is_read_only_mode) {
+            None => login_settings.retain(|it| !is_read_only_mode(it)),
+            Some(setting) if !has_mode => login_settings.push(setting),
+            Some(_) => {}
         }
     }
 }
@@ -265,7 +275,7 @@ pub unsafe fn resume_session(encoded: Bytes) {
             _ => end_lost_session(),
         };
         change_settings(|| {
-            remove_revoked_read_only_mode(&mut session.login_settings);
+            update_read_only_mode(&mut session.login_settings);
             let settings = session
                 .login_settings
                 .iter()
