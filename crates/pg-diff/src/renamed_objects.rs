@@ -35,10 +35,7 @@ pub(crate) async fn build_renamed_text(
     let (old, source) = (&comparison.old, table.format_source());
     let value = format!("t.{}", column.quoted_name);
     let types = load_column_types(old, std::slice::from_ref(column)).await?;
-    let numeric_text = types
-        .format_column(column, None)
-        .ok()
-        .filter(|it| *it != value);
+    let numeric_text = types.format_column(column).ok().filter(|it| *it != value);
     let Some((numeric_text, ancestor)) = numeric_text.zip(comparison.get_ancestor_session().await?)
     else {
         return Ok(None);

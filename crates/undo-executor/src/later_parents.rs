@@ -125,7 +125,7 @@ async fn format_key_texts(session: &Session, columns: &[Column]) -> Result<Strin
     let types = load_column_types(session, columns).await?;
     let mut values = Vec::new();
     for column in columns {
-        let value = types.format_column(column, None)?;
+        let value = types.format_column(column)?;
         values.push(format!("pg_catalog.concat({value}) COLLATE \"C\""));
     }
     Ok(format!("ARRAY[{}]", join_list(values)))

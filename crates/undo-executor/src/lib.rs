@@ -522,7 +522,7 @@ impl Executor<'_> {
                 && matches!(identity, Identity::Name(_))
                 && !is_recreated
             {
-                identity = Identity::Number(find_new_oid(session, history.oid).await?);
+                identity = Identity::Number(find_new_oid(session, "pg_class", history.oid).await?);
             }
             let mut rejection = "the table was dropped".to_owned();
             if let Some(table) = lock_table(transaction, &identity).await? {

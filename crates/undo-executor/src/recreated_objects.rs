@@ -7,7 +7,7 @@ use crate::transaction::Transaction;
 use pg_session::Session;
 use undo_facts::catalog::{find_table, list_columns, load_column_types};
 use undo_plan::Result;
-use undo_plan::ledger::select_recreated_objects;
+use undo_plan::ledger::{select_recreated_objects, select_recreated_objects_of};
 use undo_plan::sql::{join_list, join_with};
 use undo_plan::statements::apply::disable_replica_triggers;
 
@@ -55,11 +55,28 @@ async fn has_rows(session: &Session, from_clause: &str) -> Result<bool> {
     Ok(session.query_values(&query, &[]).await?[0])
 }
 
+/// Returns a `jsonb` expression that maps the old OIDs of a type such as `regclass` to the new ones. No undo recreates a role.
+fn format_new_oids(type_name: &str) -> Option<String> {
+    let entries = select_recreated_objects_of(match type_name {
+        "regclass" => "pg_class",
+        "regcollation" => "pg_collation",
+        "regconfig" => "pg_ts_config",
+        "regdictionary" => "pg_ts_dict",
+        "regnamespace" => "pg_namespace",
+        "regoper" | "regoperator" => "pg_operator",
+        "regproc" | "regprocedure" => "pg_proc",
+        "regtype" => "pg_type",
+        _ => return None,
+    });
+    Some(format!(
+        "(SELECT jsonb_object_agg(table_oid, new_oid::int8) {entries})"
+    ))
+}
+
 async fn plan_update(session: &Session, table_oid: u32, entries: &str) -> Result<Vec<String>> {
     let Some(table) = find_table(session, table_oid).await? else {
         return Ok(Vec::new());
     };
-    let new_oids = format!("(SELECT jsonb_object_agg(table_oid, new_oid::int8) {entries})");
     let columns = list_columns(session, table_oid).await?;
     let types = load_column_types(session, &columns).await?;
     let (name, mut assignments, mut conditions) = (&table.name, Vec::new(), Vec::new());
@@ -69,8 +86,8 @@ async fn plan_update(session: &Session, table_oid: u32, entries: &str) -> Result
     {
         let column_name = &column.quoted_name;
         match (
-            types.format_column(column, None),
-            types.format_column(column, Some(&new_oids)),
+            types.format_column(column),
+            types.format_mapped_column(column, &format_new_oids),
         ) {
             (Ok(old), Ok(new)) if old == new => {}
             (Ok(old), Ok(new)) => {

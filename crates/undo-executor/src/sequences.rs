@@ -21,7 +21,7 @@ pub(crate) async fn advance_restarted_sequences(
 ) -> Result<()> {
     for old in restarted {
         let query = "SELECT seqrelid::regclass::text FROM pg_sequence WHERE seqrelid = $1";
-        let oid = find_new_oid(transaction.session, old.oid).await?;
+        let oid = find_new_oid(transaction.session, "pg_class", old.oid).await?;
         let names: Vec<String> = transaction.session.query_values(query, &[&oid]).await?;
         let statements = names.iter().filter_map(|name| old.format_restoration(name));
         transaction.run_statements(statements.collect()).await?;

@@ -6,25 +6,27 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use types::Lsn;
 use undo_plan::Result;
+use undo_plan::definitions::entries::Address;
 use undo_plan::ledger::{
-    ENTRIES, EarlierUndo, Ledger, UnmergedEntry, format_object_entries, select_recreated_objects,
+    ENTRIES, EarlierUndo, Ledger, UnmergedEntry, format_object_entries, select_recreated_objects_of,
 };
 use undo_plan::statements::counts::format_kind_literal;
 
-/// For each of the objects $1, their row types, array types and extension members: a row of its OID and
+/// For each of the objects with the catalogs $1 and the OIDs $2, their row types, array types and extension members: a row of its OID and
 /// the expression that finds it by name.
 const FORMAT_LOOKUPS: &str = "
-WITH RECURSIVE objects (oid) AS (
-  SELECT unnest($1::oid[]) UNION SELECT objid FROM objects JOIN pg_depend ON refobjid = oid AND deptype IN ('i', 'e'))
+WITH RECURSIVE objects (class, oid) AS (
+  SELECT * FROM unnest($1::oid[], $2::oid[])
+  UNION SELECT classid, objid FROM objects JOIN pg_depend ON (refclassid, refobjid) = (class, oid) AND deptype IN ('i', 'e'))
 SELECT format('(%s, %s(%L)::oid)', o.oid, function_name, name) FROM objects o, LATERAL (
-  SELECT 'to_regclass', oid::regclass::text FROM pg_class WHERE oid = o.oid AND relnamespace <> 'pg_toast'::regnamespace
-  UNION ALL SELECT 'to_regtype', oid::regtype::text FROM pg_type WHERE oid = o.oid
-  UNION ALL SELECT 'to_regprocedure', oid::regprocedure::text FROM pg_proc WHERE oid = o.oid
-  UNION ALL SELECT 'to_regnamespace', oid::regnamespace::text FROM pg_namespace WHERE oid = o.oid
-  UNION ALL SELECT 'to_regoperator', oid::regoperator::text FROM pg_operator WHERE oid = o.oid
-  UNION ALL SELECT 'to_regcollation', oid::regcollation::text FROM pg_collation WHERE oid = o.oid
-  UNION ALL SELECT 'regconfig', oid::regconfig::text FROM pg_ts_config WHERE oid = o.oid
-  UNION ALL SELECT 'regdictionary', oid::regdictionary::text FROM pg_ts_dict WHERE oid = o.oid
+  SELECT 'to_regclass', oid::regclass::text FROM pg_class WHERE (tableoid, oid) = (o.class, o.oid) AND relnamespace <> 'pg_toast'::regnamespace
+  UNION ALL SELECT 'to_regtype', oid::regtype::text FROM pg_type WHERE (tableoid, oid) = (o.class, o.oid)
+  UNION ALL SELECT 'to_regprocedure', oid::regprocedure::text FROM pg_proc WHERE (tableoid, oid) = (o.class, o.oid)
+  UNION ALL SELECT 'to_regnamespace', oid::regnamespace::text FROM pg_namespace WHERE (tableoid, oid) = (o.class, o.oid)
+  UNION ALL SELECT 'to_regoperator', oid::regoperator::text FROM pg_operator WHERE (tableoid, oid) = (o.class, o.oid)
+  UNION ALL SELECT 'to_regcollation', oid::regcollation::text FROM pg_collation WHERE (tableoid, oid) = (o.class, o.oid)
+  UNION ALL SELECT 'regconfig', oid::regconfig::text FROM pg_ts_config WHERE (tableoid, oid) = (o.class, o.oid)
+  UNION ALL SELECT 'regdictionary', oid::regdictionary::text FROM pg_ts_dict WHERE (tableoid, oid) = (o.class, o.oid)
 ) lookups (function_name, name)";
 
 pub async fn list_earlier_undos(session: &Session, table_oid: u32) -> Result<Vec<EarlierUndo>> {
@@ -87,28 +89,34 @@ WHERE commits = {} AND table_oid = $1 AND entry_type = 'rows' AND change_kind IS
     Ok(session.query_values(&query, &[&table_oid]).await?[0])
 }
 
-/// Returns the statement that records the new OIDs of the objects that `before` knows as `oids`. It must
+/// Returns the statement that records the new OIDs of the objects that `before` knows as `addresses`. It must
 /// run while they have the names that they have there.
-pub(crate) async fn plan_object_entries(before: &Session, oids: &[u32]) -> Result<Option<String>> {
-    let rows: Vec<String> = before.query_values(FORMAT_LOOKUPS, &[&oids]).await?;
+pub(crate) async fn plan_object_entries(
+    before: &Session,
+    addresses: &[Address],
+) -> Result<Option<String>> {
+    let (classes, oids): (Vec<_>, Vec<_>) = addresses.iter().map(|it| (it.class, it.oid)).unzip();
+    let rows: Vec<String> = before
+        .query_values(FORMAT_LOOKUPS, &[&classes, &oids])
+        .await?;
     Ok(format_object_entries(rows))
 }
 
-/// Returns `old_oid` if no undo has recreated the object.
-pub async fn find_new_oid(session: &Session, old_oid: u32) -> Result<u32> {
+/// Returns `old_oid` if no undo has recreated that object of `catalog`.
+pub async fn find_new_oid(session: &Session, catalog: &str, old_oid: u32) -> Result<u32> {
     let query = format!(
         "SELECT new_oid {} AND table_oid = $1 ORDER BY upper(full_xids) DESC, age(version)",
-        select_recreated_objects()
+        select_recreated_objects_of(catalog)
     );
     let oids = session.query_values(&query, &[&old_oid]).await?;
     Ok(oids.first().copied().unwrap_or(old_oid))
 }
 
-/// Returns the current OID of each recreated object, by its old one.
+/// Returns the current OID of each recreated relation, by its old one.
 pub async fn list_new_oids(session: &Session) -> Result<HashMap<u32, u32>> {
     let query = format!(
         "SELECT ARRAY[table_oid, new_oid] {} ORDER BY upper(full_xids), age(version) DESC",
-        select_recreated_objects()
+        select_recreated_objects_of("pg_class")
     );
     let pairs: Vec<Vec<u32>> = session.query_values(&query, &[]).await?;
     Ok(pairs.iter().map(|it| (it[0], it[1])).collect())

@@ -34,13 +34,24 @@ pub const MAY_BE_RESTORED: &str =
 /// Its `table_oid` is the old OID.
 const RECREATED_OBJECT: &str = "'recreated object'";
 
-/// Returns a `FROM` and a `WHERE` clause for the entries of recreated objects. Once the OIDs have wrapped around,
-/// an old OID may belong to another object. Each but a schema depends on something.
+/// Returns a `FROM` and a `WHERE` clause for the entries of recreated objects.
 pub fn select_recreated_objects() -> String {
+    format!("FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT}")
+}
+
+/// The same for the objects of one `catalog`, such as `pg_class`.
+///
+/// An OID is unique only within its catalog: `pg_upgrade` keeps those of relations and types, and gives the same ones
+/// to other objects. An entry's catalog is that of its new OID, unless that object is dropped again. Each object but
+/// a schema depends on something. Once the OIDs have wrapped around, an old OID may belong to another object.
+pub fn select_recreated_objects_of(catalog: &str) -> String {
     format!(
-        "FROM {ENTRIES} entry WHERE entry_type = {RECREATED_OBJECT}
-  AND NOT EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE oid = entry.table_oid)
-  AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE objid = entry.table_oid)"
+        "{}
+  AND NOT EXISTS (SELECT FROM pg_catalog.{catalog} WHERE oid = entry.table_oid)
+  AND (EXISTS (SELECT FROM pg_catalog.{catalog} WHERE oid = entry.new_oid)
+    OR NOT EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE oid = entry.new_oid)
+      AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE objid = entry.new_oid))",
+        select_recreated_objects()
     )
 }
 

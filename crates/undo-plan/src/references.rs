@@ -49,13 +49,12 @@ type MapLookup<'a> = &'a dyn Fn(&str) -> Option<String>;
 pub struct ColumnTypes(pub HashMap<u32, Type>);
 
 impl ColumnTypes {
-    /// Returns the expression that reads `column` of the row `t`. `new_oids` is an expression of
-    /// type `jsonb` that maps some OIDs to their replacements.
-    pub fn format_column(&self, column: &Column, new_oids: Option<&str>) -> Result<String> {
-        self.format_mapped_column(column, &|_| new_oids.map(str::to_owned))
+    /// Returns the expression that reads `column` of the row `t`.
+    pub fn format_column(&self, column: &Column) -> Result<String> {
+        self.format_mapped_column(column, &|_| None)
     }
 
-    /// As `format_column`, with a separate map for each type.
+    /// As `format_column`, with a map of OIDs for each type.
     pub fn format_mapped_column(&self, column: &Column, get_map: MapLookup) -> Result<String> {
         let value = format!("t.{}", column.quoted_name);
         self.format_value(&value, column.type_oid, get_map)
@@ -74,7 +73,7 @@ impl ColumnTypes {
         column: &Column,
         converts_encoding: bool,
     ) -> Result<String> {
-        let (mut value, oid) = (self.format_column(column, None)?, column.type_oid);
+        let (mut value, oid) = (self.format_column(column)?, column.type_oid);
         let (mut checks, mut digest) = (Vec::new(), None);
         if column.base_type == "xml" {
             // Unlike the output function, the cast keeps the XML declaration.

@@ -167,3 +167,22 @@ async fn a_restored_row_refers_to_the_table_that_earlier_undos_have_recreated() 
     let client = main.connect_client().await;
     assert_eq!(test_cluster::query_text(&client, "TABLE t").await, "a");
 }
+
+#[tokio::test]
+async fn a_detached_partition_has_only_its_earlier_foreign_keys() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let tables = "CREATE TABLE users (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE all_users PARTITION OF users DEFAULT
+        CREATE TABLE events (id int, user_id int REFERENCES users) PARTITION BY LIST (id); CREATE TABLE events_1 (LIKE events)
+        CREATE TABLE events_2 (id int, user_id int REFERENCES users)
+        INSERT INTO users VALUES (1); INSERT INTO events_1 VALUES (1, 1); INSERT INTO events_2 VALUES (2, 1)";
+    crate::run_transactions(&main, tables).await;
+    let expected = dump_branch(&main).await;
+    for id in [1, 2] {
+        let attachment =
+            format!("ALTER TABLE events ATTACH PARTITION events_{id} FOR VALUES IN ({id})");
+        let undo = run_target_commits(&main, &attachment).await;
+        run_undo(&cluster, &undo, &["--apply"]).await.unwrap();
+        assert_dumps_equal(&dump_branch(&main).await, &expected, &attachment);
+    }
+}

@@ -223,3 +223,29 @@ async fn interrupted_command_says_that_the_upgrade_continues() {
     cluster.resume_node("controller-1");
     assert!(text.contains("the upgrade continues"), "{text}");
 }
+
+#[tokio::test]
+async fn undo_recreates_a_table_whose_oid_the_upgrade_gave_to_a_function_too() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    // The upgrade assigns OIDs from the lowest one on, and gives the first ones to other objects.
+    let schema = "SELECT lo_unlink(lo_create(0)) FROM generate_series(1, 200); CREATE TABLE orders (id int);
+        CREATE TABLE links AS SELECT 'orders'::regclass AS relation;
+        DO $$ BEGIN FOR number IN 1..500 LOOP
+            EXECUTE format('CREATE FUNCTION get_%s() RETURNS int RETURN 1', number); END LOOP; END $$";
+    execute_sql(&main.connect_client().await, schema).await;
+    cluster.run_command(&UPGRADE).await;
+    let client = main.connect_client().await;
+    let query = "SELECT count(*) FROM pg_proc WHERE oid = 'orders'::regclass";
+    assert_eq!(query_i64(&client, query).await, 1);
+    let function_link =
+        "ALTER TABLE links ADD function regproc; UPDATE links SET function = relation::oid";
+    execute_sql(&client, function_link).await;
+    let read_links = "SELECT concat(relation, ' ', function) FROM links";
+    let expected = query_text(&client, read_links).await;
+
+    let since = format!("--since={}", test_cluster::get_current_time());
+    execute_sql(&client, "DROP TABLE orders").await;
+    let undo = ["undo", "shop", &since, "--until=now", "--apply"];
+    cluster.run_command(&undo).await;
+    assert_eq!(query_text(&client, read_links).await, expected);
+}

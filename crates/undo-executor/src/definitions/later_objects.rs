@@ -97,7 +97,7 @@ pub(crate) async fn check_required_tables(
                 let holders: Vec<u32> = session
                     .query_values(FIND_TABLE, &[&name.name, &schema.name])
                     .await?;
-                !holders.is_empty() && holders != [find_new_oid(session, oid).await?]
+                !holders.is_empty() && holders != [find_new_oid(session, "pg_class", oid).await?]
             }
             None => {
                 let columns = list_columns(session, oid).await?;

@@ -379,6 +379,10 @@ async fn drop_created_objects(
             run_command(transaction, &command).await?;
         }
     }
+    let keys = list_objects(session, &reversal.inherited_keys).await?;
+    for command in keys.into_iter().filter_map(|it| it.drop_command) {
+        run_command(transaction, &command).await?;
+    }
     let remaining = list_entries(session, "table_oid = ANY ($1)", &[&table_oids]).await?;
     lost.retain(|id, _| !remaining.contains_key(id));
     for change in &reversal.changes {

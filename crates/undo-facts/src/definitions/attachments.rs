@@ -1,4 +1,4 @@
-//! Reads the tables that get a partition or an inheritance child back.
+//! Reads the tables that get a partition or an inheritance child back, or lose one.
 
 use crate::catalog::list_columns;
 use crate::definitions::SchemaReversal;
@@ -6,7 +6,13 @@ use pg_session::Session;
 use undo_plan::Result;
 use undo_plan::catalog::Column;
 use undo_plan::definitions::changes::Change;
+use undo_plan::definitions::entries::Address;
 use undo_plan::positions::Cut;
+
+/// The foreign keys that the partitions $1 have from their parents.
+const LIST_INHERITED_KEYS: &str = "
+SELECT k.tableoid::int8 AS class, k.oid::int8, 0 AS sub FROM pg_constraint k JOIN pg_constraint parent ON parent.oid = k.conparentid
+WHERE k.contype = 'f' AND k.conrelid = ANY ($1) AND parent.conrelid <> k.conrelid ORDER BY k.oid";
 
 pub struct Parent {
     pub oid: u32,
@@ -25,6 +31,16 @@ impl SchemaReversal {
             .iter()
             .filter(|it| matches!(it, Change::Drop(entry) if entry.id.catalog == "pg_inherits"));
         detached.map(|it| it.get_address().oid).collect()
+    }
+
+    pub(crate) async fn list_inherited_keys(&self, after: &Session) -> Result<Vec<Address>> {
+        let attached = (self.changes.iter())
+            .filter(|it| matches!(it, Change::Create(entry) if entry.id.catalog == "pg_inherits"));
+        let oids = Vec::from_iter(attached.map(|it| it.get_address().oid));
+        if oids.is_empty() {
+            return Ok(Vec::new());
+        }
+        after.query_records(LIST_INHERITED_KEYS, &[&oids]).await
     }
 
     pub async fn read_parents(&mut self, before: &Session, step_end: Cut) -> Result<()> {

@@ -19,7 +19,7 @@ impl SchemaReversal {
         addresses.retain(|it| it.class == PG_CONSTRAINT_OID);
         for old in addresses {
             let new = Address {
-                oid: find_new_oid(now, old.oid).await?,
+                oid: find_new_oid(now, "pg_constraint", old.oid).await?,
                 ..old
             };
             if new == old {

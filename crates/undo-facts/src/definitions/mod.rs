@@ -58,8 +58,8 @@ pub struct SchemaReversal {
     pub recreated_tables: Vec<RecreatedTable>,
     /// Added without a default before the rows. The row engine fills them.
     pub recreated_columns: Vec<RecreatedColumn>,
-    /// The old OIDs of the recreated objects.
-    recreated_oids: Vec<u32>,
+    /// The old addresses of the recreated objects.
+    recreated_objects: Vec<Address>,
     /// The statement that writes their new OIDs to the ledger.
     pub oid_entries: Option<String>,
     /// The statement that writes the new numbers of `recreated_columns` to the ledger.
@@ -78,6 +78,9 @@ pub struct SchemaReversal {
     pub creation: Creation,
     /// Would create what the step created, which is dropped in the opposite order.
     pub removal: Creation,
+    /// The foreign keys that the step's new partitions have from their parents. `DETACH PARTITION` keeps them, so they
+    /// are dropped after it. `creation` has those that a table had of its own before `ATTACH PARTITION` adopted them.
+    pub inherited_keys: Vec<Address>,
     /// Of the data in the tables and columns that the step created.
     pub digests: HashMap<Address, String>,
     /// The same after the later steps, if only those have changed the data.
@@ -168,7 +171,8 @@ async fn plan_step_changes(
     let mut reversal = plan_changes(before, after, changes).await?;
     let mut named = std::mem::take(&mut reversal.creation.referenced);
     named.extend(reversal.list_renamed());
-    reversal.oid_entries = plan_object_entries(before, &reversal.recreated_oids).await?;
+    reversal.oid_entries = plan_object_entries(before, &reversal.recreated_objects).await?;
+    reversal.inherited_keys = reversal.list_inherited_keys(after).await?;
     reversal.column_entries = plan_column_entries(&reversal.recreated_columns);
     let table_oids = Vec::from_iter(reversal.recreated_columns.iter().map(|it| it.table_oid));
     if let Some(column) = before
@@ -180,8 +184,9 @@ async fn plan_step_changes(
             "the drop of a column that is also a field of the values in {column}"
         )));
     }
+    let recreated_oids = Vec::from_iter(reversal.recreated_objects.iter().map(|it| it.oid));
     let tables: Vec<Address> = before
-        .query_records(LIST_EXTENSION_TABLES, &[&reversal.recreated_oids])
+        .query_records(LIST_EXTENSION_TABLES, &[&recreated_oids])
         .await?;
     reversal
         .dropped_tables
@@ -373,10 +378,10 @@ impl SchemaReversal {
     }
 
     async fn add_recreated_objects(&mut self, before: &Session) -> Result<()> {
-        let (mut relation_oid, mut oids) = (None, Vec::new());
+        let (mut relation_oid, mut objects) = (None, Vec::new());
         // A relation's entry directly precedes those of its columns.
         for change in &self.changes {
-            oids.extend(change.adds_labels().then(|| change.get_address().oid));
+            objects.extend(change.adds_labels().then(|| change.get_address()));
             let Change::Drop(Entry { id, fields, .. }) = change else {
                 continue;
             };
@@ -385,7 +390,7 @@ impl SchemaReversal {
                 &*id.catalog,
                 "pg_class" | "pg_type" | "pg_proc" | "pg_namespace" | "pg_extension"
             ) {
-                oids.push(oid);
+                objects.push(id.address);
             }
             if id.catalog == "pg_class" {
                 relation_oid = Some(oid);
@@ -410,7 +415,7 @@ impl SchemaReversal {
                 });
             }
         }
-        self.recreated_oids = oids;
+        self.recreated_objects = objects;
         Ok(())
     }
 }
