@@ -1,8 +1,25 @@
 # A log node stayed behind after its Btrfs had been full
 
-**Open.** `full_device::full_copy_on_write_file_system_stalls_the_writer_until_uploads_resume` found it in one of three full runs. It takes 17 to 19 s when it passes.
+**Found by** `full_device::full_copy_on_write_file_system_stalls_the_writer_until_uploads_resume`, in one of three full runs.
 
-**How it showed.** After the outage, 60 commits of 1 MiB succeeded, but the first node did not reach the archived position within 100 s. The last warnings, up to 3 s after the outage, were
-`the file system is full, so the journal cannot grow`, with a limit of 27 MiB.
+**How it showed.** After the outage, 60 commits of 1 MiB succeeded, but the first node did not reach the archived position within 100 s.
+The journals had grown to 27 to 30 MiB on file systems with 31 MiB, although 8 MiB must stay free for overwrites.
 
-**Cause.** Not known. The test's segments are smaller than the files that are freed in pieces, so paced deletion is probably not involved. The test is unchanged.
+**Cause.** The [check of that reserve](full-copy-on-write-disk.md) trusted `statfs`, which on Btrfs lags until the next commit. It counts neither dirty pages nor, for a while,
+synchronous direct writes. A script that writes like the journal got `ENOSPC` while `statfs` reported 26.5 MiB; after an `fsync` of the test's filler, still 10.5 MiB.
+So the reserve depended on the timing of commits. That the node then failed at an overwrite is inferred: it closed the writer's stream at the first large commit, and the test does not print a failure.
+None of 50 repetitions failed, but their journals stopped anywhere from 22 to 29 MiB.
+
+**Wrong guess.** That reclaim had stalled. The last warnings came from the other two nodes.
+
+**Fix.** Before it creates a segment on a copy-on-write file system with under 16 GiB available, the node calls `syncfs` and reads the space again.
+
+| Rejected | Why |
+|---|---|
+| Synchronize the test's filler | The journal's own writes are missed too |
+| Allocate a probe file | It takes the space from a concurrent overwrite |
+| Keep a reserve file, and delete it when an overwrite fails | Every write of the node would need a retry, and ZFS does not reserve space for `fallocate` |
+
+**Cost.** One commit of the file system for each new segment in those last 16 GiB. Recycled segments need none. Not measured.
+
+**Test.** `segments_leave_space_for_overwrites_on_btrfs`.

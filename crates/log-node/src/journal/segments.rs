@@ -14,7 +14,7 @@ use super::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{FallocateFlags, fallocate, statfs},
+    fs::{FallocateFlags, StatFs, fallocate, statfs, syncfs},
     io::{Errno, retry_on_intr},
 };
 use std::{
@@ -42,6 +42,9 @@ const STAT_BLOCK_BYTES: u64 = 512;
 const COPY_ON_WRITE_TYPES: [u32; 3] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e];
 /// Replaced blocks become free only with their whole extent, and after the file system's next commit.
 const COPY_ON_WRITE_RESERVE_SEGMENTS: u64 = 8;
+/// Until its next commit, Btrfs can report the space of dirty pages, and even of synchronous writes, as
+/// available. This much covers 500 MB/s for its commit interval of 30 s.
+const UNCOUNTED_BYTES_MAX: u64 = 16 << 30;
 
 pub struct Segments {
     directory: PathBuf,
@@ -380,12 +383,22 @@ impl Segments {
 
     /// Fails as a full file system does, if another segment would leave no space for overwrites.
     fn check_overwrite_space(&self) -> io::Result<()> {
-        let status = statfs(&self.directory)?;
+        let mut status = statfs(&self.directory)?;
+        if !COPY_ON_WRITE_TYPES.contains(&(status.f_type as u32)) {
+            return Ok(());
+        }
+        let get_available_bytes = |status: &StatFs| status.f_bavail * status.f_bsize as u64;
         let required_bytes =
             (COPY_ON_WRITE_RESERVE_SEGMENTS + 1) * self.segment_sectors * SECTOR_BYTES as u64;
-        if COPY_ON_WRITE_TYPES.contains(&(status.f_type as u32))
-            && status.f_bavail * (status.f_bsize as u64) < required_bytes
-        {
+        let uncertain_bytes = required_bytes..required_bytes + UNCOUNTED_BYTES_MAX;
+        if uncertain_bytes.contains(&get_available_bytes(&status)) {
+            // It also returns the write errors of other programs. The journal's writes return their own.
+            if let Err(error) = syncfs(File::open(&self.directory)?) {
+                tracing::warn!(%error, "cannot synchronize the journal's file system");
+            }
+            status = statfs(&self.directory)?;
+        }
+        if get_available_bytes(&status) < required_bytes {
             return Err(Errno::NOSPC.into());
         }
         Ok(())

@@ -302,3 +302,26 @@ proptest! {
         prop_assert!(matches!(result, Ok(()) | Err(Error::Damaged(_))));
     }
 }
+
+/// The filler of `mount_btrfs` is still in the page cache, where `statfs` does not count it.
+#[test]
+fn segments_leave_space_for_overwrites_on_btrfs() {
+    const SEGMENT_BYTES: u64 = 1 << 20;
+    if !test_cluster::can_mount_btrfs() || !test_cluster::enter_mount_namespace() {
+        return;
+    }
+    let directory = TempDir::new().unwrap().keep();
+    test_cluster::mount_btrfs(&directory);
+    let segments = Segments::open(&directory, SEGMENT_BYTES / SECTOR_BYTES as u64, 0).unwrap();
+    let error = loop {
+        if let Err(error) = segments.add_segment(0) {
+            break error;
+        }
+    };
+    assert!(is_device_full(&error), "{error}");
+    assert!(segments.get_allocated_bytes() >= 16 * SEGMENT_BYTES);
+    rustix::fs::syncfs(fs::File::open(&directory).unwrap()).unwrap();
+    let status = rustix::fs::statvfs(&directory).unwrap();
+    let available_bytes = status.f_bavail * status.f_frsize;
+    assert!(available_bytes >= 7 * SEGMENT_BYTES, "{available_bytes}");
+}
