@@ -2,7 +2,10 @@
 
 use crate::{
     Environment,
-    calls::{call_across_pause, call_while_up, get_topology_with, wait_until_any_is_up},
+    calls::{
+        call_across_pause, call_while_up, get_topology_with, wait_for_paused_nodes,
+        wait_until_any_is_up,
+    },
     clock::run_until_timeout,
     computes::{self, START_TIMEOUT, STOP_TIMEOUT},
     earlier_hosts::{check_move_target, wait_for_stalled_host},
@@ -20,12 +23,19 @@ use outcomes::ErrorCode;
 use rpc::compute::{
     CompleteMove, HandOverCompute, HandOverOutcome, PreloadCompute, ReleaseCompute,
 };
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 use types::{BranchId, NodeAddress, PageShard, TenantId};
 
 /// Covers the pings that follow a refused connection until its node counts as down.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const DETECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Limits the repetitions of a request that itself ends its node.
+const RETRY_COUNT_MAX: u32 = 4;
 /// A client waits for a move off an overloaded host, which is optional.
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -271,33 +281,71 @@ pub async fn leave_overloaded_host(
     moved.flatten().unwrap_or(tenant)
 }
 
-/// Runs the idempotent `operation` after `fail_over`, and once more if it has failed on a node
-/// that was not known to be down yet.
+/// Returns the nodes whose work `fail_over` moves.
+fn list_assigned_nodes(tenant: &TenantRecord, branch: Option<BranchId>) -> BTreeSet<&NodeAddress> {
+    let branch = branch.and_then(|id| tenant.get_branch(id).ok());
+    let owners = tenant.page_shards.iter().map(|shard| &shard.node);
+    owners.chain(branch.map(|it| &it.compute_host)).collect()
+}
+
+/// Like `fail_over`, but also waits while a node that keeps its work may only be paused.
+pub async fn fail_over_or_wait(
+    environment: &impl Environment,
+    mut tenant: Arc<TenantRecord>,
+    branch: Option<BranchId>,
+) -> Result<Arc<TenantRecord>> {
+    loop {
+        tenant = fail_over(environment, tenant, branch).await?;
+        let nodes = list_assigned_nodes(&tenant, branch);
+        if !wait_for_paused_nodes(environment, &environment.get_topology(), nodes).await {
+            return Ok(tenant);
+        }
+    }
+}
+
+/// Runs the idempotent `operation` after `fail_over`. If it is unavailable, repeats it once a node that
+/// was down has returned or is replaced. Waits for that while such a node may only be paused.
 pub async fn run_with_failover<T, F: Future<Output = Result<T>>>(
     environment: &impl Environment,
     tenant: Arc<TenantRecord>,
     branch: Option<BranchId>,
     operation: impl Fn(Arc<TenantRecord>) -> F,
 ) -> Result<T> {
-    let tenant = fail_over(environment, tenant, branch).await?;
-    let error = match operation(tenant.clone()).await {
-        Err(error) if error.0.code == ErrorCode::Unavailable => error,
-        result => return result,
-    };
-    let mut latest = tenant.clone();
-    if branch.is_some() && !tenant.is_deleted {
-        // The resolution of successors at a start, and parking, change the writer generation.
-        latest = get_available_tenant(environment, &tenant.name, Duration::ZERO).await?;
-    }
-    let deadline = environment.get_monotonic_time() + DETECTION_TIMEOUT;
-    while environment.get_monotonic_time() < deadline {
-        let current = fail_over(environment, latest.clone(), branch).await?;
-        if current.version != tenant.version {
-            return operation(current).await;
+    let mut tenant = fail_over(environment, tenant, branch).await?;
+    for attempt_index in 0..RETRY_COUNT_MAX {
+        let started_at = environment.get_monotonic_time();
+        let error = match operation(tenant.clone()).await {
+            Err(error) if error.0.code == ErrorCode::Unavailable => error,
+            result => return result,
+        };
+        let mut latest = tenant.clone();
+        if branch.is_some() && !tenant.is_deleted {
+            // The resolution of successors at a start, and parking, change the writer generation.
+            latest = get_available_tenant(environment, &tenant.name, Duration::ZERO).await?;
         }
-        environment.sleep_for(DETECTION_POLL_INTERVAL).await;
+        let nodes = list_assigned_nodes(&tenant, branch);
+        let deadline = environment.get_monotonic_time() + DETECTION_TIMEOUT;
+        tenant = loop {
+            let current = fail_over(environment, latest.clone(), branch).await?;
+            let (topology, now) = (environment.get_topology(), environment.get_monotonic_time());
+            let is_down = nodes.iter().any(|node| topology.is_down(node));
+            let mut views = nodes.iter().filter_map(|it| topology.find_node(&it.name));
+            let has_returned = !is_down && views.any(|view| view.up_time < now - started_at);
+            // A busy tenant's version changes all the time, so that justifies only one repetition.
+            let is_outdated = current.version != tenant.version
+                && (attempt_index == 0 || list_assigned_nodes(&current, branch) != nodes);
+            if is_outdated || has_returned {
+                break current;
+            }
+            if now >= deadline
+                && !wait_for_paused_nodes(environment, &topology, nodes.iter().copied()).await
+            {
+                return Err(error);
+            }
+            environment.sleep_for(DETECTION_POLL_INTERVAL).await;
+        };
     }
-    Err(error)
+    operation(tenant).await
 }
 
 /// Plans the moves off draining nodes or, with `rebalances`, to the preferred ones.

@@ -16,10 +16,12 @@ const RETURN_TIMEOUT: Duration = Duration::from_millis(600);
 const RETURN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 /// The failover that directly follows a failure waits for no probe.
 const RECENT_FAILURE_AGE_MAX: Duration = Duration::from_secs(2);
-/// A compute host that is silent for less than this may only be paused.
-const PAUSE_DURATION_MAX: Duration = Duration::from_secs(30);
+/// A node that is silent for less than this may only be paused.
+pub const PAUSE_DURATION_MAX: Duration = Duration::from_secs(30);
 /// This many failed probes in a row show that a process has exited. One can be a handshake's timeout.
 const REFUSED_PROBE_COUNT: u32 = 5;
+/// Covers `REFUSED_PROBE_COUNT` probes.
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const STANDBY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends `request` to `node`, and fails as soon as that node is found to be down.
@@ -68,8 +70,6 @@ pub async fn call_across_pause<R: rpc::Request>(
 ) -> rpc::Result<R::Response> {
     loop {
         let response = call_while_up(environment, host, request, timeout).await;
-        let may_be_paused =
-            |view: &NodeView| view.has_missed_ping && view.down_time < PAUSE_DURATION_MAX;
         if response.is_ok()
             || !environment.get_topology().is_down(host)
             || !wait_for_return(environment, host, may_be_paused).await
@@ -79,31 +79,64 @@ pub async fn call_across_pause<R: rpc::Request>(
     }
 }
 
-/// Returns true once the compute host `host` is up, and false once it refuses connections or
-/// `may_return` does not hold.
+/// A node that has just resumed can still report a fault that its pause has caused.
+pub(crate) fn may_be_paused(view: &NodeView) -> bool {
+    (view.has_missed_ping || view.was_recently_silent) && view.down_time < PAUSE_DURATION_MAX
+}
+
+/// Returns whether one of the compute hosts or page nodes `nodes` is down in `topology`, and has returned
+/// or may only be paused. Waits briefly for the return, so that a caller can also look for a replacement.
+pub async fn wait_for_paused_nodes(
+    environment: &impl Environment,
+    topology: &Topology,
+    nodes: impl IntoIterator<Item = &NodeAddress>,
+) -> bool {
+    let mut waits = Vec::new();
+    for node in nodes.into_iter().filter(|node| topology.is_down(node)) {
+        let wait = wait_for_return(environment, node, may_be_paused);
+        waits.push(run_until_timeout(environment, PAUSE_CHECK_INTERVAL, wait));
+    }
+    let outcomes = join_all(waits).await;
+    outcomes.iter().any(|outcome| *outcome != Some(false))
+}
+
+/// Returns true once the compute host or page node `node` is up, and false once it refuses connections
+/// or `may_return` does not hold.
 pub(crate) async fn wait_for_return(
     environment: &impl Environment,
-    host: &NodeAddress,
+    node: &NodeAddress,
     may_return: impl Fn(&NodeView) -> bool,
 ) -> bool {
     let mut failure_count = 0;
     loop {
         let topology = environment.get_topology();
-        if !topology.is_down(host) {
+        if !topology.is_down(node) {
             return true;
         }
-        if failure_count >= REFUSED_PROBE_COUNT
-            || !topology.find_node(&host.name).is_some_and(&may_return)
-        {
+        let view = topology.find_node(&node.name);
+        let Some(view) = view.filter(|it| failure_count < REFUSED_PROBE_COUNT && may_return(it))
+        else {
             return false;
-        }
+        };
         environment.sleep_for(DOWN_POLL_INTERVAL).await;
-        let probe = environment.send_request(host, &rpc::compute::ListComputes, PAUSE_DURATION_MAX);
+        let probe = probe_node(environment, node, view.record.role);
         failure_count = match run_until_timeout(environment, RETURN_PROBE_TIMEOUT, probe).await {
-            Some(Err(_)) => failure_count + 1,
+            Some(false) => failure_count + 1,
             _ => 0,
         };
     }
+}
+
+/// Returns whether `node` answers a request that needs no I/O.
+async fn probe_node(environment: &impl Environment, node: &NodeAddress, role: Role) -> bool {
+    let timeout = PAUSE_DURATION_MAX;
+    if role == Role::PageNode {
+        let request = rpc::page::GetCacheUsage {};
+        let response = environment.send_request(node, &request, timeout).await;
+        return response.is_ok();
+    }
+    let response = environment.send_request(node, &rpc::compute::ListComputes, timeout);
+    response.await.is_ok()
 }
 
 /// Sends `request` to the owner of `shard`, and to its standby too if the owner is slow or

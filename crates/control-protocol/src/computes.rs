@@ -2,11 +2,12 @@
 
 use crate::{
     Environment, assignments,
-    calls::call_while_up,
+    calls::{call_while_up, may_be_paused, wait_for_paused_nodes, wait_for_return},
     clock::run_until_timeout,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
     fences, logs, parking,
+    placement::NodeView,
     records::{self, try_for_each_branch},
     successors,
 };
@@ -15,14 +16,17 @@ use futures::{
     StreamExt,
     future::{join_all, try_join_all},
 };
+use outcomes::ErrorCode;
 use rpc::compute::{
     ComputeStatus, GetCompute, HasUnsavedState, ListComputes, StartCompute, StopCompute, StopMode,
     UpdateCompute,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use types::{BranchId, NodeAddress, Term};
+use types::{BranchId, NodeAddress, Role, Term};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// `branch show` is also needed during an outage, so it waits for a paused host only this long.
+const STATUS_PAUSE_DURATION_MAX: Duration = Duration::from_secs(5);
 pub const START_TIMEOUT: Duration = Duration::from_secs(60);
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -84,6 +88,29 @@ pub async fn get_compute(
         }
         compute => compute,
     }
+}
+
+/// Like `get_compute`, but waits briefly for a paused host that no other can replace. Its compute would
+/// appear suspended.
+pub async fn get_compute_across_pause(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> Option<outcomes::Compute> {
+    let compute = get_compute(environment, tenant, branch).await;
+    let (topology, host) = (environment.get_topology(), &branch.compute_host);
+    let may_return =
+        |view: &NodeView| may_be_paused(view) && view.down_time < STATUS_PAUSE_DURATION_MAX;
+    if compute.is_none()
+        && topology.is_down(host)
+        && !topology
+            .iter_role(Role::ComputeHost)
+            .any(|it| it.is_answering)
+        && wait_for_return(environment, host, may_return).await
+    {
+        return get_compute(environment, tenant, branch).await;
+    }
+    compute
 }
 
 /// Returns false also if the compute's host does not answer.
@@ -200,7 +227,16 @@ pub async fn move_compute(
     if previous.is_none() {
         return Ok(None);
     }
-    start_compute(environment, &tenant, id).await.map(Some)
+    let host = &tenant.get_live_branch(id)?.compute_host;
+    loop {
+        match start_compute(environment, &tenant, id).await {
+            Err(error)
+                if error.0.code == ErrorCode::Unavailable
+                    && wait_for_paused_nodes(environment, &environment.get_topology(), [host])
+                        .await => {}
+            result => return result.map(Some),
+        }
+    }
 }
 
 /// If the compute's host is down, fences its writer instead.
@@ -374,7 +410,13 @@ pub async fn update_running_computes(
         .iter()
         .filter(|compute| compute.key.tenant == tenant.id)
         .filter_map(|compute| tenant.get_live_branch(compute.key.branch).ok());
-    try_join_all(branches.map(|branch| update_compute(environment, tenant, branch, false))).await?;
+    let updates = branches.map(|branch| async move {
+        match update_compute(environment, tenant, branch, false).await {
+            Err(_) if environment.get_topology().is_down(&branch.compute_host) => Ok(()),
+            result => result,
+        }
+    });
+    try_join_all(updates).await?;
     Ok(())
 }
 

@@ -141,7 +141,7 @@ pub async fn show_branch(
         };
         let state = tokio::join!(
             tokio::time::timeout(LATEST_INSTANT_TIMEOUT, find_latest),
-            computes::get_compute(controller, &tenant, branch),
+            computes::get_compute_across_pause(controller, &tenant, branch),
             logs::count_available_members(controller, &tenant, branch)
         );
         if !is_outdated {

@@ -2,10 +2,10 @@
 
 use crate::Controller;
 use catalog::{BranchRecord, TenantRecord};
-use control_protocol::{calls::call_while_up, error::Result, logs};
+use control_protocol::{assignments, calls::call_while_up, error::Result, logs};
 use futures::future::try_join_all;
 use rpc::lineage::ListChangedBlocks;
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 use types::changes::merge_block_ranges;
 use types::{BranchId, LogPoint, Lsn, RelationId, ShardId};
 
@@ -16,6 +16,23 @@ impl Controller {
     /// branches, in snapshots that were taken before the call. A range can end at `u32::MAX`, as
     /// after a truncation or if the history since the branches diverged has expired.
     pub async fn list_diverged_blocks(
+        &self,
+        tenant: &Arc<TenantRecord>,
+        ids: [BranchId; 2],
+        relation: RelationId,
+    ) -> Result<Vec<Range<u32>>> {
+        let query = |tenant: Arc<TenantRecord>| async move {
+            let branches = [
+                tenant.get_live_branch(ids[0])?,
+                tenant.get_live_branch(ids[1])?,
+            ];
+            self.query_diverged_blocks(&tenant, branches, relation)
+                .await
+        };
+        assignments::run_with_failover(self, tenant.clone(), None, query).await
+    }
+
+    async fn query_diverged_blocks(
         &self,
         tenant: &TenantRecord,
         branches: [&BranchRecord; 2],

@@ -9,7 +9,7 @@ use boot_clock::BootInstant;
 use catalog::{BranchRecord, BranchState, CleanupHold, ClientRequest, Refusal, TenantRecord};
 use control_protocol::{
     Storage, assignments,
-    calls::call_while_up,
+    calls::{PAUSE_DURATION_MAX, call_while_up, call_with_down_time},
     computes,
     error::{Error, Result},
     fences, logs,
@@ -197,7 +197,7 @@ async fn rewind_layers(
 ) -> Result<Rewind> {
     for _ in 0..ATTEMPT_COUNT_MAX {
         let held = hold_cleanup(controller, &tenant).await?;
-        let held = assignments::fail_over(controller, held, None).await?;
+        let held = assignments::fail_over_or_wait(controller, held, None).await?;
         if held.cleanup_hold.is_some()
             && let Some(rewind) = try_rewind(controller, &held, since).await?
         {
@@ -229,8 +229,14 @@ async fn try_rewind(
                     since,
                 };
                 async move {
-                    let outcome =
-                        call_while_up(controller, owner, &request, REWIND_TIMEOUT).await?;
+                    let outcome = call_with_down_time(
+                        controller,
+                        owner,
+                        &request,
+                        REWIND_TIMEOUT,
+                        PAUSE_DURATION_MAX,
+                    )
+                    .await?;
                     if let Some(standby) = &assignment.standby {
                         // The record drops the standby, and one that misses this closes when it is idle.
                         let _ = call_while_up(controller, standby, &request, REQUEST_TIMEOUT).await;

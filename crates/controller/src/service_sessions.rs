@@ -2,7 +2,9 @@
 
 use crate::Controller;
 use catalog::{Authority, Refusal, TenantRecord};
-use control_protocol::{ClusterView, assignments, error::Result, parking};
+use control_protocol::{
+    ClusterView, assignments, calls::wait_for_paused_nodes, error::Result, parking,
+};
 use rpc::ingress::{ServiceLogin, ServiceSetup, SnapshotSpec};
 pub use service_session::ServiceDatabase;
 use service_session::{ServiceRoute, request_admission};
@@ -58,18 +60,28 @@ impl Controller {
             if let Some(count) = &mut spec.settings.max_connections {
                 *count = SNAPSHOT_CONNECTION_COUNT_MIN.max(*count);
             }
-            let topology = self.get_topology().require_version(spec.postgres_version)?;
-            spec.host = topology
-                .choose_compute_host(BranchId::generate())?
-                .record
-                .node
-                .clone();
-            let snapshot = SnapshotSpec {
-                id: rand::random(),
-                lsn,
-            };
-            let label = format!("{} at {lsn}", branch.name);
-            self.open_database(spec, Some(snapshot), label, setup).await
+            loop {
+                let topology = self.get_topology().require_version(spec.postgres_version)?;
+                let host = &topology
+                    .choose_compute_host(BranchId::generate())?
+                    .record
+                    .node;
+                spec.host = host.clone();
+                let snapshot = SnapshotSpec {
+                    id: rand::random(),
+                    lsn,
+                };
+                let label = format!("{} at {lsn}", branch.name);
+                match self
+                    .open_database(spec.clone(), Some(snapshot), label, setup)
+                    .await
+                {
+                    Err(error)
+                        if error.0.code == api::ErrorCode::Unavailable
+                            && wait_for_paused_nodes(self, &self.get_topology(), [host]).await => {}
+                    result => return result,
+                }
+            }
         };
         assignments::run_with_failover(self, tenant.clone(), None, open).await
     }

@@ -6,7 +6,7 @@ use catalog::{
     TokenHash, TokenScope,
 };
 use control_protocol::{
-    Storage,
+    Storage, assignments,
     clock::RequestClock,
     error::{Error, Result},
     fork, logs,
@@ -59,8 +59,12 @@ async fn find_restricted_scope(
         }
         let clock = controller.start_clock_for(after.as_slice()).await?;
         let tenant = controller.get_current_tenant(&tenant.name).await?;
-        let source = tenant.find_expected_branch(source_name, Some(id), Authority::Tenant)?;
-        let start = find_history_start(controller, &tenant, source, after, clock).await?;
+        let find_start = |tenant: Arc<TenantRecord>| async move {
+            let source = tenant.find_expected_branch(source_name, Some(id), Authority::Tenant)?;
+            find_history_start(controller, &tenant, source, after, clock).await
+        };
+        let start =
+            assignments::run_with_failover(controller, tenant.clone(), None, find_start).await?;
         match former_values::find_former_value(controller, &tenant, id, start.lsn, may_write)
             .await?
         {

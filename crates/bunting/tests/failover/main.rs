@@ -31,6 +31,7 @@ mod packet_relay;
 mod parking;
 mod partial_failures;
 mod partitioned_controllers;
+mod paused_nodes;
 mod provenance;
 mod repair_order;
 mod secret_rotation;

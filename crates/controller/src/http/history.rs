@@ -11,6 +11,7 @@ use super::{
 use crate::{Controller, format_version::require_format};
 use api::time::parse_time;
 use axum::{Extension, Json};
+use catalog::TenantRecord;
 use control_protocol::{
     ClusterView, Storage, assignments,
     calls::call_while_up,
@@ -19,9 +20,9 @@ use control_protocol::{
 };
 use events::describe_page;
 use rpc::lineage::{GetActivity, ListEvents};
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use types::history::{EventFilter, EventPage};
-use types::{BranchSpec, CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
+use types::{BranchId, CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
 use utoipa_axum::routes;
 
 const EVENT_COUNT_DEFAULT: usize = 100;
@@ -40,12 +41,11 @@ pub fn build_routes() -> Routes {
 
 /// The log and the period that a query covers.
 struct Scope {
-    spec: BranchSpec,
+    tenant: Arc<TenantRecord>,
+    branch: BranchId,
     through_lsn: Lsn,
     since: Timestamp,
     until: Timestamp,
-    /// The upgrade in the lineage, and the ancestor that has the catalogs before it.
-    earlier_part: Option<(types::upgrade::Upgrade, BranchSpec)>,
 }
 
 impl Controller {
@@ -73,15 +73,13 @@ impl Controller {
             )));
         }
         let tenant = self.get_current_tenant(&path.tenant).await?;
-        let tenant = assignments::fail_over(self, tenant, None).await?;
         let branch = tenant.find_managed_branch(&path.branch, caller.get_authority())?;
         let start = self.get_retention().get_start(&tenant, now);
         let start = start.max(branch.history_start.time);
         let until = until.unwrap_or(Timestamp::MAX).min(now + CLOCK_SKEW_MAX);
-        let source = tenant.find_upgrade_source(branch);
         Ok(Scope {
-            earlier_part: source.map(|(upgrade, it)| (upgrade, tenant.build_branch_spec(it))),
-            spec: tenant.build_branch_spec(branch),
+            tenant: tenant.clone(),
+            branch: branch.id,
             through_lsn: logs::resolve_head(self, &tenant, branch)
                 .await?
                 .position
@@ -140,12 +138,8 @@ async fn list_history(
             lists_all_commits: parameters.all_commits.unwrap_or(false),
             event_count_max,
         };
-        let request = ListEvents {
-            spec: scope.spec,
-            through_lsn: scope.through_lsn,
-            filter,
-        };
-        list_events(&controller, request, scope.earlier_part).await
+        let list = |tenant| list_events(&controller, tenant, &scope, filter.clone());
+        assignments::run_with_failover(controller.as_ref(), scope.tenant.clone(), None, list).await
     };
     let mut attempt_count = 0;
     let (since, page) = loop {
@@ -179,15 +173,23 @@ async fn list_history(
 /// Lists each side of an upgrade by itself, because names are looked up in the latest catalogs.
 async fn list_events(
     controller: &Controller,
-    mut request: ListEvents,
-    earlier_part: Option<(types::upgrade::Upgrade, BranchSpec)>,
+    tenant: Arc<TenantRecord>,
+    scope: &Scope,
+    mut filter: EventFilter,
 ) -> Result<EventPage> {
+    let branch = tenant.get_branch(scope.branch)?;
+    let mut request = ListEvents {
+        spec: tenant.build_branch_spec(branch),
+        through_lsn: scope.through_lsn,
+        filter: filter.clone(),
+    };
     let send_request = async |request: &ListEvents| {
         let node = &request.spec.page_shards[0].node;
         call_while_up(controller, node, request, QUERY_TIMEOUT).await
     };
-    let mut filter = request.filter.clone();
-    let Some((upgrade, spec)) = earlier_part.filter(|it| filter.since <= it.0.commit_time) else {
+    // The upgrade in the lineage, and the ancestor that has the catalogs before it.
+    let earlier_part = tenant.find_upgrade_source(branch);
+    let Some((upgrade, source)) = earlier_part.filter(|it| filter.since <= it.0.commit_time) else {
         return Ok(send_request(&request).await?);
     };
     let mut page = EventPage::default();
@@ -202,7 +204,7 @@ async fn list_events(
         return Ok(page);
     }
     let request = ListEvents {
-        spec,
+        spec: tenant.build_branch_spec(source),
         through_lsn: upgrade.start_lsn,
         filter,
     };
@@ -239,27 +241,26 @@ async fn get_activity(
         parameters.until.as_deref(),
     );
     let Scope {
-        spec,
+        tenant,
+        branch,
         through_lsn,
         since,
         until,
-        ..
     } = scope.await?;
     let until = until.min(received_at).max(since);
-    let request = GetActivity {
-        spec,
-        through_lsn,
-        since,
-        until,
-        interval_count_max,
+    let controller = controller.as_ref();
+    let query = |tenant: Arc<TenantRecord>| async move {
+        let request = GetActivity {
+            spec: tenant.build_branch_spec(tenant.get_branch(branch)?),
+            through_lsn,
+            since,
+            until,
+            interval_count_max,
+        };
+        let node = &tenant.page_shards[0].node;
+        Ok(call_while_up(controller, node, &request, QUERY_TIMEOUT).await?)
     };
-    let activity = call_while_up(
-        controller.as_ref(),
-        &request.spec.page_shards[0].node,
-        &request,
-        QUERY_TIMEOUT,
-    )
-    .await?;
+    let activity = assignments::run_with_failover(controller, tenant, None, query).await?;
     let intervals = activity
         .intervals
         .into_iter()

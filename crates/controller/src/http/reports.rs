@@ -12,7 +12,7 @@ use axum::{Extension, Json};
 use catalog::{BranchState, TenantRecord};
 use control_protocol::{
     Storage, assignments,
-    calls::call_while_up,
+    calls::{call_across_pause, call_while_up},
     error::{Error, Result},
     logs,
     records::map_branches,
@@ -227,7 +227,7 @@ async fn read_statistics(
             SIZE_TIMEOUT,
             read_logical_size(&controller, tenant.clone(), branch.id)
         ),
-        call_while_up(&*controller.0, &branch.compute_host, &request, SIZE_TIMEOUT)
+        call_across_pause(&*controller.0, &branch.compute_host, &request, SIZE_TIMEOUT)
     );
     Ok(Json(api::BranchStatistics {
         logical_bytes: size.ok().and_then(Result::ok),

@@ -72,13 +72,8 @@ pub fn create_router() -> Router {
     add_call(
         router,
         async |JobBranch { job, id }: JobBranch, request: ListDivergedBlocks| {
-            let tenant = &job.tenant;
-            let branches = [
-                tenant.get_live_branch(id)?,
-                tenant.get_live_branch(request.other_branch)?,
-            ];
             job.controller
-                .list_diverged_blocks(tenant, branches, request.file)
+                .list_diverged_blocks(&job.tenant, [id, request.other_branch], request.file)
                 .await
         },
     )

@@ -3,9 +3,9 @@
 use super::JobBranch;
 use crate::changes::{QUERY_TIMEOUT, find_retained_start};
 use catalog::TenantRecord;
-use control_protocol::{Storage, calls::call_while_up, error::Result};
+use control_protocol::{Storage, assignments, calls::call_while_up, error::Result};
 use rpc::lineage::{FindTransactionStart, GetSequenceExtrema, ListPastSequences};
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 use types::sequences::SequenceExtrema;
 use types::{FileId, Fork, Lsn, RelationId, ShardId};
 
@@ -25,10 +25,13 @@ impl JobBranch {
     pub(super) async fn find_transaction_start(&self, full_xid: u64, lsn: Lsn) -> Result<Lsn> {
         let controller = self.job.controller.as_ref();
         let tenant = controller.get_current_tenant(&self.job.tenant.name).await?;
-        let range = self.build_range(&tenant, Lsn::ZERO..lsn)?;
-        let request = FindTransactionStart { range, full_xid };
-        let node = &tenant.page_shards[0].node;
-        Ok(call_while_up(controller, node, &request, QUERY_TIMEOUT).await?)
+        let query = |tenant: Arc<TenantRecord>| async move {
+            let range = self.build_range(&tenant, Lsn::ZERO..lsn)?;
+            let request = FindTransactionStart { range, full_xid };
+            let node = &tenant.page_shards[0].node;
+            Ok(call_while_up(controller, node, &request, QUERY_TIMEOUT).await?)
+        };
+        assignments::run_with_failover(controller, tenant, None, query).await
     }
 
     pub(super) async fn read_sequence_extrema(
@@ -38,12 +41,23 @@ impl JobBranch {
     ) -> Result<Vec<SequenceExtrema>> {
         let controller = self.job.controller.as_ref();
         let tenant = controller.get_current_tenant(&self.job.tenant.name).await?;
+        let query = |tenant| self.query_sequence_extrema(tenant, &files, lsns.clone());
+        assignments::run_with_failover(controller, tenant, None, query).await
+    }
+
+    async fn query_sequence_extrema(
+        &self,
+        tenant: Arc<TenantRecord>,
+        files: &[RelationId],
+        lsns: Range<Lsn>,
+    ) -> Result<Vec<SequenceExtrema>> {
+        let controller = self.job.controller.as_ref();
         let (mut range, mut extrema) = (self.build_range(&tenant, lsns)?, HashMap::new());
         for (index, shard) in (0..).zip(&tenant.page_shards) {
             range.shard.index = index;
             let mut request = GetSequenceExtrema {
                 range: range.clone(),
-                files: files.clone(),
+                files: files.to_vec(),
             };
             request.files.dedup();
             request.files.retain(|file| {

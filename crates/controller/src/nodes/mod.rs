@@ -6,7 +6,7 @@ use crate::{Controller, repair_status};
 use api::{ErrorCode, NodeState};
 use control_protocol::{
     ClusterView, Storage,
-    calls::call_while_up,
+    calls::{call_while_up, wait_for_paused_nodes},
     error::{Error, Result},
     placement::{LOG_MEMBER_COUNT, NodeView, Topology},
 };
@@ -131,6 +131,9 @@ pub async fn choose_move_target(
     branch: &catalog::BranchRecord,
     name: Option<&str>,
 ) -> Result<types::NodeAddress> {
+    let is_candidate = |node: &types::NodeAddress| {
+        name.map_or(*node != branch.compute_host, |name| name == node.name)
+    };
     let choose = |mut candidates: Topology| {
         let named = name.and_then(|name| candidates.find_node(name));
         if let Some(host) = named.filter(|host| host.lacks_version(version)) {
@@ -140,10 +143,9 @@ pub async fn choose_move_target(
             )));
         }
         candidates = candidates.restrict_to_version(version);
-        candidates.nodes.retain(|view| {
-            let node = &view.record.node;
-            name.map_or(*node != branch.compute_host, |name| name == node.name)
-        });
+        candidates
+            .nodes
+            .retain(|view| is_candidate(&view.record.node));
         match (candidates.choose_compute_host(branch.id), name) {
             (Ok(host), _) if host.accepts_work() => Ok(host.record.node.clone()),
             (Ok(host), _) => Err(Error::new_invalid_value(format!(
@@ -159,7 +161,17 @@ pub async fn choose_move_target(
             ))),
         }
     };
-    check_topology(controller, choose).await
+    loop {
+        let topology = controller.get_topology();
+        let hosts = topology.iter_role(Role::ComputeHost);
+        let mut hosts = Vec::from_iter(hosts.map(|view| &view.record.node));
+        hosts.retain(|host| is_candidate(host));
+        if choose(topology.clone()).is_ok()
+            || !wait_for_paused_nodes(controller, &topology, hosts).await
+        {
+            return check_topology(controller, choose).await;
+        }
+    }
 }
 
 /// Repeats a failed `check` once, because a node that it needs may have started a moment ago.

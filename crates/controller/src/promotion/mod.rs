@@ -114,6 +114,7 @@ impl PromotionEnvironment for Controller {
         update.await
     }
 
+    /// Waits for no paused page node, because the branch admits no client meanwhile.
     async fn list_slots(
         &self,
         tenant: &TenantRecord,
@@ -218,7 +219,7 @@ async fn retry_on_computes<F: Future<Output = Result<()>>>(
     let mut attempt_count = 0;
     loop {
         for id in ids {
-            tenant = assignments::fail_over(controller, tenant, Some(id)).await?;
+            tenant = assignments::fail_over_or_wait(controller, tenant, Some(id)).await?;
         }
         let hosts = ids
             .iter()
