@@ -83,4 +83,11 @@ Fault tests keep the 480 s.
 Tests that read a compute's host or process ID now wait until it is shown, and two find the replica's host by its metric.
 
 With pauses of up to 3 s, 4 of 48 recent tests still failed. In three, a command was refused because a paused node counted as down, which takes under a second.
-In the fourth, that failed a branch with unlogged rows over to an upgraded host, which refuses the start. These tests are unchanged, because only a retry would avoid it.
+In the fourth, that failed a branch with unlogged rows over to an upgraded host, which refuses the start. Such commands [now wait](bugs/commands-fail-during-a-pause.md).
+
+| Test | Race | Change |
+|---|---|---|
+| A branch moves between hosts of both releases | A controller of the earlier release fails it over to the refusing host | That host is stopped while the test reads and loads its tables |
+| A standby takes over | A stall exchanged owner and standby, and the test waited for the owner's joins | The wait restarts when the roles change |
+| A page node reaches the log nodes on a full link | A stalled log node is reported correctly | Reports are skipped for 3 s after the test's own ping of a log node took 500 ms |
+| Many missed revocations do not block a start | A limit of 10 s remained from its time as an expected failure | Removed. No controller runs, so a blocked start still fails |

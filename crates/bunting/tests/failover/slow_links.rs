@@ -1,6 +1,10 @@
 //! A page node whose link is slower than a tenant's log.
 
-use std::{cell::RefCell, path::PathBuf, time::Duration};
+use std::{
+    cell::RefCell,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use test_cluster::{
     Branch, Builder, Client, TestCluster, get_current_time, query_i64, wait_for_value, wait_until,
@@ -15,6 +19,10 @@ const REWRITE_SQL: &str = "TRUNCATE items; INSERT INTO items SELECT \
     (SELECT string_agg(sha512(float8send(random() + id + part)), '') FROM generate_series(1, 16) part) \
     FROM generate_series(1, 9000) id";
 const INGEST_TIMEOUT: Duration = Duration::from_secs(240);
+/// Half of the timeout of a page node's pings.
+const STALL_DURATION_MIN: Duration = Duration::from_millis(500);
+/// Covers a page node's next round of pings.
+const REPORT_DELAY_MAX: Duration = Duration::from_secs(3);
 const MOVES_METRIC: &str = "bunting_controller_shard_moves_total";
 
 struct SlowTenant {
@@ -178,16 +186,28 @@ async fn page_node_reaches_the_log_nodes_while_many_readers_fill_its_link() {
     let writes = futures::future::try_join_all(writes);
     let rpc_client = create_client(cluster);
     let nodes = cluster.open_local_cluster();
-    let node = nodes.get_node("page-1").unwrap();
-    let address = node.get_internal_address().to_string();
-    let reports = RefCell::new(Vec::new());
+    let ping_node = async |name| {
+        let address = nodes
+            .get_node(name)
+            .unwrap()
+            .get_internal_address()
+            .to_string();
+        let ping = rpc_client.call_with_timeout(&address, &node::Ping, test_cluster::WAIT_TIMEOUT);
+        ping.await.unwrap()
+    };
+    let (reports, mut resumed_at) = (RefCell::new(Vec::new()), None);
     let ingest = wait_for_value("the log is ingested", INGEST_TIMEOUT, async || {
-        let status = rpc_client
-            .send_request(&address, &node::Ping)
-            .await
-            .unwrap();
-        let is_partitioned = !status.condition.unreachable_nodes.is_empty();
-        reports.borrow_mut().push(is_partitioned);
+        let status = ping_node("page-1").await;
+        // A log node that also stalls for this test, whose link is idle, is reported correctly.
+        let started_at = Instant::now();
+        futures::future::join_all(["log-1", "log-2", "log-3"].map(&ping_node)).await;
+        if started_at.elapsed() >= STALL_DURATION_MIN {
+            resumed_at = Some(Instant::now());
+        }
+        if resumed_at.is_none_or(|time: Instant| time.elapsed() > REPORT_DELAY_MAX) {
+            let is_partitioned = !status.condition.unreachable_nodes.is_empty();
+            reports.borrow_mut().push(is_partitioned);
+        }
         (tenant.read_ingested_bytes().await >= previous_bytes + 64e6).then_some(())
     });
     tokio::join!(writes, ingest).0.unwrap();

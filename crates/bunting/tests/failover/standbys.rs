@@ -55,23 +55,22 @@ impl Workload {
             .await;
     }
 
-    /// Returns the owner and the standby.
+    /// Returns the owner and the standby. A stall of the owner exchanges them, and restarts the wait.
     async fn wait_for_warm_standby(&self) -> [String; 2] {
-        wait_until("the shard has a standby", async || {
-            !self.list_replicas().await[1].is_empty()
+        let mut expected_joins = None;
+        wait_for_value("a standby is warm", 3 * WAIT_TIMEOUT, async || {
+            let [owner, standby] = self.list_replicas().await.map(|mut names| names.pop());
+            let replicas = [owner?, standby?];
+            let read_metric = |metric| self.cluster.read_metric(&replicas[1], metric);
+            let join_count = read_metric("bunting_page_standby_joins_total").await;
+            expected_joins.take_if(|(previous, _)| *previous != replicas);
+            let (_, expected_count) =
+                expected_joins.get_or_insert((replicas.clone(), join_count + 3.0));
+            let is_warm = join_count >= *expected_count
+                && read_metric("bunting_page_missing_bytes").await == 0.0;
+            is_warm.then_some(replicas)
         })
-        .await;
-        let [owner, standby] = self.list_replicas().await.map(|mut names| names.remove(0));
-        self.wait_for_increase(&standby, "bunting_page_standby_joins_total", 3.0)
-            .await;
-        wait_until("the standby is warm", async || {
-            self.cluster
-                .read_metric(&standby, "bunting_page_missing_bytes")
-                .await
-                == 0.0
-        })
-        .await;
-        [owner, standby]
+        .await
     }
 }
 

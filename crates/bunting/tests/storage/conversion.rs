@@ -368,10 +368,13 @@ async fn branch_keeps_its_rows_while_it_moves_between_hosts_of_both_releases() {
             cluster.try_run(&arguments).await.is_ok()
         })
         .await;
+        // After a stall of a second, an earlier controller would move the branch to the refusing host.
+        cluster.stop_node("compute-2").await;
         let client = main.wait_for_connection().await;
         check_table(&client, "items", ROW_COUNT).await;
         load_table(&client, "UNLOGGED", "later", ROW_COUNT).await;
         assert_eq!(query_rows(&client, LIST_UNLOGGED).await.len(), 8);
+        cluster.start_node("compute-2").await;
         for name in "compute-1 controller-1 log-1 log-2 log-3 page-1 proxy-1".split(' ') {
             upgrade_node(&mut cluster, name).await;
         }
