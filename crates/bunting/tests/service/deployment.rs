@@ -220,6 +220,12 @@ async fn package_has_a_unit_for_each_role_with_its_own_ports() {
             "cat root/lib/systemd/system/bunting-{role}.service"
         ))
         .await;
+        // Tenants' processes enter a compute host's directory, and no other.
+        assert_eq!(
+            unit.lines().any(|line| line == "StateDirectoryMode=0700"),
+            role != "compute-host",
+            "{unit}"
+        );
         let command = unit
             .lines()
             .find_map(|line| line.strip_prefix("ExecStart="));
