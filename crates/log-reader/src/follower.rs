@@ -37,6 +37,8 @@ pub(crate) struct Follower {
     pub budget: ReadBudget,
     pub key: BranchKey,
     pub shard: Option<ShardId>,
+    /// See [`crate::ShardFilter`].
+    pub splitter_addresses: Vec<String>,
     /// The end of the last chunk sent to `output`.
     pub lsn: Lsn,
     pub demand: watch::Receiver<Demand>,
@@ -83,8 +85,9 @@ impl Follower {
     }
 
     async fn follow_archive(&mut self, requested_lsn: Lsn) {
-        let start_lsn = self.lsn;
-        let result = self.copy_archive().await;
+        let (start_lsn, addresses) = (self.lsn, self.splitter_addresses.clone());
+        let addresses = Vec::from_iter(addresses.iter().map(String::as_str));
+        let result = self.copy_archive_through(&addresses).await;
         if self.lsn == start_lsn && self.lsn < requested_lsn {
             self.report_failure(result).await;
         }
@@ -236,7 +239,7 @@ impl Follower {
         }
     }
 
-    /// Like [`Self::copy_archive`], but lets the members at `addresses` filter it if they can.
+    /// Like [`Self::copy_archive`], but lets the log nodes at `addresses` filter it if they can.
     async fn copy_archive_through(&mut self, addresses: &[&str]) -> Result<(), Error> {
         let start_lsn = self.lsn;
         if let Some(shard) = self

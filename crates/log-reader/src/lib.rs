@@ -43,6 +43,13 @@ pub struct ReaderControl {
     demand: watch::Sender<Demand>,
 }
 
+/// Selects one shard's records.
+pub struct ShardFilter {
+    pub shard: ShardId,
+    /// The log nodes that filter the archive while the log has no known members. Any may do that.
+    pub splitter_addresses: Vec<String>,
+}
+
 #[derive(Clone)]
 struct Demand {
     configuration: Option<LogConfiguration>,
@@ -53,7 +60,7 @@ struct Demand {
 impl LogReader {
     /// Starts reading at the record boundary `start_lsn` of the branch's own log. Without a
     /// `configuration` it reads only the archive. Must be called inside a Tokio runtime.
-    /// With `shard`, the log nodes filter the log where they can.
+    /// With `filter`, the log nodes filter the log where they can.
     pub fn open(
         client: rpc::Client,
         objects: ObjectClient,
@@ -61,7 +68,7 @@ impl LogReader {
         key: BranchKey,
         configuration: Option<LogConfiguration>,
         start_lsn: Lsn,
-        shard: Option<ShardId>,
+        filter: Option<ShardFilter>,
     ) -> Self {
         let (output, chunks) = mpsc::channel(QUEUED_CHUNKS_MAX);
         let (demand, demand_receiver) = watch::channel(Demand {
@@ -73,7 +80,8 @@ impl LogReader {
             archive: Archive::new(objects, key),
             budget,
             key,
-            shard,
+            shard: filter.as_ref().map(|filter| filter.shard),
+            splitter_addresses: filter.map_or(Vec::new(), |filter| filter.splitter_addresses),
             lsn: start_lsn,
             demand: demand_receiver,
             output,

@@ -30,6 +30,8 @@ pub(crate) struct Demand {
     /// Without it the branch is only an ancestor, and reads the archive up to `requested_lsn`.
     pub configuration: Option<LogConfiguration>,
     pub requested_lsn: Lsn,
+    /// The members of a descendant's log, which filter this ancestor's archive for the shard.
+    pub splitter_addresses: Vec<String>,
     pub horizon_time: Option<Timestamp>,
 }
 
@@ -215,6 +217,19 @@ impl Branch {
             }
             is_newer
         });
+    }
+
+    /// Lets the members of `configuration` filter the ancestors' archives, which each shard would
+    /// otherwise download and parse whole.
+    pub fn set_ancestor_splitters(self: &Arc<Self>, configuration: &LogConfiguration) {
+        let members = configuration.iter_members();
+        let addresses = Vec::from_iter(members.map(|member| member.node.address.clone()));
+        for ancestor in self.iter_lineage().skip(1) {
+            ancestor.demand.send_if_modified(|demand| {
+                demand.splitter_addresses.clone_from(&addresses);
+                false
+            });
+        }
     }
 
     /// Tells ingest that a caller waits for the committed position `lsn`.

@@ -4,7 +4,7 @@ use crate::branch::{Branch, Demand};
 use crate::error::{convert_error, convert_log_error};
 use crate::registry::FENCED_RETENTION;
 use futures::FutureExt;
-use log_reader::{LogReader, ReaderControl};
+use log_reader::{LogReader, ReaderControl, ShardFilter};
 use pg_ingest::Ingester;
 use rpc::ErrorKind;
 use std::{future::pending, iter, sync::Arc, time::Duration};
@@ -162,14 +162,18 @@ pub(crate) fn open_log(branch: &Branch, start_lsn: Lsn) -> LogReader {
 
 fn open_filtered_log(branch: &Branch, start_lsn: Lsn, filter: Option<ShardId>) -> LogReader {
     let node = &branch.registry.node;
-    let configuration = branch.demand.borrow().configuration.clone();
+    let demand = branch.demand.borrow().clone();
+    let filter = filter.map(|shard| ShardFilter {
+        shard,
+        splitter_addresses: demand.splitter_addresses,
+    });
     let key = branch.identity.key;
     LogReader::open(
         branch.registry.log_client.clone(),
         node.objects.clone(),
         branch.registry.log_budget.clone(),
         key,
-        configuration,
+        demand.configuration,
         start_lsn,
         filter,
     )

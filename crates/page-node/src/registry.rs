@@ -163,6 +163,7 @@ impl BranchRegistry {
         let lease = self
             .open_lineage(spec, shard, replica, generation, &template)?
             .acquire_lease()?;
+        lease.set_ancestor_splitters(&spec.log.configuration);
         lease.set_configuration(&spec.log.configuration);
         Ok(lease)
     }

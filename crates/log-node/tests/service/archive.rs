@@ -6,10 +6,12 @@ use crate::{
 };
 use local_s3::{FaultRule, Method};
 use log_protocol::{Command, Reply};
-use log_reader::{ReadCommitted, ReadOutcome};
+use log_reader::{LogReader, ReadBudget, ReadCommitted, ReadOutcome, ShardFilter};
+use pg_filter::LogInput;
 use rpc::log::ArchiveLog;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
+use types::{Lsn, ShardId};
 
 const NEVER: Duration = Duration::from_secs(3600);
 
@@ -48,6 +50,44 @@ async fn another_member_takes_over_and_all_learn_the_archived_position() {
     log.wait_until_archived(&cluster, 1).await;
     log.wait_until_archived(&cluster, 2).await;
     log.check_archive(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn any_running_node_filters_the_archive_for_a_shard_without_a_configuration() {
+    let mut cluster = LogCluster::start(|_| {}).await;
+    let (mut log, mut wal) = (TestLog::start(&cluster, 0).await, Vec::new());
+    let mut encoder = pg_wal::Encoder {
+        version: pg_wal::MajorVersion::ALL[0],
+        system_identifier: 1,
+        boundary: START_LSN,
+        last_record_lsn: Lsn::ZERO,
+    };
+    encoder.append_record(&pg_wal::NewRecord::default(), &mut wal);
+    log.append_wal(wal);
+    log.wait_for_commit().await;
+    log.close_writer().await;
+    log.wait_until_archived(&cluster, 0).await;
+    cluster.stop_node(0).await;
+    let mut addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.address.clone()));
+    // One of the orders asks the stopped node first.
+    for _ in 0..addresses.len() {
+        addresses.rotate_left(1);
+        let filter = ShardFilter {
+            shard: ShardId {
+                index: 0,
+                count: 64,
+            },
+            splitter_addresses: addresses.clone(),
+        };
+        let (client, objects) = (cluster.client.clone(), cluster.objects.clone());
+        let (budget, key) = (ReadBudget::new(1 << 30), log.spec.key);
+        let mut reader =
+            LogReader::open(client, objects, budget, key, None, START_LSN, Some(filter));
+        let (_, input) = wait_for("a batch arrives", reader.read_input())
+            .await
+            .unwrap();
+        assert!(matches!(input, LogInput::Records(batch) if batch.end_lsn == log.end_lsn));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -86,7 +86,11 @@ impl TestLog {
 
     /// Appends one frame, whose `length` must be a multiple of 8, without waiting for its commit.
     pub fn append_frame(&mut self, length: u64) {
-        let wal = self.build_wal(self.end_lsn..self.end_lsn + length);
+        self.append_wal(self.build_wal(self.end_lsn..self.end_lsn + length));
+    }
+
+    /// `check_reader` accepts only the result of `build_wal`.
+    pub fn append_wal(&mut self, wal: Vec<u8>) {
         self.end_lsn = self
             .writer
             .as_ref()
