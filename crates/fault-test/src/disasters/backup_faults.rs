@@ -55,7 +55,6 @@ pub async fn disturb_backup(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Resu
     kill_nodes(&[&cluster.find_node("backup-2").await?])?;
     wait_for_drill(cluster).await?;
 
-    let mut paths = Vec::new();
     let prefixes = [
         "backup/inventory",
         "catalog/tenants",
@@ -64,11 +63,20 @@ pub async fn disturb_backup(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Resu
         "manifests",
     ];
     let prefix = prefixes.choose(rng).context("no prefix")?;
-    list_files(&store.data_dir.join("objects").join(prefix), &mut paths)?;
-    let path = paths.choose(rng).context("the backup has no object")?;
-    report_progress(&format!("  the backup loses {}", path.display()));
-    std::fs::remove_file(path)?;
+    let directory = store.data_dir.join("objects").join(prefix);
+    // The backup's cleanup can delete a listed object or directory first.
+    let removal = || std::future::ready(remove_random_object(&directory, rng));
+    retry_until_success("removing an object", RECOVERY_TIMEOUT, removal).await?;
     wait_for_drill(cluster).await
+}
+
+fn remove_random_object(directory: &Path, rng: &mut StdRng) -> anyhow::Result<()> {
+    let mut paths = Vec::new();
+    list_files(directory, &mut paths)?;
+    let path = paths.choose(rng).context("the backup has no object")?;
+    std::fs::remove_file(path)?;
+    report_progress(&format!("  the backup loses {}", path.display()));
+    Ok(())
 }
 
 fn list_files(directory: &Path, paths: &mut Vec<PathBuf>) -> std::io::Result<()> {
