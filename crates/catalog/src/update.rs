@@ -24,6 +24,9 @@ const QUEUED_UPDATES_MAX: usize = 10_000;
 /// A tenant has an entry exactly while a task writes its updates.
 pub(crate) type UpdateQueues = Mutex<HashMap<String, Vec<Update>>>;
 type Change = Box<dyn Fn(&mut TenantRecord) -> Result<(), Refusal> + Send + Sync>;
+/// A change that precedes the tenant's deletion in one write gets the record from before that deletion. The
+/// deletion's fence would not stop a compute that its caller starts from the written record.
+type ChangeResult = Result<Option<Arc<TenantRecord>>, Refusal>;
 
 pub(crate) struct Update {
     tenant: TenantId,
@@ -37,6 +40,7 @@ impl Catalog {
     /// includes it. `change` must be idempotent, and must not modify the record if it refuses.
     /// A refusal, too, rests on a record that was current during the call. `change` runs again
     /// before each repeated attempt to write, so that it can withdraw an outdated decision.
+    /// The result is a deleted record only if `change` itself deletes the tenant.
     pub async fn update_tenant(
         self: &Arc<Self>,
         tenant: &TenantRecord,
@@ -116,7 +120,7 @@ impl Catalog {
             for (index, update) in updates.into_iter().enumerate() {
                 let outcome = match &outcomes {
                     Ok((record, results)) => match &results[index] {
-                        Ok(()) => Ok(record.clone()),
+                        Ok(live_record) => Ok(live_record.as_ref().unwrap_or(record).clone()),
                         Err(refusal) => Err(refusal.clone().into()),
                     },
                     Err(error) => Err(error.clone()),
@@ -155,7 +159,7 @@ impl Catalog {
         &self,
         name: &str,
         updates: &[Update],
-    ) -> Result<(Arc<TenantRecord>, Vec<Result<(), Refusal>>), Error> {
+    ) -> Result<(Arc<TenantRecord>, Vec<ChangeResult>), Error> {
         let started_at = BootInstant::now();
         let cached = self.get_cached_snapshot(name);
         let mut snapshot = match cached.filter(|snapshot| snapshot.get_tenant(name).is_ok()) {
@@ -215,15 +219,37 @@ fn apply_updates(
     snapshot: &Snapshot,
     updates: &[Update],
     deletion_refusal: &Refusal,
-) -> Result<(TenantRecord, Vec<Result<(), Refusal>>), Refusal> {
-    let mut record = TenantRecord::clone(snapshot.get_stored_tenant(name)?);
-    let results = updates.iter().map(|update| {
-        if update.tenant == record.id && (update.accepts_deleted || !record.is_deleted) {
-            (update.change)(&mut record)
-        } else {
-            Err(deletion_refusal.clone())
+) -> Result<(TenantRecord, Vec<ChangeResult>), Refusal> {
+    let stored = snapshot.get_stored_tenant(name)?;
+    let apply_all = |keeps_live_record: bool| {
+        let (mut record, mut results) = (TenantRecord::clone(stored), Vec::<ChangeResult>::new());
+        for update in updates {
+            let live_record = (keeps_live_record && !record.is_deleted).then(|| record.clone());
+            let result =
+                if update.tenant == record.id && (update.accepts_deleted || !record.is_deleted) {
+                    (update.change)(&mut record)
+                } else {
+                    Err(deletion_refusal.clone())
+                };
+            if let Some(mut live_record) = live_record.filter(|_| record.is_deleted) {
+                // It gets a version of its own, as if the deletion were a later write.
+                live_record.version += 1;
+                record.version += 1;
+                let live_record = Arc::new(live_record);
+                for (earlier_update, earlier_result) in updates.iter().zip(&mut results) {
+                    if !earlier_update.accepts_deleted && earlier_result.is_ok() {
+                        *earlier_result = Ok(Some(live_record.clone()));
+                    }
+                }
+            }
+            results.push(result.map(|()| None));
         }
-    });
-    let results = results.collect();
+        (record, results)
+    };
+    // Only a shared write with a deletion pays for a copy of the record before each change.
+    let (record, results) = apply_all(false);
+    if record.is_deleted && !stored.is_deleted && updates.len() > 1 {
+        return Ok(apply_all(true));
+    }
     Ok((record, results))
 }

@@ -68,6 +68,38 @@ async fn continuous_writes_leave_time_for_another_controller() {
 }
 
 #[tokio::test]
+async fn change_that_shares_a_write_with_a_deletion_gets_no_deleted_record() {
+    let catalog = Catalog::new(&ObjectClient::in_memory());
+    let tenant = catalog
+        .create_tenant(build_tenant("live", false))
+        .await
+        .unwrap();
+    // The runtime has one thread, so all three are queued before the writer starts.
+    let (log_change, change, deletion) = tokio::join!(
+        biased;
+        catalog.update_logs(&tenant, |_| Ok(())),
+        catalog.update_tenant(&tenant, |record| {
+            record.token_generation = 77;
+            Ok(())
+        }),
+        catalog.update_tenant(&tenant, |record| {
+            record.delete_tenant(None);
+            Ok(())
+        })
+    );
+    let (live, deleted) = (change.unwrap(), deletion.unwrap());
+    assert!(log_change.unwrap().is_deleted && deleted.is_deleted && !live.is_deleted);
+    assert_eq!((live.token_generation, deleted.token_generation), (77, 77));
+    assert!(tenant.version < live.version && live.version < deleted.version);
+    for branch in live
+        .iter_branches()
+        .filter(|it| it.state == catalog::BranchState::Live)
+    {
+        assert!(branch.writer_generation < deleted.branches[&branch.id].writer_generation);
+    }
+}
+
+#[tokio::test]
 async fn earlier_cluster_record_keeps_the_observed_destroyed_disks() {
     const KEY: &str = "catalog/cluster";
     let objects = ObjectClient::in_memory();
