@@ -14,5 +14,4 @@
 
 **Test.** `first_copy_completes_without_the_log_object_that_ends_at_the_horizon`.
 
-**Open.** A gap inside the window has the same effect, such as one that `--skip-damaged` has accepted, until it leaves the window. Raising the horizon past it would
-discard history that the layers still restore, and the backup has no way to record a gap as known. `first_copy_completes_after_a_recovery_has_accepted_a_gap` is the expected failure.
+A gap inside the window [had the same effect](accepted-gap-stalls-backup.md).

@@ -94,7 +94,7 @@ pub fn find_required_log(
     layers: LayerBounds,
     entry: Option<&TenantEntry>,
 ) -> Option<Range<Lsn>> {
-    let horizon_lsn = branch.horizon.cut.lsn;
+    let horizon_lsn = branch.get_log_start_lsn();
     let start_lsn = horizon_lsn.max(layers.horizon_lsn).min(layers.durable_lsn);
     let entry = entry.filter(|entry| entry.id == tenant.id);
     let listed = entry.and_then(|entry| entry.log_ends.get(&branch.id).copied());

@@ -37,7 +37,7 @@ pub fn iter_required_positions(tenant: &TenantRecord) -> impl Iterator<Item = (B
     iter_needed_branches(tenant).flat_map(|branch| {
         let fork = branch.parent.map(|parent| (parent, branch.start.lsn));
         let parked = (branch.log_configuration.base).map(|base| (branch.id, base.lsn));
-        let horizon = (branch.id, branch.horizon.cut.lsn);
+        let horizon = (branch.id, branch.get_log_start_lsn());
         fork.into_iter().chain(parked).chain([horizon])
     })
 }

@@ -85,7 +85,8 @@ pub fn choose_record_step(
     if let Some((id, lsn)) = iter_required_positions(next).find(lacks_log) {
         return RecordStep::CopyLog(id, lsn);
     }
-    let lacks_layers = |it: &&BranchRecord| get_progress(it.id).covered_lsn < it.horizon.cut.lsn;
+    let lacks_layers =
+        |it: &&BranchRecord| get_progress(it.id).covered_lsn < it.get_log_start_lsn();
     let uncovered = iter_needed_branches(next).find(lacks_layers);
     let get_layout = |it: &TenantRecord| (it.id, it.reingest_count, it.page_shards.len());
     let has_new_layout = stored.map(get_layout) != Some(get_layout(next));

@@ -135,12 +135,13 @@ impl Backup {
     }
 
     /// Continues at the horizon of `branch` if the primary's cleanup has deleted the log before it. Layers replace that part.
+    /// The end of an accepted gap counts as the horizon, here and in `stored_horizon`.
     pub async fn copy_log_past_horizon(
         self: &Arc<Self>,
         log: &Log,
         branch: &BranchRecord,
     ) -> anyhow::Result<()> {
-        let horizon = branch.horizon.cut.lsn;
+        let horizon = branch.get_log_start_lsn();
         self.copy_log(log, horizon).await?;
         // The log nodes keep what the backup lacks. With a gap, a recovery is refused until the record follows.
         let members = branch.log_configuration.iter_members();

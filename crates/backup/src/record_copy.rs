@@ -92,7 +92,7 @@ impl Backup {
         if let Some((tenant, record)) = tenant.zip(record) {
             for branch in record.iter_branches() {
                 if let Some(log) = self.find_log(record.get_key(branch)) {
-                    log.state.lock().stored_horizon = Some(branch.horizon.cut.lsn);
+                    log.state.lock().stored_horizon = Some(branch.get_log_start_lsn());
                 }
             }
             *tenant.stored_record.lock() = Some(record);
@@ -159,7 +159,8 @@ impl Backup {
         let object = self.primary.get_object(&record_key).await?;
         let record = object.and_then(|it| self.catalog.decode_tenant(&record_key, &it.bytes));
         let record = record.filter(|it| it.id == key.tenant);
-        Ok(record.and_then(|it| Some(order::find_needed_branch(&it, key.branch)?.horizon.cut.lsn)))
+        Ok(record
+            .and_then(|it| Some(order::find_needed_branch(&it, key.branch)?.get_log_start_lsn())))
     }
 
     async fn copy_tenant_data(
@@ -177,10 +178,10 @@ impl Backup {
             async move {
                 let log = self.open_log(key, branch).await?;
                 if let Some(stored) = stored.and_then(|it| it.get_branch(branch.id).ok()) {
-                    log.state.lock().stored_horizon = Some(stored.horizon.cut.lsn);
+                    log.state.lock().stored_horizon = Some(stored.get_log_start_lsn());
                 }
                 let configuration = Some(branch.log_configuration.clone());
-                let horizon = branch.horizon.cut.lsn;
+                let horizon = branch.get_log_start_lsn();
                 self.copy_log_past_horizon(&log, branch).await?;
                 // Cleanup stores a later horizon before it deletes the object that ends at this one. Otherwise
                 // that object is lost, and the record's horizon stands in for it.

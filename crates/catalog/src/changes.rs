@@ -169,6 +169,7 @@ impl TenantRecord {
             continuation: None,
             upgrade,
             closure_renewal_count: 0,
+            accepted_gap_end: None,
             successors: Vec::new(),
         };
         self.branches.insert(branch.id, Arc::new(branch));

@@ -110,6 +110,9 @@ pub struct BranchRecord {
     /// What recoveries from a backup have lost of the branch's history, oldest first.
     #[serde(default)]
     pub lost_intervals: Vec<crate::LostInterval>,
+    /// A recovery has accepted a gap in the log below this LSN, which the layers reach. Needs format version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_gap_end: Option<Lsn>,
     /// The branch that a recovery has put in its place. This one then only holds the log before that.
     #[serde(default)]
     pub continuation: Option<BranchId>,

@@ -12,7 +12,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use types::{BranchId, LogBase, LogConfiguration, LogPoint, Term, Timestamp};
+use types::{BranchId, LogBase, LogConfiguration, LogPoint, Lsn, Term, Timestamp};
 
 /// One replacement of the cluster's store by its backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,11 @@ impl BranchRecord {
     pub fn find_lost_interval(&self, time: Timestamp) -> Option<LostInterval> {
         let mut intervals = self.lost_intervals.iter().copied();
         intervals.find(|interval| interval.start < time && time <= interval.end)
+    }
+
+    /// Returns the LSN from which a backup needs this branch's log, and up to which it needs its layers.
+    pub fn get_log_start_lsn(&self) -> Lsn {
+        (self.horizon.cut.lsn).max(self.accepted_gap_end.unwrap_or_default())
     }
 
     /// Returns whether a user can undelete this branch.
@@ -101,6 +106,13 @@ impl TenantRecord {
                 branch.horizon.cut = point;
             }
             self.horizon_time = self.horizon_time.max(point.max_commit_time);
+        }
+    }
+
+    /// Notes that the log of branch `id` has a gap below `lsn`, which its layers reach.
+    pub fn accept_gap(&mut self, id: BranchId, lsn: Lsn) {
+        if let Ok(branch) = self.get_branch_mut(id) {
+            branch.accepted_gap_end = Some(lsn);
         }
     }
 
@@ -200,6 +212,7 @@ impl TenantRecord {
             promotion_lsn: None,
             upgrade: branch.upgrade.filter(|it| it.end_lsn <= end.point.lsn),
             closure_renewal_count: 0,
+            accepted_gap_end: None,
             horizon: Horizon {
                 time: Timestamp::ZERO,
                 cut: end.point,

@@ -291,7 +291,9 @@ impl Checker {
         let Some(mut range) = find_required_log(tenant, branch, bounds, entry) else {
             let description = format!(
                 "a manifest under manifests/{key} is missing or outdated: the layers of branch {:?} end at {}, before its horizon {}",
-                branch.name, bounds.durable_lsn, branch.horizon.cut.lsn
+                branch.name,
+                bounds.durable_lsn,
+                branch.get_log_start_lsn()
             );
             findings.add_problem(Subject::Manifests, description);
             return Ok(());

@@ -146,6 +146,7 @@ impl Context {
             dropped.extend(record.drop_unsupported_changes(&mut ends, has_pages, now));
             state::store_dropped_changes(&self.objects, &tenant.name, &dropped).await?;
             self.follow_layer_horizons(&mut record, &shards).await?;
+            self.record_gaps(&mut record, &shards, &ends).await?;
             record.purge_unknown_branches(&shards.unknown_branches, now);
             record.page_shards = shards.reassign_shards(&tenant.page_shards);
         }
@@ -163,6 +164,31 @@ impl Context {
         let is_accepted = problems.is_empty() || self.skips_damaged && findings.has_prefixes();
         ensure!(is_accepted, Refusal::Damaged(problems.join("; ")));
         Ok(problems)
+    }
+
+    /// Lets the next backup continue after each gap that `--skip-damaged` has accepted.
+    async fn record_gaps(
+        &self,
+        record: &mut TenantRecord,
+        shards: &StoredShards,
+        ends: &BTreeMap<BranchId, RecoveredEnd>,
+    ) -> anyhow::Result<()> {
+        if !self.damage.tenant_names.contains(&record.name) {
+            return Ok(());
+        }
+        for (id, end) in ends {
+            let branch = record.get_branch(*id)?;
+            let lsn = shards.get_bounds(branch).durable_lsn.min(end.point.lsn);
+            let archive = Archive::new(self.objects.clone(), record.get_key(branch));
+            if archive
+                .find_contiguous_end(branch.get_log_start_lsn())
+                .await?
+                < lsn
+            {
+                record.accept_gap(*id, lsn);
+            }
+        }
+        Ok(())
     }
 
     /// A manifest is copied before the record whose horizon its cleanup has applied.

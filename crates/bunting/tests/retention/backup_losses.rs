@@ -220,7 +220,6 @@ async fn first_copy_completes_without_the_log_object_that_ends_at_the_horizon() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a gap in one log keeps the first copy incomplete")]
 async fn first_copy_completes_after_a_recovery_has_accepted_a_gap() {
     let (cluster, main) = start_idle_tenant().await;
     let record = catalog::Catalog::new(&connect_backup(&cluster));
@@ -238,12 +237,29 @@ async fn first_copy_completes_after_a_recovery_has_accepted_a_gap() {
     (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
     cluster.start_all_nodes().await;
 
+    let rows = read_rows(&main).await;
+    wait_for_backup(&cluster).await;
+    cluster.run_command(&["recover", "--drill"]).await;
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a gap in one log keeps the first copy incomplete")]
+async fn first_copy_completes_after_the_primary_has_lost_a_log_object() {
+    let (cluster, _, key) = crate::reingest::create_parked_log().await;
+    let objects = cluster.connect_object_store();
+    objects.delete_object(&key).await.unwrap();
+    cluster.run_command(&["up", "--detach", "--backup"]).await;
     wait_for_value("the first copy ends", LONG_TIMEOUT, async || {
         assert!(
             !cluster.read_log("backup-1").contains("is not archived"),
             "known issue: a gap in one log keeps the first copy incomplete"
         );
-        let status = cluster.run_command(&["backup", "status"]).await;
+        // The controller may not have listed the backup node yet.
+        let status = cluster.try_run(&["backup", "status"]).await.ok()?;
         status["complete_until"].as_str().map(drop)
     })
     .await;

@@ -232,7 +232,7 @@ async fn read_durable_lsn(cluster: &TestCluster, database: &Database) -> Option<
 }
 
 /// Returns a branch whose layers cover a log object that has no other copy, and that object's key.
-async fn create_parked_log() -> (TestCluster, Database, String) {
+pub async fn create_parked_log() -> (TestCluster, Database, String) {
     let cluster = TestCluster::builder()
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .with_environment("BUNTING_PARK_AFTER", "300ms")

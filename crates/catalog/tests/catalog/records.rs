@@ -62,6 +62,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         promotion_lsn: None,
         upgrade: None,
         closure_renewal_count: 0,
+        accepted_gap_end: None,
         successors: Vec::new(),
         protection: Default::default(),
         history_start: Default::default(),
