@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use types::envelope::{EnvelopeError, Format};
 use types::{BranchKey, Lsn, ShardId};
@@ -224,6 +225,17 @@ impl Manifest {
         if epoch.start_lsn < lsn {
             self.sealed.push(epoch);
         }
+    }
+
+    /// Returns false only if neither the root nor a segment names one of `runs`.
+    pub fn may_name_any(&self, runs: &[Arc<Run>]) -> bool {
+        let segments_end = self.segments.last().map(|segment| segment.end_lsn);
+        let ids: HashSet<RunId> = self.iter_runs().map(|run| run.id).collect();
+        let may_be_in_segment = |run: &Run| {
+            Some(run.lsns.floor) <= segments_end && run.lsns.ceiling <= self.durable.lsn
+        };
+        runs.iter()
+            .any(|run| ids.contains(&run.id) || may_be_in_segment(run))
     }
 
     /// Iterates over the runs that the root names, with repetitions.

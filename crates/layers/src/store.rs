@@ -87,6 +87,8 @@ pub(crate) struct StoreCore {
     pub branches: Mutex<HashMap<u64, Weak<BranchCore>>>,
     /// The covered runs of which the disk cache lacks a part.
     pub incomplete_runs: Mutex<Vec<CurrentRun>>,
+    /// The current runs of the tenants that are about to outgrow their shares of the disk cache.
+    pub short_cache_runs: Mutex<HashSet<RunId>>,
     /// The local manifests that could not be replaced. A handle that started from one would be fenced.
     pub outdated_manifests: Mutex<HashSet<PathBuf>>,
 }
@@ -159,6 +161,7 @@ impl Store {
             run_checks: quick_cache::sync::Cache::new(RUN_CHECKS_MAX),
             branches: Mutex::default(),
             incomplete_runs: Mutex::default(),
+            short_cache_runs: Mutex::default(),
             outdated_manifests: Mutex::default(),
         });
         Ok(Self { shared })

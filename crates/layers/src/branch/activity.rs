@@ -82,6 +82,14 @@ impl BranchCore {
         self.store.compaction_workers.with_pacing(is_paced)
     }
 
+    /// Returns the bytes of log a second when the branch was last active, or 0 if it never was.
+    pub(super) fn get_log_rate(&self) -> u64 {
+        let activity = self.activity.lock();
+        activity
+            .as_ref()
+            .map_or(0, |it| it.log_bytes_per_second as u64)
+    }
+
     /// Returns `None` unless the branch is active and its manifest is loaded.
     pub fn take_demand(self: &Arc<Self>) -> Option<BranchDemand> {
         let is_active = |activity: &Activity| {

@@ -10,7 +10,7 @@ use types::Lsn;
 use super::{Branch, BranchCore};
 use crate::Result;
 use crate::chain::LsnRange;
-use crate::compaction::plan::plan_expiry;
+use crate::compaction::plan::{is_thinning_deferred, plan_expiry};
 use crate::compaction::{JobKey, Retention, RunKind};
 use crate::manifest::{Epoch, Manifest, Segment, SegmentReference, get_segment_key};
 use crate::run::{Access, KeySample, Run, RunId};
@@ -102,7 +102,7 @@ impl BranchCore {
             .collect();
         let (mut changes, mut candidates, mut result) =
             (EpochChanges::default(), Vec::new(), Ok(false));
-        let start_time = tokio::time::Instant::now();
+        let (start_time, log_rate) = (tokio::time::Instant::now(), self.get_log_rate());
         for epoch in epochs {
             if epoch.end_lsn > manifest.horizon {
                 break;
@@ -111,6 +111,9 @@ impl BranchCore {
             let replacement = match &epoch.thinned_to {
                 _ if pins.is_empty() => None,
                 Some(previous_pins) if previous_pins.len() < 2 * pins.len() => continue,
+                _ if is_thinning_deferred(&manifest, epoch, log_rate, self.get_geometry()) => {
+                    continue;
+                }
                 _ => match self.prune_epoch(epoch, pins).await {
                     Ok(thinned) => Some(thinned),
                     Err(error) => {
@@ -282,12 +285,16 @@ impl BranchCore {
         for run in &candidates {
             self.store.cache.remove_run(run);
         }
-        self.schedule_deletion(
-            candidates
-                .iter()
-                .flat_map(|run| run.list_object_keys(self.key))
-                .collect(),
-        );
+        // A long job must not keep the runs that were both written and replaced after its start.
+        let mut superseded = self.state.lock().superseded.clone();
+        superseded.retain(|manifest| {
+            let may_name_candidate = |it: Arc<Manifest>| it.may_name_any(&candidates);
+            manifest.upgrade().is_some_and(may_name_candidate)
+        });
+        let keys = candidates
+            .iter()
+            .flat_map(|run| run.list_object_keys(self.key));
+        self.schedule_deletion_after(keys.collect(), superseded);
         Ok(())
     }
 

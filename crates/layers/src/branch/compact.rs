@@ -62,12 +62,15 @@ impl Branch {
 impl BranchCore {
     pub(super) fn start_jobs(self: &Arc<Self>, state: &mut State) {
         let geometry = self.get_geometry();
+        let is_cache_short = self.store.is_cache_short(&state.manifest.current);
         while !self.is_standby && !self.cancellation.is_cancelled() {
             let (manifest, claims) = (&state.manifest, &state.claims);
-            let summary =
-                plan::plan_summary(manifest, claims, geometry).filter(|_| !self.is_temporary);
+            let summary = plan::plan_summary(manifest, claims, is_cache_short, geometry)
+                .filter(|_| !self.is_temporary);
             let job = plan::plan_resumption(manifest, claims).or(summary);
-            let Some(job) = job.or_else(|| plan::plan_merge(manifest, claims, geometry)) else {
+            let Some(job) =
+                job.or_else(|| plan::plan_merge(manifest, claims, is_cache_short, geometry))
+            else {
                 return;
             };
             state.claims.add_job(&job, geometry);

@@ -236,6 +236,10 @@ impl Attempt<'_> {
         mut progress: VerificationProgress,
     ) -> Result<Run, Interruption> {
         let reader = self.branch.create_reader(&progress.run);
+        // No current page is read from a thinned epoch, and a protected run displaces the value tables.
+        if !matches!(self.key, Some(JobKey::Thinning { .. })) {
+            reader.cache.protect_output(reader.branch, &reader.run);
+        }
         let mut digests = compute_batch_digests(self.branch, &reader, progress.batch_count).await?;
         while let Some(digest) = digests.try_next().await? {
             progress.batch_count += 1;

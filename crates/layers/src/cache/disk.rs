@@ -29,7 +29,7 @@ const DEFAULT_CAPACITY_PERCENT: u64 = 80;
 /// Materialized values get this share of the capacity, as far as they and the protected runs stay
 /// within the second share.
 const VALUE_PERCENT_MAX: u64 = 15;
-const VALUE_AND_PROTECTED_PERCENT_MAX: u64 = 85;
+const VALUE_AND_PROTECTED_PERCENT_MAX: u64 = 95;
 /// The cache takes one in this many of the process's file descriptors.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
 const DESCRIPTOR_COUNT_MAX: u64 = 16_384;

@@ -102,7 +102,6 @@ pub(crate) async fn compute_batch_digests(
     first_index: usize,
 ) -> Result<BoxStream<'static, Result<u64>>> {
     let access = Access::Background;
-    reader.cache.protect_output(reader.branch, &reader.run);
     let batch_bytes = branch.get_geometry().batch_bytes;
     let batch_starts = plan_batches(std::slice::from_ref(reader), batch_bytes, access).await?;
     reader.load_tombstones(access).await?;

@@ -7,6 +7,8 @@ mod pipeline;
 pub(crate) mod plan;
 #[cfg(test)]
 mod plan_tests;
+#[cfg(test)]
+mod steady_state_tests;
 mod verification;
 
 pub(crate) use batches::{check_digest, compute_batch_digests, map_batches};

@@ -22,6 +22,12 @@ const HISTORY_BYTES_PER_SUMMARY_BYTE: u64 = 2;
 const SUMMARY_SIZE_RATIO: u64 = 3;
 /// Expiry must free at least one in this many of the bytes that it reads.
 const EXPIRY_BYTES_PER_FREED_BYTE: u64 = 3;
+/// A tier whose merge waits for the end of its epoch grows to this many times `merge_fanout` runs.
+const DEFERRED_TIER_FACTOR: usize = 2;
+/// A long thinning waits while the horizon passes the log of this many seconds, or of
+/// `THINNING_DELAY_WINDOWS` retention windows if that is less.
+const THINNING_DELAY_SECONDS: u64 = 600;
+const THINNING_DELAY_WINDOWS: u64 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Job {
@@ -63,7 +69,7 @@ pub(crate) struct Claims {
 
 impl Claims {
     pub fn add_job(&mut self, job: &Job, geometry: &Geometry) {
-        if sum_chain_bytes(job.get_inputs()) <= geometry.short_job_bytes_max {
+        if is_short_job(job.get_inputs(), geometry) {
             self.short_jobs.insert(job.get_inputs()[0].id);
         }
         self.runs.extend(job.get_inputs().iter().map(|run| run.id));
@@ -96,11 +102,14 @@ pub(crate) fn plan_resumption(manifest: &Manifest, claims: &Claims) -> Option<Jo
     jobs.find(|job| !job.get_inputs().iter().any(|run| claims.contains_run(run)))
 }
 
-/// Seals the epoch as soon as its history pays for the summary: for its stored bytes, and for the
-/// CPU time of rewriting the summaries that it absorbs, however well those compress.
+/// Seals the epoch as soon as its history pays for the summary.
+///
+/// With `is_cache_short`, the epoch's runs are about to outgrow the disk cache, beyond which commits
+/// wait for the object store. A long summary then needs only to free enough of that cache.
 pub(crate) fn plan_summary(
     manifest: &Manifest,
     claims: &Claims,
+    is_cache_short: bool,
     geometry: &Geometry,
 ) -> Option<Job> {
     let epoch = &manifest.current;
@@ -110,18 +119,40 @@ pub(crate) fn plan_summary(
         .take_while(|run| !claims.contains_run(run))
         .count();
     let history = &epoch.history[..run_count];
-    let history_bytes = sum_bytes(history);
-    if claims.is_summarizing || history_bytes < geometry.epoch_bytes_min {
+    if claims.is_summarizing {
         return None;
     }
-    let no_tombstones = TombstoneSet::default();
+    let budget = (sum_bytes(history), sum_chain_bytes(history));
+    let mut kept_count = find_amortized_summary(manifest, history, budget, geometry);
+    if kept_count.is_none() && is_cache_short && !is_short_job(history, geometry) {
+        kept_count = find_freeing_summary(epoch, history, 0, &TombstoneSet::default(), geometry);
+    }
+    let lsn = history.last()?.lsns.ceiling;
+    Some(build_summary_job(epoch, kept_count?, history, lsn))
+}
+
+/// Returns how many old summaries a summary of `history` keeps, if a history of `stored_bytes` and
+/// `chain_bytes` pays for it: for its stored bytes, and for the CPU time of rewriting the summaries
+/// that it absorbs, however well those compress.
+fn find_amortized_summary(
+    manifest: &Manifest,
+    history: &[Arc<Run>],
+    (stored_bytes, chain_bytes): (u64, u64),
+    geometry: &Geometry,
+) -> Option<usize> {
+    if stored_bytes < geometry.epoch_bytes_min {
+        return None;
+    }
+    let (epoch, no_tombstones) = (&manifest.current, TombstoneSet::default());
     let (kept_count, summary_bytes) =
         choose_summaries(epoch, history, &no_tombstones, geometry).next()?;
     let cost = summary_bytes + manifest.summary_debt_bytes;
-    let lsn = history.last()?.lsns.ceiling;
-    let is_amortized = sum_chain_bytes(&epoch.summaries[kept_count..]) <= sum_chain_bytes(history);
-    (is_amortized && cost <= history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
-        .then(|| build_summary_job(epoch, kept_count, history, lsn))
+    let is_amortized = sum_chain_bytes(&epoch.summaries[kept_count..]) <= chain_bytes;
+    (is_amortized && cost <= stored_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE).then_some(kept_count)
+}
+
+fn is_short_job(inputs: &[Arc<Run>], geometry: &Geometry) -> bool {
+    sum_chain_bytes(inputs) <= geometry.short_job_bytes_max
 }
 
 fn sum_chain_bytes(runs: &[Arc<Run>]) -> u64 {
@@ -129,8 +160,12 @@ fn sum_chain_bytes(runs: &[Arc<Run>]) -> u64 {
 }
 
 /// Returns the debt after a summary of `summary_bytes` has sealed `history_bytes` of history.
+/// It is at most one summary, because those for a short disk cache are not meant to be repaid.
 pub(crate) fn compute_summary_debt(debt_bytes: u64, summary_bytes: u64, history_bytes: u64) -> u64 {
-    (debt_bytes + summary_bytes).saturating_sub(history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE)
+    let paid_bytes = history_bytes / HISTORY_BYTES_PER_SUMMARY_BYTE;
+    (debt_bytes + summary_bytes)
+        .saturating_sub(paid_bytes)
+        .min(summary_bytes)
 }
 
 /// Seals the epoch at the horizon if that frees enough. A branch that writes slowly, or deletes
@@ -156,15 +191,27 @@ pub(crate) fn plan_expiry(
     let unexpired_share = last.lsns.ceiling.bytes_since(horizon) as f64
         / last.lsns.ceiling.bytes_since(last.lsns.floor) as f64;
     let unexpired_bytes = (last.layout.byte_count as f64 * unexpired_share) as u64;
+    let kept_count = find_freeing_summary(epoch, history, unexpired_bytes, tombstones, geometry)?;
+    Some(build_summary_job(epoch, kept_count, history, horizon))
+}
+
+/// Returns the fewest old summaries that a summary of `history` can keep, such that the next epoch
+/// is smaller by enough. It also has `remaining_bytes` of that history.
+fn find_freeing_summary(
+    epoch: &Epoch,
+    history: &[Arc<Run>],
+    remaining_bytes: u64,
+    tombstones: &TombstoneSet,
+    geometry: &Geometry,
+) -> Option<usize> {
     let count_freed_bytes = |(kept_count, summary_bytes): (usize, u64)| {
         let input_bytes = sum_bytes(epoch.summaries[kept_count..].iter().chain(history));
-        let freed_bytes = input_bytes.saturating_sub(summary_bytes + unexpired_bytes);
+        let freed_bytes = input_bytes.saturating_sub(summary_bytes + remaining_bytes);
         (freed_bytes * EXPIRY_BYTES_PER_FREED_BYTE >= input_bytes).then_some(kept_count)
     };
-    let kept_count = choose_summaries(epoch, history, tombstones, geometry)
+    choose_summaries(epoch, history, tombstones, geometry)
         .filter_map(count_freed_bytes)
-        .last()?;
-    Some(build_summary_job(epoch, kept_count, history, horizon))
+        .last()
 }
 
 /// Yields each number of old summaries that a summary of `history` may leave alone, descending,
@@ -214,7 +261,12 @@ pub(crate) fn build_summary_job(
 /// Merges `merge_fanout` consecutive runs of one tier. A tier reaches from the oldest remaining run
 /// to the last run that is nearly as large as the largest remaining one, so small runs between
 /// large ones do not add tiers.
-pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geometry) -> Option<Job> {
+pub(crate) fn plan_merge(
+    manifest: &Manifest,
+    claims: &Claims,
+    is_cache_short: bool,
+    geometry: &Geometry,
+) -> Option<Job> {
     let history = &manifest.current.history;
     let get_size = |run: &Arc<Run>| run.layout.chain_bytes.max(geometry.tier_bytes_min);
     let tier_ratio = (geometry.merge_fanout as f64).powf(0.75);
@@ -222,7 +274,9 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
         while let Some(size_max) = rest.iter().map(get_size).max() {
             let is_in_tier = |run| get_size(run) as f64 * tier_ratio >= size_max as f64;
             let tier_length = rest.iter().rposition(is_in_tier)? + 1;
-            if tier_length >= geometry.merge_fanout {
+            if tier_length >= geometry.merge_fanout
+                && !is_merge_deferred(manifest, &rest[..tier_length], is_cache_short, geometry)
+            {
                 return Some(Job::Merge(rest[..geometry.merge_fanout].to_vec()));
             }
             rest = &rest[tier_length..];
@@ -231,8 +285,7 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
     if history.len() >= geometry.history_runs_max && !claims.has_short_job() {
         let can_start = |runs: &&[Arc<Run>]| {
             claims.runs.is_empty()
-                || sum_chain_bytes(runs) <= geometry.short_job_bytes_max
-                    && !runs.iter().any(|run| claims.contains_run(run))
+                || is_short_job(runs, geometry) && !runs.iter().any(|run| claims.contains_run(run))
         };
         let candidates = history.windows(geometry.merge_fanout).filter(can_start);
         let smallest = candidates.min_by_key(|runs| sum_bytes(*runs));
@@ -243,6 +296,47 @@ pub(crate) fn plan_merge(manifest: &Manifest, claims: &Claims, geometry: &Geomet
         .iter()
         .find(needs_rewrite)
         .map(|run| Job::Merge(vec![run.clone()]))
+}
+
+/// Returns whether a long merge of the epoch's oldest runs waits for a summary or an expiry. Those
+/// need the same runs, so the merge would delay them, and they would then replace its output.
+fn is_merge_deferred(
+    manifest: &Manifest,
+    tier: &[Arc<Run>],
+    is_cache_short: bool,
+    geometry: &Geometry,
+) -> bool {
+    let (history, inputs) = (&manifest.current.history, &tier[..geometry.merge_fanout]);
+    if inputs[0].id != history[0].id
+        || is_short_job(inputs, geometry)
+        || tier.len() >= DEFERRED_TIER_FACTOR * inputs.len()
+    {
+        return false;
+    }
+    let factor = DEFERRED_TIER_FACTOR as u64;
+    let budget = (factor * sum_bytes(inputs), factor * sum_chain_bytes(inputs));
+    is_cache_short
+        || inputs[0].lsns.floor < manifest.horizon
+        || find_amortized_summary(manifest, history, budget, geometry).is_some()
+}
+
+/// Returns whether the expired `epoch` keeps its history for now, although it has pins.
+///
+/// A deleted branch keeps its pin for one more window. If that window is short, a long thinning stops
+/// the horizon for much of it, and its output is dropped soon after. A branch with little unexpired
+/// log defers nothing, because its horizon may not advance again.
+pub(crate) fn is_thinning_deferred(
+    manifest: &Manifest,
+    epoch: &Epoch,
+    log_bytes_per_second: u64,
+    geometry: &Geometry,
+) -> bool {
+    let window_bytes = manifest.durable.lsn.bytes_since(manifest.horizon);
+    let delay_bytes =
+        (THINNING_DELAY_WINDOWS * window_bytes).min(THINNING_DELAY_SECONDS * log_bytes_per_second);
+    !is_short_job(&epoch.history, geometry)
+        && window_bytes > geometry.short_job_bytes_max
+        && manifest.horizon.bytes_since(epoch.end_lsn) < delay_bytes
 }
 
 /// Returns how many of the nearest ancestors an inherited summary should replace, given the stored

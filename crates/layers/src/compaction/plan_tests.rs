@@ -17,7 +17,7 @@ const IMAGE_BYTES: u64 = 4096;
 const SAMPLED_KEY_COUNT: u64 = 2;
 
 /// Each of `page_count` pages gets an equal share of the stored bytes. `None` models inserts.
-fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<Run> {
+pub(super) fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<Run> {
     let history_bytes = lsns.ceiling.bytes_since(lsns.floor) / 2;
     let summary_bytes = page_count.map_or(history_bytes, |count| {
         history_bytes.min(count * IMAGE_BYTES)
@@ -66,8 +66,8 @@ fn create_run(lsns: LsnRange, page_count: Option<u64>, is_summary: bool) -> Arc<
 /// Applies the next job, and returns the bytes that it wrote and the bytes that it added.
 fn run_next_job(manifest: &mut Manifest, page_count: Option<u64>) -> Option<(u64, u64)> {
     let (claims, geometry) = (Claims::default(), Geometry::default());
-    let job = plan::plan_summary(manifest, &claims, &geometry)
-        .or_else(|| plan::plan_merge(manifest, &claims, &geometry))?;
+    let job = plan::plan_summary(manifest, &claims, false, &geometry)
+        .or_else(|| plan::plan_merge(manifest, &claims, false, &geometry))?;
     let inputs = job.get_inputs();
     let lsns = LsnRange::new(inputs[0].lsns.floor, inputs[inputs.len() - 1].lsns.ceiling);
     let output = create_run(lsns, page_count, matches!(job, Job::Summarize { .. }));
@@ -167,8 +167,8 @@ fn flushes_do_not_cause_a_rewrite_of_a_large_compressible_run() {
         let (mut with_history, mut with_summary) = (manifest.clone(), manifest.clone());
         with_history.current.history.insert(0, oldest_run.clone());
         with_summary.current.summaries.push(oldest_run);
-        let merge = plan::plan_merge(&with_history, &claims, &geometry);
-        let summary = plan::plan_summary(&with_summary, &claims, &geometry);
+        let merge = plan::plan_merge(&with_history, &claims, false, &geometry);
+        let summary = plan::plan_summary(&with_summary, &claims, false, &geometry);
         assert_eq!([merge.is_some(), summary.is_some()], [is_rewritten; 2]);
     }
 }

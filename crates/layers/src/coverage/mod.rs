@@ -3,6 +3,7 @@
 mod warming;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -11,6 +12,7 @@ use types::{ShardId, TenantId};
 
 use crate::Materializer;
 use crate::cache::Protection;
+use crate::manifest::Epoch;
 use crate::run::RunReader;
 use crate::store::StoreCore;
 
@@ -18,6 +20,9 @@ pub use warming::WarmingOutcome;
 
 /// The rest holds the output of a summary, which is up to a third of its input, and old history.
 const COVERABLE_PERCENT: u64 = 70;
+/// A tenant whose current runs take this much of its share seals its epochs early. The start leaves
+/// room for what it writes during the summary. Beyond the end, no summary would make the runs fit.
+const SHORT_CACHE_PERCENTS: Range<u64> = 60..200;
 
 /// A run that a read of one shard's latest state consults.
 #[derive(Clone)]
@@ -76,7 +81,19 @@ fn sum_bytes(runs: &[&CurrentRun]) -> u64 {
     runs.iter().map(|run| run.get_byte_count()).sum()
 }
 
+/// Returns whether a tenant with `current_bytes` of runs is about to outgrow its share of the cache.
+pub(crate) fn is_share_short(current_bytes: u64, share_bytes: u64) -> bool {
+    SHORT_CACHE_PERCENTS.contains(&(100 * current_bytes / share_bytes.max(1)))
+}
+
 impl StoreCore {
+    /// Returns [`is_share_short`] as of the last [`Self::update_coverage`], or false if `epoch` has
+    /// begun since. The size of the previous epoch would start a second summary at once.
+    pub fn is_cache_short(&self, epoch: &Epoch) -> bool {
+        let first_run = epoch.summaries.last().or(epoch.history.first());
+        first_run.is_some_and(|run| self.short_cache_runs.lock().contains(&run.id))
+    }
+
     /// Gives each active tenant an equal share of the disk cache, and divides what a small one
     /// leaves between the others. Blocks on the disk.
     pub fn update_coverage(&self) -> CacheUsage {
@@ -105,10 +122,14 @@ impl StoreCore {
         let coverable_bytes = disk.get_capacity() / 100 * COVERABLE_PERCENT;
         let (mut protection, mut covered, mut shards) =
             (Protection::default(), Vec::new(), Vec::new());
+        let mut short_cache_runs = HashSet::default();
         for (index, (tenant, runs)) in required.iter().enumerate() {
             let share = (coverable_bytes - protection.byte_count) / (required.len() - index) as u64;
             let is_covered = sum_bytes(runs) <= share;
             protection.byte_count += sum_bytes(runs).min(share);
+            if is_share_short(sum_bytes(runs), share) {
+                short_cache_runs.extend(runs.iter().map(|run| run.reader.run.id));
+            }
             if is_covered {
                 protection.covered_tenants.insert(*tenant);
                 covered.extend(runs.iter().copied());
@@ -131,6 +152,7 @@ impl StoreCore {
 
         protection.runs = covered.iter().map(|run| run.reader.run.id.nonce).collect();
         disk.set_protection(protection);
+        *self.short_cache_runs.lock() = short_cache_runs;
         covered.retain(|run| run.count_missing_bytes() > 0);
         *self.incomplete_runs.lock() = covered.into_iter().cloned().collect();
         CacheUsage {

@@ -1,6 +1,7 @@
 //! What cleanup keeps, and what it frees.
 
-use layers::{Branch, Error};
+use bytesize::ByteSize;
+use layers::{Branch, Error, StoreOptions};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use types::{Key, Lsn, ShardId};
@@ -138,6 +139,98 @@ async fn read_in_progress_keeps_the_layers_that_cleanup_drops() {
         .unwrap();
     branch.wait_for_compaction().await.unwrap();
     wait_until_garbage_is_deleted(&bucket, &[&branch]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_in_progress_keeps_no_more_after_ten_times_the_writes() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_small_options());
+    write_updates(&[&node.open_root()], &mut log, 3000).await;
+    let round_bytes = node.connection.statistics.lock().written_bytes;
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    branch.get_checkpoint().await.unwrap();
+    node.connection.faults.lock().paused_prefix = Some("GET layers/");
+    let mut read = Box::pin(log.check_read(&branch, 0..100, Lsn(log.get_end_lsn().0 - 8)));
+    assert!(futures::poll!(&mut read).is_pending());
+    node.connection.faults.lock().paused_prefix = None;
+    let mut later_log = log.clone();
+    for _ in 0..10 {
+        write_updates(&[&branch], &mut later_log, 3000).await;
+        let horizon = later_log.get_end_lsn();
+        branch.collect_garbage(horizon, &[]).await.unwrap();
+    }
+    // The read keeps the first round's layers, and those of the second that are deleted with them.
+    wait_until("the layers of later rounds are deleted", async || {
+        bucket.sum_layer_bytes().await <= 3 * round_bytes
+    })
+    .await;
+    read.await;
+}
+
+/// Returns options with which every job is long, and only expiry or a short cache seals an epoch.
+fn create_long_job_options() -> StoreOptions {
+    let mut options = create_small_options();
+    options.geometry.short_job_bytes_max = 0;
+    (options.write_buffer_size, options.memtable_size) = (ByteSize::gib(1), ByteSize::mib(64));
+    options.geometry.epoch_bytes_min = u64::MAX;
+    options.geometry.merge_fanout = 10;
+    options
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_branch_thins_a_long_epoch_two_windows_after_its_end() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_long_job_options());
+    let branch = node.open_root();
+    let (pin, mut lsns) = (START_LSN + 8 * 101, Vec::new());
+    branch.record_request(1);
+    for round in 0..4 {
+        write_updates(&[&branch], &mut log, 3000).await;
+        node.store.update_coverage();
+        lsns.push(log.get_end_lsn());
+        if round % 2 == 1 {
+            // The window is one round. Each horizon ends an epoch, and only the first has a pin.
+            let previous_bytes = branch.get_statistics().history_bytes;
+            branch
+                .collect_garbage(lsns[round - 1], &[pin])
+                .await
+                .unwrap();
+            let statistics = branch.get_statistics();
+            assert!(statistics.summary_bytes > 0);
+            match round {
+                1 => assert_eq!(statistics.history_bytes, previous_bytes),
+                _ => assert!(statistics.history_bytes < previous_bytes / 3),
+            }
+            log.check_read(&branch, 0..KEY_COUNT, pin).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn epoch_is_sealed_before_its_runs_outgrow_the_disk_cache() {
+    let (bucket, mut log) = (Bucket::default(), Log::default());
+    let node = bucket.start_node(1, create_long_job_options());
+    write_updates(&[&node.open_root()], &mut log, 3000).await;
+    let run_bytes = bucket.sum_layer_bytes().await;
+    for (cache_bytes, is_sealed) in [(4 * run_bytes, false), (2 * run_bytes, true)] {
+        let mut options = create_long_job_options();
+        options.disk_cache_size = Some(ByteSize(cache_bytes));
+        let node = bucket.start_node(2, options);
+        let branch = node.open_root();
+        branch.get_checkpoint().await.unwrap();
+        branch.record_request(1);
+        node.store.update_coverage();
+        branch.wait_for_compaction().await.unwrap();
+        assert_eq!(branch.get_statistics().summary_bytes > 0, is_sealed);
+        if is_sealed {
+            // No update of the coverage has seen the new epoch.
+            write_updates(&[&branch], &mut log, 3000).await;
+            assert_eq!(branch.get_statistics().layer_count, 2);
+        }
+        log.check_history(&branch, 0..KEY_COUNT, START_LSN, 499)
+            .await;
+    }
 }
 
 /// The halves would otherwise delete the unsplit shard's layers, which the quarter still names.
