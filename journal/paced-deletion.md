@@ -110,7 +110,7 @@ and was stopped. The second, on another machine, kept the rate for 7 minutes, wi
 | Layers written by flushes; merges; summaries | 19; 102; 20 MB/s |
 | Layers in the store; the oldest | 29 GB; over 12 minutes |
 
-So reads replay ever longer chains, and summaries lag the window by 10 minutes. That compaction falls behind is inferred from these figures, and the full disk may contribute. It is not fixed.
+So reads replay ever longer chains, and summaries lag the window by 10 minutes. That compaction falls behind is inferred from these figures, and the full disk may contribute. [A later run](steady-state.md) found the cause.
 
 ## What remains
 

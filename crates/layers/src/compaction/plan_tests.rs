@@ -172,3 +172,34 @@ fn flushes_do_not_cause_a_rewrite_of_a_large_compressible_run() {
         assert_eq!([merge.is_some(), summary.is_some()], [is_rewritten; 2]);
     }
 }
+
+#[test]
+fn long_merge_of_the_oldest_runs_waits_for_the_end_of_the_epoch_until_the_tier_has_doubled() {
+    const RUN_LOG_BYTES: u64 = 2 << 30;
+    let (claims, geometry) = (Claims::default(), Geometry::default());
+    // The merge reads 6 GiB. A summary has 7 GiB of inserts, or 4 GB for a million pages.
+    for (run_count, page_count, horizon, is_cache_short, is_merged) in [
+        (7, None, 0, false, true),
+        (7, Some(1_000_000), 0, false, false),
+        (7, None, 0, true, false),
+        (11, None, 1, false, false),
+        (12, None, 1, true, true),
+    ] {
+        let (lsn, state) = (Lsn::ZERO, None);
+        let mut manifest = Manifest::new(Checkpoint { lsn, state });
+        manifest.horizon = Lsn(horizon);
+        for floor in (0..run_count).map(|index| Lsn(index * RUN_LOG_BYTES)) {
+            let lsns = LsnRange::new(floor, floor + RUN_LOG_BYTES);
+            manifest
+                .current
+                .history
+                .push(create_run(lsns, page_count, false));
+        }
+        let merge = plan::plan_merge(&manifest, &claims, is_cache_short, &geometry);
+        assert_eq!(
+            merge.is_some(),
+            is_merged,
+            "{run_count} runs, {page_count:?} pages, horizon {horizon}"
+        );
+    }
+}
