@@ -20,6 +20,11 @@ None of 50 repetitions failed, but their journals stopped anywhere from 22 to 29
 | Allocate a probe file | It takes the space from a concurrent overwrite |
 | Keep a reserve file, and delete it when an overwrite fails | Every write of the node would need a retry, and ZFS does not reserve space for `fallocate` |
 
-**Cost.** One commit of the file system for each new segment in those last 16 GiB. Recycled segments need none. Not measured.
+**Cost.** One commit of the file system for each new segment in those last 16 GiB. Recycled segments need none, and ext4 and XFS are not affected. Beside 2 GB of another program's
+dirty pages, the slowest of 250 commits of 512 KiB took 0.58 and 0.76 s, against 0.21 and 0.22 s in an earlier build (a loop device on a shared disk).
+
+**Follow-up**, found by an independent model. While a slow `syncfs` held up preallocation, the append thread used up the spare segments, and then called `syncfs` too. It now does so only with
+under 1 GiB available. With each `syncfs` delayed by 10 s through `strace`, on a Btrfs of 12 GiB, the slowest commit took 10.0 s in two runs before that change, and 52 and 37 ms after it.
+No test covers this, because only a duration shows it.
 
 **Test.** `segments_leave_space_for_overwrites_on_btrfs`.

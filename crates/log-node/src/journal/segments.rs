@@ -45,6 +45,9 @@ const COPY_ON_WRITE_RESERVE_SEGMENTS: u64 = 8;
 /// Until its next commit, Btrfs can report the space of dirty pages, and even of synchronous writes, as
 /// available. This much covers 500 MB/s for its commit interval of 30 s.
 const UNCOUNTED_BYTES_MAX: u64 = 16 << 30;
+/// Replaces `UNCOUNTED_BYTES_MAX` where commits wait for the segment, because `syncfs` also writes the dirty
+/// pages of other programs. Preallocation is behind then, so it keeps synchronizing the file system.
+const URGENT_UNCOUNTED_BYTES_MAX: u64 = 1 << 30;
 
 pub struct Segments {
     directory: PathBuf,
@@ -130,7 +133,7 @@ impl Segments {
             return Ok(());
         }
         let path = self.directory.join("zero-filled.tmp");
-        let file = self.create_file(&path)?;
+        let file = self.create_file(&path, UNCOUNTED_BYTES_MAX)?;
         let result = self.write_zeros(0..self.segment_sectors, |_| file.try_clone());
         result.inspect_err(|_| drop(fs::remove_file(&path)))?;
         self.link_segment(&mut self.numbers.lock(), &path)
@@ -161,7 +164,8 @@ impl Segments {
         while self.get_end_sector() < end_sector {
             if !self.recycle_segment(&mut numbers, start_sector)? {
                 let path = self.directory.join("sparse.tmp");
-                let result = self.allocate_blocks(&self.create_file(&path)?);
+                let file = self.create_file(&path, URGENT_UNCOUNTED_BYTES_MAX)?;
+                let result = self.allocate_blocks(&file);
                 result.inspect_err(|_| drop(fs::remove_file(&path)))?;
                 metrics::counter!("bunting_log_node_sparse_segments_total").increment(1);
                 self.link_segment(&mut numbers, &path)?;
@@ -382,7 +386,7 @@ impl Segments {
     }
 
     /// Fails as a full file system does, if another segment would leave no space for overwrites.
-    fn check_overwrite_space(&self) -> io::Result<()> {
+    fn check_overwrite_space(&self, uncounted_bytes_max: u64) -> io::Result<()> {
         let mut status = statfs(&self.directory)?;
         if !COPY_ON_WRITE_TYPES.contains(&(status.f_type as u32)) {
             return Ok(());
@@ -390,7 +394,7 @@ impl Segments {
         let get_available_bytes = |status: &StatFs| status.f_bavail * status.f_bsize as u64;
         let required_bytes =
             (COPY_ON_WRITE_RESERVE_SEGMENTS + 1) * self.segment_sectors * SECTOR_BYTES as u64;
-        let uncertain_bytes = required_bytes..required_bytes + UNCOUNTED_BYTES_MAX;
+        let uncertain_bytes = required_bytes..required_bytes + uncounted_bytes_max;
         if uncertain_bytes.contains(&get_available_bytes(&status)) {
             // It also returns the write errors of other programs. The journal's writes return their own.
             if let Err(error) = syncfs(File::open(&self.directory)?) {
@@ -404,10 +408,10 @@ impl Segments {
         Ok(())
     }
 
-    fn create_file(&self, path: &Path) -> io::Result<File> {
+    fn create_file(&self, path: &Path, uncounted_bytes_max: u64) -> io::Result<File> {
         // Deleted segments count against the budget until their space is free.
         writeback::free_pending_bytes(self.segment_sectors * SECTOR_BYTES as u64);
-        self.check_overwrite_space()?;
+        self.check_overwrite_space(uncounted_bytes_max)?;
         let file = File::create(path)?;
         file.set_len(self.segment_sectors * SECTOR_BYTES as u64)?;
         file.sync_all()?;
