@@ -215,6 +215,8 @@ async fn page_node_reaches_the_log_nodes_while_many_readers_fill_its_link() {
     let partition_count = reports.iter().filter(|it| **it).count();
     let summary = format!("{partition_count} of {} reports", reports.len());
     println!("{summary} name an unreachable log node");
+    // Log nodes that stall throughout must not exempt every report.
+    assert!(!reports.is_empty(), "{summary}");
     // A stall of the whole machine can cause a few.
     assert!(partition_count * 20 <= reports.len(), "{summary}");
 }
