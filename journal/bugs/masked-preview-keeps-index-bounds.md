@@ -18,4 +18,5 @@ The command rebuilds the indexes that differ and checks again, or, where it may 
 With `--after`, or for a token of 0.2.0, a GIN or GiST index is refused, as a BRIN index already was.
 
 **Test.** `only_indexes_that_may_have_former_bounds_are_refused_or_rebuilt`. It shows the refusals and the rebuilds, and does not read a key through the page counts.
-The check also found a former key in the index of `token_with_a_start_hides_dead_index_entries`, which now expects that refusal and runs `REINDEX`.
+The check also found a former key in the index of `token_with_a_start_hides_dead_index_entries`. `token_with_a_start_is_refused_until_a_former_bound_is_rebuilt` now has that index.
+The earlier test has one of a single leaf, because a `REINDEX` in it would hide any dead entry from its comparison of plans.

@@ -243,10 +243,11 @@ async fn create_salaries(
     cluster: &TestCluster,
     main: &Branch,
     method: &str,
+    row_count: u32,
     masking: &str,
 ) -> Branch {
     let setup = format!(
-        "CREATE TABLE staff WITH (autovacuum_enabled = off) AS SELECT 77000 AS salary FROM generate_series(1, 1000);
+        "CREATE TABLE staff WITH (autovacuum_enabled = off) AS SELECT 77000 AS salary FROM generate_series(1, {row_count});
         CREATE INDEX salaries ON staff USING {method} (salary) WITH ({})",
         if method == "brin" { "pages_per_range = 1" } else { "fillfactor = 90" }
     );
@@ -282,11 +283,22 @@ async fn check_index_hides_former_key(cluster: &TestCluster, tenant: &str, token
     assert_eq!(plans[0], plans[1], "the plan reveals a former key");
 }
 
+/// Repeats `VACUUM`, which skips a page that another process has pinned, until `command` refuses only `salaries`.
+async fn wait_for_bound_refusal(cluster: &TestCluster, owner: &Client, command: &str) {
+    let arguments = Vec::from_iter(command.split(' '));
+    wait_until("only the masked column's index is refused", async || {
+        execute_sql(owner, "VACUUM (ANALYZE, INDEX_CLEANUP ON)").await;
+        let failure = cluster.expect_failure(&arguments).await;
+        (failure.get_message()).contains("the inner pages of public.salaries in database")
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn brin_index_hides_its_former_bounds() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let masked = create_salaries(&cluster, &main, "brin", MASK_SALARIES).await;
+    let masked = create_salaries(&cluster, &main, "brin", 1000, MASK_SALARIES).await;
     execute_sql(&masked.connect_client().await, "VACUUM").await;
     let command = format_token_command("shop") + " --after now";
     expect_token_refusal(&cluster, &command, "BRIN index public.salaries").await;
@@ -316,14 +328,7 @@ INSERT INTO items SELECT nullif(n % 3, 0) = 1, n * 7919 % 1000, repeat('x', n % 
         let masked = cluster.create_branch(&main, "masked").await;
         let owner = masked.connect_client().await;
         let command = format_token_command(&main.tenant) + " --after now";
-        let arguments = Vec::from_iter(command.split(' '));
-        // `VACUUM` skips a page that another process has pinned.
-        wait_until("only the masked column's index is refused", async || {
-            execute_sql(&owner, "VACUUM (ANALYZE, INDEX_CLEANUP ON)").await;
-            let failure = cluster.expect_failure(&arguments).await;
-            (failure.get_message()).contains("the inner pages of public.salaries in database")
-        })
-        .await;
+        wait_for_bound_refusal(&cluster, &owner, &command).await;
         execute_sql(&owner, "CREATE INDEX tagged ON staff USING gin (tags)").await;
         expect_token_refusal(&cluster, &command, "index public.tagged may hold former").await;
 
@@ -338,7 +343,8 @@ INSERT INTO items SELECT nullif(n % 3, 0) = 1, n * 7919 % 1000, repeat('x', n % 
 async fn token_with_a_start_hides_dead_index_entries() {
     let (cluster, branches) = create_tenant_of_each_version().await;
     for main in branches {
-        let masked = create_salaries(&cluster, &main, "btree", MASK_SALARIES).await;
+        // The former and the new keys fit one leaf, so the index has no bound and needs no rebuild.
+        let masked = create_salaries(&cluster, &main, "btree", 100, MASK_SALARIES).await;
         let owner = masked.connect_client().await;
         let command = format_token_command(&main.tenant) + " --after now";
         // The first leaves dead rows, and the second their line pointers. The commit flushes its log.
@@ -351,11 +357,21 @@ async fn token_with_a_start_hides_dead_index_entries() {
         wait_until("the dead rows are removed", async || {
             execute_sql(&owner, "VACUUM (ANALYZE, INDEX_CLEANUP ON) staff").await;
             let arguments = Vec::from_iter(command.split(' '));
-            let failure = cluster.expect_failure(&arguments).await;
-            failure.get_message().contains("the inner pages")
+            cluster.try_run(&arguments).await.is_ok()
         })
         .await;
-        // The former key is still the bound between the two leaves.
+        check_index_hides_former_key(&cluster, &main.tenant, " --after now").await;
+    }
+}
+
+#[tokio::test]
+async fn token_with_a_start_is_refused_until_a_former_bound_is_rebuilt() {
+    let (cluster, branches) = create_tenant_of_each_version().await;
+    for main in branches {
+        let masked = create_salaries(&cluster, &main, "btree", 1000, MASK_SALARIES).await;
+        let owner = masked.connect_client().await;
+        let command = format_token_command(&main.tenant) + " --after now";
+        wait_for_bound_refusal(&cluster, &owner, &command).await;
         execute_sql(&owner, "REINDEX INDEX salaries").await;
         check_index_hides_former_key(&cluster, &main.tenant, " --after now").await;
     }
@@ -365,7 +381,7 @@ async fn token_with_a_start_hides_dead_index_entries() {
 async fn token_is_refused_while_a_transaction_or_a_protection_keeps_dead_index_entries() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let masked = create_salaries(&cluster, &main, "btree", "").await;
+    let masked = create_salaries(&cluster, &main, "btree", 1000, "").await;
     let (reader, owner) = (masked.connect_client().await, masked.connect_client().await);
     execute_sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await;
     execute_sql(&owner, MASK_SALARIES).await;
