@@ -129,22 +129,31 @@ async fn release_hold(controller: &Controller, tenant: &TenantRecord) -> Result<
 
 /// Verifies and copies all that a rewind may need again. `tenant` has a hold.
 async fn secure_logs(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
-    let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
-    let mut starts = Vec::from_iter(branches.map(|branch| (branch, branch.horizon.cut.lsn)));
-    // The second pass takes what was archived during the first, which can last for hours.
-    for _ in 0..2 {
-        let start_lsns = HashMap::<_, _>::from_iter(starts.iter().map(|(it, lsn)| (it.id, *lsn)));
-        let results = map_branches(starts.iter().map(|(branch, _)| *branch), async |branch| {
-            let start_lsn = start_lsns[&branch.id];
-            let end_lsn = crate::verify::find_archive_end(controller, tenant, branch).await?;
-            verify_log(controller, tenant, branch, start_lsn..end_lsn).await?;
-            let archive = open_archive(controller, tenant, branch);
-            archive.create_copies(start_lsn..end_lsn).await?;
-            Ok((branch, end_lsn.max(start_lsn)))
-        });
-        starts = results.await.into_iter().collect::<Result<_>>()?;
-    }
+    let end_lsns = copy_verified_logs(controller, tenant, &HashMap::new()).await?;
+    // The first pass can last for hours, in which a log can grow, wake from parking, or be created.
+    let current = controller.get_current_tenant(&tenant.name).await?;
+    copy_verified_logs(controller, &current, &end_lsns).await?;
     Ok(())
+}
+
+/// Starts each branch at its entry in `start_lsns`, or else at its horizon. Returns the end of each one's copies.
+async fn copy_verified_logs(
+    controller: &Controller,
+    tenant: &TenantRecord,
+    start_lsns: &HashMap<BranchId, Lsn>,
+) -> Result<HashMap<BranchId, Lsn>> {
+    let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
+    let results = map_branches(branches, async |branch| {
+        let copied_lsn = start_lsns.get(&branch.id).copied().unwrap_or_default();
+        let start_lsn = copied_lsn.max(branch.horizon.cut.lsn);
+        let end_lsn = crate::verify::find_archive_end(controller, tenant, branch).await?;
+        let range = start_lsn..end_lsn.max(start_lsn);
+        verify_log(controller, tenant, branch, range.clone()).await?;
+        let archive = open_archive(controller, tenant, branch);
+        archive.create_copies(range.clone()).await?;
+        Ok((branch.id, range.end))
+    });
+    results.await.into_iter().collect()
 }
 
 /// Repairs what has an intact copy.

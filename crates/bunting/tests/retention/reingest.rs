@@ -272,6 +272,38 @@ async fn reingest_keeps_the_layers_if_their_log_is_damaged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reingest_verifies_a_log_that_wakes_during_its_first_pass() {
+    let (cluster, database, _) = create_parked_log().await;
+    let mut objects = database.list_objects(&cluster, "log").await;
+    let last_key = objects.pop().unwrap().key;
+    let prefix = format!("--prefix=log/{}/-copies", database.infix);
+    (cluster.inject_faults(&["--outage", "--method=PUT", &prefix])).await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let append_damaged_log = async {
+        wait_until("the command has read the record", async || {
+            let tenant = catalog.read_stored_tenant("ledger").await.unwrap();
+            tenant.cleanup_hold.is_some()
+        })
+        .await;
+        database.write_log(10_000.0).await;
+        park_branch(&cluster, &database.branch).await;
+        for object in database.list_objects(&cluster, "log").await {
+            if object.key > last_key {
+                crate::damage::flip_bit(&cluster, &object.key);
+            }
+        }
+        cluster.clear_faults().await;
+    };
+    let reingest = cluster.expect_failure(&["reingest", "ledger"]);
+    let (failure, ()) = tokio::join!(reingest, append_damaged_log);
+    // On a slow machine, the cause can be a timeout of the first pass.
+    assert!(
+        failure.get_message().contains("layers are unchanged"),
+        "{failure:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reingest_repairs_a_log_object_that_is_damaged_after_its_verification() {
     let (cluster, database, key) = create_parked_log().await;
     let copy_prefix = format!("log/{}/-copies", database.infix);
@@ -280,7 +312,7 @@ async fn reingest_repairs_a_log_object_that_is_damaged_after_its_verification() 
     let fault = ["--outage", "--method=PUT", "--prefix=manifests/"];
     cluster.inject_faults(&fault).await;
     let mut command = cluster.build_command();
-    let _first = command.args(["reingest", "ledger"]).spawn().unwrap();
+    let mut first = command.args(["reingest", "ledger"]).spawn().unwrap();
     let name = key.rsplit('/').next().unwrap();
     wait_until("the verified object is copied", async || {
         list_copies()
@@ -291,6 +323,17 @@ async fn reingest_repairs_a_log_object_that_is_damaged_after_its_verification() 
     .await;
     crate::damage::flip_bit(&cluster, &key);
     cluster.clear_faults().await;
+    // Otherwise a repetition could repair the object while the layers still exist.
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    wait_for_value(
+        "the first command has dropped the layers, or has ended",
+        LONG_TIMEOUT,
+        async || {
+            let tenant = catalog.read_stored_tenant("ledger").await.unwrap();
+            (tenant.reingest_count > 0 || first.try_wait().unwrap().is_some()).then_some(())
+        },
+    )
+    .await;
 
     wait_for_value("a repetition succeeds", LONG_TIMEOUT, async || {
         cluster.try_run(&["reingest", "ledger"]).await.ok()
