@@ -90,6 +90,28 @@ async fn wait_of_a_parallel_worker_for_a_page_split_can_be_cancelled() {
 }
 
 #[tokio::test]
+async fn cancellation_does_not_end_the_session_at_a_later_error_of_its_pipeline() {
+    let cluster = TestCluster::start().await;
+    let (_main, client) = create_tenant(&cluster).await;
+    let schema = "CREATE TABLE items AS SELECT generate_series(1, 1000) id";
+    execute_sql(&client, schema).await;
+    // The client sends all requests before the first response. The second outlasts `CANCELLATION_DELAY`.
+    let (cancellation, sleep, settings, division) = tokio::join!(
+        biased;
+        client.batch_execute("DO $$ BEGIN PERFORM pg_sleep(1); RAISE query_canceled; END $$"),
+        client.batch_execute("SELECT pg_sleep(6)"),
+        client.batch_execute(FORCE_PARALLEL_PLANS),
+        client.batch_execute("SELECT count(1 / (id - 900)) FROM items"),
+    );
+    let error = cancellation.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED));
+    sleep.and(settings).unwrap();
+    let error = division.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::DIVISION_BY_ZERO));
+    execute_sql(&client, "SELECT 1").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: a cancelled index change keeps its locks")]
 async fn cancelled_page_split_releases_its_locks() {
     let count_locks = "SELECT count(*) FROM pg_locks WHERE mode = 'RowExclusiveLock'

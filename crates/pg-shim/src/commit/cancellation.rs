@@ -18,7 +18,7 @@ thread_local! {
     static IS_COMMITTING: Cell<bool> = const { Cell::new(false) };
     /// Whether the process has written a commit record since its latest output.
     static HAS_COMMITTED: Cell<bool> = const { Cell::new(false) };
-    /// When the process reported a cancellation, if no input has followed.
+    /// When the process reported a cancellation, if no input or statement has followed.
     static CANCELLED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -81,7 +81,7 @@ pub fn record_cancellation() {
     CANCELLED_AT.set(Some(Instant::now()));
 }
 
-pub fn record_input() {
+pub fn clear_cancellation() {
     CANCELLED_AT.set(None);
 }
 

@@ -75,7 +75,7 @@ fn record_input(input: &[u8], origin: InputOrigin) {
 pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<(), SessionEnd> {
     crate::invalidations::record_current_caches();
     record_input(input, origin);
-    super::cancellation::record_input();
+    cancellation::clear_cancellation();
     crate::decoding::select_candidate(input);
     // SAFETY: only this process and its signal handlers use the variable.
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
@@ -97,6 +97,8 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
 ///
 /// May raise a PostgreSQL error.
 pub unsafe fn deliver_deferred_cancel() {
+    // A pipelined statement starts without new input.
+    cancellation::clear_cancellation();
     if signal_deferred_cancel() {
         // SAFETY: as for this function.
         unsafe { crate::abi::ProcessInterrupts() };
